@@ -2,7 +2,7 @@
 
 Each safeguard was taken out of commit `8d58094` in turn, and the simulator run from seed 0 until three seeds had failed.
 The lowest failing seed is below 300 in every row, so the ordinary test `a_quick_batch_of_seeds_keeps_every_promise` in
-`crates/sim/tests/seeds.rs` catches each. Any change to the logic gives the seeds another course, so the rate says more than the seed.
+`tools/sim/tests/seeds.rs` catches each. Any change to the logic gives the seeds another course, so the rate says more than the seed.
 
 | safeguard | how it was taken out | caught as | lowest seed | failed, of seeds run |
 | --- | --- | --- | --- | --- |

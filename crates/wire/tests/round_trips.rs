@@ -1,4 +1,4 @@
-//! What is encoded decodes to the same, and proves only what it should. `crates/decoders` tries bad input.
+//! What is encoded decodes to the same, and proves only what it should. `tools/decoders` tries bad input.
 
 use postern_wire::limits::RECEIPT_SKIPS_MAX;
 use postern_wire::{
