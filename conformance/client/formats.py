@@ -11,7 +11,6 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 PIECE_BYTES, CHUNK_BYTES = 16384, 16400
-HEADER_BYTES, SHRUNK_BYTES, ENVELOPE_BYTES = 96, 192, 240
 SKIPS_MAX = 64
 UNKNOWN, EXPIRED, UNOPENABLE = range(3)
 HPKE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
@@ -89,17 +88,21 @@ class Header:
     horizon: int
     body_length: int
     body_hash: bytes
+    # None in version 1.
+    queued_after: int | None = 0
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
-        if data[:2] != b"\1\1":
+        if data[:2] not in (b"\1\1", b"\2\1"):
             raise Invalid("unknown version or suite")
         expires_at, horizon, length = (int.from_bytes(data[a:b]) for a, b in ((48, 54), (54, 60), (60, 64)))
-        return cls(data[2:4], data[4:20], Position.decode(data[20:48]), expires_at, horizon, length, data[64:96])
+        position, queued_after = Position.decode(data[20:48]), int.from_bytes(data[96:102]) if data[0] == 2 else None
+        return cls(data[2:4], data[4:20], position, expires_at, horizon, length, data[64:96], queued_after)
 
     def encode(self) -> bytes:
         numbers = self.expires_at.to_bytes(6) + self.horizon.to_bytes(6) + self.body_length.to_bytes(4)
-        return b"\1\1" + self.key_epochs + self.grant + self.position.encode() + numbers + self.body_hash
+        common = self.key_epochs + self.grant + self.position.encode() + numbers + self.body_hash
+        return b"\1\1" + common if self.queued_after is None else b"\2\1" + common + self.queued_after.to_bytes(6)
 
     @property
     def bundle(self) -> bytes:
@@ -121,12 +124,11 @@ class Envelope:
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
-        if len(data) % 2 and data[-1] == 1:
-            # The mark matters only to a recipient that can be restored.
-            data = data[:-1]
-        if len(data) not in (SHRUNK_BYTES, ENVELOPE_BYTES):
+        header = Header.decode(data)
+        rest = data[len(header.encode()) :]
+        if len(rest) - 64 not in (32, 80):
             raise Invalid(f"an envelope of {len(data)} bytes")
-        return cls(Header.decode(data), data[HEADER_BYTES:160], data[160:])
+        return cls(header, rest[:64], rest[64:])
 
     def encode(self) -> bytes:
         return self.header.encode() + self.signature + self.tail

@@ -13,7 +13,6 @@ from .link import Link, now
 from .recorder import Recorder
 
 TICKETS_MAX = 8192
-MARK = b"\x01"
 RETRY_S, WATCH_S = 0.5, 3.0
 SKIPPED_AS = ("unknown", "expired", "unopenable")
 
@@ -62,12 +61,13 @@ class Outbox:
         key = secrets.token_bytes(32)
         body = seal_body(key, payload)
         body_hash, expires_at = sha256(body), me.clock.for_dating() + round(valid_s * 1000)
+        queued_after = me.clock.earliest()
         for name, grant in grants.items():
             edge, card = self.edges.setdefault(grant.grant, Edge()), me.cards[grant.recipient]
             edge.seq += 1
             epochs = bytes([me.cards[me.id].key_epoch & 0xFF, card.key_epoch & 0xFF])
             position = Position(edge.run, edge.seq, first=1, parent=0)
-            header = Header(epochs, grant.grant, position, expires_at, edge.horizon, len(body), body_hash)
+            header = Header(epochs, grant.grant, position, expires_at, edge.horizon, len(body), body_hash, queued_after)
             edge.horizon = max(edge.horizon, expires_at)
             copy = Copy(name, Envelope.seal(me.network, me.signing_key, card.sealing_key, header, key), body)
             edge.unaccepted.append(copy)
@@ -116,9 +116,7 @@ class Outbox:
             self._tickets[self._last_ticket] = copy
             copy.in_flight = True
             envelope = copy.envelope.shrunk() if expired else copy.envelope
-            is_next = self.edges[envelope.header.grant].unaccepted[0] is copy
-            mark = MARK if is_next and envelope.header.position.seq > 1 else b""
-            submit.envelopes.add(ticket=self._last_ticket, envelope=envelope.encode() + mark)
+            submit.envelopes.add(ticket=self._last_ticket, envelope=envelope.encode())
         link.send(pb.FromDevice(submit=submit))
 
     def take_answers(self, answers: pb.Answers) -> None:

@@ -19,6 +19,7 @@ fn header(seq: u64) -> Header {
         horizon: Time(5),
         body_bytes: 16,
         body_hash: Hash([2; 32]),
+        queued_after: Some(Time(1)),
     }
 }
 

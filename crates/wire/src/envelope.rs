@@ -1,7 +1,9 @@
 //! What a sender signs for each recipient: `header | signature | wrapped key`.
 //!
 //! The signature covers the wrapped key's hash, so an expired envelope shrinks to
-//! `header | signature | hash` and can still be verified. Either form may end in an unsigned mark.
+//! `header | signature | hash` and can still be verified.
+//!
+//! Only this file knows that there are two versions. Version 1 is read, for what 0.1.0 sealed.
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -10,15 +12,15 @@ use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array};
 use crate::signed::signing_input;
 use crate::{BundleId, GrantId, Hash, NetworkId, Place, PublicKey, SigningKey, Time, WireError};
 
-const VERSION: u8 = 1;
 /// Ed25519, SHA-256, AES-256-GCM, and HPKE with X25519, HKDF-SHA256 and AES-256-GCM.
 pub const SUITE: u8 = 1;
-pub const HEADER_BYTES: usize = 4 + 16 + PLACE_BYTES + 2 * UINT48_BYTES + 4 + 32;
+const HEADER_BYTES_V1: usize = 4 + 16 + PLACE_BYTES + 2 * UINT48_BYTES + 4 + 32;
+pub const HEADER_BYTES_MAX: usize = HEADER_BYTES_V1 + UINT48_BYTES;
 pub const WRAPPED_KEY_BYTES: usize = 80;
-const TAIL_AT: usize = HEADER_BYTES + 64;
+const SIGNATURE_BYTES: usize = 64;
 const KEY_HASH_BYTES: usize = 32;
-/// Makes the length odd.
-const FOLLOWS_ACCEPTED: u8 = 1;
+/// A version 1 envelope may end in this unsigned byte, which no longer means anything.
+const MARK_V1: u8 = 1;
 
 /// How many chunks a sealed body of this length has.
 pub fn chunk_count(body_bytes: u32) -> u32 {
@@ -38,6 +40,8 @@ pub struct Header {
     pub horizon: Time,
     pub body_bytes: u32,
     pub body_hash: Hash,
+    /// An authority time that had certainly passed when the bundle was queued. `None` in version 1.
+    pub queued_after: Option<Time>,
 }
 
 impl Header {
@@ -45,28 +49,40 @@ impl Header {
         BundleId(self.body_hash.first_half())
     }
 
-    pub fn encode(&self) -> [u8; HEADER_BYTES] {
-        let mut bytes = [0; HEADER_BYTES];
-        let mut to = &mut bytes[..];
-        to.put_slice(&[VERSION, self.suite, self.sender_epoch, self.recipient_epoch]);
+    fn version(&self) -> u8 {
+        if self.queued_after.is_some() { 2 } else { 1 }
+    }
+
+    fn encoded_bytes(&self) -> usize {
+        if self.queued_after.is_some() { HEADER_BYTES_MAX } else { HEADER_BYTES_V1 }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut to = Vec::with_capacity(HEADER_BYTES_MAX);
+        to.put_slice(&[self.version(), self.suite, self.sender_epoch, self.recipient_epoch]);
         to.put_slice(&self.grant.0);
         self.place.write(&mut to);
         to.put_uint(self.expires_at.0, UINT48_BYTES);
         to.put_uint(self.horizon.0, UINT48_BYTES);
         to.put_u32(self.body_bytes);
         to.put_slice(&self.body_hash.0);
-        bytes
+        if let Some(queued_after) = self.queued_after {
+            to.put_uint(queued_after.0, UINT48_BYTES);
+        }
+        to
     }
 
     /// Reads the header at the start of `from`.
     pub fn parse(mut from: &[u8]) -> Result<Self, WireError> {
-        if from.len() < HEADER_BYTES {
+        let length = match from.first() {
+            None | Some(1) => HEADER_BYTES_V1,
+            Some(2) => HEADER_BYTES_MAX,
+            Some(&version) => return Err(WireError::UnknownVersion { what: "envelope", version }),
+        };
+        if from.len() < length {
             return Err(WireError::Malformed("envelope"));
         }
         let [version, suite, sender_epoch, recipient_epoch] = read_array(&mut from);
-        if version != VERSION {
-            return Err(WireError::UnknownVersion { what: "envelope", version });
-        }
         let header = Self {
             suite,
             sender_epoch,
@@ -77,6 +93,7 @@ impl Header {
             horizon: Time(from.get_uint(UINT48_BYTES)),
             body_bytes: from.get_u32(),
             body_hash: Hash(read_array(&mut from)),
+            queued_after: (version > 1).then(|| Time(from.get_uint(UINT48_BYTES))),
         };
         if header.body_bytes > 0 { Ok(header) } else { Err(WireError::Malformed("envelope")) }
     }
@@ -101,11 +118,14 @@ impl Envelope {
     }
 
     /// Checks the form, not the signature.
-    pub fn parse(bytes: Bytes) -> Result<Self, WireError> {
+    pub fn parse(mut bytes: Bytes) -> Result<Self, WireError> {
         let header = Header::parse(&bytes)?;
+        if header.version() == 1 && bytes.len() % 2 == 1 && bytes.ends_with(&[MARK_V1]) {
+            bytes.truncate(bytes.len() - 1);
+        }
         let envelope = Self { header, bytes };
-        match (envelope.bytes.len() > TAIL_AT).then(|| (envelope.tail().len(), envelope.mark())) {
-            Some((WRAPPED_KEY_BYTES | KEY_HASH_BYTES, [] | [FOLLOWS_ACCEPTED])) => Ok(envelope),
+        match envelope.bytes.len().checked_sub(envelope.tail_at()) {
+            Some(WRAPPED_KEY_BYTES | KEY_HASH_BYTES) => Ok(envelope),
             _ => Err(WireError::Malformed("envelope")),
         }
     }
@@ -127,34 +147,22 @@ impl Envelope {
     pub fn shrunk(&self) -> Self {
         Self {
             header: self.header,
-            bytes: [&self.bytes[..TAIL_AT], &self.key_hash().0, self.mark()].concat().into(),
-        }
-    }
-
-    /// Whether the sender had seen the predecessor accepted when it submitted this. It is not signed,
-    /// since the sender often learns that only after it has sealed the envelope.
-    pub fn follows_accepted(&self) -> bool {
-        !self.mark().is_empty()
-    }
-
-    pub fn mark_follows_accepted(&mut self) {
-        if !self.follows_accepted() {
-            self.bytes = [&self.bytes[..], &[FOLLOWS_ACCEPTED]].concat().into();
+            bytes: [&self.bytes[..self.tail_at()], &self.key_hash().0].concat().into(),
         }
     }
 
     pub fn is_signed_by(&self, network: NetworkId, sender: &PublicKey) -> bool {
-        let input = signing_input("envelope", network, &[&self.bytes[..HEADER_BYTES], &self.key_hash().0]);
-        sender.verifies(&input, &self.bytes[HEADER_BYTES..TAIL_AT])
+        let (header, signature) = self.bytes[..self.tail_at()].split_at(self.header.encoded_bytes());
+        sender.verifies(&signing_input("envelope", network, &[header, &self.key_hash().0]), signature)
+    }
+
+    fn tail_at(&self) -> usize {
+        self.header.encoded_bytes() + SIGNATURE_BYTES
     }
 
     /// The wrapped key, or its hash.
     fn tail(&self) -> &[u8] {
-        &self.bytes[TAIL_AT..self.bytes.len() - self.mark().len()]
-    }
-
-    fn mark(&self) -> &[u8] {
-        &self.bytes[self.bytes.len() - self.bytes.len() % 2..]
+        &self.bytes[self.tail_at()..]
     }
 
     fn key_hash(&self) -> Hash {

@@ -37,20 +37,14 @@ fn an_envelope_verifies_whole_and_shrunk_for_its_sender_and_network_only() {
             horizon: Time(horizon),
             body_bytes: 1 + dice.below(u32::MAX.into()) as u32,
             body_hash: Hash(dice.bytes()),
+            queued_after: (dice.below(2) == 0).then(|| Time(uint48(dice))),
         };
         let wrapped = dice.bytes();
         let whole = Envelope::sign(header, &wrapped, network, &key);
-        let mut marked = whole.clone();
-        marked.mark_follows_accepted();
-        assert!(marked.shrunk().follows_accepted() && !whole.follows_accepted());
         assert!(Envelope::parse([&whole.bytes()[..], &[2]].concat().into()).is_err());
-        let forms = [
-            (whole.shrunk(), None),
-            (whole, Some(&wrapped)),
-            (marked.shrunk(), None),
-            (marked, Some(&wrapped)),
-        ];
-        for (form, wrapped) in forms {
+        for (form, wrapped) in [(whole.shrunk(), None), (whole, Some(&wrapped))] {
+            let marked = Envelope::parse([&form.bytes()[..], &[1]].concat().into());
+            assert_eq!(marked.ok(), header.queued_after.is_none().then(|| form.clone()));
             let parsed = Envelope::parse(form.bytes().clone()).unwrap();
             assert_eq!((parsed.header(), parsed.wrapped_key()), (&header, wrapped));
             assert!(parsed.is_signed_by(network, &key.public()));

@@ -8,7 +8,7 @@ const NETWORK: NetworkId = NetworkId([2; 16]);
 const PLACE: Place = Place { first: 5, run: 77, seq: 9, parent: 66 };
 
 pub(crate) mod envelope {
-    use postern_wire::{Envelope, HEADER_BYTES};
+    use postern_wire::Envelope;
 
     use super::*;
 
@@ -23,18 +23,21 @@ pub(crate) mod envelope {
             horizon: Time(2_000),
             body_bytes: 116,
             body_hash: Hash([4; 32]),
+            queued_after: Some(Time(500)),
         };
-        let whole = Envelope::sign(header, &[5; _], NETWORK, &KEY);
-        vec![whole.bytes().to_vec(), whole.shrunk().bytes().to_vec()]
+        let versions = [header, Header { queued_after: None, ..header }];
+        let whole = versions.map(|header| Envelope::sign(header, &[5; _], NETWORK, &KEY));
+        whole.iter().flat_map(|it| [it.bytes().to_vec(), it.shrunk().bytes().to_vec()]).collect()
     }
 
     pub(crate) fn check(data: &[u8]) -> bool {
         let Ok(envelope) = Envelope::parse(Bytes::copy_from_slice(data)) else { return false };
         let header = envelope.header();
-        assert_eq!(header.encode(), data[..HEADER_BYTES], "a header has one encoding");
+        assert!(data.starts_with(&header.encode()), "a header has one encoding");
         assert!(header.place.predecessor().is_none_or(|(run, seq)| run != 0 && seq < header.place.seq));
         assert_eq!(Envelope::parse(envelope.shrunk().bytes().clone()), Ok(envelope.shrunk()));
-        assert_eq!(envelope.is_signed_by(NETWORK, &KEY.public()), samples().iter().any(|each| each == data));
+        let is_sample = samples().iter().any(|each| each == envelope.bytes());
+        assert_eq!(envelope.is_signed_by(NETWORK, &KEY.public()), is_sample);
         true
     }
 }

@@ -196,6 +196,7 @@ impl Book {
             horizon,
             body_bytes: original.body_bytes,
             body_hash: original.body_hash,
+            queued_after: Some(original.queued_after),
         };
         let key = original.key.ok_or_else(|| Error::Damaged("a queued bundle has no key".into()))?;
         let wrapped =

@@ -1,8 +1,7 @@
 //! Edges on which the sender, the recipient or both are restored from a backup.
 
 use postern_device::{Mode, Sent, State};
-use postern_wire::limits::EDGE_RECEIPTS_MAX;
-use postern_wire::{Receipt, pb};
+use postern_wire::pb;
 
 use crate::stage::*;
 
@@ -28,18 +27,12 @@ fn serve(phone: &mut Phone, parcels: &[Down]) -> pb::Receipts {
     pb::Receipts { receipts }
 }
 
-/// A relay keeps only an edge's highest few receipts. Keeping one spares a test that many runs.
-fn newest(list: pb::Receipts) -> pb::Receipts {
-    let highest = list.receipts.into_iter().max_by_key(|signed| Receipt::parse(signed).unwrap().place.seq);
-    pb::Receipts { receipts: Vec::from_iter(highest) }
-}
-
 /// Bob collects the whole outbox, and is then restored to before his first bundle.
 fn collect_and_forget(authority: &Authority, bob: &mut Phone, parcels: Vec<Down>) {
     let backup = bob.store.snapshot();
     bob.connect(authority, Mode::Collect);
     bob.hear_all(parcels);
-    let reminders = newest(bob.receipts());
+    let reminders = bob.receipts();
     bob.restore(backup);
     bob.connect(authority, Mode::Collect);
     bob.hear(Down::Reminders(reminders));
@@ -98,9 +91,9 @@ fn a_restored_recipient_is_told_what_it_had_collected_and_carries_on() {
     }
     bob.drain();
     bob.hear_all(alice.post(&authority));
-    let reminders = newest(bob.receipts());
+    let reminders = bob.receipts();
 
-    // The new branch follows position 1, whose run the reminder does not name.
+    // The new branch follows position 1, whose run is long past.
     alice.restore(alice_backup);
     alice.send("new");
     let parcels = alice.post(&authority);
@@ -111,7 +104,7 @@ fn a_restored_recipient_is_told_what_it_had_collected_and_carries_on() {
         bob.hear_all(parcels.clone());
         bob.verdict(CAUGHT_UP);
     }
-    assert_eq!(bob.story(), ["4 restored", "1 restored", "new", "CaughtUp"]);
+    assert_eq!(bob.story(), ["4 restored", "0 branched", "new", "CaughtUp"]);
 }
 
 #[test]
@@ -124,7 +117,7 @@ fn a_restored_recipient_waits_for_the_start_of_a_new_branch() {
     }
     bob.connect(&authority, Mode::Collect);
     bob.hear_all(alice.post(&authority));
-    let reminders = newest(bob.receipts());
+    let reminders = bob.receipts();
     alice.restore(backups.0);
     bob.restore(backups.1);
     alice.send("1");
@@ -138,7 +131,7 @@ fn a_restored_recipient_waits_for_the_start_of_a_new_branch() {
         bob.verdict(CAUGHT_UP);
     }
     bob.hear_all(parcels);
-    assert_eq!(bob.story(), ["6 restored", "CaughtUp", "1", "2"]);
+    assert_eq!(bob.story(), ["6 restored", "CaughtUp", "0 branched", "1", "2"]);
 }
 
 #[test]
@@ -248,11 +241,11 @@ fn a_restored_recipient_does_not_write_off_a_run_that_is_still_to_be_accepted() 
     alice.set_mode(Mode::Offline);
     serve(&mut bob, &kept);
     bob.hear_all(alice.post(&authority));
-    assert_eq!(bob.story(), ["4 restored", "CaughtUp", "1", "2"]);
+    assert_eq!(bob.story(), ["4 restored", "CaughtUp", "0 branched", "1", "0 branched", "2"]);
 }
 
 #[test]
-fn a_later_run_shows_that_a_gap_inside_its_parent_was_forgotten() {
+fn a_restored_recipient_goes_on_inside_a_run_that_a_sibling_has_left() {
     let (authority, mut alice, mut bob, _) = pair();
     alice.send("forgotten");
     let mut collected = alice.post(&authority);
@@ -268,14 +261,12 @@ fn a_later_run_shows_that_a_gap_inside_its_parent_was_forgotten() {
     collected.extend(alice.post(&authority));
     collect_and_forget(&authority, &mut bob, collected);
     serve(&mut bob, &waiting);
-    assert_eq!(bob.story(), ["4 restored", "1 restored", "1", "0 branched", "2", "CaughtUp"]);
+    assert_eq!(bob.story(), ["4 restored", "1", "0 branched", "2", "CaughtUp"]);
 }
 
 #[test]
 fn a_restored_sender_hears_of_a_run_that_later_ones_have_buried() {
-    for (later_runs, told) in
-        [(EDGE_RECEIPTS_MAX - 1, State::Delivered), (EDGE_RECEIPTS_MAX + 1, State::Unknown)]
-    {
+    for later_runs in [7, 9] {
         let (authority, mut alice, mut bob, _) = pair();
         let sent = alice.send("1");
         let mut parcels = alice.post(&authority);
@@ -287,18 +278,18 @@ fn a_restored_sender_hears_of_a_run_that_later_ones_have_buried() {
         bob.connect(&authority, Mode::Collect);
         bob.hear_all(parcels);
         let receipts = bob.receipts();
-        assert_eq!(receipts.receipts.len(), EDGE_RECEIPTS_MAX);
+        assert_eq!(receipts.receipts.len(), 1 + later_runs);
 
         alice.wait(2 * HOUR);
         alice.restore(backup);
         alice.connect(&authority, Mode::SendOnly);
         alice.hear(Down::Receipts(receipts));
-        assert_eq!(alice.state(sent), told);
+        assert_eq!(alice.state(sent), State::Delivered);
     }
 }
 
 #[test]
-fn a_run_goes_on_although_no_reminder_names_it() {
+fn a_short_branch_goes_on_beside_many_longer_runs() {
     let (authority, mut alice, mut bob, _) = pair();
     let backup = alice.store.snapshot();
     for _ in 0..4 {
@@ -312,23 +303,5 @@ fn a_run_goes_on_although_no_reminder_names_it() {
     alice.send("1");
     alice.send("2");
     serve(&mut bob, &alice.post(&authority));
-    assert_eq!(bob.story(), ["4 restored", "1 restored", "1", "2", "CaughtUp"]);
-}
-
-#[test]
-fn a_bundle_that_is_refused_for_its_predecessor_goes_again_with_the_mark() {
-    let (authority, mut alice, _, _) = pair();
-    let sent = ["1", "2", "3"].map(|text| alice.send(text));
-    alice.connect(&authority, Mode::SendOnly);
-    let burst = alice.submits();
-    assert!(burst.iter().all(|submit| !envelope(submit).follows_accepted()));
-    alice.stored(&burst[..1]);
-    burst[1..].iter().for_each(|submit| alice.refuse(submit, pb::Reason::PredecessorMissing, 0));
-    alice.wait(millis(200));
-    let again = alice.submits();
-    assert!(matches!(&again[..], [second] if envelope(second).follows_accepted()));
-    alice.stored(&again);
-    let rest = alice.submits();
-    alice.stored(&rest);
-    assert_eq!(sent.map(|sent| alice.state(sent)), [State::Accepted; 3]);
+    assert_eq!(bob.story(), ["5 restored", "1", "2", "CaughtUp"]);
 }

@@ -1,7 +1,7 @@
 //! What an enrolled device can send cheaply must not be dear for the relay.
 
 use bytes::Bytes;
-use postern_wire::limits::{CHUNK_BYTES, EDGE_RECEIPTS_MAX, LOOSE_UPLOAD_BYTES_MAX};
+use postern_wire::limits::{CHUNK_BYTES, LOOSE_UPLOAD_BYTES_MAX};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{Place, Receipt, pb};
@@ -84,7 +84,7 @@ fn a_full_disk_takes_only_the_receipts_that_free_something() {
 }
 
 #[test]
-fn an_edge_keeps_its_highest_receipts_its_newest_and_one_that_a_bundle_follows() {
+fn an_edge_keeps_the_receipt_of_every_run() {
     let mut rig = Rig::new();
     let sender = rig.connect(0, SENDER);
     rig.submit(sender, &[envelope(EDGE, Place { run: 8, ..place(3) }, b"orders", NEXT_DAY)], b"orders");
@@ -104,5 +104,5 @@ fn an_edge_keeps_its_highest_receipts_its_newest_and_one_that_a_bundle_follows()
     rig.run(1);
     let Some(ToDevice::Reminders(kept)) = rig.told(recipient).pop() else { panic!("no reminders") };
     let kept: Vec<_> = kept.receipts.iter().map(|signed| Receipt::parse(signed).unwrap().place.seq).collect();
-    assert_eq!(kept, [2].into_iter().chain(32 - EDGE_RECEIPTS_MAX as u64..30).chain([1]).collect::<Vec<_>>());
+    assert_eq!(kept, [2].into_iter().chain(10..30).chain([1]).collect::<Vec<_>>());
 }

@@ -356,6 +356,7 @@ pub(crate) fn envelope(edge: u8, place: Place, body: &[u8], expires_at: Time) ->
         horizon: NEXT_DAY,
         body_bytes: body.len() as u32,
         body_hash: Hash::of(&[body]),
+        queued_after: Some(Time(0)),
     };
     signed(header)
 }

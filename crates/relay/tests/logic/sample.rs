@@ -5,10 +5,12 @@ use std::path::Path;
 
 use postern_store::{Config, Disk, Lane, MemoryDisk, Op};
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{Envelope, Time, pb};
+use postern_wire::{Envelope, Header, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, directory};
-use crate::rig::{NEXT_DAY, Rig, START, acknowledge, collect, envelope, is_caught_up, place, receipt};
+use crate::rig::{
+    NEXT_DAY, Rig, START, acknowledge, collect, envelope, is_caught_up, place, receipt, signed,
+};
 
 const EDGE: u8 = RECIPIENTS[0];
 const UNUSED_EDGE: u8 = 99;
@@ -52,6 +54,7 @@ fn a_version_1_store_opens() {
     let parcel = |envelope: Envelope, body: &'static [u8]| {
         ToDevice::Parcel(pb::Parcel { envelope: envelope.bytes().clone(), body: body.into() })
     };
+    let sent = |seq| signed(Header { queued_after: None, ..*sent(seq).header() });
     let pb::Directory { cards, grants, .. } = directory();
     let expected = [
         ToDevice::Directory(pb::Directory {

@@ -40,6 +40,7 @@ pub(super) fn seal(fleet: &Fleet, round: &Round) -> Result<Vec<Vec<Vec<u8>>>> {
             horizon: expires_at,
             body_bytes: body.len() as u32,
             body_hash: Hash::of(&[&body]),
+            queued_after: Some(Default::default()),
         };
         let wrapped = sealing_keys[mailbox as usize].wrap_key(&key, fleet.network, &header)?;
         let envelope = Envelope::sign(header, &wrapped, fleet.network, &fleet.senders[sender].member.key)
