@@ -68,6 +68,15 @@ impl Store {
         segments + spares * u64::from(self.config.segment_bytes)
     }
 
+    /// The bytes that records can take: if the store had the disk to itself, and beside the files of others.
+    pub fn capacity(&self) -> (u64, u64) {
+        let (volume, config) = (self.disk.volume(), &self.config);
+        // The open segment, the reserve, and one more.
+        let idle = u64::from(config.reserve_segments + 2) * u64::from(config.segment_bytes);
+        let usable = |bytes: u64| bytes.min(volume.bytes).min(config.disk_bytes_max).saturating_sub(idle);
+        (usable(u64::MAX), usable(volume.free_bytes.saturating_add(self.disk_bytes())))
+    }
+
     pub(crate) fn is_behind(&self) -> bool {
         self.writer.tail.unsynced_bytes() > self.config.unsynced_bytes_max
     }

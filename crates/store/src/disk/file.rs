@@ -15,8 +15,9 @@ use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
 use super::cached_reads::CachedReads;
+use super::gauge::Gauge;
 use super::lanes::{JobQueue, Next};
-use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome};
+use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume};
 use crate::OpenError;
 
 const THREADS: [(Lane, &str, usize); 4] = [
@@ -46,6 +47,7 @@ pub struct FileDisk {
     shared: Arc<Shared>,
     completions: mpsc::Receiver<Completion>,
     threads: Vec<JoinHandle<()>>,
+    gauge: Gauge,
     entropy: Entropy,
     _lock: File,
 }
@@ -75,15 +77,21 @@ impl FileDisk {
         let shared =
             Arc::new(Shared { folder: absolute, lanes: Default::default(), wake, woken: false.into() });
         let (done, completions) = mpsc::channel();
-        let mut disk =
-            Self { shared, completions, threads: Vec::new(), entropy: Entropy::from_os(), _lock: lock };
         let (starting, all_started) = mpsc::channel::<()>();
+        let start = |starting: mpsc::Sender<()>| {
+            move || {
+                (hooks.start)();
+                drop(starting);
+            }
+        };
+        let gauge = Gauge::start(shared.folder.clone(), start(starting.clone())).map_err(unusable)?;
+        let mut disk =
+            Self { shared, completions, threads: Vec::new(), gauge, entropy: Entropy::from_os(), _lock: lock };
         for (lane, name, count) in THREADS {
             for _ in 0..count {
-                let (shared, done, starting) = (disk.shared.clone(), done.clone(), starting.clone());
+                let (shared, done, start) = (disk.shared.clone(), done.clone(), start(starting.clone()));
                 let thread = thread::Builder::new().name(name.into()).spawn(move || {
-                    (hooks.start)();
-                    drop(starting);
+                    start();
                     shared.serve(lane, &done, hooks.tidy);
                 });
                 disk.threads.push(thread.map_err(unusable)?);
@@ -160,6 +168,10 @@ impl Shared {
 }
 
 impl Disk for FileDisk {
+    fn volume(&self) -> Volume {
+        self.gauge.read()
+    }
+
     fn list(&mut self) -> io::Result<Vec<(FileName, u64)>> {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.shared.folder)? {

@@ -2,6 +2,7 @@
 
 mod cached_reads;
 mod file;
+mod gauge;
 mod lanes;
 mod memory;
 mod volatile;
@@ -108,7 +109,19 @@ pub struct Completion {
     pub outcome: Outcome,
 }
 
+/// The size of a file system, and how much of it an ordinary user can still take.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Volume {
+    pub bytes: u64,
+    pub free_bytes: u64,
+}
+
 pub trait Disk: Send {
+    /// As of a moment ago. It must not block.
+    fn volume(&self) -> Volume {
+        Volume { bytes: u64::MAX, free_bytes: u64::MAX }
+    }
+
     /// Every file and its length. The store calls this first, and once.
     fn list(&mut self) -> io::Result<Vec<(FileName, u64)>>;
 
