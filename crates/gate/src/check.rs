@@ -56,7 +56,8 @@ impl Permit<'_> {
 #[derive(Debug)]
 pub enum Verdict<'gate> {
     Release(Permit<'gate>),
-    /// The bundle has surely expired: only its shrunk header may go.
+    /// The bundle has surely expired: only its shrunk header may go. The sender chose those bytes, so they
+    /// need the grant as a bundle does.
     Notice(Permit<'gate>),
     /// Keep it, and ask again.
     Wait(Reason),
@@ -121,13 +122,16 @@ impl Gate {
         }
     }
 
-    /// Whether the edge takes new bundles. That needs no fresh lease.
+    /// Whether any measure stops the edge from taking new bundles. That needs no fresh lease.
+    /// A suspended recipient's mail goes on queueing.
     pub fn admit(&self, terms: &Terms) -> Result<(), Reason> {
         if self.revocations.is_device_revoked(terms.sender) {
             Err(Reason::SenderRevoked)
         } else if let Some(reason) = self.ended(terms) {
             Err(reason)
-        } else if self.revocations.is_device_suspended(terms.sender) {
+        } else if self.revocations.is_device_suspended(terms.sender)
+            || self.revocations.sets.suspended_grants.contains(&terms.grant)
+        {
             Err(Reason::Suspended)
         } else {
             Ok(())
@@ -156,10 +160,10 @@ impl Gate {
 
         let permit = |until: Option<Time>| Permit { grant: terms.grant, stamp, until, gate: PhantomData };
         let latest = time.late + EXPIRY_MARGIN;
-        if time.early >= stamp.expires_at {
-            Verdict::Notice(permit(None))
-        } else if time.early >= terms.not_after || time.late < terms.not_before {
+        if time.early >= terms.not_after || time.late < terms.not_before {
             Verdict::Wait(Reason::GrantLapsed)
+        } else if time.early >= stamp.expires_at && latest < terms.not_after {
+            Verdict::Notice(permit(None))
         } else if latest >= stamp.expires_at.min(terms.not_after) {
             Verdict::Wait(Reason::TimeUncertain)
         } else {

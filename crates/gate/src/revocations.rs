@@ -112,7 +112,9 @@ impl Sets {
         let ids = subjects(measure);
         match measure.kind() {
             MeasureKind::RevokeDevice => self.revoked_devices.extend(ids.map(DeviceId)),
-            MeasureKind::RevokeGrant => self.revoked_grants.extend(ids.map(GrantId)),
+            MeasureKind::RevokeGrant | MeasureKind::DiscardQuarantine => {
+                self.revoked_grants.extend(ids.map(GrantId))
+            }
             MeasureKind::SuspendDevice => self.suspended_devices.extend(ids.map(DeviceId)),
             MeasureKind::SuspendGrant => self.suspended_grants.extend(ids.map(GrantId)),
             MeasureKind::ResumeDevice => ids.for_each(|id| _ = self.suspended_devices.remove(&DeviceId(id))),

@@ -160,10 +160,16 @@ fn a_bundle_is_released_by_the_late_bound_and_given_up_by_the_early_one() {
 }
 
 #[test]
-fn a_lapsed_grant_holds_bundles_and_lets_notices_pass() {
+fn a_lapsed_grant_holds_bundles_and_notices() {
     let (gate, lapsed) = (open_gate(0, 0), Terms { not_after: Time(CHECKPOINT_TIME), ..EDGE });
     assert_eq!(outcome(&gate, 0, &lapsed, LONG_LIVED), Err(Reason::GrantLapsed));
-    assert_eq!(outcome(&gate, 0, &lapsed, Stamp { expires_at: Time(1), ..LONG_LIVED }), Ok("notice"));
+    let (expired, lapsing) = (
+        Stamp { expires_at: Time(1), ..LONG_LIVED },
+        Terms { not_after: Time(CHECKPOINT_TIME + 1_000), ..EDGE },
+    );
+    assert_eq!(outcome(&gate, 0, &lapsed, expired), Err(Reason::GrantLapsed));
+    assert_eq!(outcome(&gate, 0, &lapsing, expired), Err(Reason::TimeUncertain));
+    assert_eq!(outcome(&gate, 0, &EDGE, expired), Ok("notice"));
 }
 
 #[test]
@@ -172,6 +178,7 @@ fn each_measure_stops_the_edge() {
         (MeasureKind::RevokeDevice, EDGE.recipient.0, Reason::RecipientRevoked),
         (MeasureKind::RevokeDevice, EDGE.sender.0, Reason::Quarantined),
         (MeasureKind::RevokeGrant, EDGE.grant.0, Reason::EdgeRevoked),
+        (MeasureKind::DiscardQuarantine, EDGE.grant.0, Reason::EdgeRevoked),
         (MeasureKind::SuspendDevice, EDGE.recipient.0, Reason::Suspended),
         (MeasureKind::SuspendDevice, EDGE.sender.0, Reason::Suspended),
         (MeasureKind::SuspendGrant, EDGE.grant.0, Reason::Suspended),

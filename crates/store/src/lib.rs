@@ -16,7 +16,9 @@ mod tail;
 mod thin;
 
 pub use config::Config;
-pub use disk::{Completion, Disk, FileDisk, FileName, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume};
+pub use disk::{
+    Completion, Disk, FileDisk, FileName, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume,
+};
 pub use location::{Location, Mark, SegmentId};
 pub use recover::{OpenError, Recovery};
 pub use store::{Event, Room, Store};

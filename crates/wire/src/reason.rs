@@ -40,7 +40,8 @@ impl fmt::Display for Reason {
                 let gib = EDGE_QUEUE_BYTES_MAX >> 30;
                 return write!(
                     f,
-                    "the edge's queue is at its limit of {gib} GiB or {EDGE_QUEUE_BUNDLES_MAX} bundles"
+                    "the sender has used its share of a relay's disk, or the edge's queue is at its limit of \
+                     {gib} GiB or {EDGE_QUEUE_BUNDLES_MAX} bundles"
                 );
             }
             Self::Unspecified => "no reason was given",

@@ -1,11 +1,11 @@
 //! The hash-chained list, and what the authority knows about each entry besides.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use postern_wire::pb::MeasureKind;
-use postern_wire::{Hash, Partition, RelayId, RequestId, Signable, Time, pb};
+use postern_wire::{GrantId, Hash, Partition, RelayId, RequestId, Signable, Time, pb};
 use serde::{Deserialize, Serialize};
 
 use super::{Issue, Table};
@@ -47,6 +47,12 @@ impl Revocation {
         pb::Revocation::unverified(&self.signed.0).unwrap_or_default().measures
     }
 
+    fn discards(&self) -> Vec<GrantId> {
+        let measures = self.measures();
+        let discards = measures.iter().filter(|measure| measure.kind() == MeasureKind::DiscardQuarantine);
+        discards.flat_map(subjects).map(GrantId).collect()
+    }
+
     pub(crate) fn awaits_testimony_of(&self, relay: RelayId) -> bool {
         !self.testimony.contains_key(&relay) && self.custodians.values().any(|relays| relays.contains(&relay))
     }
@@ -61,12 +67,19 @@ pub(super) struct RevocationRecords {
 pub(crate) struct Revocations {
     pub(super) records: RevocationRecords,
     requests: BTreeMap<RequestId, u64>,
+    /// The edges whose quarantine is discarded.
+    discarded: BTreeSet<GrantId>,
 }
 
 impl Revocations {
     pub(super) fn open(records: RevocationRecords) -> Self {
         let requests = records.list.iter().map(|revocation| revocation.request).zip(1..).collect();
-        Self { records, requests }
+        let discarded = records.list.iter().flat_map(Revocation::discards).collect();
+        Self { records, requests, discarded }
+    }
+
+    pub(crate) fn is_discarded(&self, grant: GrantId) -> bool {
+        self.discarded.contains(&grant)
     }
 
     pub(crate) fn latest(&self) -> u64 {
@@ -96,6 +109,7 @@ impl Revocations {
 
     pub(super) fn push(&mut self, revocation: Revocation) {
         self.requests.insert(revocation.request, self.latest() + 1);
+        self.discarded.extend(revocation.discards());
         self.records.list.push(revocation);
     }
 

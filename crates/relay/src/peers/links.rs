@@ -270,7 +270,12 @@ impl Relay {
                 reply(
                     net,
                     link,
-                    Reply::Pong(pb::Pong { token: ping.token, placement_epoch: self.layout.epoch, refusing }),
+                    Reply::Pong(pb::Pong {
+                        token: ping.token,
+                        placement_epoch: self.layout.epoch,
+                        refusing,
+                        usage: None,
+                    }),
                 );
             }
             Some(Request::Copy(copy)) => self.take_copy(net, link, asker, copy)?,

@@ -85,8 +85,14 @@ impl FileDisk {
             }
         };
         let gauge = Gauge::start(shared.folder.clone(), start(starting.clone())).map_err(unusable)?;
-        let mut disk =
-            Self { shared, completions, threads: Vec::new(), gauge, entropy: Entropy::from_os(), _lock: lock };
+        let mut disk = Self {
+            shared,
+            completions,
+            threads: Vec::new(),
+            gauge,
+            entropy: Entropy::from_os(),
+            _lock: lock,
+        };
         for (lane, name, count) in THREADS {
             for _ in 0..count {
                 let (shared, done, start) = (disk.shared.clone(), done.clone(), start(starting.clone()));

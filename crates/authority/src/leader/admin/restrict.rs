@@ -194,7 +194,8 @@ fn log_once(desk: &mut Desk, request: RequestId, changes: Vec<Change>, mut summa
 /// The edges on which a revoked sender's bundles may wait for a recipient that could have them.
 pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
     let [edge, sender, recipient] = state.directory.restrictions(&state.directory.grants()[grant]);
-    sender.is_revoked() && !edge.is_revoked() && !recipient.is_revoked()
+    let is_discarded = state.revocations.is_discarded(state.directory.grants()[grant].id);
+    sender.is_revoked() && !edge.is_revoked() && !recipient.is_revoked() && !is_discarded
 }
 
 pub(super) fn release_quarantine(desk: &mut Desk, release: ReleaseQuarantine) -> Outcome {

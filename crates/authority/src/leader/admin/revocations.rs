@@ -25,6 +25,7 @@ fn summarize(measure: &pb::Measure) -> String {
         MeasureKind::ResumeDevice => ("resume", "device"),
         MeasureKind::ResumeGrant => ("resume", "edge"),
         MeasureKind::ReleaseQuarantine => ("release", "quarantined edge"),
+        MeasureKind::DiscardQuarantine => ("discard", "quarantined edge"),
         MeasureKind::RevokeRelay => ("revoke", "relay"),
         MeasureKind::RevokeOperator => ("revoke", "operator"),
         MeasureKind::Unspecified => ("do something unknown to", "subject"),

@@ -29,7 +29,7 @@ impl Directory {
                 *before = Time(measure.before).max(*before);
                 return None;
             }
-            RevokeRelay | RevokeOperator | Unspecified => return None,
+            DiscardQuarantine | RevokeRelay | RevokeOperator | Unspecified => return None,
         };
         let restriction = self.restriction_mut(item, subject);
         match measure.kind() {
