@@ -84,6 +84,8 @@ class Identity:
     def verified(self, kind: str, item: signed.Signed) -> bytes:
         if item.signer not in self.signers:
             raise Invalid(f"a {kind} of unknown signer {item.signer}")
+        if item.signer < self.bulletin.oldest_signer:
+            raise Invalid(f"a {kind} of retired signer {item.signer}")
         self.network.verify(self.signers[item.signer], kind, item.payload, item.signature)
         return item.payload
 
@@ -102,7 +104,9 @@ class Identity:
             self.signers[signer.epoch] = signer.key
         if welcome.HasField("bulletin"):
             bulletin = signed.Bulletin.FromString(self.verified("bulletin", welcome.bulletin))
-            self.bulletin = max(self.bulletin, bulletin, key=lambda each: each.number)
+            if bulletin.oldest_signer > welcome.bulletin.signer:
+                raise Invalid("a bulletin that retires its own signer")
+            self.bulletin = max(self.bulletin, bulletin, key=lambda each: (each.oldest_signer, each.number))
         if not welcome.HasField("lease"):
             return False
         checkpoint = self._open_lease(welcome.lease, server_key)
@@ -110,8 +114,8 @@ class Identity:
         return welcome.time_late - checkpoint.time_late <= LEASE_FRESH_MS
 
     def _open_lease(self, lease: signed.Lease, server_key: bytes) -> signed.Checkpoint:
-        if server_key in self.bulletin.revoked_relay_keys or lease.checkpoint.signer < self.bulletin.oldest_signer:
-            raise Invalid("a revoked relay or a retired signer")
+        if server_key in self.bulletin.revoked_relay_keys:
+            raise Invalid("a revoked relay")
         checkpoint = signed.Checkpoint.FromString(self.verified("checkpoint", lease.checkpoint))
         node = sha256(b"\0" + server_key + lease.boot + lease.nonce)
         for level, sibling in enumerate(lease.path):

@@ -16,11 +16,9 @@ pub(crate) fn show_the_way(
     frame: Bytes,
 ) {
     let partition = match pb::FromDevice::decode(frame).ok().and_then(|frame| frame.kind) {
-        Some(pb::from_device::Kind::Hello(hello)) => hello
-            .card
-            .and_then(|card| state.keys.ring().open::<pb::DeviceCard>(&card).ok())
-            .filter(|card| card.signing_key == peer.0[..])
-            .map(|card| card.partition),
+        Some(pb::from_device::Kind::Hello(hello)) => {
+            hello.card.and_then(|card| state.keys.ring().way_for(&card, peer))
+        }
         Some(pb::from_device::Kind::Join(join)) => {
             let enrolment = join.enrolment.and_then(|signed| pb::Enrolment::unverified(&signed).ok());
             let id = enrolment.and_then(|enrolment| DeviceId::parse(&enrolment.subject).ok());

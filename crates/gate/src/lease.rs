@@ -49,7 +49,7 @@ impl Renewal {
             return Err(LeaseError::OtherNonce);
         }
         let checkpoint = merkle::open_lease(&proof, relay_key, keys)?;
-        Ok(Lease { proof, checkpoint, drawn_at: self.drawn_at, received_at: now })
+        Ok(Lease { proof, checkpoint, drawn_at: self.drawn_at, received_at: now, is_void: false })
     }
 }
 
@@ -59,6 +59,7 @@ pub struct Lease {
     checkpoint: pb::Checkpoint,
     drawn_at: BootTime,
     received_at: BootTime,
+    is_void: bool,
 }
 
 impl Lease {
@@ -76,7 +77,12 @@ impl Lease {
 
     /// From here on nothing is released, and every connection must be fenced.
     pub fn stale_at(&self) -> BootTime {
-        self.drawn_at + LEASE_FENCE_AGE
+        if self.is_void { self.drawn_at } else { self.drawn_at + LEASE_FENCE_AGE }
+    }
+
+    /// The same lease, stale from its start: for one whose signing key turns out to be retired.
+    pub fn voided(&self) -> Self {
+        Self { proof: self.proof.clone(), checkpoint: self.checkpoint.clone(), is_void: true, ..*self }
     }
 
     /// The deadline for the dead-man timer, with bytes on their way out that expire at `exposed_until`.

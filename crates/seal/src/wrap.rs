@@ -1,4 +1,4 @@
-use aws_lc_rs::agreement::{PrivateKey, X25519};
+use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use postern_wire::{Entropy, Header, NetworkId, WRAPPED_KEY_BYTES};
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_256 as HPKE;
 use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
@@ -52,6 +52,12 @@ impl SealingKey {
 impl SealingPublicKey {
     pub fn parse(bytes: &[u8]) -> Result<Self, SealError> {
         bytes.try_into().map(Self).map_err(|_| SealError::BadKey)
+    }
+
+    /// A key of small order gives every sender the same secret, so nothing can be sealed to it.
+    pub fn is_strong(&self) -> bool {
+        let probe = PrivateKey::from_private_key(&X25519, &[1; 32]).expect("any 32 bytes are a key");
+        agree(&probe, UnparsedPublicKey::new(&X25519, &self.0), (), |_| Ok(())).is_ok()
     }
 
     /// HPKE draws its ephemeral key from the operating system, so these bytes differ between two runs

@@ -9,6 +9,8 @@ pub enum WireError {
     BadSignature(&'static str),
     #[error("signed with key epoch {0}, which is not known here")]
     UnknownSigner(u32),
+    #[error("signed with key epoch {0}, which is retired")]
+    RetiredSigner(u32),
     #[error("undecodable message: {0}")]
     Protobuf(#[from] prost::DecodeError),
 }

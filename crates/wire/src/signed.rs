@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message;
 
-use crate::{NetworkId, PublicKey, SigningKey, WireError, pb};
+use crate::{NetworkId, Partition, PublicKey, SigningKey, WireError, pb};
 
 /// What is signed. The kind and the network keep a signature from serving another purpose.
 pub(crate) fn signing_input(kind: &str, network: NetworkId, parts: &[&[u8]]) -> Vec<u8> {
@@ -56,17 +56,20 @@ signable!(
     Enrolment = "enrolment"
 );
 
-/// The pinned root key, and the authority's signing keys that it has certified.
+/// The pinned root key, the authority's signing keys that it has certified, and which of those are retired.
+///
+/// It gives no signing key out, so [`Self::open`] is the only way to check the authority's signature.
 #[derive(Debug, Clone)]
 pub struct KeyRing {
     root: PublicKey,
     network: NetworkId,
     signers: BTreeMap<u32, (PublicKey, pb::Signed)>,
+    oldest_signer: u32,
 }
 
 impl KeyRing {
     pub fn new(root: PublicKey) -> Self {
-        Self { root, network: root.network(), signers: BTreeMap::new() }
+        Self { root, network: root.network(), signers: BTreeMap::new(), oldest_signer: 1 }
     }
 
     pub fn root(&self) -> PublicKey {
@@ -96,9 +99,96 @@ impl KeyRing {
         self.signers.iter().filter(|(known, _)| **known > epoch).map(|(_, (_, card))| card.clone()).collect()
     }
 
-    /// Checks that the authority signed it.
+    /// Keys with a lower epoch are retired.
+    pub fn oldest_signer(&self) -> u32 {
+        self.oldest_signer
+    }
+
+    pub fn is_retired(&self, epoch: u32) -> bool {
+        epoch < self.oldest_signer
+    }
+
+    /// For a retirement that was verified before it was stored. None is ever undone.
+    pub fn retire_before(&mut self, epoch: u32) {
+        self.oldest_signer = self.oldest_signer.max(epoch);
+    }
+
+    /// Returns the bulletin if it supersedes the `held` one, and retires the keys that it names.
+    ///
+    /// A leaked key can neither retire its successors nor outbid their bulletins with a high number.
+    pub fn take_bulletin(
+        &mut self,
+        signed: &pb::Signed,
+        held: &pb::Bulletin,
+    ) -> Result<Option<pb::Bulletin>, WireError> {
+        let bulletin: pb::Bulletin = self.open(signed)?;
+        if bulletin.oldest_signer > signed.signer {
+            return Err(WireError::RetiredSigner(signed.signer));
+        }
+        self.retire_before(bulletin.oldest_signer);
+        let rank = |bulletin: &pb::Bulletin| (bulletin.oldest_signer.max(1), bulletin.number);
+        Ok((rank(&bulletin) > rank(held)).then_some(bulletin))
+    }
+
+    /// Checks that the authority signed it, with a key that is not retired.
     pub fn open<T: Signable>(&self, signed: &pb::Signed) -> Result<T, WireError> {
         let (key, _) = self.signers.get(&signed.signer).ok_or(WireError::UnknownSigner(signed.signer))?;
-        T::verify(signed, self.network, key)
+        let opened = T::verify(signed, self.network, key)?;
+        if self.is_retired(signed.signer) { Err(WireError::RetiredSigner(signed.signer)) } else { Ok(opened) }
+    }
+
+    /// The partition whose custodians a device is sent to. A phone may hold a card from before a retirement, so
+    /// such a card still gets directions, which are public. It proves nothing else.
+    pub fn way_for(&self, signed: &pb::Signed, holder: PublicKey) -> Option<Partition> {
+        let card = match self.open::<pb::DeviceCard>(signed) {
+            Err(WireError::RetiredSigner(_)) => Signable::unverified(signed),
+            opened => opened,
+        };
+        card.ok().filter(|card| card.signing_key == holder.0[..]).map(|card| card.partition)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(epoch: u32) -> SigningKey {
+        SigningKey::from_seed([epoch as u8; 32])
+    }
+
+    fn signed(epoch: u32, paper: &impl Signable) -> pb::Signed {
+        paper.sign(key(0).public().network(), epoch, &key(epoch))
+    }
+
+    fn ring() -> KeyRing {
+        let mut ring = KeyRing::new(key(0).public());
+        for epoch in [1, 2] {
+            ring.add_signer(&signed(0, &pb::SignerCard { epoch, key: key(epoch).public().to_bytes() }))
+                .unwrap();
+        }
+        ring
+    }
+
+    fn bulletin(number: u64, oldest_signer: u32) -> pb::Bulletin {
+        pb::Bulletin { number, oldest_signer, ..Default::default() }
+    }
+
+    #[test]
+    fn nothing_opens_under_a_retired_key() {
+        let (mut ring, grant) = (ring(), pb::Grant::default());
+        assert!(ring.open::<pb::Grant>(&signed(1, &grant)).is_ok());
+        ring.take_bulletin(&signed(2, &bulletin(5, 2)), &bulletin(1, 1)).unwrap();
+        assert_eq!(ring.open::<pb::Grant>(&signed(1, &grant)), Err(WireError::RetiredSigner(1)));
+        assert!(ring.take_bulletin(&signed(1, &bulletin(6, 1)), &bulletin(5, 2)).is_err());
+        assert!(ring.open::<pb::Grant>(&signed(2, &grant)).is_ok());
+    }
+
+    #[test]
+    fn a_leaked_key_cannot_keep_its_retirement_out() {
+        let mut ring = ring();
+        assert!(ring.take_bulletin(&signed(1, &bulletin(2, 9)), &bulletin(1, 1)).is_err());
+        let outbidding = bulletin(u64::MAX, 1);
+        assert_eq!(ring.take_bulletin(&signed(2, &bulletin(5, 2)), &outbidding), Ok(Some(bulletin(5, 2))));
+        assert_eq!(ring.take_bulletin(&signed(2, &bulletin(6, 1)), &bulletin(5, 2)), Ok(None));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use postern_seal::SealingPublicKey;
 use postern_wire::pb::Reason;
 use postern_wire::pb::feed_reply::Kind;
 use postern_wire::{BootTime, DeviceId, LinkId, SUITE, Signable, Time, pb};
@@ -11,7 +12,7 @@ use super::proposer::{Proposer, Ticket};
 use super::{FOLLOW_WAIT, Turn};
 use crate::state::{Change, DeviceIndex, DeviceKeys, State};
 
-/// Each takes about 60 µs of key derivation and signature checking.
+/// Each takes about 100 µs of key derivation and checking.
 const CHECKS_A_POLL: usize = 64;
 const QUEUE_MAX: usize = 100_000;
 const ENROLMENT_BYTES_MAX: usize = 1_024;
@@ -105,6 +106,7 @@ fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex,
         None => {
             time < device.invite_expiry
                 && state.keys.enrolled_key(signed, id.0, device.invite_expiry).is_some()
+                && SealingPublicKey(keys.sealing).is_strong()
         }
     };
     if is_allowed { Ok((index, keys)) } else { Err(Reason::InviteRefused) }

@@ -34,6 +34,21 @@ fn an_invite_enrols_one_key_once() {
 }
 
 #[test]
+fn a_sealing_key_of_small_order_is_refused_and_leaves_the_invite_open() {
+    use postern_wire::{Signable, pb::Enrolment};
+    let mut rig = Rig::new(1);
+    let (text, key) = (rig.add_devices("m", &["a"]).remove(0).invite, rig.new_key());
+    let (sound, invite_key) = (enrolment(&text, key), pb::Invite::from_text(&text).unwrap().key().unwrap());
+    for first in [0, 1] {
+        let sealing_key = [&[first][..], &[0; 31]].concat().into();
+        let weak = Enrolment { sealing_key, ..Enrolment::unverified(&sound).unwrap() };
+        let weak = weak.sign(rig.root.public().network(), 0, &invite_key);
+        assert_eq!(rig.join(weak), Err(Reason::InviteRefused));
+    }
+    rig.join(sound).unwrap();
+}
+
+#[test]
 fn expired_replaced_and_revoked_invites_are_refused() {
     let mut rig = Rig::new(1);
     let add =
