@@ -10,12 +10,11 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
 use postern_authority::Contact;
-use postern_wire::{BootTime, PublicKey};
+use postern_wire::{BootTime, PublicKey, Time};
 use tokio::time::{sleep, timeout};
 
 use crate::Error;
 use crate::audience::Rivalry;
-use crate::host::wall_clock;
 use crate::node::Node;
 use crate::rpc::{Standing, probe};
 use crate::types::{LogId, Raft, Vote, node_id};
@@ -167,7 +166,7 @@ fn longest_log(answers: &[Standing]) -> Option<LogId> {
 }
 
 async fn ask_all(node: &Node) -> Result<Round, Error> {
-    let (key, now, reading) = (node.key, BootTime::now(), wall_clock());
+    let (key, now, reading) = (node.key, BootTime::now(), Time::wall_clock());
     node.host.run(move |host| host.logic.wall_clock(key, reading, now, BootTime::now()));
 
     let peers: Vec<_> = node.roster().all().filter(|peer| peer.key != node.key).cloned().collect();

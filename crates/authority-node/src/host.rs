@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc as std_mpsc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use postern_admin::NodeRequest;
 use postern_authority::{Authority, Command};
 use postern_net::{Reactor, Waker};
-use postern_wire::{BootTime, LinkId, Time};
+use postern_wire::{BootTime, LinkId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::audience::Audience;
@@ -123,8 +123,4 @@ impl Handle {
         self.run(|host| drop(reply.send(task(host))));
         answer.await.map_err(|_| io::Error::other("the network thread has ended"))
     }
-}
-
-pub(crate) fn wall_clock() -> Time {
-    Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

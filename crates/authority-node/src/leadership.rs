@@ -9,12 +9,11 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
 use openraft::{Instant, RaftMetrics};
 use postern_authority::{Command, Contact};
-use postern_wire::BootTime;
+use postern_wire::{BootTime, Time};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{sleep, timeout};
 
 use crate::Error;
-use crate::host::wall_clock;
 use crate::node::{ELECTION_TIMEOUT_MAX, Node};
 use crate::types::{Proposal, Raft, Types, Vote, read_metrics};
 
@@ -83,7 +82,7 @@ async fn reign(node: &Node, raft: &Raft, vote: Vote, proposals: &mut UnboundedRe
     tracing::info!(term = term.count(), "leading");
     node.host.run(move |host| {
         let asked = BootTime::now();
-        host.logic.wall_clock(key, wall_clock(), asked, BootTime::now());
+        host.logic.wall_clock(key, Time::wall_clock(), asked, BootTime::now());
         host.logic.leading(BootTime::now(), term.count());
     });
 

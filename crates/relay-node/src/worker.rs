@@ -10,7 +10,7 @@ use postern_net::Reactor;
 use postern_relay::{DeadMan, Relay};
 use postern_store::{FileDisk, ThreadHooks};
 use postern_sys::KillTimer;
-use postern_wire::{BootTime, Entropy, Service};
+use postern_wire::{BootTime, Entropy, Service, Time};
 
 use crate::folder::Folder;
 use crate::{metrics, supervisor};
@@ -55,6 +55,7 @@ fn serve(mut reactor: Reactor, relay: &mut Relay, monitor: &Monitor) -> Result<(
     let started = BootTime::now();
     let (mut due, mut metrics_due) = (started, started);
     loop {
+        relay.read_wall_clock(Time::wall_clock(), BootTime::now());
         due = reactor.turn(relay, due.min(metrics_due))?;
         check(relay)?;
         let now = BootTime::now();

@@ -41,6 +41,13 @@ impl Sub for BootTime {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
+impl Time {
+    /// For I/O shells. It may be wrong by any amount.
+    pub fn wall_clock() -> Self {
+        Self(0) + std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
 

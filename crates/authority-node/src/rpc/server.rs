@@ -5,12 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use openraft::raft::{AppendEntriesRequest, AppendError};
-use postern_wire::{BootTime, Network};
+use postern_wire::{BootTime, Network, Time};
 use tokio::task::block_in_place;
 
 use super::{Caller, Request, Response, Standing, encode};
 use crate::admission::Stage;
-use crate::host::wall_clock;
 use crate::node::Node;
 use crate::storage::write_record;
 use crate::types::{LogId, Raft, Snapshot, Types, Vote, node_id, read_metrics};
@@ -79,7 +78,7 @@ impl Session<'_> {
             yours: log.remembered(self.caller),
             roster: self.node.roster(),
             was_in_use: self.node.was_in_use(),
-            wall_clock: wall_clock(),
+            wall_clock: Time::wall_clock(),
             kept_time,
             audience,
         })

@@ -1,6 +1,7 @@
 //! Authority time: bounds that monotonic clocks carry forward. Wall clocks only choose a rate for them,
 //! within the drift that a monotonic clock may have.
 
+mod gap;
 mod readings;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use postern_wire::{BootTime, Time, TimeBounds};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use gap::{RelayWalls, WALLS_APART_MAX};
 pub use readings::KeptTime;
 use readings::median;
 pub(crate) use readings::{Reading, Readings};
@@ -22,6 +24,9 @@ const UNANIMITY: Duration = Duration::from_secs(1);
 /// Wall clocks that are nearer than this are caught up with in minutes, and are not worth a warning.
 const DOUBT_MIN: Duration = Duration::from_secs(5);
 
+/// Bundles are deleted across a gap of this length on the word of wall clocks alone.
+const UNATTENDED_GAP_MAX: Duration = Duration::from_secs(3600);
+
 /// What the late bound rests on, until it has agreed with the wall clocks. Each doubtful footing has a
 /// caution, which goes on top of the bound for as long as wall clocks give reason for it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -32,7 +37,7 @@ enum Footing {
     Hellos {
         caution: Duration,
     },
-    /// Wall clocks alone, after a gap. A later time that most of them show raises it for good.
+    /// Wall clocks alone, after a long gap. A later time that most of them show raises it for good.
     Guess {
         caution: Duration,
     },
@@ -75,12 +80,13 @@ impl Clock {
     }
 
     /// A new leader's clock. A node that has `kept` the time, or relays that have kept running, span the
-    /// gap since the `logged` time. Without them it is `None` until the `wall` clocks say how late it may be.
+    /// gap since the `logged` time. Without them it is `None` until the relays' wall clocks bear out
+    /// the nodes' `wall` clocks, which gives the `witnessed` time.
     pub(crate) fn resume(
         logged: TimeBounds,
         kept: Option<KeptTime>,
         relays: &[Reading],
-        wall: Option<TimeBounds>,
+        (wall, witnessed): (Option<TimeBounds>, Option<TimeBounds>),
         now: BootTime,
     ) -> Option<Self> {
         let relays = median(relays.iter().map(|reading| reading.at(now)));
@@ -101,7 +107,13 @@ impl Clock {
             }
             (None, Some(relays)) => (relays, Footing::Hellos { caution: Duration::ZERO }),
             (None, None) if logged == TimeBounds::default() => (wall?, Footing::Firm),
-            (None, None) => wall.map(|_| (logged, Footing::Guess { caution: Duration::ZERO }))?,
+            (None, None) => match witnessed.filter(|time| time.late >= logged.early)? {
+                time if time.early - logged.early <= UNATTENDED_GAP_MAX => (time, Footing::Firm),
+                time => (
+                    TimeBounds { late: time.late.max(logged.late), ..logged },
+                    Footing::Guess { caution: Duration::ZERO },
+                ),
+            },
         };
         let bounds =
             TimeBounds { early: bounds.early.max(logged.early), late: bounds.late.max(logged.early) };

@@ -29,6 +29,11 @@ impl Reading {
         Self { bounds, asked: now, at: now }
     }
 
+    pub(super) fn of_wall(reading: Time, asked: BootTime, now: BootTime) -> Self {
+        let early = Time(reading.0.saturating_sub(WALL_ERROR.as_millis() as u64));
+        Self { bounds: TimeBounds { early, late: reading + WALL_ERROR }, asked, at: now }
+    }
+
     /// The Hello may have waited in a socket ever since `listening`, if this process was frozen.
     pub(crate) fn from_relay(bounds: TimeBounds, listening: BootTime, now: BootTime) -> Self {
         Self { bounds: TimeBounds { late: bounds.late + HELLO_AGE_MAX, ..bounds }, asked: listening, at: now }
@@ -65,9 +70,7 @@ pub(crate) struct Readings {
 
 impl Readings {
     pub(crate) fn record_wall(&mut self, node: PublicKey, reading: Time, asked: BootTime, now: BootTime) {
-        let early = Time(reading.0.saturating_sub(WALL_ERROR.as_millis() as u64));
-        let bounds = TimeBounds { early, late: reading + WALL_ERROR };
-        self.walls.insert(node, Reading { bounds, asked, at: now });
+        self.walls.insert(node, Reading::of_wall(reading, asked, now));
     }
 
     /// A leader's word replaces what is kept, since an operator may have set the time.

@@ -29,7 +29,7 @@ fn run(clock: &mut Clock, wall: u64, seconds: std::ops::RangeInclusive<u64>) {
 }
 
 fn after_a_gap(wall: u64) -> Clock {
-    Clock::resume(around(NOON), None, &[], Some(around(wall)), second(0)).unwrap()
+    Clock::resume(around(NOON), None, &[], (Some(around(wall)), Some(around(wall))), second(0)).unwrap()
 }
 
 fn walls(times: [u64; 3]) -> Readings {
@@ -99,33 +99,30 @@ fn mended_wall_clocks_take_back_at_once_what_the_drift_allowance_added() {
 }
 
 #[test]
-fn after_a_gap_only_the_late_bound_jumps_and_the_early_one_slews() {
-    let wall = NOON + 10_000;
+fn after_a_long_gap_only_the_late_bound_jumps_and_the_early_one_slews() {
+    let wall = NOON + 4_000_000;
     let mut clock = after_a_gap(wall);
     let bounds = clock.at(second(0));
     assert!(bounds.early.0 <= NOON && bounds.late.0 >= wall);
     assert!(clock.doubt(second(0)).is_some());
-    run(&mut clock, wall, 1..=1_010);
-    assert_holds(clock.at(second(1_010)), wall + 1_010_000, 210);
-    assert_eq!(clock.doubt(second(1010)), None);
+    run(&mut clock, wall, 1..=404_000);
+    assert_holds(clock.at(second(404_000)), wall + 404_000_000, 210);
+    assert_eq!(clock.doubt(second(404_000)), None);
 }
 
 #[test]
 fn a_guess_by_wall_clocks_that_were_behind_is_raised_when_they_are_mended() {
-    for wall in [NOON - DAY, NOON + 60_000] {
-        let mut clock = after_a_gap(wall);
-        run(&mut clock, NOON + DAY, 1..=1);
-        assert_holds(clock.at(second(1)), NOON + DAY + 1_000, DAY + 300);
-    }
+    let mut clock = after_a_gap(NOON + DAY / 2);
+    run(&mut clock, NOON + DAY, 1..=1);
+    assert_holds(clock.at(second(1)), NOON + DAY + 1_000, DAY + 300);
 }
 
 #[test]
-fn after_a_gap_one_clock_that_is_ahead_counts_only_until_it_is_outvoted() {
-    let two = between(NOON, NOON + DAY);
-    let mut clock = Clock::resume(around(NOON), None, &[], Some(two), second(0)).unwrap();
-    assert!(clock.at(second(0)).late >= two.late);
-    run(&mut clock, NOON, 1..=1);
-    assert_holds(clock.at(second(1)), NOON + 1_000, 1_200);
+fn after_a_gap_two_wall_clocks_that_differ_name_no_time() {
+    let (two, mut relays) = (between(NOON, NOON + DAY), RelayWalls::default());
+    relays.record(Default::default(), Time(NOON), second(0));
+    let witnessed = relays.agreed_with(two, |counts| counts(Default::default()), second(0));
+    assert!(Clock::resume(around(NOON), None, &[], (Some(two), witnessed), second(0)).is_none());
 }
 
 #[test]
@@ -150,7 +147,7 @@ fn wide_bounds_call_for_an_operator_even_if_the_wall_clocks_are_as_far_apart() {
 fn running_relays_span_a_gap_of_any_length() {
     let relays = [Reading::from_relay(around(NOON + DAY), second(0), second(0))];
     for wall in [NOON, NOON + DAY, NOON + DAY + 2_000, NOON + 2 * DAY] {
-        let mut clock = Clock::resume(around(NOON), None, &relays, None, second(0)).unwrap();
+        let mut clock = Clock::resume(around(NOON), None, &relays, (None, None), second(0)).unwrap();
         run(&mut clock, wall, 0..=0);
         assert_holds(clock.at(second(0)), NOON + DAY, 3_300);
     }
@@ -161,7 +158,7 @@ fn an_old_hello_never_makes_the_late_bound_too_early() {
     // It waited for a frozen leader, or it was held up on its way.
     for listening in [second(0), second(16)] {
         let relays = [Reading::from_relay(around(NOON), listening, second(16))];
-        let mut clock = Clock::resume(around(NOON), None, &relays, None, second(16)).unwrap();
+        let mut clock = Clock::resume(around(NOON), None, &relays, (None, None), second(16)).unwrap();
         run(&mut clock, NOON, 16..=16);
         assert_holds(clock.at(second(16)), NOON + 16_000, 19_500);
     }
@@ -173,7 +170,8 @@ fn a_nodes_own_monotonic_clock_spans_its_freeze() {
     readings.keep(Clock::set(around(NOON), second(0)).to_keep(second(0)), second(0), second(0));
     let waited = [Reading::from_relay(around(NOON), second(0), second(90))];
     for relays in [&waited[..], &[]] {
-        let clock = Clock::resume(around(NOON), readings.kept(second(90)), relays, None, second(90)).unwrap();
+        let clock =
+            Clock::resume(around(NOON), readings.kept(second(90)), relays, (None, None), second(90)).unwrap();
         assert_holds(clock.at(second(90)), NOON + 90_000, 2_010);
     }
 }
@@ -183,7 +181,8 @@ fn a_hello_that_was_held_up_does_not_lower_a_kept_late_bound() {
     let relays = [Reading::from_relay(around(NOON - 14_000), second(0), second(0))];
     for bounds in [around(NOON), between(NOON - 20_000, NOON + 100)] {
         let kept = Clock::set(bounds, second(0)).to_keep(second(0));
-        let clock = Clock::resume(around(NOON - 20_000), Some(kept), &relays, None, second(0)).unwrap();
+        let clock =
+            Clock::resume(around(NOON - 20_000), Some(kept), &relays, (None, None), second(0)).unwrap();
         assert_holds(clock.at(second(0)), NOON, 14_300);
     }
 }
@@ -193,7 +192,7 @@ fn a_kept_time_from_before_an_operators_step_is_dropped() {
     for time in [NOON + DAY, NOON - DAY] {
         let kept = Clock::set(around(NOON), second(0)).to_keep(second(0));
         let relays = [Reading::from_relay(around(time), second(0), second(0))];
-        let clock = Clock::resume(around(time), Some(kept), &relays, None, second(0)).unwrap();
+        let clock = Clock::resume(around(time), Some(kept), &relays, (None, None), second(0)).unwrap();
         assert_holds(clock.at(second(0)), time, 3_300);
     }
 }

@@ -9,7 +9,7 @@ use postern_wire::{BootTime, KeyRing, Partition, RelayId, RequestId, Signable, T
 
 use super::Turn;
 use super::proposer::{Proposer, Ticket};
-use crate::clock::Reading;
+use crate::clock::{Reading, RelayWalls};
 use crate::format::Proto;
 use crate::state::{Change, State, relay_id};
 
@@ -30,6 +30,7 @@ pub(super) struct Hearing {
     /// Whether each is a witness: a relay with an empty disk is none until it has had a checkpoint.
     heard: BTreeMap<RelayId, bool>,
     clocks: BTreeMap<RelayId, Reading>,
+    pub walls: RelayWalls,
     /// The highest that any witness has seen.
     newest: pb::Checkpoint,
     /// Revocations that the log lacks, by the checkpoint number of the witness that had them.
@@ -124,6 +125,7 @@ impl Hearing {
         (listening, said_at): (BootTime, BootTime),
         ring: &KeyRing,
     ) -> bool {
+        self.walls.record(relay, Time(hello.wall_clock), said_at);
         let checkpoint = checkpoint_in(hello, ring);
         *self.heard.entry(relay).or_default() |= checkpoint.is_some();
         let Some(checkpoint) = checkpoint else { return false };
@@ -139,6 +141,11 @@ impl Hearing {
 
     pub(super) fn witnesses_missing(&self, state: &State) -> usize {
         state.roster.short_of_hearing(&self.heard)
+    }
+
+    /// Then the log may take a revoked operator for a valid one.
+    pub(super) fn has_unadopted_revocations(&self) -> bool {
+        !self.lists.is_empty()
     }
 
     pub(super) fn must_reopen(&self, log: &Proposer) -> bool {

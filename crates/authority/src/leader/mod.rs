@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_admin::NodeRequest;
 use postern_wire::limits::LEASE_WAIT_OUT;
-use postern_wire::{BootTime, Entropy, LinkId, Network, PublicKey, Service, TimeBounds, pb};
+use postern_wire::{BootTime, Entropy, LinkId, Network, PublicKey, RelayId, Service, TimeBounds, pb};
 
 use crate::clock::{Clock, KeptTime, Readings};
 use crate::state::{Change, Entry, State};
@@ -104,6 +104,8 @@ struct Reign {
     hearing: Hearing,
     /// Set once a majority of the witnesses is heard.
     clock: Option<Clock>,
+    /// Whether the hearing lacks nothing but the time.
+    is_time_unknown: bool,
     /// Whether all that this majority knew is in the log.
     is_open: bool,
     applicants: BTreeMap<LinkId, Applicant>,
@@ -130,6 +132,7 @@ impl Leader {
             log: Proposer::begin(now, entropy),
             hearing: Hearing::default(),
             clock: None,
+            is_time_unknown: false,
             is_open: false,
             applicants: BTreeMap::new(),
             leases: Leases::default(),
@@ -210,7 +213,8 @@ impl Leader {
         metrics.signing = reign.is_open && !self.is_stalled(now);
         metrics.relays_connected = reign.leases.connected().len();
         metrics.partitions_short = admin::survey(state, &reign.watch, now).copies.short_of_copies;
-        metrics.time_in_doubt = reign.clock.as_ref().is_some_and(|clock| clock.doubt(now).is_some());
+        metrics.time_in_doubt =
+            reign.is_time_unknown || reign.clock.as_ref().is_some_and(|clock| clock.doubt(now).is_some());
     }
 }
 
@@ -259,18 +263,31 @@ impl Reign {
             || self.hearing.witnesses_missing(turn.state) > 0
             || turn.has_lost_placement()
         {
+            self.is_time_unknown = false;
             return;
         }
         // The relays' Hellos may be old, and one wall clock alone may be behind.
         let (wall, kept) = (turn.agreed_wall(), turn.clocks.kept(turn.now));
         let is_waiting = wall.is_none() && kept.is_none();
         let (logged, relays) = (self.hearing.last_time(turn.state), self.hearing.clocks());
-        let Some(clock) = Clock::resume(logged, kept, &relays, wall, turn.now).filter(|_| !is_waiting) else {
-            return turn.wake_at(turn.now + WALL_CHECK_INTERVAL);
-        };
-        self.hearing.conclude(turn, &mut self.log, clock.at(turn.now).late);
-        self.hearing.adopt(turn, &mut self.log);
-        self.clock = Some(clock);
+        let is_majority = |counts: &dyn Fn(RelayId) -> bool| turn.state.roster.short_of_majority(counts) == 0;
+        let witnessed = wall.and_then(|wall| self.hearing.walls.agreed_with(wall, is_majority, turn.now));
+        match Clock::resume(logged, kept, &relays, (wall, witnessed), turn.now).filter(|_| !is_waiting) {
+            Some(clock) => self.set_clock(turn, clock),
+            None => {
+                self.is_time_unknown = wall.is_some();
+                turn.wake_at(turn.now + WALL_CHECK_INTERVAL);
+            }
+        }
+    }
+
+    /// The first clock of a reign ends its hearing.
+    fn set_clock(&mut self, turn: &mut Turn, clock: Clock) {
+        if self.clock.is_none() {
+            self.hearing.conclude(turn, &mut self.log, clock.at(turn.now).late);
+            self.hearing.adopt(turn, &mut self.log);
+        }
+        (self.clock, self.is_time_unknown) = (Some(clock), false);
     }
 
     fn commit(&mut self, turn: &mut Turn, time: TimeBounds) {

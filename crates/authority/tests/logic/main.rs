@@ -3,6 +3,7 @@
 mod commit;
 mod directory;
 mod operators;
+mod reboot;
 mod relay;
 mod requests;
 mod restore;

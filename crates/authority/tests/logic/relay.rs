@@ -22,6 +22,8 @@ pub(crate) struct Relay {
     pub silent: bool,
     /// Applies revocations, but never says that it has saved them.
     pub disk_stuck: bool,
+    /// Added to its wall clock.
+    pub wall_skew_ms: i64,
     pub refusal: String,
     pub checkpoint: Option<(pb::Signed, pb::Checkpoint)>,
     pub leased_at: Option<BootTime>,
@@ -62,6 +64,7 @@ impl Relay {
             feed_link: None,
             silent: false,
             disk_stuck: false,
+            wall_skew_ms: 0,
             refusal: String::new(),
             checkpoint: None,
             leased_at: None,
@@ -151,6 +154,7 @@ impl Relay {
             signer: self.ring.complete_through(),
             time_early: time.early.0,
             time_late: time.late.0,
+            wall_clock: (crate::rig::EPOCH + now.0).0.saturating_add_signed(self.wall_skew_ms),
             placement_signature: self.placement.clone().unwrap_or_default().0.signature,
         }));
         self.renew(now);

@@ -10,7 +10,7 @@ use postern_wire::*;
 use crate::relay::Relay;
 
 pub(crate) const ZONES: [&str; 3] = ["north", "south", "west"];
-const EPOCH: Time = Time(1_800_000_000_000);
+pub(crate) const EPOCH: Time = Time(1_800_000_000_000);
 /// What a frame or a log entry takes to arrive.
 const HOP: Duration = Duration::from_millis(2);
 

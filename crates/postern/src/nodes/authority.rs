@@ -72,8 +72,12 @@ pub(crate) enum Command {
         #[arg(long)]
         retire_older: bool,
     },
-    /// Accept the nodes' wall clocks after a large step, so that expired bundles are deleted again
-    ConfirmTime,
+    /// Accept the nodes' wall clocks after a large step, or after every machine has rebooted
+    ConfirmTime {
+        /// Act with the root.key that `postern init` made, if a restored authority asks for it
+        #[arg(long, value_name = "FILE")]
+        root_key: Option<PathBuf>,
+    },
 }
 
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
@@ -126,10 +130,12 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             admin.ask::<()>(Request::RotateSigner { signer, retire_older })?;
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
-        Command::ConfirmTime => {
-            context
-                .admin()?
-                .ask::<()>(Request::ConfirmClocks { now: authority_time(jiff::Timestamp::now()) })?;
+        Command::ConfirmTime { root_key } => {
+            let mut admin = context.admin()?;
+            if let Some(path) = root_key {
+                admin.act_as(&read_root(&path, &admin)?);
+            }
+            admin.ask::<()>(Request::ConfirmClocks { now: authority_time(jiff::Timestamp::now()) })?;
             out.result(&json!({"state": "confirmed"}), "The authority now goes by its nodes' wall clocks.")
         }
     }

@@ -1,5 +1,8 @@
 //! P3 and P4: nothing expired is delivered, and a relay that is not sure releases nothing.
 
+use std::time::Duration;
+
+use postern_wire::Time;
 use postern_workload::FaultAction::*;
 
 use crate::support::*;
@@ -54,6 +57,35 @@ fn an_expired_bundle_becomes_a_notice_across_restarts() {
     let (history, _) = story.play(|_| {});
     let sent = history.sent("a");
     assert_eq!(history.between("fill", "restarts").accepted("b").len(), 3);
+    assert_eq!(history.inbox("a", "b"), [&sent[0], "expired:1", &sent[2]]);
+}
+
+#[test]
+fn after_every_machine_has_rebooted_the_time_is_right_with_no_operator() {
+    let story = Story::new(|work| {
+        work.untimed_phase("fill");
+        for valid_s in [600, 10, 600] {
+            work.send_valid_for("a", &["b"], 100, 1, valid_s);
+        }
+        work.phase("outage").fault(Kill, "all").at(15_000).offline(&["b"]);
+        work.phase("return").fault(Start, "all").online(&["b"]).settle(PATIENCE_S);
+        work.untimed_phase("after");
+    });
+    let (history, _) = story.play(|run| {
+        run.play_until("return").unwrap();
+        // All that a reboot does to a dead node is to void its note of the time.
+        for node in run.cluster().nodes() {
+            let _ = std::fs::remove_file(node.data.with_file_name("time.toml"));
+        }
+        run.play_until("after").unwrap();
+        let asked = Time::wall_clock();
+        let status = run.admin().status().unwrap();
+        assert!(
+            asked - status.time.early < Duration::from_secs(5) && status.time.late >= asked,
+            "{status:?}"
+        );
+    });
+    let sent = history.sent("a");
     assert_eq!(history.inbox("a", "b"), [&sent[0], "expired:1", &sent[2]]);
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_gate::Renewal;
 use postern_wire::pb::lease_reply::Kind as Reply;
 use postern_wire::pb::lease_request::Kind as Request;
-use postern_wire::{BootTime, LinkId, Network, PublicKey, Service, WireError, pb};
+use postern_wire::{BootTime, LinkId, Network, PublicKey, Service, Time, WireError, pb};
 
 use super::feed::Feed;
 use crate::Relay;
@@ -29,6 +29,8 @@ pub(crate) struct Uplink {
     attempts: usize,
     leader_hint: Option<pb::Contact>,
     save_checkpoint_at: BootTime,
+    /// The last reading, and when it was taken.
+    wall_clock: Option<(Time, BootTime)>,
     /// The dead-man timer's deadline. While there is one, connections may hold released bytes.
     kill_at: Option<BootTime>,
 }
@@ -71,6 +73,11 @@ impl Uplink {
 }
 
 impl Relay {
+    /// The relay only passes it on to the authority, which needs it after every machine has rebooted.
+    pub fn read_wall_clock(&mut self, reading: Time, now: BootTime) {
+        self.uplink.wall_clock = Some((reading, now));
+    }
+
     /// Once the lease is stale, no connection may hold released bytes. Only then is the timer not needed.
     pub(crate) fn watch_lease(&mut self, net: &mut dyn Network) {
         if self.uplink.kill_at.is_some() && self.gate.lease().is_none_or(|lease| self.now >= lease.stale_at())
@@ -164,6 +171,7 @@ impl Relay {
             signer: self.keys.complete_through(),
             time_early: time.early.0,
             time_late: time.late.0,
+            wall_clock: self.uplink.wall_clock.map_or(0, |(reading, at)| (reading + (self.now - at)).0),
             placement_signature: self.held_placement().signature,
         }
     }

@@ -96,7 +96,10 @@ impl World {
         let identity = Identity::from_invite(&relay.invite, key).expect("the authority gave a sound invite");
         let (disk, timer) = (Box::new(relay.disk.clone()), Box::new(relay.timer.clone()));
         match Relay::open(identity, disk, Config::tiny(), timer, entropy, now) {
-            Ok(logic) => relay.logic = Some(logic),
+            Ok(logic) => {
+                relay.logic = Some(logic);
+                self.read_relays_wall_clock(host);
+            }
             Err(error) => {
                 tracing::info!(%error, "the relay cannot open its store");
                 trace::count("relay could not open its store");
@@ -105,8 +108,17 @@ impl World {
         }
     }
 
+    fn read_relays_wall_clock(&mut self, host: HostId) {
+        let (clock, now) = (&self.hosts[host].clock, self.now());
+        let (reading, at) = (clock.wall(now), clock.monotonic(now));
+        if let Role::Relay(relay) = &mut self.hosts[host].role {
+            relay.logic.iter_mut().for_each(|logic| logic.read_wall_clock(reading, at));
+        }
+    }
+
     /// Acts on what a relay's turn did to its disk and its timer.
     pub(crate) fn tend_relay(&mut self, host: HostId) {
+        self.read_relays_wall_clock(host);
         let Role::Relay(relay) = &mut self.hosts[host].role else { return };
         if relay.logic.as_ref().is_some_and(|logic| logic.failure().is_some()) {
             trace::count("relay exited after a disk failure");

@@ -229,6 +229,7 @@ fn must_wait(request: &Request, turn: &Turn, reign: &Reign) -> bool {
     match request {
         Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) => false,
         Request::WriteOff(write_off) if write_off.preview || write_off.root_order.is_some() => false,
+        Request::ConfirmClocks { .. } => !reign.is_open && !reign.is_time_unknown,
         // These need no cards or grants, and a seized relay must not hold them up with a long answer.
         Request::RevokeRelay { .. } | Request::RevocationStatus { .. } => !reign.is_open,
         _ => !reign.is_open || !reign.hearing.knows_directory(turn.state, &reign.log),

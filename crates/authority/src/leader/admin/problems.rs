@@ -21,7 +21,7 @@ pub(super) fn argument(name: &str) -> String {
 
 pub(super) fn network_problems(desk: &Desk, survey: &Survey) -> Vec<Problem> {
     let (state, reign, now) = (desk.state(), &*desk.reign, desk.turn.now);
-    let (roster, copies, mut problems) = (&state.roster, survey.copies, Vec::new());
+    let (roster, copies, mut problems) = (&state.roster, survey.copies, Vec::from_iter(time_problem(desk)));
     let missing = if reign.is_open {
         roster.short_of_majority(|relay| reign.watch.is_up(relay, now))
     } else {
@@ -66,13 +66,6 @@ pub(super) fn network_problems(desk: &Desk, survey: &Survey) -> Vec<Problem> {
         );
         problems.push(problem("revocation_pending", message, None));
     }
-    if let Some(apart) = reign.clock.as_ref().and_then(|clock| clock.doubt(desk.turn.now)) {
-        let message = format!(
-            "the authority nodes' wall clocks are {} s from authority time, so bundles near their expiry wait; set them right, or confirm that they are",
-            apart.as_secs()
-        );
-        problems.push(problem("time_step", message, "postern authority confirm-time".to_owned()));
-    }
     if state.keys.epoch() < roster.oldest_signer {
         let message = "the restored signing key is retired, so relays refuse its checkpoints";
         problems.push(problem(
@@ -82,6 +75,19 @@ pub(super) fn network_problems(desk: &Desk, survey: &Survey) -> Vec<Problem> {
         ));
     }
     problems
+}
+
+fn time_problem(desk: &Desk) -> Option<Problem> {
+    let mend = "postern authority confirm-time".to_owned();
+    if desk.reign.is_time_unknown {
+        let message = "every machine has rebooted, and the authority's wall clocks and most relays' do not agree on the time, so nothing is accepted or delivered; start the other relays, set the clocks right, or confirm that the authority's are";
+        return Some(problem("time_unknown", message, mend));
+    }
+    let apart = desk.reign.clock.as_ref()?.doubt(desk.turn.now)?.as_secs();
+    let message = format!(
+        "the authority nodes' wall clocks are {apart} s from authority time, so bundles near their expiry wait; set them right, or confirm that they are"
+    );
+    Some(problem("time_step", message, mend))
 }
 
 pub(super) fn relay_problem(desk: &Desk, survey: &Survey, relay: &RelayInfo) -> Option<Problem> {

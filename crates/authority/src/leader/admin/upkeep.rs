@@ -7,10 +7,9 @@ use postern_wire::{Time, TimeBounds};
 
 use super::check;
 use super::desk::{Desk, Outcome, done};
-use crate::clock::Clock;
-use crate::state::Change;
+use crate::clock::{Clock, WALLS_APART_MAX};
+use crate::state::{Change, ROOT_OPERATOR};
 
-const WALLS_APART_MAX: Duration = Duration::from_secs(5);
 /// Between the nodes' clocks and the operator's, whose request may have been retried for a while.
 const OPERATOR_APART_MAX: Duration = Duration::from_secs(60);
 
@@ -38,6 +37,10 @@ pub(super) fn rotate_signer(desk: &mut Desk, signer: NewSigner, retire_older: bo
 }
 
 pub(super) fn confirm_time(desk: &mut Desk, own: Time) -> Outcome {
+    if desk.reign.hearing.has_unadopted_revocations() && desk.operator != ROOT_OPERATOR {
+        let message = "the authority was restored and cannot yet tell which operators are revoked; set the relays' clocks right, or add --root-key FILE";
+        return Err(check::refused(message));
+    }
     let unread =
         || Error::new(ErrorKind::Unavailable, "too few authority nodes' clocks can be read just now");
     let wall = desk.turn.agreed_wall().ok_or_else(unread)?;
@@ -55,6 +58,6 @@ pub(super) fn confirm_time(desk: &mut Desk, own: Time) -> Outcome {
     let time = TimeBounds { early: wall.early.min(own), late: wall.late.max(own) };
     let step = (i128::from(time.early.0) - i128::from(desk.time().early.0)) / 1000;
     let audit = desk.audit("authority confirm-time", format!("a step of {step} s"));
-    desk.reign.clock = Some(Clock::set(time, desk.turn.now));
+    desk.reign.set_clock(desk.turn, Clock::set(time, desk.turn.now));
     desk.log(vec![audit], |_| done(Response::Done))
 }

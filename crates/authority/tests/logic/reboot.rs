@@ -1,0 +1,102 @@
+//! Every machine has rebooted, so only wall clocks can say how long that took.
+
+use std::time::Duration;
+
+use postern_admin::*;
+
+use crate::rig::{Rig, seconds};
+
+const MINUTE_MS: i64 = 60_000;
+
+/// Of six relays, the first `wrong_relays` and the authority's nodes come back that far from the true time.
+fn reboot(outage: Duration, authority_skew_ms: i64, (wrong_relays, relay_skew_ms): (usize, i64)) -> Rig {
+    let mut rig = Rig::new(2);
+    let backup = rig.backup();
+    rig.now = rig.now + outage;
+    rig.wall_skew_ms = authority_skew_ms;
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    rig.relays.iter_mut().take(wrong_relays).for_each(|relay| relay.wall_skew_ms = relay_skew_ms);
+    rig.take_over(Some(&backup));
+    rig.run(seconds(2));
+    rig
+}
+
+#[track_caller]
+fn assert_serves_by_the_true_time(rig: &mut Rig) {
+    let (status, now) = (rig.status(), rig.true_time());
+    assert!(rig.relays.iter().all(|relay| relay.leased_at.is_some()));
+    assert!((status.time.early..=status.time.late).contains(&now), "{:?} misses {now:?}", status.time);
+    assert!(status.time.late - status.time.early < seconds(1), "{:?}", status.time);
+    assert!(status.problems.iter().all(|problem| !problem.code.starts_with("time")));
+}
+
+#[track_caller]
+fn assert_asks_first_for_a_confirmation(rig: &mut Rig) {
+    let first = rig.status().problems.remove(0);
+    assert_eq!(first.mend.as_deref(), Some("postern authority confirm-time"), "{first:?}");
+}
+
+fn confirm(rig: &mut Rig) -> Result<Response, Error> {
+    let answer = rig.ask(Request::ConfirmClocks { now: rig.true_time() });
+    rig.run(seconds(2));
+    answer
+}
+
+#[test]
+fn wall_clocks_that_agree_on_a_gap_of_up_to_an_hour_need_no_operator() {
+    for outage in [45, 3_590] {
+        for wrong_relays in [(0, 0), (2, 600 * MINUTE_MS), (2, -MINUTE_MS), (2, 3_000)] {
+            assert_serves_by_the_true_time(&mut reboot(seconds(outage), 0, wrong_relays));
+        }
+    }
+}
+
+#[test]
+fn after_a_longer_gap_nothing_is_deleted_until_it_is_confirmed() {
+    let mut rig = reboot(seconds(3_700), 0, (0, 0));
+    let time = rig.status().time;
+    assert!(time.late >= rig.true_time() && rig.true_time() - time.early > seconds(3_690));
+    assert_asks_first_for_a_confirmation(&mut rig);
+    assert_eq!(confirm(&mut rig), Ok(Response::Done));
+    assert_serves_by_the_true_time(&mut rig);
+}
+
+#[test]
+fn the_authoritys_wrong_wall_clocks_open_no_relay_even_with_half_of_the_relays() {
+    for skew_ms in [-10 * MINUTE_MS, -10_000, 10_000, 10 * MINUTE_MS] {
+        let mut rig = reboot(seconds(1_200), skew_ms, (3, skew_ms));
+        assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+        assert_asks_first_for_a_confirmation(&mut rig);
+        rig.wall_skew_ms = 0;
+        assert_eq!(confirm(&mut rig), Ok(Response::Done));
+        assert_serves_by_the_true_time(&mut rig);
+    }
+}
+
+#[test]
+fn relays_wrong_wall_clocks_open_no_relay_until_the_time_is_confirmed() {
+    for skew_ms in [-10 * MINUTE_MS, 10 * MINUTE_MS] {
+        let mut rig = reboot(seconds(1_200), 0, (6, skew_ms));
+        assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+        assert_asks_first_for_a_confirmation(&mut rig);
+        assert_eq!(confirm(&mut rig), Ok(Response::Done));
+        assert_serves_by_the_true_time(&mut rig);
+    }
+}
+
+#[test]
+fn wall_clocks_that_all_went_back_are_not_believed() {
+    let skew_ms = -60 * MINUTE_MS;
+    let mut rig = reboot(seconds(45), skew_ms, (6, skew_ms));
+    assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+    assert_eq!(confirm(&mut rig).unwrap_err().kind, ErrorKind::Refused);
+    assert_asks_first_for_a_confirmation(&mut rig);
+}
+
+#[test]
+fn service_returns_by_itself_once_the_authoritys_wall_clocks_are_mended() {
+    let mut rig = reboot(seconds(45), 10 * MINUTE_MS, (0, 0));
+    rig.wall_skew_ms = 0;
+    rig.run(seconds(2));
+    assert_serves_by_the_true_time(&mut rig);
+}
