@@ -46,7 +46,10 @@ fn serve() -> io::Result<()> {
         reactor.wait(BootTime::now() + PHASE)?;
         while let Some(event) = reactor.next_event() {
             match event {
-                Event::Opened { link, service: Service::Device, .. } => devices.push(link),
+                Event::Opened { link, service, .. } => {
+                    reactor.trust(link);
+                    devices.extend((service == Service::Device).then_some(link));
+                }
                 Event::Frame { frame, .. } if frame.starts_with(&[SCATTER]) => {
                     reactor.send(devices[entropy.below(devices.len() as u64) as usize], &frame);
                 }

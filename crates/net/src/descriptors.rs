@@ -16,8 +16,11 @@ pub(crate) fn raise_descriptor_limit() -> u64 {
 
 /// For a process that will have many connections. Linux doubles its table of descriptors as it fills, and each
 /// time blocks the caller for tens of milliseconds. Using one high number now gets that over with.
-pub fn grow_descriptor_table() {
-    let highest = raise_descriptor_limit().min(TABLE_SIZE_MAX).saturating_sub(1) as RawFd;
+/// Returns the limit on open files.
+pub fn grow_descriptor_table() -> u64 {
+    let limit = raise_descriptor_limit();
+    let highest = limit.min(TABLE_SIZE_MAX).saturating_sub(1) as RawFd;
     // A failure costs only that time.
     let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest);
+    limit
 }

@@ -1,15 +1,19 @@
 //! The start of an outgoing link.
 
-use std::collections::BTreeMap;
-use std::io;
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use mio::net::TcpStream;
-use postern_wire::{PublicKey, Service};
+use postern_wire::{BootTime, PublicKey, Service};
 use socket2::{Domain, Socket, Type};
 
 use crate::Identity;
 use crate::link::READ_BYTES_MAX;
+
+/// How long one address has before the next is tried beside it, as RFC 8305 recommends.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// From an advertised address to the one to dial in its place, for NAT and tunnels.
 pub type Routes = BTreeMap<String, String>;
@@ -44,22 +48,63 @@ impl<'a> Dial<'a> {
     }
 }
 
-/// What a link needs until TCP has connected.
+/// A race between a host's addresses, each with a head start on the next ("happy eyeballs", RFC 8305).
 pub(crate) struct Attempts {
-    pub(crate) untried: std::vec::IntoIter<SocketAddr>,
-    pub(crate) receive_buffer_bytes: Option<usize>,
+    untried: VecDeque<SocketAddr>,
+    racing: Vec<TcpStream>,
+    next_at: BootTime,
+    last_error: Option<io::Error>,
+    receive_buffer_bytes: Option<usize>,
+}
+
+pub(crate) enum Progress {
+    Waiting { next_attempt: Option<BootTime> },
+    Connected(TcpStream),
 }
 
 impl Attempts {
-    /// Starts to connect to the next address. With none left, fails with the last error.
-    pub(crate) fn next(&mut self, mut error: io::Error) -> io::Result<TcpStream> {
-        for address in self.untried.by_ref() {
-            match connect(address, self.receive_buffer_bytes) {
-                Ok(stream) => return Ok(stream),
-                Err(latest) => error = latest,
+    pub(crate) fn new(receive_buffer_bytes: Option<usize>) -> Self {
+        let (untried, racing, next_at, last_error) = Default::default();
+        Self { untried, racing, next_at, last_error, receive_buffer_bytes }
+    }
+
+    /// Keeps the resolver's order within each family, and lets the families take turns.
+    pub(crate) fn set_addresses(&mut self, addresses: &[SocketAddr]) {
+        let (mut preferred, mut other): (VecDeque<_>, VecDeque<_>) =
+            addresses.iter().copied().partition(|address| address.is_ipv6() == addresses[0].is_ipv6());
+        while !(preferred.is_empty() && other.is_empty()) {
+            self.untried.extend(preferred.pop_front().into_iter().chain(other.pop_front()));
+        }
+    }
+
+    /// Looks for a winner, and starts the next attempt if one has failed or its time has come. Each new socket
+    /// goes through `watch`. Once all have failed, it gives the last error.
+    pub(crate) fn advance(
+        &mut self,
+        now: BootTime,
+        mut watch: impl FnMut(TcpStream) -> io::Result<TcpStream>,
+    ) -> io::Result<Progress> {
+        for socket in std::mem::take(&mut self.racing) {
+            match socket.take_error() {
+                Ok(None) if socket.peer_addr().is_ok() => return Ok(Progress::Connected(socket)),
+                Ok(None) => self.racing.push(socket),
+                Ok(Some(error)) | Err(error) => (self.last_error, self.next_at) = (Some(error), now),
             }
         }
-        Err(error)
+        while let Some(address) = self.untried.pop_front_if(|_| now >= self.next_at) {
+            match connect(address, self.receive_buffer_bytes).and_then(&mut watch) {
+                Ok(socket) => {
+                    self.racing.push(socket);
+                    self.next_at = now + ATTEMPT_DELAY;
+                }
+                Err(error) => self.last_error = Some(error),
+            }
+        }
+        if self.racing.is_empty() {
+            let none = || io::Error::new(ErrorKind::NotFound, "the host has no address");
+            return Err(self.last_error.take().unwrap_or_else(none));
+        }
+        Ok(Progress::Waiting { next_attempt: (!self.untried.is_empty()).then_some(self.next_at) })
     }
 }
 
@@ -75,5 +120,19 @@ fn connect(address: SocketAddr, receive_buffer_bytes: Option<usize>) -> io::Resu
             Err(error)
         }
         _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_families_take_turns() {
+        let [a, b, c, x, y] =
+            ["[::1]:1", "[::1]:2", "[::1]:3", "127.0.0.1:1", "127.0.0.1:2"].map(|text| text.parse().unwrap());
+        let mut attempts = Attempts::new(None);
+        attempts.set_addresses(&[a, b, c, x, y]);
+        assert_eq!(attempts.untried, [a, x, b, y, c]);
     }
 }

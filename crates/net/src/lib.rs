@@ -7,12 +7,14 @@ mod arrival;
 mod client;
 mod descriptors;
 mod dial;
+mod failures;
 mod link;
 mod listener;
 mod reactor;
 mod resolver;
 mod schedule;
 mod secret;
+mod strangers;
 mod tls;
 mod watcher;
 

@@ -19,7 +19,7 @@ use crate::tls;
 /// The most that one link may read in a turn, and write.
 pub(crate) const READ_BYTES_MAX: usize = 512 << 10;
 const WRITE_BYTES_MAX: usize = 768 << 10;
-/// The same for a device, of which there are many.
+/// The same for a device or a stranger, of which there are many.
 const DEVICE_READ_BYTES_MAX: usize = 64 << 10;
 /// A device that asks faster than it reads the answers is not heard until it has caught up.
 const DEVICE_BACKLOG_BYTES_MAX: usize = 2 << 20;
@@ -39,10 +39,13 @@ pub(crate) enum Ending {
 }
 
 pub(crate) struct Link {
-    /// Absent while the host name is looked up.
+    /// Absent until TCP has connected.
     pub(crate) socket: Option<TcpStream>,
-    /// Present until TCP has connected.
     pub(crate) attempts: Option<Attempts>,
+    /// The address of a node that was dialled, until the handshake ends.
+    pub(crate) awaited_node: Option<Box<str>>,
+    /// Accepted, and not trusted yet.
+    pub(crate) is_stranger: bool,
     tls: Connection,
     /// Of an accepted link, unknown until the handshake ends.
     pub(crate) service: Option<Service>,
@@ -50,7 +53,6 @@ pub(crate) struct Link {
     open: bool,
     pub(crate) ending: Ending,
     pub(crate) deadline: Option<BootTime>,
-    frame_bytes_max: usize,
 
     /// Both buffers are freed when they run empty, since most links are idle.
     inbound: BytesMut,
@@ -79,24 +81,20 @@ pub(crate) struct Link {
 
 impl Link {
     pub(crate) fn accepted(socket: TcpStream, tls: Connection) -> Self {
-        Self { socket: Some(socket), writable: true, ..Self::new(tls) }
+        Self { socket: Some(socket), writable: true, is_stranger: true, ..Self::new(tls) }
     }
 
     pub(crate) fn dialled(dial: &Dial<'_>) -> io::Result<Self> {
-        let attempts =
-            Attempts { untried: Vec::new().into_iter(), receive_buffer_bytes: dial.receive_buffer_bytes };
-        let mut link = Self {
-            attempts: Some(attempts),
+        Ok(Self {
+            attempts: Some(Attempts::new(dial.receive_buffer_bytes)),
+            // A device is often offline, and its library tells the app.
+            awaited_node: (dial.service != Service::Device).then(|| dial.address.into()),
             service: Some(dial.service),
             expected_key: dial.key,
             timestamps: dial.timestamps,
             read_bytes_max: dial.read_bytes_max.clamp(1, READ_BYTES_MAX),
             ..Self::new(dial.identity.client(dial.service)?)
-        };
-        if dial.service != Service::Device {
-            link.trust();
-        }
-        Ok(link)
+        })
     }
 
     fn new(mut tls: Connection) -> Self {
@@ -104,13 +102,14 @@ impl Link {
         Self {
             socket: None,
             attempts: None,
+            awaited_node: None,
+            is_stranger: false,
             tls,
             service: None,
             expected_key: None,
             open: false,
             ending: Ending::No,
             deadline: None,
-            frame_bytes_max: DEVICE_FRAME_BYTES_MAX,
             inbound: BytesMut::new(),
             outbound: BytesMut::new(),
             sealed_bytes: 0,
@@ -130,26 +129,32 @@ impl Link {
         }
     }
 
-    pub(crate) fn trust(&mut self) {
-        self.frame_bytes_max = NODE_FRAME_BYTES_MAX;
+    fn frame_bytes_max(&self) -> usize {
+        let is_node = !self.is_stranger && self.service != Some(Service::Device);
+        if is_node { NODE_FRAME_BYTES_MAX } else { DEVICE_FRAME_BYTES_MAX }
     }
 
     pub(crate) fn is_accepted(&self) -> bool {
         matches!(self.tls, Connection::Server(_))
     }
 
-    pub(crate) fn serves_device(&self) -> bool {
+    fn serves_device(&self) -> bool {
         self.is_accepted() && self.service == Some(Service::Device)
     }
 
+    /// There are many such links, so each gets a smaller share of a turn.
+    pub(crate) fn is_one_of_many(&self) -> bool {
+        self.is_stranger || self.serves_device()
+    }
+
     pub(crate) fn wants_read(&self) -> bool {
-        let throttled = self.serves_device() && self.backlog() > DEVICE_BACKLOG_BYTES_MAX;
+        let throttled = self.is_one_of_many() && self.backlog() > DEVICE_BACKLOG_BYTES_MAX;
         self.readable && !self.paused && !throttled
     }
 
     /// Reads once and decrypts. Returns the outcome of a handshake that this finishes.
     pub(crate) fn read(&mut self, scratch: &mut [u8]) -> Option<(Service, PublicKey)> {
-        let share = if self.serves_device() { DEVICE_READ_BYTES_MAX } else { self.read_bytes_max };
+        let share = if self.is_one_of_many() { DEVICE_READ_BYTES_MAX } else { self.read_bytes_max };
         let scratch = &mut scratch[..share];
         let mut opened = None;
         let mut socket = self.socket.as_ref()?;
@@ -253,8 +258,9 @@ impl Link {
             return None;
         }
         let length = u32::from_be_bytes(*self.inbound.first_chunk()?) as usize;
-        if length > self.frame_bytes_max {
-            let message = format!("a frame of {length} bytes is over the limit of {}", self.frame_bytes_max);
+        let limit = self.frame_bytes_max();
+        if length > limit {
+            let message = format!("a frame of {length} bytes is over the limit of {limit}");
             self.failure = Some(io::Error::new(ErrorKind::InvalidData, message));
             return None;
         }
@@ -266,13 +272,9 @@ impl Link {
         Some((self.inbound.split_to(length).freeze(), arrival))
     }
 
-    /// What an untrusted caller has sent of its next frame.
-    pub(crate) fn untrusted_bytes(&self) -> usize {
-        if self.is_accepted() && self.frame_bytes_max == DEVICE_FRAME_BYTES_MAX {
-            self.inbound.len()
-        } else {
-            0
-        }
+    /// What a trusted device has sent of its next frame.
+    pub(crate) fn unfinished_device_bytes(&self) -> usize {
+        if self.serves_device() && !self.is_stranger { self.inbound.len() } else { 0 }
     }
 
     pub(crate) fn queue(&mut self, frame: &[u8]) {

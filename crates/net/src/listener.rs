@@ -2,25 +2,27 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::net::TcpListener;
 use postern_wire::limits::HANDSHAKES_MAX;
 use postern_wire::{BootTime, LinkId};
+use rustix::io::Errno;
 use rustls::ServerConfig;
 use socket2::{Domain, Socket, Type};
 
-use crate::descriptors::{grow_descriptor_table, raise_descriptor_limit};
+use crate::descriptors::grow_descriptor_table;
+use crate::strangers::Strangers;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_QUEUE: i32 = 65_535;
 /// Descriptors that callers cannot use up, so that the node can still dial its peers and the authority.
 const DESCRIPTORS_RESERVED: u64 = 512;
-/// A handshake gives way only after this long. Otherwise a storm of honest devices would push each other
+/// A stranger gives way only after this long. Otherwise a storm of honest devices would push each other
 /// out, and none would finish. Meanwhile newcomers wait in the kernel's queue.
-const HANDSHAKE_GRACE: Duration = Duration::from_secs(2);
+const STRANGER_GRACE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Listener {
     pub(crate) socket: TcpListener,
@@ -38,7 +40,7 @@ pub(crate) enum Room {
 
 impl Listener {
     pub(crate) fn bind(address: SocketAddr, tls: Arc<ServerConfig>) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        let (socket, address) = socket_for(address)?;
         socket.set_nonblocking(true)?;
         socket.set_reuse_address(true)?;
         // Accepted sockets inherit both, so there is no moment at which a kill leaves one draining.
@@ -46,8 +48,7 @@ impl Listener {
         socket.set_tcp_nodelay(true)?;
         socket.bind(&address.into())?;
         socket.listen(ACCEPT_QUEUE)?;
-        grow_descriptor_table();
-        let descriptors = raise_descriptor_limit();
+        let descriptors = grow_descriptor_table();
         let links_max = descriptors - DESCRIPTORS_RESERVED.min(descriptors / 4);
         Ok(Self {
             socket: TcpListener::from_std(socket.into()),
@@ -57,13 +58,31 @@ impl Listener {
         })
     }
 
-    pub(crate) fn room(&self, links: usize, now: BootTime) -> Room {
-        if self.handshakes.len() < HANDSHAKES_MAX && links < self.links_max {
+    /// Only a stranger ever makes way.
+    pub(crate) fn room(&self, links: usize, strangers: &Strangers, now: BootTime) -> Room {
+        let oldest = if self.handshakes.len() >= HANDSHAKES_MAX {
+            self.handshakes.first_key_value().map(|(link, since)| (*link, *since))
+        } else if links >= self.links_max {
+            strangers.oldest()
+        } else {
             return Room::Free;
-        }
-        match self.handshakes.first_key_value() {
-            Some((&oldest, &since)) if now - since >= HANDSHAKE_GRACE => Room::InPlaceOf(oldest),
+        };
+        match oldest {
+            Some((oldest, since)) if now - since >= STRANGER_GRACE => Room::InPlaceOf(oldest),
             _ => Room::None,
         }
+    }
+}
+
+/// `[::]` means every address that the host has, whatever `net.ipv6.bindv6only` says, and also on a kernel
+/// without IPv6.
+fn socket_for(address: SocketAddr) -> io::Result<(Socket, SocketAddr)> {
+    let is_everywhere = address.ip() == Ipv6Addr::UNSPECIFIED;
+    match Socket::new(Domain::for_address(address), Type::STREAM, None) {
+        Ok(socket) if is_everywhere => socket.set_only_v6(false).map(|()| (socket, address)),
+        Err(error) if is_everywhere && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) => {
+            socket_for((Ipv4Addr::UNSPECIFIED, address.port()).into())
+        }
+        other => other.map(|socket| (socket, address)),
     }
 }

@@ -1,5 +1,6 @@
 //! The event loop. A turn is: wait, hand up a bounded batch of events, and write what was sent.
 
+mod dialling;
 mod network;
 mod opening;
 
@@ -14,10 +15,12 @@ use postern_wire::limits::UNFINISHED_FRAME_BYTES_MAX;
 use postern_wire::{BootTime, IdMap, LinkId, PublicKey, Service, SigningKey};
 
 use crate::descriptors::raise_descriptor_limit;
+use crate::failures::DialFailures;
 use crate::link::{Ending, Link, READ_BYTES_MAX};
 use crate::listener::Listener;
 use crate::resolver::Resolver;
 use crate::schedule::{Class, SLICE, Schedule};
+use crate::strangers::Strangers;
 use crate::{Identity, Routes};
 
 /// Ids that no link gets.
@@ -77,6 +80,10 @@ pub struct Reactor {
     listener_scheduled: bool,
     links: IdMap<LinkId, Box<Link>>,
     deadlines: BTreeSet<(BootTime, LinkId)>,
+    /// When a link that is connecting tries its next address.
+    attempts_due: BTreeSet<(BootTime, LinkId)>,
+    dial_failures: DialFailures,
+    strangers: Strangers,
     schedule: Schedule,
     /// The link whose frames are being handed up, and when they were read.
     visiting: Option<(LinkId, BootTime)>,
@@ -84,7 +91,7 @@ pub struct Reactor {
     dirty_devices: VecDeque<LinkId>,
     drained: VecDeque<LinkId>,
     failed: VecDeque<(LinkId, io::Error)>,
-    /// Of all untrusted callers together.
+    /// Of all trusted devices together.
     unfinished_bytes: usize,
     scratch: Box<[u8]>,
 }
@@ -110,6 +117,9 @@ impl Reactor {
             listener_scheduled: false,
             links: IdMap::default(),
             deadlines: BTreeSet::new(),
+            attempts_due: BTreeSet::new(),
+            dial_failures: DialFailures::default(),
+            strangers: Strangers::default(),
             schedule: Schedule::default(),
             visiting: None,
             dirty: Vec::new(),
@@ -133,6 +143,7 @@ impl Reactor {
     /// Writes what was sent, then sleeps until a link is ready, the [`Waker`] is used or `until` comes.
     /// It may return earlier.
     pub fn wait(&mut self, until: BootTime) -> io::Result<()> {
+        self.drop_excess_strangers();
         self.flush();
         let idle = self.schedule.is_empty()
             && self.visiting.is_none()
@@ -140,7 +151,8 @@ impl Reactor {
             && self.dirty_devices.is_empty()
             && self.drained.is_empty()
             && self.failed.is_empty();
-        let until = self.deadlines.first().map_or(until, |&(deadline, _)| deadline.min(until));
+        let timers = self.deadlines.first().into_iter().chain(self.attempts_due.first());
+        let until = timers.fold(until, |until, &(at, _)| until.min(at));
         let timeout = if idle { (until - BootTime::now()).min(WAIT_MAX) } else { Duration::ZERO };
         let mut readiness =
             self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_EVENTS_MAX));
@@ -149,7 +161,9 @@ impl Reactor {
             _ => readiness.iter().for_each(|event| self.note_readiness(event)),
         }
         self.readiness = Some(readiness);
-        self.expire(BootTime::now());
+        let now = BootTime::now();
+        self.expire(now);
+        self.start_due_attempts(now);
         self.schedule.begin_turn();
         Ok(())
     }
@@ -160,6 +174,7 @@ impl Reactor {
             if let Some(event) = self.continue_visit() {
                 return Some(event);
             }
+            self.drop_excess_strangers();
             if let Some((link, error)) = self.failed.pop_front() {
                 return Some(Event::Closed { link, error });
             }
@@ -174,7 +189,7 @@ impl Reactor {
 
     /// Writes what was sent, with one system call a link unless the kernel pushes back.
     ///
-    /// Accepted device links come last, and get one slice of time. Those that are left wait in line and
+    /// Devices and strangers come last, and get one slice of time. Those that are left wait in line and
     /// gather further frames, so the busier the node, the fewer calls it makes for each frame.
     pub fn flush(&mut self) {
         for id in mem::take(&mut self.dirty) {
@@ -235,11 +250,9 @@ impl Reactor {
             WAKER => self.take_look_ups(),
             LISTENER => self.schedule_listener(),
             id => {
-                let Some(link) = self.links.get_mut(&id) else { return };
-                if link.attempts.is_some() && !self.finish_connecting(id) {
-                    return;
-                }
-                let Some(link) = self.links.get_mut(&id) else { return };
+                self.continue_connecting(id);
+                // The event may be of a socket that lost the race. That costs a read that finds nothing.
+                let Some(link) = self.links.get_mut(&id).filter(|link| link.socket.is_some()) else { return };
                 link.hung_up |= event.is_read_closed() || event.is_error();
                 link.readable |= event.is_readable() || link.hung_up;
                 link.writable |= event.is_writable() || event.is_error();
@@ -253,11 +266,11 @@ impl Reactor {
         let Some(link) = self.links.get_mut(&id) else { return };
         if !link.scheduled && link.wants_read() {
             link.scheduled = true;
-            self.schedule.push(Class::of(link.service), id);
+            self.schedule.push(Class::of(link.service.filter(|_| !link.is_stranger)), id);
         }
         if !link.dirty && link.wants_write() {
             link.dirty = true;
-            if link.serves_device() { self.dirty_devices.push_back(id) } else { self.dirty.push(id) }
+            if link.is_one_of_many() { self.dirty_devices.push_back(id) } else { self.dirty.push(id) }
         }
     }
 
@@ -267,11 +280,15 @@ impl Reactor {
         if !link.wants_read() {
             return None;
         }
+        let read_before = link.bytes_read;
         let opened = link.read(&mut self.scratch);
+        if link.is_stranger {
+            self.strangers.charge(id, (link.bytes_read - read_before) as usize);
+        }
         let (wanted, now) = (link.ending == Ending::No, BootTime::now());
         self.visiting = Some((id, now));
         let (service, peer) = opened.filter(|_| wanted)?;
-        self.finish_handshake(id, now);
+        self.finish_handshake(id);
         self.enqueue(id);
         Some(Event::Opened { link: id, service, peer })
     }
@@ -280,13 +297,10 @@ impl Reactor {
         let (id, at) = self.visiting.take()?;
         let link = self.links.get_mut(&id)?;
         if let Some((frame, arrival)) = link.next_frame() {
-            if link.deadline.is_some() {
-                self.set_deadline(id, None);
-            }
             self.visiting = Some((id, at));
             return Some(Event::Frame { link: id, frame, at: arrival.unwrap_or(at) });
         }
-        let (unfinished, failure) = (link.untrusted_bytes(), link.failure.take());
+        let (unfinished, failure) = (link.unfinished_device_bytes(), link.failure.take());
         self.unfinished_bytes += unfinished;
         self.unfinished_bytes -= mem::replace(&mut link.unfinished_bytes, unfinished);
         let is_hoarding = self.unfinished_bytes > UNFINISHED_FRAME_BYTES_MAX
@@ -297,6 +311,12 @@ impl Reactor {
             None => self.enqueue(id),
         }
         None
+    }
+
+    fn drop_excess_strangers(&mut self) {
+        while let Some(id) = self.strangers.next_to_drop() {
+            self.fail(id, io::Error::other("unauthorized callers have used up their budget"));
+        }
     }
 
     fn next_drained(&mut self) -> Option<Event> {
@@ -330,6 +350,9 @@ impl Reactor {
     fn fail(&mut self, id: LinkId, error: io::Error) {
         let Some(link) = self.remove(id) else { return };
         tracing::debug!(link = id.0, service = ?link.service, %error, "link ended");
+        if let Some(address) = &link.awaited_node {
+            self.dial_failures.failed(address, &error, BootTime::now());
+        }
         if link.service.is_some() && link.ending == Ending::No {
             self.failed.push_back((id, error));
         }
@@ -338,6 +361,7 @@ impl Reactor {
 
     fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         self.set_deadline(id, None);
+        self.strangers.remove(id);
         if let Some(listener) = &mut self.listener {
             listener.handshakes.remove(&id);
         }

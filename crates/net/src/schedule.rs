@@ -15,7 +15,7 @@ pub(crate) enum Class {
     Node,
     /// Devices and operators.
     Public,
-    /// Callers in their handshake, and the listener itself. A storm of them must not stall those who are in.
+    /// Strangers, whatever service they ask for, and the listener itself. A storm of them must not stall those who are in.
     Newcomer,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_net::{Client, Dial, Event, Identity, Reactor, Routes, Waker};
-use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, HANDSHAKES_MAX};
+use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, STRANGER_BYTES_MAX};
 use postern_wire::{BootTime, LinkId, Network, Node, PublicKey, Service, SigningKey};
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -183,11 +183,10 @@ fn the_oldest_silent_caller_gives_way_to_an_honest_one() {
     assert_eq!(silent[0].read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
-#[test]
-fn callers_that_never_finish_a_frame_cannot_fill_the_memory() {
+fn hoarders_are_dropped(greeting: &[u8]) {
     let (server, identity) = (Server::start(), Identity::new(&key(3)));
     let mut honest = server.connect(Service::Device);
-    let unfinished = [&(DEVICE_FRAME_BYTES_MAX as u32).to_be_bytes()[..], &[0; 500_000]].concat();
+    let unfinished = [greeting, &(DEVICE_FRAME_BYTES_MAX as u32).to_be_bytes()[..], &[0; 500_000]].concat();
     let hoard = |_| {
         let (mut tls, mut stream) =
             (identity.client(Service::Device).unwrap(), TcpStream::connect(&server.address).unwrap());
@@ -197,7 +196,7 @@ fn callers_that_never_finish_a_frame_cannot_fill_the_memory() {
         stream
     };
     let hoarders: Vec<_> = (0..400).map(hoard).collect();
-    // Well before the time for a first frame is up.
+    // Well before a stranger's time is up.
     let deadline = BootTime::now() + PATIENCE / 2;
     while hoarders.iter().filter(|stream| stream.peer_addr().is_err()).count() < 50 {
         assert!(BootTime::now() < deadline, "too few were dropped");
@@ -205,6 +204,42 @@ fn callers_that_never_finish_a_frame_cannot_fill_the_memory() {
     }
     honest.send(&[1; 20_000]).unwrap();
     assert_eq!(honest.receive().unwrap().len(), 20_000);
+}
+
+#[test]
+fn callers_that_never_finish_a_frame_cannot_fill_the_memory() {
+    hoarders_are_dropped(b"");
+}
+
+#[test]
+fn nor_can_trusted_devices_that_never_finish_a_frame() {
+    hoarders_are_dropped(b"\0\0\0\x05trust");
+}
+
+#[test]
+fn what_waits_to_be_sent_to_strangers_counts_against_their_budget() {
+    let (mut reactor, stranger, _) = stalled_pair();
+    let frame = vec![0; DEVICE_FRAME_BYTES_MAX];
+    (0..STRANGER_BYTES_MAX / frame.len()).for_each(|_| reactor.send(stranger, &frame));
+    assert!(matches!(next_event(&mut reactor), Event::Closed { link, .. } if link == stranger));
+}
+
+#[test]
+fn no_frame_but_only_trust_lifts_the_deadline_on_any_service() {
+    let server = Server::start();
+    let mut trusted = [Service::Device, Service::Peer].map(|service| server.connect(service));
+    trusted.iter_mut().for_each(|client| client.send(b"trust").unwrap());
+    let mut strangers = [Service::Device, Service::Peer].map(|service| server.connect(service));
+    strangers.iter_mut().for_each(|client| client.send(b"hello").unwrap());
+    for mut stranger in strangers {
+        stranger.set_timeout(HANDSHAKE_TIME_MAX + PATIENCE);
+        assert_eq!(stranger.receive().unwrap(), "hello");
+        assert_eq!(stranger.receive().unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+    for mut client in trusted {
+        client.send(b"later").unwrap();
+        assert_eq!([client.receive().unwrap(), client.receive().unwrap()], ["trust", "later"]);
+    }
 }
 
 /// Both ends of a device link in one reactor: (reactor, the server's end, the device's paused end).

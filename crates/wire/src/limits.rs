@@ -19,12 +19,16 @@ pub const BODY_BYTES_MAX: usize = CHUNKS_MAX * CHUNK_BYTES;
 pub const DEVICE_FRAME_BYTES_MAX: usize = 512 << 10;
 /// A frame between nodes, or between an operator and the authority.
 pub const NODE_FRAME_BYTES_MAX: usize = 64 << 20;
-/// Anyone can finish a handshake, and then leave a frame unfinished. Once untrusted callers hold this much in
-/// all, one that holds more than an equal share is dropped.
+/// For all callers of a port that are not yet trusted: their connections, what they have sent and what they
+/// have been sent. The costliest gives way.
+pub const STRANGER_BYTES_MAX: usize = 128 << 20;
+/// A signed enrolment, which a relay passes on for a stranger.
+pub const ENROLMENT_BYTES_MAX: usize = 1_024;
+/// Once the unfinished frames of trusted devices come to this, one that holds more than an equal share is dropped.
 pub const UNFINISHED_FRAME_BYTES_MAX: usize = 128 << 20;
 /// Handshakes under way at one listener. The oldest gives way.
 pub const HANDSHAKES_MAX: usize = 2_048;
-/// For a handshake, and again for the caller to say who it is.
+/// For a dialled link's handshake, and for a caller from when it is accepted until it is trusted.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
 /// A device link that is silent for this long is closed.
 pub const DEVICE_SILENCE_MAX: Duration = Duration::from_secs(120);

@@ -52,7 +52,8 @@ pub trait Network {
     /// It costs a system call.
     fn unconfirmed(&self, link: LinkId) -> usize;
 
-    /// Raises the link's frame limit from a device's to a node's. Dialled node links start so.
+    /// Says that a caller has proved its right to this service. Until then it is a stranger: it is served last,
+    /// shares one budget with all others, has a device's frame limit, and is dropped after `HANDSHAKE_TIME_MAX`.
     fn trust(&mut self, link: LinkId);
 
     /// Sends what is queued, within a few seconds, then ends the link. No event follows.

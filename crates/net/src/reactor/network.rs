@@ -66,6 +66,9 @@ impl Network for Reactor {
     fn send(&mut self, id: LinkId, frame: &[u8]) {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.queue(frame);
+        if link.is_stranger {
+            self.strangers.charge(id, frame.len());
+        }
         if !link.dirty {
             self.enqueue(id);
         }
@@ -79,9 +82,12 @@ impl Network for Reactor {
         self.links.get(&link).map_or(0, |link| link.unconfirmed())
     }
 
-    fn trust(&mut self, link: LinkId) {
-        if let Some(link) = self.links.get_mut(&link) {
-            link.trust();
+    fn trust(&mut self, id: LinkId) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if link.is_stranger && link.ending == Ending::No {
+            link.is_stranger = false;
+            self.strangers.remove(id);
+            self.set_deadline(id, None);
         }
     }
 
@@ -90,7 +96,9 @@ impl Network for Reactor {
         match self.links.get_mut(&id) {
             Some(link) if link.ending == Ending::No => {
                 link.ending = Ending::Flushing;
-                self.set_deadline(id, Some(BootTime::now() + CLOSE_TIME_MAX));
+                let deadline = BootTime::now() + CLOSE_TIME_MAX;
+                let deadline = link.deadline.map_or(deadline, |earlier| earlier.min(deadline));
+                self.set_deadline(id, Some(deadline));
                 self.resume(id);
             }
             Some(_) => {}
@@ -100,7 +108,12 @@ impl Network for Reactor {
 
     fn reset(&mut self, id: LinkId) {
         match self.remove(id) {
-            Some(link) => link.abort(),
+            Some(link) => {
+                if let Some(address) = &link.awaited_node {
+                    self.dial_failures.failed(address, "no answer", BootTime::now());
+                }
+                link.abort();
+            }
             None => self.failed.retain(|(failed, _)| *failed != id),
         }
     }

@@ -1,4 +1,4 @@
-//! How links begin: listening and accepting, dialling and connecting.
+//! How incoming links begin: listening and accepting.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -12,7 +12,6 @@ use postern_wire::{BootTime, LinkId, Service};
 use rustls::ServerConnection;
 
 use super::{LISTENER, Reactor, token};
-use crate::Dial;
 use crate::link::Link;
 use crate::listener::{Listener, Room};
 use crate::schedule::Class;
@@ -28,72 +27,6 @@ impl Reactor {
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
         self.poll.registry().register(&mut listener.socket, token(LISTENER), Interest::READABLE)?;
         self.listener.insert(listener).socket.local_addr()
-    }
-
-    /// Keeps look-ups, which read files, from sharing this thread's sockets. Call it before any is open.
-    pub fn isolate_look_ups(&mut self) -> io::Result<()> {
-        self.resolver.start(postern_sys::unshare_descriptors)
-    }
-
-    /// Like [`postern_wire::Network::dial`], under any identity.
-    pub fn dial_as(&mut self, dial: Dial<'_>) -> LinkId {
-        let id = new_id();
-        match Link::dialled(&dial) {
-            Ok(link) => self.insert(id, link, BootTime::now()),
-            Err(error) => {
-                self.failed.push_back((id, error));
-                return id;
-            }
-        }
-        let address = self.routes.get(dial.address).map_or(dial.address, String::as_str);
-        if let Ok(numeric) = address.parse() {
-            self.start_connecting(id, vec![numeric]);
-        } else if let Err(error) = self.resolver.ask(address, id) {
-            self.fail(id, error);
-        }
-        id
-    }
-
-    pub(super) fn take_look_ups(&mut self) {
-        while let Some((links, found)) = self.resolver.next_answer() {
-            for id in links {
-                match &found {
-                    Ok(addresses) => self.start_connecting(id, addresses.clone()),
-                    Err(error) => self.fail(id, io::Error::new(error.kind(), error.to_string())),
-                }
-            }
-        }
-    }
-
-    fn start_connecting(&mut self, id: LinkId, addresses: Vec<SocketAddr>) {
-        if let Some(attempts) = self.links.get_mut(&id).and_then(|link| link.attempts.as_mut()) {
-            attempts.untried = addresses.into_iter();
-            self.connect_next(id, io::Error::new(ErrorKind::NotFound, "the host has no address"));
-        }
-    }
-
-    fn connect_next(&mut self, id: LinkId, last_error: io::Error) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        let Some(attempts) = &mut link.attempts else { return };
-        match attempts.next(last_error).and_then(|socket| watch(&self.poll, id, socket)) {
-            Ok(socket) => link.socket = Some(socket),
-            Err(error) => self.fail(id, error),
-        }
-    }
-
-    /// Handles an event on a connecting socket, and returns whether it has connected.
-    pub(super) fn finish_connecting(&mut self, id: LinkId) -> bool {
-        let Some(link) = self.links.get_mut(&id) else { return false };
-        let Some(socket) = &link.socket else { return false };
-        match socket.take_error() {
-            Ok(None) if socket.peer_addr().is_ok() => {
-                link.attempts = None;
-                return true;
-            }
-            Ok(None) => {}
-            Ok(Some(error)) | Err(error) => self.connect_next(id, error),
-        }
-        false
     }
 
     /// The listener queues behind the callers that it let in, so it cannot outrun their handshakes.
@@ -124,7 +57,7 @@ impl Reactor {
 
     fn accept_one(&mut self, now: BootTime) -> io::Result<()> {
         let listener = self.listener.as_mut().ok_or(ErrorKind::WouldBlock)?;
-        let displaced = match listener.room(self.links.len(), now) {
+        let displaced = match listener.room(self.links.len(), &self.strangers, now) {
             Room::Free => None,
             Room::InPlaceOf(oldest) => Some(oldest),
             Room::None => return Err(ErrorKind::QuotaExceeded.into()),
@@ -134,30 +67,35 @@ impl Reactor {
         let tls = ServerConnection::new(listener.tls.clone()).map_err(io::Error::other)?;
         listener.handshakes.insert(id, now);
         self.insert(id, Link::accepted(socket, tls.into()), now);
+        self.strangers.add(id, now);
         if let Some(oldest) = displaced {
-            self.remove(oldest);
+            self.fail(oldest, io::Error::other("it made way for a newer caller"));
         }
         Ok(())
     }
 
-    fn insert(&mut self, id: LinkId, link: Link, now: BootTime) {
+    pub(super) fn insert(&mut self, id: LinkId, link: Link, now: BootTime) {
         self.links.insert(id, Box::new(link));
         self.set_deadline(id, Some(now + HANDSHAKE_TIME_MAX));
     }
 
-    /// A caller now owes its first frame. A server may stay silent.
-    pub(super) fn finish_handshake(&mut self, id: LinkId, now: BootTime) {
-        let accepted = self.listener.as_mut().and_then(|listener| listener.handshakes.remove(&id));
-        self.set_deadline(id, accepted.map(|_| now + HANDSHAKE_TIME_MAX));
+    /// A caller keeps its deadline until it is trusted. A server may stay silent.
+    pub(super) fn finish_handshake(&mut self, id: LinkId) {
+        if self.listener.as_mut().and_then(|listener| listener.handshakes.remove(&id)).is_none() {
+            self.set_deadline(id, None);
+        }
+        if let Some(address) = self.links.get_mut(&id).and_then(|link| link.awaited_node.take()) {
+            self.dial_failures.succeeded(&address);
+        }
     }
 }
 
-fn watch(poll: &mio::Poll, id: LinkId, mut socket: TcpStream) -> io::Result<TcpStream> {
+pub(super) fn watch(poll: &mio::Poll, id: LinkId, mut socket: TcpStream) -> io::Result<TcpStream> {
     poll.registry().register(&mut socket, token(id), Interest::READABLE | Interest::WRITABLE)?;
     Ok(socket)
 }
 
-fn new_id() -> LinkId {
+pub(super) fn new_id() -> LinkId {
     static NEXT: AtomicU64 = AtomicU64::new(LISTENER.0 + 1);
     LinkId(NEXT.fetch_add(1, Ordering::Relaxed))
 }

@@ -1,6 +1,6 @@
 //! The start and the end of a session: who the device is, where it belongs, and enrolment.
 
-use postern_wire::limits::DEVICE_LINKS_MAX;
+use postern_wire::limits::{DEVICE_LINKS_MAX, ENROLMENT_BYTES_MAX};
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, LinkId, Network, Partition, PublicKey, Signable, WireError};
@@ -38,6 +38,7 @@ impl Relay {
         if self.gate.revocations.is_device_revoked(device) {
             return self.dismiss_revoked(net, device);
         }
+        net.trust(link);
         self.sync_directory(net, link);
         self.sessions.remind(
             net,
@@ -151,8 +152,10 @@ impl Relay {
         link: LinkId,
         join: pb::Join,
     ) -> Result<(), WireError> {
-        let enrolment =
-            pb::Enrolment::unverified(join.enrolment.as_ref().ok_or(WireError::Malformed("join"))?)?;
+        let is_short =
+            |signed: &&pb::Signed| signed.payload.len() + signed.signature.len() <= ENROLMENT_BYTES_MAX;
+        let signed = join.enrolment.as_ref().filter(is_short).ok_or(WireError::Malformed("join"))?;
+        let enrolment = pb::Enrolment::unverified(signed)?;
         if self.sessions.all.get(&link).is_none_or(|session| enrolment.signing_key != session.key.0[..]) {
             return Err(WireError::Malformed("join"));
         }

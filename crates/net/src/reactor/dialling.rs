@@ -1,0 +1,118 @@
+//! How outgoing links begin: looking the host up, and connecting.
+
+use std::io;
+use std::net::SocketAddr;
+
+use postern_wire::{BootTime, LinkId};
+
+use super::Reactor;
+use super::opening::{new_id, watch};
+use crate::Dial;
+use crate::dial::Progress;
+use crate::link::Link;
+
+impl Reactor {
+    /// Keeps look-ups, which read files, from sharing this thread's sockets. Call it before any is open.
+    pub fn isolate_look_ups(&mut self) -> io::Result<()> {
+        self.resolver.start(postern_sys::unshare_descriptors)
+    }
+
+    /// Like [`postern_wire::Network::dial`], under any identity.
+    pub fn dial_as(&mut self, dial: Dial<'_>) -> LinkId {
+        let id = new_id();
+        let address = self.routes.get(dial.address).map_or(dial.address, String::as_str).to_owned();
+        match Link::dialled(&Dial { address: &address, ..dial }) {
+            Ok(link) => self.insert(id, link, BootTime::now()),
+            Err(error) => {
+                self.failed.push_back((id, error));
+                return id;
+            }
+        }
+        if let Ok(numeric) = address.parse() {
+            self.start_connecting(id, &[numeric]);
+        } else if let Err(error) = self.resolver.ask(&address, id) {
+            self.fail(id, error);
+        }
+        id
+    }
+
+    pub(super) fn take_look_ups(&mut self) {
+        while let Some((links, found)) = self.resolver.next_answer() {
+            for id in links {
+                match &found {
+                    Ok(addresses) => self.start_connecting(id, addresses),
+                    Err(error) => self.fail(id, io::Error::new(error.kind(), error.to_string())),
+                }
+            }
+        }
+    }
+
+    fn start_connecting(&mut self, id: LinkId, addresses: &[SocketAddr]) {
+        if let Some(attempts) = self.links.get_mut(&id).and_then(|link| link.attempts.as_mut()) {
+            attempts.set_addresses(addresses);
+            self.continue_connecting(id);
+        }
+    }
+
+    pub(super) fn start_due_attempts(&mut self, now: BootTime) {
+        while let Some(&(at, id)) = self.attempts_due.first().filter(|(at, _)| *at <= now) {
+            self.attempts_due.remove(&(at, id));
+            self.continue_connecting(id);
+        }
+    }
+
+    /// Does nothing unless the link is connecting.
+    pub(super) fn continue_connecting(&mut self, id: LinkId) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let Some(attempts) = &mut link.attempts else { return };
+        match attempts.advance(BootTime::now(), |socket| watch(&self.poll, id, socket)) {
+            Ok(Progress::Waiting { next_attempt }) => {
+                self.attempts_due.extend(next_attempt.map(|at| (at, id)))
+            }
+            Ok(Progress::Connected(socket)) => {
+                (link.socket, link.attempts, link.writable) = (Some(socket), None, true);
+                self.enqueue(id);
+            }
+            Err(error) => self.fail(id, error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+    use std::time::Duration;
+
+    use postern_wire::{Service, SigningKey};
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+    use crate::{Event, Routes};
+
+    #[test]
+    fn silent_and_refusing_addresses_do_not_hide_one_that_works() {
+        let bound = || {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+            (socket.local_addr().unwrap().as_socket().unwrap(), socket)
+        };
+        let ((refusing, _closed), (silent, full)) = (bound(), bound());
+        // The kernel ignores callers once the queue of a listener is full.
+        full.listen(0).unwrap();
+        let _queued = TcpStream::connect(silent).unwrap();
+
+        let mut reactor = Reactor::new(&SigningKey::from_seed([1; 32]), Routes::new()).unwrap();
+        let working = reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Peer]).unwrap();
+        let (id, identity) = (new_id(), reactor.identity.clone());
+        let link = Link::dialled(&Dial::new(&identity, Service::Peer, "node:1", None)).unwrap();
+        reactor.insert(id, link, BootTime::now());
+        reactor.start_connecting(id, &[silent, refusing, silent, working]);
+        let event = loop {
+            match reactor.next_event() {
+                Some(event) => break event,
+                None => reactor.wait(BootTime::now() + Duration::from_secs(1)).unwrap(),
+            }
+        };
+        assert!(matches!(event, Event::Opened { link, .. } if link == id), "{event:?}");
+    }
+}
