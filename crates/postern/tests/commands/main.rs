@@ -6,6 +6,7 @@ mod devices;
 mod imports;
 mod local;
 mod nodes;
+mod reports;
 mod revoking;
 mod slow_upload;
 mod support;

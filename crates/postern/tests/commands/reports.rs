@@ -1,0 +1,1 @@
+//! What the revocation report says, whatever has expired, restarted or been replaced.
