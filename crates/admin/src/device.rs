@@ -30,6 +30,9 @@ pub struct DeviceRow {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct DevicesAdded {
     pub added: usize,
+    /// Known devices whose record the rows have put right.
+    #[serde(default)]
+    pub corrected: usize,
     pub unchanged: usize,
     /// The first [`crate::limits::LISTED_MAX`] of the added names.
     pub names: Vec<String>,

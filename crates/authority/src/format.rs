@@ -7,10 +7,11 @@ use postern_wire::{Message, WireError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Entry, Image, State};
+use crate::state::{Additions, Entry, Image, State};
 
-/// Postcard has no field names, so any change to a stored type needs a new version.
-const VERSION: u8 = 1;
+/// Postcard has no field names, so a stored type cannot change. Version 2 only adds: variants at the ends of
+/// enums, and [`Additions`] at the end of a snapshot.
+const VERSION: u8 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -51,7 +52,7 @@ impl std::fmt::Debug for Command {
 
 /// The replicated state at one moment, secret keys included. Write and read it on another thread.
 /// It has no checksum of its own.
-pub struct Snapshot(pub(crate) Image);
+pub struct Snapshot(pub(crate) (Image, Additions));
 
 /// A snapshot that was read back, with its indexes built.
 pub struct Restored(pub(crate) Box<State>);
@@ -67,15 +68,18 @@ impl Snapshot {
     pub fn read(mut from: impl Read) -> Result<Restored, FormatError> {
         let mut bytes = Vec::new();
         from.read_to_end(&mut bytes)?;
-        let image = decode(&bytes)?;
+        let (image, additions) = match bytes.first() {
+            Some(1) => (decode(&bytes)?, Additions::default()),
+            _ => decode(&bytes)?,
+        };
         drop(bytes);
-        Ok(Restored(Box::new(State::from_image(image)?)))
+        Ok(Restored(Box::new(State::from_image(image, additions)?)))
     }
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
     match bytes.split_first() {
-        Some((&VERSION, rest)) => Ok(postcard::from_bytes(rest)?),
+        Some((1..=VERSION, rest)) => Ok(postcard::from_bytes(rest)?),
         Some((&version, _)) => Err(FormatError::UnknownVersion(version)),
         None => Err(postcard::Error::DeserializeUnexpectedEnd.into()),
     }

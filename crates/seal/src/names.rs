@@ -1,7 +1,7 @@
 use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use postern_wire::{DeviceId, Entropy};
+use postern_wire::{DeviceId, Entropy, Message, pb};
 use zeroize::Zeroizing;
 
 use crate::{SealError, aes_gcm};
@@ -9,7 +9,16 @@ use crate::{SealError, aes_gcm};
 const PADDED_TO: usize = 32;
 const END_MARK: u8 = 0x80;
 
-/// Hides device names from relays. The authority and every device of a network share it.
+/// Each kind of text has a key of its own, so that one cannot pass for another.
+struct Labels {
+    key: &'static [u8],
+    nonce: &'static [u8],
+}
+
+const NAME: Labels = Labels { key: b"postern/1/name-key", nonce: b"postern/1/name-nonce" };
+const DOSSIER: Labels = Labels { key: b"postern/1/dossier-key", nonce: b"postern/1/dossier-nonce" };
+
+/// Hides device names and dossiers from relays. The authority and every device of a network share it.
 #[derive(Clone)]
 pub struct NamesKey(Zeroizing<[u8; 32]>);
 
@@ -32,29 +41,45 @@ impl NamesKey {
 
     /// The same device and name always give the same bytes, so that replicas agree.
     pub fn seal(&self, device: DeviceId, name: &str) -> Bytes {
-        let digest = self.derive(&[b"postern/1/name-nonce", &device.0, name.as_bytes()]);
-        let nonce: [u8; NONCE_LEN] = std::array::from_fn(|index| digest.as_ref()[index]);
-        let mut text = [name.as_bytes(), &[END_MARK]].concat();
-        text.resize(text.len().next_multiple_of(PADDED_TO), 0);
-        self.cipher()
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(device.0), &mut text)
-            .expect("a name is far below the cipher's limit");
-        [&nonce[..], &text].concat().into()
+        self.seal_as(&NAME, device, name.as_bytes())
     }
 
     pub fn open(&self, device: DeviceId, sealed: &[u8]) -> Result<String, SealError> {
+        String::from_utf8(self.open_as(&NAME, device, sealed)?).map_err(|_| SealError::Unopenable)
+    }
+
+    pub fn seal_dossier(&self, subject: DeviceId, dossier: &pb::Dossier) -> Bytes {
+        self.seal_as(&DOSSIER, subject, &dossier.encode_to_vec())
+    }
+
+    pub fn open_dossier(&self, subject: DeviceId, sealed: &[u8]) -> Result<pb::Dossier, SealError> {
+        pb::Dossier::decode(&self.open_as(&DOSSIER, subject, sealed)?[..]).map_err(|_| SealError::Unopenable)
+    }
+
+    fn seal_as(&self, labels: &Labels, device: DeviceId, plain: &[u8]) -> Bytes {
+        let digest = self.derive(&[labels.nonce, &device.0, plain]);
+        let nonce: [u8; NONCE_LEN] = std::array::from_fn(|index| digest.as_ref()[index]);
+        let mut text = [plain, &[END_MARK]].concat();
+        text.resize(text.len().next_multiple_of(PADDED_TO), 0);
+        self.cipher(labels)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(device.0), &mut text)
+            .expect("the text is far below the cipher's limit");
+        [&nonce[..], &text].concat().into()
+    }
+
+    fn open_as(&self, labels: &Labels, device: DeviceId, sealed: &[u8]) -> Result<Vec<u8>, SealError> {
         let (nonce, text) = sealed.split_first_chunk().ok_or(SealError::Unopenable)?;
         let mut text = text.to_vec();
         let padded = self
-            .cipher()
+            .cipher(labels)
             .open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(device.0), &mut text)
             .map_err(|_| SealError::Unopenable)?;
         let end = padded.iter().rposition(|byte| *byte == END_MARK).ok_or(SealError::Unopenable)?;
-        String::from_utf8(padded[..end].to_vec()).map_err(|_| SealError::Unopenable)
+        Ok(padded[..end].to_vec())
     }
 
-    fn cipher(&self) -> aws_lc_rs::aead::LessSafeKey {
-        aes_gcm(self.derive(&[b"postern/1/name-key"]).as_ref())
+    fn cipher(&self, labels: &Labels) -> aws_lc_rs::aead::LessSafeKey {
+        aes_gcm(self.derive(&[labels.key]).as_ref())
     }
 
     fn derive(&self, parts: &[&[u8]]) -> hmac::Tag {

@@ -27,7 +27,7 @@ impl Proposer {
     pub(super) fn begin(now: BootTime, entropy: &mut Entropy) -> Self {
         let reign = entropy.number().max(1);
         let mut proposer = Self { reign, applied: 0, in_flight: VecDeque::new(), outbox: Vec::new() };
-        proposer.propose(now, Vec::new());
+        proposer.propose(now, vec![Change::Upgrade]);
         proposer
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use postern_wire::{Signable, pb};
+use postern_wire::{DeviceId, Signable, pb};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -87,16 +87,31 @@ impl Signatures {
             sealed_name: state.keys.names.seal(device.id, &device.name),
             standing: device.standing.into(),
             zone: device.zone.to_string(),
+            sealed_dossier: state.keys.names.seal_dossier(device.id, &device.dossier(&state.operators)),
+            revision: state.directory.revision(index),
             ..Default::default()
         };
         if let Some(keys) = device.keys {
             (card.signing_key, card.sealing_key) = (keys.signing.to_bytes(), keys.sealing.to_vec().into());
             (card.suite, card.key_epoch) = (keys.suite, keys.epoch);
         }
-        self.cost += 2 * ENCODING_COST + self.cards.cost(state, index, device.number);
+        self.cost += 4 * ENCODING_COST + self.cards.cost(state, index, device.number);
         let signed = self.cards.sign(state, index, (device.number, 0), &card);
         self.cards.keep(index, (device.number, 0), &signed);
         signed
+    }
+
+    pub(super) fn staff_card(&mut self, state: &State, id: [u8; 16]) -> Option<pb::Signed> {
+        let (card, subject) = (state.directory.staff_card(id)?, DeviceId(id));
+        self.cost += 2 * ENCODING_COST + SIGNING_COST;
+        Some(state.keys.sign(&pb::DeviceCard {
+            number: card.number,
+            device: subject.to_bytes(),
+            partition: state.directory.staff_partition(id),
+            sealed_dossier: state.keys.names.seal_dossier(subject, &card.dossier.0),
+            revision: card.revision,
+            ..Default::default()
+        }))
     }
 
     pub(super) fn queue_grant(&mut self, state: &State, index: GrantIndex) {
@@ -141,6 +156,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         not_after: grant.not_after.0,
         standing: grant.standing.into(),
         issuer: state.operators.id(grant.issue.by).to_bytes(),
+        issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
         follows_at: state.revocations.get(revocation).map_or(0, |revocation| revocation.issue.at.0),
     };

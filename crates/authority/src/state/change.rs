@@ -102,4 +102,9 @@ pub(crate) enum Change {
     AdoptRevocation(Proto<pb::Signed>),
     AdoptCard(Proto<pb::DeviceCard>),
     AdoptGrant(Proto<pb::Grant>),
+
+    /// Opens every reign. Entries before the first were written by release 0.1.0, and apply by its rules.
+    Upgrade,
+    /// Whether relays may hold confirmed cards or grants that the log has yet to take back.
+    SetRecovering(bool),
 }

@@ -7,6 +7,7 @@ mod operators;
 mod restrict;
 mod revocations;
 mod roster;
+mod staff;
 mod table;
 
 use postern_admin::{AuditEntry, Role};
@@ -58,6 +59,12 @@ pub(crate) struct Image {
     audit: Table<AuditEntry>,
 }
 
+/// What version 2 stores beyond the [`Image`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Additions {
+    directory: DirectoryAdditions,
+}
+
 impl State {
     pub(crate) fn from_genesis(genesis: &Genesis) -> Result<Self, FormatError> {
         let mut operators = Operators::default();
@@ -72,7 +79,7 @@ impl State {
                 revoked: None,
             });
         }
-        Self::from_image(Image {
+        let image = Image {
             lead: Lead::default(),
             keys: genesis.into(),
             operators,
@@ -80,10 +87,11 @@ impl State {
             revocations: RevocationRecords::default(),
             directory: DirectoryRecords::new(genesis.partitions),
             audit: Table::default(),
-        })
+        };
+        Self::from_image(image, Additions::default())
     }
 
-    pub(crate) fn from_image(image: Image) -> Result<Self, FormatError> {
+    pub(crate) fn from_image(image: Image, additions: Additions) -> Result<Self, FormatError> {
         image.directory.check()?;
         Ok(Self {
             lead: image.lead,
@@ -91,13 +99,13 @@ impl State {
             operators: image.operators,
             roster: image.roster,
             revocations: Revocations::open(image.revocations),
-            directory: Directory::open(image.directory),
+            directory: Directory::open(image.directory, additions.directory),
             audit: image.audit,
         })
     }
 
-    pub(crate) fn image(&self) -> Image {
-        Image {
+    pub(crate) fn image(&self) -> (Image, Additions) {
+        let image = Image {
             lead: self.lead.clone(),
             keys: self.keys.records(),
             operators: self.operators.clone(),
@@ -105,7 +113,8 @@ impl State {
             revocations: self.revocations.records.clone(),
             directory: self.directory.records().clone(),
             audit: self.audit.clone(),
-        }
+        };
+        (image, Additions { directory: self.directory.additions().clone() })
     }
 
     /// Returns whether the entry counted.
@@ -141,7 +150,7 @@ impl State {
         match change {
             Change::SkipNumbers { checkpoint, directory: number } => {
                 lead.checkpoint = lead.checkpoint.max(*checkpoint);
-                directory.skip_to(*number);
+                directory.resume_numbers(*number);
             }
             Change::Checkpoint { time, nonce_root, has_holders } => {
                 lead.checkpoint += 1;
@@ -170,20 +179,35 @@ impl State {
             Change::Replace { old, new, issue, invite_expiry } => {
                 directory.replace(*old, *new, *issue, *invite_expiry, lead.time.early)
             }
-            Change::InviteRelay(id, relay) => roster.invite(*id, relay),
-            Change::EnrolRelay(id, key) => roster.enrol(*id, *key),
-            Change::SetDuty(id, duty) => roster.set_duty(*id, *duty),
+            Change::InviteRelay(id, relay) => {
+                roster.invite(*id, relay);
+                self.witness_relay(*id);
+            }
+            Change::EnrolRelay(id, key) => {
+                roster.enrol(*id, *key);
+                self.witness_relay(*id);
+            }
+            Change::SetDuty(id, duty) => {
+                roster.set_duty(*id, *duty);
+                self.witness_relay(*id);
+            }
             Change::DropWitnesses(relays) => roster.drop_witnesses(relays),
             Change::Place(signed) => roster.place(&signed.0),
             Change::SetAuthorities(authorities) => {
                 roster.authorities.clone_from(authorities);
                 roster.new_bulletin(lead.time.late);
             }
-            Change::SetOperator(operator) => operators.set(operator),
+            Change::SetOperator(operator) => {
+                let index = operators.set(operator);
+                self.witness_operator(index);
+            }
             Change::RotateSigner { signer, retire_older } => {
+                let was_retired = keys.epoch() < roster.oldest_signer && directory.is_upgraded();
                 if keys.rotate(signer) {
                     if *retire_older {
                         roster.oldest_signer = keys.epoch();
+                    }
+                    if *retire_older || was_retired {
                         keys.renew_invite_key();
                     }
                     roster.new_bulletin(lead.time.late);
@@ -197,11 +221,17 @@ impl State {
             Change::AdoptBulletin(bulletin) => {
                 roster.oldest_signer = roster.oldest_signer.max(bulletin.0.oldest_signer);
                 roster.bulletin_number = roster.bulletin_number.max(bulletin.0.number);
+                // The retirement that the log has lost voided the invites that were open.
+                if keys.epoch() < roster.oldest_signer && directory.is_upgraded() {
+                    keys.renew_invite_key();
+                }
             }
             Change::AdoptEffectiveEpoch(epoch) => roster.take_effect(*epoch),
             Change::AdoptRevocation(signed) => self.adopt_revocation(&signed.0),
-            Change::AdoptCard(card) => directory.adopt_card(&card.0, &keys.names),
-            Change::AdoptGrant(grant) => directory.adopt_grant(&grant.0, operators.by_id(&grant.0.issuer)),
+            Change::AdoptCard(card) => self.adopt_card(&card.0),
+            Change::AdoptGrant(grant) => directory.adopt_grant(&grant.0, operators, lead.time.late),
+            Change::Upgrade => self.upgrade(),
+            Change::SetRecovering(is_recovering) => directory.set_recovering(*is_recovering),
         }
     }
 }

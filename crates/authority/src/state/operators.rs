@@ -9,6 +9,9 @@ pub(crate) type OperatorIndex = u32;
 pub(crate) const ROOT_OPERATOR: OperatorIndex = 0;
 /// The issuer of what was recovered from relays, if the log has lost it.
 pub(crate) const UNKNOWN_OPERATOR: OperatorIndex = u32::MAX;
+const UNKNOWN_NAME: &str = "(unknown)";
+/// Of an operator who is known only by id. It is of small order, so no caller is let in with it.
+const NO_KEY: PublicKey = PublicKey([0; 32]);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Operator {
@@ -38,8 +41,17 @@ pub(crate) struct Operators {
 }
 
 impl Operators {
+    /// All but those who are known only by id.
+    pub(crate) fn known(&self) -> impl Iterator<Item = (OperatorIndex, &Operator)> {
+        self.all.indexed().filter(|(index, _)| self.is_known(*index))
+    }
+
+    pub(crate) fn is_known(&self, index: OperatorIndex) -> bool {
+        index != UNKNOWN_OPERATOR && self.all[index].key != NO_KEY
+    }
+
     pub(crate) fn by_key(&self, key: PublicKey) -> Option<OperatorIndex> {
-        self.all.indexed().find(|(_, operator)| operator.key == key).map(|(index, _)| index)
+        self.known().find(|(_, operator)| operator.key == key).map(|(index, _)| index)
     }
 
     pub(crate) fn by_id(&self, id: &[u8]) -> OperatorIndex {
@@ -48,24 +60,44 @@ impl Operators {
 
     /// The oldest first.
     pub(crate) fn named(&self, name: &str) -> Vec<OperatorIndex> {
-        self.all.indexed().filter(|(_, operator)| operator.name == name).map(|(index, _)| index).collect()
+        self.known().filter(|(_, operator)| operator.name == name).map(|(index, _)| index).collect()
     }
 
     pub(crate) fn name(&self, index: OperatorIndex) -> &str {
-        if index == UNKNOWN_OPERATOR { "(unknown)" } else { &self.all[index].name }
+        if index == UNKNOWN_OPERATOR { UNKNOWN_NAME } else { &self.all[index].name }
     }
 
     pub(crate) fn id(&self, index: OperatorIndex) -> OperatorId {
         if index == UNKNOWN_OPERATOR { OperatorId::default() } else { self.ids[index] }
     }
 
-    pub(super) fn set(&mut self, operator: &Operator) {
-        if let Some(known) = self.by_key(operator.key) {
-            (self.all[known].role, self.all[known].expires_at) = (operator.role, operator.expires_at);
+    pub(super) fn set(&mut self, operator: &Operator) -> OperatorIndex {
+        let index = self.reserve(&operator.id().0);
+        if self.is_known(index) {
+            (self.all[index].role, self.all[index].expires_at) = (operator.role, operator.expires_at);
         } else {
-            self.all.push(operator.clone());
-            self.ids.push(operator.id());
+            self.all[index] = Operator { revoked: self.all[index].revoked, ..operator.clone() };
         }
+        index
+    }
+
+    /// Finds an operator, or keeps a place for one whom a restore has lost. What they issued, and their
+    /// revocation, are then theirs when they come back.
+    pub(super) fn reserve(&mut self, id: &[u8]) -> OperatorIndex {
+        let index = self.by_id(id);
+        let id = OperatorId::parse(id).unwrap_or_default();
+        if index != UNKNOWN_OPERATOR || id == OperatorId::default() {
+            return index;
+        }
+        self.ids.push(id);
+        self.all.push(Operator {
+            name: UNKNOWN_NAME.into(),
+            key: NO_KEY,
+            role: Role::Viewer,
+            expires_at: Some(Time(0)),
+            added_by: UNKNOWN_OPERATOR,
+            revoked: None,
+        })
     }
 
     pub(super) fn revoke(&mut self, id: OperatorId, number: u64) {

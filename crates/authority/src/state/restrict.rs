@@ -56,7 +56,12 @@ impl State {
                     MeasureKind::RevokeRelay => {
                         self.roster.revoke(RelayId(subject), number, self.lead.time.late)
                     }
-                    MeasureKind::RevokeOperator => self.operators.revoke(OperatorId(subject), number),
+                    MeasureKind::RevokeOperator => {
+                        if self.directory.is_upgraded() {
+                            self.operators.reserve(&subject);
+                        }
+                        self.operators.revoke(OperatorId(subject), number)
+                    }
                     _ => closed.extend(self.directory.restrict(measure, subject, number)),
                 }
             }

@@ -194,6 +194,20 @@ impl Roster {
         }
     }
 
+    /// Takes what a witness had. A relay that is gone stays so.
+    pub(super) fn adopt(&mut self, id: RelayId, mut relay: Relay) {
+        match self.relays.get(&id) {
+            Some(known) => {
+                (relay.key, relay.revoked) = (known.key.or(relay.key), known.revoked);
+                if matches!(known.duty, Duty::Removed | Duty::WrittenOff) && relay.duty != Duty::WrittenOff {
+                    relay.duty = known.duty;
+                }
+            }
+            None => relay.revoked = self.unmatched.remove(&id),
+        }
+        Arc::make_mut(&mut self.relays).insert(id, relay);
+    }
+
     pub(super) fn enrol(&mut self, id: RelayId, key: PublicKey) {
         if self.by_key(key).is_none()
             && let Some(relay) = self.relay_mut(id)

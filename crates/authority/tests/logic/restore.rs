@@ -1,8 +1,10 @@
 //! The authority's own failures: relays are the witnesses.
 
+mod dossiers;
+
 use postern_admin::*;
 use postern_authority::{Command, FormatError, Snapshot};
-use postern_wire::pb;
+use postern_wire::{Signable, SigningKey, pb};
 
 use crate::requests::{ask, device, edge, enrolment, grant_rows};
 use crate::rig::{Rig, seconds};
@@ -12,6 +14,14 @@ fn network() -> Rig {
     rig.add_devices("m", &["a", "b", "c"]);
     rig.grant(&[("a", "b"), ("a", "c")]);
     rig
+}
+
+/// Rotates to a key of epoch 2, with which a test can sign what release 0.1.0 would have.
+fn known_signer(rig: &mut Rig) -> SigningKey {
+    let key = SigningKey::generate(&mut rig.entropy);
+    let signer = NewSigner::certify(&rig.root, 2, &key);
+    rig.ask(Request::RotateSigner { signer, retire_older: false }).unwrap();
+    key
 }
 
 #[test]
@@ -42,8 +52,8 @@ fn damaged_and_newer_data_is_an_error() {
     let mut rig = network();
     let mut backup = rig.backup();
     (0..backup.len()).step_by(7).for_each(|length| assert!(Snapshot::read(&backup[..length]).is_err()));
-    backup[0] = 2;
-    assert!(matches!(Snapshot::read(&backup[..]), Err(FormatError::UnknownVersion(2))));
+    backup[0] = 3;
+    assert!(matches!(Snapshot::read(&backup[..]), Err(FormatError::UnknownVersion(3))));
     assert!(rig.authority.apply(rig.now, &Command(vec![1, 1].into())).is_err());
 }
 
@@ -126,21 +136,31 @@ fn a_leader_that_dies_while_adopting_grants_loses_none() {
 }
 
 #[test]
-fn a_grant_that_is_recovered_after_its_renewal_shares_one_end_with_its_twin() {
+fn a_grant_that_is_recovered_after_it_was_made_again_is_the_same_edge() {
     let grant_for = |rig: &mut Rig, ms| {
         let mut request = grant_rows(&[("b", "c")]);
         request.rows[0].validity = Validity::ForMs(ms);
-        ask!(rig, Request::AddGrants(request) => GrantsAdded).changes[0].expires_at
+        // With two custodians silent it is not confirmed, but it is logged.
+        _ = rig.ask(Request::AddGrants(request));
+        rig.show("b").grants.iter().find(|grant| grant.from == "b").unwrap().expires_at
     };
     let ends = |rig: &mut Rig| -> Vec<_> {
         rig.show("b").grants.iter().filter(|grant| grant.from == "b").map(|grant| grant.expires_at).collect()
     };
-    for (lost_ms, renewed_ms) in [(900_000, 100_000), (100_000, 900_000)] {
+    let validities = [(900_000, 100_000), (100_000, 900_000)].into_iter();
+    for ((lost_ms, renewed_ms), grants) in validities.flat_map(|pair| [(pair, 1), (pair, 2)]) {
         let mut rig = network();
+        let key = known_signer(&mut rig);
         let backup = rig.backup();
         (rig.relays[0].silent, rig.relays[1].silent) = (true, true);
         let lost = grant_for(&mut rig, lost_ms);
         rig.run(seconds(1));
+        // Release 0.1.0 drew ids at random, so its grant comes back as a twin, which shares one end.
+        if grants == 2 {
+            let (signed, grant) = rig.relays[2].grants.values_mut().max_by_key(|it| it.1.number).unwrap();
+            grant.grant = vec![7; 16].into();
+            *signed = grant.sign(rig.root.public().network(), 2, &key);
+        }
         rig.take_over(Some(&backup));
         rig.relays[..2].iter_mut().for_each(|relay| relay.restart());
         [false, false, true]
@@ -151,9 +171,9 @@ fn a_grant_that_is_recovered_after_its_renewal_shares_one_end_with_its_twin() {
 
         rig.relays[2].silent = false;
         rig.run(seconds(2));
-        assert_eq!(ends(&mut rig), [lost.max(renewed); 2]);
+        assert_eq!(ends(&mut rig), vec![lost.max(renewed); grants]);
         let latest = grant_for(&mut rig, 2_000_000);
-        assert_eq!(ends(&mut rig), [latest; 2]);
+        assert_eq!(ends(&mut rig), vec![latest; grants]);
     }
 }
 

@@ -125,12 +125,17 @@ fn import(options: Import, context: &Context) -> Result<()> {
         (code_page.read_sheet(&file, sheet::read_devices)?, invites::file_for(&file, invites)?);
     let size = rows.len();
     let request = Request::AddDevices(AddDevices { rows, invite_valid_ms: life.invite_for, dry_run });
-    let DevicesAdded { added, unchanged, names, invites } =
+    let DevicesAdded { added, corrected, unchanged, names, invites } =
         ask_in_bulk(&mut context.admin()?, "Importing", size, request)?;
 
     let verb = if dry_run { "Would add" } else { "Added" };
+    let mended = if corrected > 0 {
+        format!("{} corrected; ", human::number(corrected as u64))
+    } else {
+        String::new()
+    };
     let mut text =
-        format!("{verb} {}; {} unchanged.", count(added, "device"), human::number(unchanged as u64));
+        format!("{verb} {}; {mended}{} unchanged.", count(added, "device"), human::number(unchanged as u64));
     if added > 0 {
         text += &format!("\n  {}", human::some_of(&names, added));
     }
@@ -138,7 +143,7 @@ fn import(options: Import, context: &Context) -> Result<()> {
     if let Some(path) = saved {
         text += &invites::save(path, &invites)?;
     }
-    let summary = json!({"dry_run": dry_run, "added": added, "unchanged": unchanged, "names": names, "invites_file": saved});
+    let summary = json!({"dry_run": dry_run, "added": added, "corrected": corrected, "unchanged": unchanged, "names": names, "invites_file": saved});
     context.out.result(&summary, text)
 }
 

@@ -11,7 +11,7 @@ use postern_wire::{Time, pb};
 use super::check::{self, Faults};
 use super::desk::{BACKLOG_MAX, Desk, Outcome, Step, done, repeat};
 use super::import::import;
-use crate::state::{Change, Device, NewDevice, Rows, State};
+use crate::state::{Change, Device, LOST_MISSION, NewDevice, Rows, State};
 
 /// The rows of one request, checked as their frames come.
 #[derive(Default)]
@@ -21,6 +21,7 @@ pub(super) struct DeviceRows {
     names: Vec<Arc<str>>,
     missions: BTreeMap<Arc<str>, Arc<str>>,
     new: Vec<NewDevice>,
+    corrections: Vec<NewDevice>,
     faults: Faults,
 }
 
@@ -53,10 +54,16 @@ impl DeviceRows {
         self.missions.insert(name_key(&new.name).into(), new.mission.clone());
         self.names.push(new.name.clone());
         match holder(state, &row.name) {
-            Some(known) if !is_its_mission(&known.mission) && !known.is_recovered() => {
+            Some(known) if is_its_mission(&known.mission) => {}
+            Some(known) if !known.has_lost_mission() => {
                 return Err(check::refused(other_mission(&known.mission)));
             }
-            Some(_) => {}
+            Some(_) => self.corrections.push(new),
+            None if is_its_mission(LOST_MISSION) => {
+                return Err(check::bad_input(format!(
+                    "the mission {LOST_MISSION:?} is kept for devices whose own a restore has lost"
+                )));
+            }
             None => self.new.push(new),
         }
         Ok(())
@@ -89,12 +96,14 @@ pub(super) fn invite(state: &State, device: &Device) -> DeviceInvite {
 
 pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Outcome {
     rows.extend(desk.state(), add.rows);
-    let DeviceRows { count, names, new, faults, .. } = rows;
+    let DeviceRows { count, names, mut new, corrections, faults, .. } = rows;
     check::row_count(count)?;
     faults.into_result()?;
     let invite_expiry = invite_expiry(desk, add.invite_valid_ms)?;
-    let mut added = DevicesAdded { added: new.len(), unchanged: count - new.len(), ..Default::default() };
+    let (corrected, unchanged) = (corrections.len(), count - new.len() - corrections.len());
+    let mut added = DevicesAdded { added: new.len(), corrected, unchanged, ..Default::default() };
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
+    new.extend(corrections);
     let audit = match &new[..] {
         _ if add.dry_run => return done(Response::DevicesAdded(added)),
         [] => Vec::new(),

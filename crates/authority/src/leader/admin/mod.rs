@@ -9,6 +9,7 @@ mod grants;
 mod import;
 mod inspect;
 mod listing;
+mod lost;
 mod operators;
 mod pages;
 mod problems;

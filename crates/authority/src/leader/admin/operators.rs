@@ -25,7 +25,7 @@ pub(super) fn describe(state: &State, index: OperatorIndex) -> OperatorInfo {
 }
 
 fn people(state: &State) -> impl Iterator<Item = (OperatorIndex, &Operator)> {
-    state.operators.all.indexed().filter(|(index, _)| *index != ROOT_OPERATOR)
+    state.operators.known().filter(|(index, _)| *index != ROOT_OPERATOR)
 }
 
 fn check_not_root(state: &State, name: &str) -> Result<(), Error> {

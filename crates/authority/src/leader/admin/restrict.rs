@@ -9,6 +9,7 @@ use postern_wire::{RequestId, pb};
 
 use super::check::{self, Faults};
 use super::desk::{Desk, Outcome, done, when};
+use super::lost;
 use super::revocations::{describe, describe_request};
 use crate::state::{Change, Device, DeviceIndex, GrantIndex, Issue, Restriction, State, measure};
 
@@ -129,6 +130,7 @@ fn select_and_log(desk: &mut Desk, restrict: Restrict) -> Outcome {
     if let Some(name) = &selection.issued_by {
         selected.add_issued(state, name, &selection)?;
     }
+    lost::name_the_doubtful(state, &selection, &selected.devices, &mut unknown);
     let mut summary = selected.summary(state);
     if skip_unknown {
         (summary.skipped, summary.skipped_count) = (unknown.listed, unknown.count);

@@ -3,25 +3,22 @@
 
 use std::sync::Arc;
 
+use postern_admin::name_key;
 use postern_seal::NamesKey;
 use postern_wire::{DeviceId, GrantId, Time, pb};
 
 use super::*;
-use crate::state::OperatorIndex;
+use crate::state::Operators;
 use crate::state::operators::UNKNOWN_OPERATOR;
 
 const SKIPS_KEPT: usize = 4_096;
-/// Cards do not say which mission a device is in.
-const RECOVERED_MISSION: &str = "recovered";
 
 fn keys_in(card: &pb::DeviceCard) -> Option<DeviceKeys> {
     DeviceKeys::parse(&card.signing_key, &card.sealing_key, card.suite, card.key_epoch)
 }
 
-impl Device {
-    pub(crate) fn is_recovered(&self) -> bool {
-        self.issue.by == UNKNOWN_OPERATOR
-    }
+fn mission_in(dossier: &pb::DeviceDossier) -> Arc<str> {
+    dossier.missions.first().map_or("", |membership| &membership.mission).into()
 }
 
 impl Directory {
@@ -31,9 +28,19 @@ impl Directory {
         skipped.any(|(from, to)| from < number && number < to)
     }
 
+    pub(in crate::state) fn set_recovering(&mut self, is_recovering: bool) {
+        self.added.is_recovering = is_recovering;
+    }
+
     pub(crate) fn lacks_card(&self, card: &pb::DeviceCard) -> bool {
-        let known = DeviceId::parse(&card.device).ok().and_then(|id| self.device_by_id(id));
-        known.is_none_or(|device| self.devices()[device].keys.is_none() && keys_in(card).is_some())
+        let Ok(id) = DeviceId::parse(&card.device) else { return false };
+        match self.device_by_id(id) {
+            Some(known) => {
+                let has_lost_keys = self.devices()[known].keys.is_none() && keys_in(card).is_some();
+                has_lost_keys || self.revision(known) < card.revision
+            }
+            None => self.staff_card(id.0).is_none_or(|known| known.revision < card.revision),
+        }
     }
 
     pub(crate) fn lacks_grant(&self, grant: &pb::Grant) -> bool {
@@ -51,24 +58,61 @@ impl Directory {
         }
     }
 
-    pub(in crate::state) fn adopt_card(&mut self, card: &pb::DeviceCard, names: &NamesKey) {
+    /// For a card that the log lacks.
+    pub(in crate::state) fn adopt_card(
+        &mut self,
+        card: &pb::DeviceCard,
+        dossier: Option<&pb::DeviceDossier>,
+        names: &NamesKey,
+        operators: &mut Operators,
+    ) {
         let Ok(id) = DeviceId::parse(&card.device) else { return };
-        if !self.lacks_card(card) || card.partition >= self.partitions() {
+        if card.partition >= self.partitions() {
             return;
         }
         self.skip_to(card.number);
-        if let Some(known) = self.device_by_id(id) {
-            self.records.devices[known].keys = keys_in(card);
-            return self.publish_card(known);
-        }
-        let Ok(name) = names.open(id, &card.sealed_name) else { return };
-        let mut device = Device {
+        let index = match self.device_by_id(id) {
+            Some(known) => {
+                let is_later = self.revision(known) < card.revision;
+                let device = &mut self.records.devices[known];
+                device.keys = device.keys.or(keys_in(card));
+                device.joined_at = device.joined_at.or(dossier.and_then(|it| it.joined_at).map(Time));
+                if let Some(dossier) = dossier.filter(|_| is_later) {
+                    device.zone = card.zone.as_str().into();
+                    device.take_dossier(dossier, operators);
+                }
+                self.publish_card(known);
+                if !is_later {
+                    return;
+                }
+                known
+            }
+            None => {
+                let Ok(name) = names.open(id, &card.sealed_name) else { return };
+                let mut device = self.recovered_device(id, name, card);
+                if let Some(dossier) = dossier {
+                    device.take_dossier(dossier, operators);
+                    device.mission = self.spelling(&mission_in(dossier));
+                }
+                if let Some(namesake) = self.device_by_name(&device.name) {
+                    self.settle_name(&mut device, namesake);
+                }
+                self.add_device(device);
+                self.devices().len() as DeviceIndex - 1
+            }
+        };
+        self.set_revision(index, card.revision);
+        dossier.into_iter().for_each(|dossier| self.adopt_mission(index, mission_in(dossier)));
+    }
+
+    fn recovered_device(&mut self, id: DeviceId, name: String, card: &pb::DeviceCard) -> Device {
+        Device {
             id,
             number: 0,
             name: name.into(),
             line: self.devices().len() as DeviceIndex,
             holds_name: true,
-            mission: RECOVERED_MISSION.into(),
+            mission: LOST_MISSION.into(),
             zone: card.zone.as_str().into(),
             partition: card.partition,
             keys: keys_in(card),
@@ -77,14 +121,19 @@ impl Directory {
             issue: Issue { by: UNKNOWN_OPERATOR, at: Time(0) },
             restriction: self.take_unmatched(id.0),
             standing: Standing::Good,
-        };
-        if let Some(namesake) = self.device_by_name(&device.name) {
-            self.settle_name(&mut device, namesake);
         }
-        self.add_device(device);
     }
 
-    pub(in crate::state) fn adopt_grant(&mut self, grant: &pb::Grant, by: OperatorIndex) {
+    /// The phone that holds a name speaks for the name's mission.
+    fn adopt_mission(&mut self, index: DeviceIndex, mission: Arc<str>) {
+        let device = &self.devices()[index];
+        let is_news = &*mission != LOST_MISSION && name_key(&mission) != name_key(&device.mission);
+        if is_news && (device.holds_name || device.has_lost_mission()) {
+            self.move_to_missions(&[(index, mission)]).into_iter().for_each(|moved| self.publish_card(moved));
+        }
+    }
+
+    pub(in crate::state) fn adopt_grant(&mut self, grant: &pb::Grant, operators: &mut Operators, now: Time) {
         let device = |id| self.device_by_id(DeviceId::parse(id).ok()?);
         let (Ok(id), Some(sender), Some(recipient)) =
             (GrantId::parse(&grant.grant), device(&grant.sender), device(&grant.recipient))
@@ -93,7 +142,12 @@ impl Directory {
         };
         self.skip_to(grant.number);
         let (not_before, not_after) = (Time(grant.not_before), Time(grant.not_after));
-        let issue = Issue { by, at: not_before };
+        let issue = match grant.issued_at {
+            _ if !self.is_upgraded() => Issue { by: operators.by_id(&grant.issuer), at: not_before },
+            // It may have been renewed at any time until now, and `--since` must not miss it.
+            0 => Issue { by: operators.reserve(&grant.issuer), at: now },
+            at => Issue { by: operators.reserve(&grant.issuer), at: Time(at) },
+        };
         match self.grant_by_id(id) {
             Some(known) => self.renew(known, not_after, issue),
             None => {
@@ -116,7 +170,8 @@ impl Directory {
             return;
         }
         (device.line, device.mission) = (holder.line, holder.mission.clone());
-        if device.restriction.is_revoked() {
+        let is_later = holder.restriction.is_revoked() && device.issue.at > holder.issue.at;
+        if device.restriction.is_revoked() && !is_later {
             device.holds_name = false;
         } else {
             holder.holds_name = false;
@@ -124,7 +179,7 @@ impl Directory {
         }
     }
 
-    fn take_unmatched(&mut self, id: [u8; 16]) -> Restriction {
+    pub(super) fn take_unmatched(&mut self, id: [u8; 16]) -> Restriction {
         Arc::make_mut(&mut self.records.unmatched).remove(&id).unwrap_or_default()
     }
 }

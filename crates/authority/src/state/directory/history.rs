@@ -2,9 +2,10 @@
 
 use postern_wire::Partition;
 
-use super::{DirectoryRecords, Item};
+use super::{Directory, Item};
 
 /// An item may appear under numbers that it has outgrown.
+#[derive(Default)]
 pub(super) struct History(Vec<Log>);
 
 #[derive(Clone, Default)]
@@ -13,17 +14,9 @@ struct Log {
     length_when_pruned: usize,
 }
 
-impl DirectoryRecords {
-    pub(super) fn number_of(&self, item: Item) -> u64 {
-        match item {
-            Item::Card(device) => self.devices[device].number,
-            Item::Grant(grant) => self.grants[grant].number,
-        }
-    }
-}
-
 impl History {
-    pub(super) fn rebuild(records: &DirectoryRecords) -> Self {
+    pub(super) fn rebuild(directory: &Directory) -> Self {
+        let records = directory.records();
         let mut logs = vec![Log::default(); records.partitions as usize];
         for (index, device) in records.devices.indexed() {
             logs[device.partition as usize].entries.push((device.number, Item::Card(index)));
@@ -37,6 +30,9 @@ impl History {
                 entries.extend((card > grant.number).then_some((card, Item::Card(far))));
             }
         }
+        for (id, card) in directory.additions().staff.iter() {
+            logs[directory.staff_partition(*id) as usize].entries.push((card.number, Item::Staff(*id)));
+        }
         for log in &mut logs {
             log.entries.sort_unstable();
             log.entries.dedup();
@@ -46,14 +42,14 @@ impl History {
         Self(logs)
     }
 
-    pub(super) fn push(&mut self, records: &DirectoryRecords, partition: Partition, item: Item) {
-        let (log, entry) = (&mut self.0[partition as usize], (records.number, item));
+    pub(super) fn push(&mut self, directory: &Directory, partition: Partition, item: Item) {
+        let (log, entry) = (&mut self.0[partition as usize], (directory.number(), item));
         if log.entries.last() == Some(&entry) {
             return;
         }
         log.entries.push(entry);
         if log.entries.len() > 2 * log.length_when_pruned + 64 {
-            log.entries.retain(|(number, item)| records.number_of(*item) == *number);
+            log.entries.retain(|(number, item)| directory.number_of(*item) == *number);
             log.length_when_pruned = log.entries.len();
         }
     }

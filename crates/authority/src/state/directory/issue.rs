@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use postern_admin::name_key;
 use postern_wire::{DeviceId, GrantId, Hash, Partition, Time};
 
 use super::*;
 
-/// So many of a mission's devices share a partition before the mission goes on in another.
-const MISSION_RUN_MAX: u32 = 256;
+const GRANT_ID_DOMAIN: &[u8] = b"postern/1/grant-id";
 
 fn derived_id(seed: &[u8; 16], row: usize) -> [u8; 16] {
     Hash::of(&[seed, &(row as u64).to_be_bytes()]).first_half()
@@ -53,6 +51,9 @@ impl Directory {
     pub(in crate::state) fn issue(&mut self, batch: &Batch) {
         match &batch.rows {
             Rows::Devices { invite_expiry, rows } => {
+                if self.is_upgraded() {
+                    self.repair_missions(rows);
+                }
                 for (row, new) in rows.iter().enumerate() {
                     self.invite(DeviceId(derived_id(&batch.seed, row)), new, batch.issue, *invite_expiry);
                 }
@@ -69,6 +70,9 @@ impl Directory {
         let device = &mut self.records.devices[index];
         if device.keys.is_none() {
             (device.issue, device.invite_expiry) = (issue, expires_at);
+            if self.is_upgraded() {
+                self.revise_card(index);
+            }
         }
     }
 
@@ -140,16 +144,15 @@ impl Directory {
         if self.device_by_name(&new.name).is_some() {
             return;
         }
-        let known_mission = self.mission(&new.mission).map(|members| &self.devices()[members[0]].mission);
         self.add_device(Device {
             id,
             number: 0,
             name: new.name.clone(),
             line: self.devices().len() as DeviceIndex,
             holds_name: true,
-            mission: known_mission.unwrap_or(&new.mission).clone(),
+            mission: self.spelling(&new.mission),
             zone: new.zone.clone(),
-            partition: self.partition_for(&new.mission),
+            partition: self.missions.open_partition(&new.mission).unwrap_or_else(|| self.least_loaded()),
             keys: None,
             joined_at: None,
             invite_expiry,
@@ -157,13 +160,6 @@ impl Directory {
             restriction: Restriction::default(),
             standing: Standing::Good,
         });
-    }
-
-    fn partition_for(&self, mission: &str) -> Partition {
-        match self.missions.get(&*name_key(mission)) {
-            Some(mission) if mission.run < MISSION_RUN_MAX => mission.partition,
-            _ => self.least_loaded(),
-        }
     }
 
     /// Of equals, the first in bit-reversed order, so that a few missions land far apart in the placement.
@@ -182,9 +178,29 @@ impl Directory {
             Edge::Granted(index) => self.renew(index, not_after, issue),
             Edge::Revoked(number) if number != overrules => {}
             Edge::Revoked(_) | Edge::Ungranted => {
-                self.add_grant(Grant::new(id, (sender, recipient), not_before..not_after, issue))
+                let id = if self.is_upgraded() { self.next_grant_id(sender, recipient) } else { id };
+                let restriction =
+                    if self.is_upgraded() { self.take_unmatched(id.0) } else { Restriction::default() };
+                self.add_grant(Grant {
+                    restriction,
+                    ..Grant::new(id, (sender, recipient), not_before..not_after, issue)
+                })
             }
         }
+    }
+
+    /// The first of the edge's ids that has not been used. So a grant that is made again after a restore is
+    /// the same edge as the one that was lost, and its bundles stay in one order.
+    pub(super) fn next_grant_id(&self, sender: DeviceIndex, recipient: DeviceIndex) -> GrantId {
+        let [from, to] = [sender, recipient].map(|end| self.devices()[end].id);
+        let id = |turn: u64| {
+            GrantId(Hash::of(&[GRANT_ID_DOMAIN, &from.0, &to.0, &turn.to_be_bytes()]).first_half())
+        };
+        let is_used = |id: &GrantId| {
+            self.grant_by_id(*id).is_some()
+                || self.records.unmatched.get(&id.0).is_some_and(|lost| lost.is_revoked())
+        };
+        (0..).map(id).find(|id| !is_used(id)).expect("only so many ids are used")
     }
 
     pub(super) fn renew(&mut self, index: GrantIndex, not_after: Time, issue: Issue) {

@@ -1,8 +1,10 @@
 //! Devices and grants, and the ways to find them.
 
 mod adopt;
+mod dossier;
 mod history;
 mod issue;
+mod missions;
 mod records;
 mod restrict;
 
@@ -13,32 +15,27 @@ use postern_admin::name_key;
 use postern_wire::{DeviceId, GrantId, Partition, Time};
 
 use super::Table;
+pub(crate) use dossier::LOST_MISSION;
 use history::History;
+use missions::Missions;
 pub(crate) use records::*;
 
 /// The indexes are B-trees because growing a hash table of millions would hold a checkpoint up.
 pub(crate) struct Directory {
     records: DirectoryRecords,
+    added: DirectoryAdditions,
     history: History,
-    /// By [`name_key`], like `missions`.
+    /// By [`name_key`].
     names: BTreeMap<Arc<str>, DeviceIndex>,
     device_ids: BTreeMap<DeviceId, DeviceIndex>,
     grant_ids: BTreeMap<GrantId, GrantIndex>,
     /// By the lines of the sender and the recipient.
     edges: BTreeSet<(DeviceIndex, DeviceIndex, GrantIndex)>,
     incoming: Vec<Vec<GrantIndex>>,
-    missions: BTreeMap<Arc<str>, Mission>,
+    missions: Missions,
     /// Devices in each partition.
     loads: Vec<u32>,
     revoked_devices: usize,
-}
-
-#[derive(Default)]
-struct Mission {
-    members: Vec<DeviceIndex>,
-    /// Where its newest devices went, and how many of them.
-    partition: Partition,
-    run: u32,
 }
 
 /// What there is between two devices.
@@ -51,11 +48,12 @@ pub(crate) enum Edge {
 }
 
 impl Directory {
-    pub(super) fn open(records: DirectoryRecords) -> Self {
+    pub(super) fn open(records: DirectoryRecords, added: DirectoryAdditions) -> Self {
         let line = |device| records.devices[device].line;
         let grants = || records.grants.indexed();
         let mut directory = Self {
-            history: History::rebuild(&records),
+            added,
+            history: History::default(),
             names: BTreeMap::new(),
             device_ids: BTreeMap::new(),
             grant_ids: grants().map(|(index, grant)| (grant.id, index)).collect(),
@@ -63,7 +61,7 @@ impl Directory {
                 .map(|(index, grant)| (line(grant.sender), line(grant.recipient), index))
                 .collect(),
             incoming: Vec::new(),
-            missions: BTreeMap::new(),
+            missions: Missions::default(),
             loads: vec![0; records.partitions as usize],
             revoked_devices: 0,
             records,
@@ -72,7 +70,12 @@ impl Directory {
         for (index, grant) in directory.records.grants.indexed() {
             directory.incoming[grant.recipient as usize].push(index);
         }
+        directory.history = History::rebuild(&directory);
         directory
+    }
+
+    pub(super) fn additions(&self) -> &DirectoryAdditions {
+        &self.added
     }
 
     pub(super) fn records(&self) -> &DirectoryRecords {
@@ -122,7 +125,7 @@ impl Directory {
 
     /// Revoked members too.
     pub(crate) fn mission(&self, name: &str) -> Option<&[DeviceIndex]> {
-        self.missions.get(&*name_key(name)).map(|mission| &mission.members[..])
+        self.missions.members(name)
     }
 
     /// The oldest first, with those of phones that had the same names before.
@@ -203,7 +206,17 @@ impl Directory {
     }
 
     pub(crate) fn number_of(&self, item: Item) -> u64 {
-        self.records.number_of(item)
+        match item {
+            Item::Card(device) => self.devices()[device].number,
+            Item::Grant(grant) => self.grants()[grant].number,
+            Item::Staff(id) => self.staff_card(id).map_or(0, |card| card.number),
+        }
+    }
+
+    fn note_in_history(&mut self, partition: Partition, item: Item) {
+        let mut history = std::mem::take(&mut self.history);
+        history.push(self, partition, item);
+        self.history = history;
     }
 
     fn index_device(&mut self, index: DeviceIndex) {
@@ -215,13 +228,7 @@ impl Directory {
         self.incoming.push(Vec::new());
         self.loads[device.partition as usize] += 1;
         self.revoked_devices += usize::from(device.restriction.is_revoked());
-        let mission = self.missions.entry(name_key(&device.mission).into()).or_default();
-        mission.members.push(index);
-        // A replacement stays in its predecessor's partition, which says nothing about the next device's.
-        if device.line == index {
-            mission.run = if mission.partition == device.partition { mission.run + 1 } else { 1 };
-            mission.partition = device.partition;
-        }
+        self.missions.add(index, device);
     }
 
     fn add_device(&mut self, device: Device) {
@@ -255,7 +262,7 @@ impl Directory {
         let partitions: Vec<_> =
             far_ends.chain([index]).map(|device| self.devices()[device].partition).collect();
         for partition in partitions {
-            self.history.push(&self.records, partition, Item::Card(index));
+            self.note_in_history(partition, Item::Card(index));
         }
     }
 
@@ -267,7 +274,7 @@ impl Directory {
             grant.standing = Standing::Revoked;
         }
         for end in [grant.sender, grant.recipient] {
-            self.history.push(&self.records, self.records.devices[end].partition, Item::Grant(index));
+            self.note_in_history(self.devices()[end].partition, Item::Grant(index));
         }
     }
 }

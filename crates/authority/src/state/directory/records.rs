@@ -7,6 +7,7 @@ use std::sync::Arc;
 use postern_wire::{DeviceId, GrantId, Partition, PublicKey, Time, pb};
 use serde::{Deserialize, Serialize};
 
+use crate::format::Proto;
 use crate::state::{OperatorIndex, Table};
 use crate::{FormatError, PARTITIONS_MAX};
 
@@ -126,6 +127,8 @@ impl Grant {
 pub(crate) enum Item {
     Card(DeviceIndex),
     Grant(GrantIndex),
+    /// By the operator's or the relay's id.
+    Staff([u8; 16]),
 }
 
 /// New devices or grants. Their ids are derived from `seed`, which keeps log entries small.
@@ -177,6 +180,26 @@ pub(crate) struct DirectoryRecords {
     pub(super) unmatched: Arc<BTreeMap<[u8; 16], Restriction>>,
 }
 
+/// The card of an operator or a relay.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StaffCard {
+    /// 0 until it is published.
+    pub number: u64,
+    pub revision: u64,
+    pub dossier: Proto<pb::Dossier>,
+}
+
+/// What version 2 stores beyond [`DirectoryRecords`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct DirectoryAdditions {
+    pub(super) is_upgraded: bool,
+    pub(super) is_recovering: bool,
+    pub(super) has_fresh_numbers: bool,
+    /// Only those that are not the first.
+    pub(super) revisions: Arc<BTreeMap<DeviceIndex, u64>>,
+    pub(super) staff: Arc<BTreeMap<[u8; 16], StaffCard>>,
+}
+
 impl DirectoryRecords {
     pub(crate) fn new(partitions: u32) -> Self {
         Self { partitions, ..Self::default() }
@@ -191,6 +214,7 @@ impl DirectoryRecords {
         let is_item = |item: &Item| match *item {
             Item::Card(device) => is_device(device),
             Item::Grant(grant) => (grant as usize) < self.grants.len(),
+            Item::Staff(_) => false,
         };
         let is_sound =
             self.devices.iter().all(|device| device.partition < self.partitions && is_device(device.line))

@@ -38,7 +38,7 @@ impl Directory {
             _ if restriction.is_revoked() => {}
             _ => {
                 restriction.revoked = number;
-                return item.map(|item| self.note_revoked(item));
+                return item.and_then(|item| self.note_revoked(item));
             }
         }
         None
@@ -49,7 +49,7 @@ impl Directory {
             match self.records.outdated.pop_front() {
                 Some(Item::Card(device)) => self.publish_card(device),
                 Some(Item::Grant(grant)) => self.publish_grant(grant),
-                None => return,
+                Some(Item::Staff(_)) | None => return,
             }
         }
     }
@@ -58,11 +58,13 @@ impl Directory {
         match item {
             Some(Item::Card(device)) => &mut self.records.devices[device].restriction,
             Some(Item::Grant(grant)) => &mut self.records.grants[grant].restriction,
-            None => Arc::make_mut(&mut self.records.unmatched).entry(subject).or_default(),
+            Some(Item::Staff(_)) | None => {
+                Arc::make_mut(&mut self.records.unmatched).entry(subject).or_default()
+            }
         }
     }
 
-    fn note_revoked(&mut self, item: Item) -> Partition {
+    fn note_revoked(&mut self, item: Item) -> Option<Partition> {
         self.records.outdated.push_back(item);
         let recipient = match item {
             Item::Card(device) => {
@@ -70,7 +72,8 @@ impl Directory {
                 device
             }
             Item::Grant(grant) => self.grants()[grant].recipient,
+            Item::Staff(_) => return None,
         };
-        self.devices()[recipient].partition
+        Some(self.devices()[recipient].partition)
     }
 }

@@ -1,0 +1,54 @@
+//! What a restore has left the authority unsure of.
+
+use std::collections::BTreeSet;
+
+use postern_admin::{Problem, Selection, Target};
+
+use super::check::{self, Faults};
+use super::problems::problem;
+use crate::state::{DeviceIndex, State};
+
+/// A card from release 0.1.0 does not say its device's mission or issuer. A selector by either might miss
+/// such a device, so it counts as a name that is not known, unless it is selected anyway.
+pub(super) fn name_the_doubtful(
+    state: &State,
+    selection: &Selection,
+    selected: &BTreeSet<DeviceIndex>,
+    unknown: &mut Faults,
+) {
+    let by_mission = selection.targets.iter().any(|target| matches!(target, Target::Mission { .. }));
+    let by_issuer = selection.issued_by.is_some();
+    if !by_mission && !by_issuer {
+        return;
+    }
+    for (index, device) in state.directory.devices().indexed() {
+        let (what, mend) = if by_mission && device.has_lost_mission() {
+            ("mission", "import the roster, name it too")
+        } else if by_issuer && !state.operators.is_known(device.issue.by) {
+            ("issuer", "name it too")
+        } else {
+            continue;
+        };
+        if !device.restriction.is_revoked() && !selected.contains(&index) {
+            let message = format!(
+                "a restore has lost the {what} of device {:?}; {mend}, or pass it over with --skip-unknown",
+                device.name
+            );
+            unknown.add(0, check::refused(message));
+        }
+    }
+}
+
+pub(super) fn problems(state: &State) -> Option<Problem> {
+    const NAMED_MAX: usize = 5;
+    let count = state.directory.without_mission().count();
+    let names: Vec<_> =
+        state.directory.without_mission().take(NAMED_MAX).map(|device| &*device.name).collect();
+    let message = format!(
+        "a restore has lost the mission of {} ({}{}), so selecting by mission is refused",
+        check::count(count, "device"),
+        names.join(", "),
+        if count > NAMED_MAX { ", …" } else { "" }
+    );
+    (count > 0).then(|| problem("mission_lost", message, "postern device import ROSTER".to_owned()))
+}
