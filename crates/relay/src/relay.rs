@@ -163,6 +163,7 @@ impl Relay {
         self.ask_for_receipts_if_full(net);
         self.hand_off(net);
         self.purge_step();
+        self.custody.review_usage();
         self.custody.leave_thin_segments();
         if let Some(time) = self.gate.time(self.now) {
             self.expiry.step(&mut self.custody, self.now, time.early);

@@ -32,6 +32,7 @@ impl Relay {
             bundle_bytes: shelves.values().map(|shelf| shelf.bytes).sum(),
             disk_bytes: self.custody.store.disk_bytes(),
             disk_full: self.custody.store.room() == Room::Full,
+            usage: Some(self.custody.usage.report(&self.custody.bodies, &self.custody.directory)),
             devices_connected: self.sessions.devices_connected() as u64,
             stored,
             handed,

@@ -120,7 +120,8 @@ fn damage_to_any_kind_of_file_is_reported_and_repaired() {
 fn full_disks_refuse_bundles_keep_revoking_and_recover() {
     const FULL: [&str; 2] = ["south", "west"];
     let story = Story::new(|work| {
-        work.untimed_phase("fill").send("a", &["b"], 10_000, 2_000);
+        // No sender can fill a disk, so the disks shrink to what is queued already.
+        work.untimed_phase("fill").send("a", &["b"], 10_000, 4_000);
         work.phase("overflow").online(&["a", "c"]);
         for t in (0..3_000).step_by(10) {
             work.at(t).send("a", &["b"], 10_000, 20);
@@ -134,6 +135,7 @@ fn full_disks_refuse_bundles_keep_revoking_and_recover() {
     });
     let (history, _) = story.play(|run| {
         let cluster = run.cluster();
+        run.play_until("overflow").unwrap();
         for zone in FULL {
             let relay = cluster.relay(zone, 0).unwrap();
             cluster.kill(&relay.name).unwrap();
@@ -151,7 +153,7 @@ fn full_disks_refuse_bundles_keep_revoking_and_recover() {
         await_status(&cluster, "all that is accepted has a second copy", |status| {
             FULL.iter().map(|zone| relay_in(status, zone).bundles).max() >= Some(accepted)
         });
-        assert!((2_000..8_000).contains(&accepted), "{accepted}");
+        assert!((4_000..8_000).contains(&accepted), "{accepted}");
         run.play_until("after").unwrap();
         assert!(run.await_revocations(PATIENCE));
         await_status(&cluster, "no disk is full", |status| {

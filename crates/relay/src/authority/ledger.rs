@@ -8,7 +8,7 @@ use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{DeviceId, GrantId, Network, Signable, WireError};
 
 use crate::Relay;
-use crate::custody::PaperKind;
+use crate::custody::{Custody, PaperKind};
 use crate::layout::Layout;
 
 /// How many bundles are freed in one tick, so that a mass revocation holds nobody up, nor its own commit.
@@ -153,7 +153,7 @@ impl Relay {
     }
 
     fn act_on(&mut self, net: &mut dyn Network, revocation: &pb::Revocation) {
-        let mut ended = Vec::new();
+        let (mut ended, mut discarded) = (Vec::new(), Vec::new());
         for measure in &revocation.measures {
             for id in subjects(measure) {
                 match measure.kind() {
@@ -162,6 +162,7 @@ impl Relay {
                         self.dismiss_revoked(net, DeviceId(id));
                     }
                     MeasureKind::RevokeGrant => ended.push(GrantId(id)),
+                    MeasureKind::DiscardQuarantine => discarded.push(GrantId(id)),
                     MeasureKind::ReleaseQuarantine => self.stream_again(GrantId(id)),
                     _ => {}
                 }
@@ -174,9 +175,12 @@ impl Relay {
         {
             self.testify(net, revocation.number, &ended);
         }
-        self.ledger
-            .purges
-            .extend(ended.into_iter().filter(|grant| self.custody.directory.queue(*grant).is_some()));
+        // No envelope can ever name what a revoked sender was uploading.
+        let Custody { bodies, store, .. } = &mut self.custody;
+        bodies.discard_loose(store, |body, _| self.gate.revocations.is_device_revoked(body.key.0));
+        self.ledger.purges.extend(
+            ended.into_iter().chain(discarded).filter(|grant| self.custody.directory.queue(*grant).is_some()),
+        );
     }
 
     pub(crate) fn purge_step(&mut self) {

@@ -10,6 +10,7 @@ use slab::Slab;
 
 use super::Free;
 use super::record::{self, BodyKey};
+use super::usage::Accounts;
 
 /// How long a body that looks complete, or that recovery found, waits for an envelope.
 const UNCLAIMED_TIME_MAX: Duration = Duration::from_secs(30);
@@ -37,6 +38,7 @@ pub(crate) struct Bodies {
     /// Those that no envelope names, and when each is given up.
     loose: BTreeMap<usize, BootTime>,
     loose_chunks: IdMap<DeviceId, usize>,
+    pub(super) accounts: Accounts,
 }
 
 impl Bodies {
@@ -56,9 +58,13 @@ impl Bodies {
         self.all[*self.by_key.get(key)?].chunks.get_mut(chunk as usize)
     }
 
-    /// A short chunk counts as a full one, since it costs as much memory.
     pub(crate) fn may_upload(&self, sender: DeviceId) -> bool {
-        (self.loose_chunks(sender) as u64) < LOOSE_UPLOAD_BYTES_MAX / CHUNK_BYTES as u64
+        self.loose_bytes(sender) + CHUNK_BYTES as u64 <= LOOSE_UPLOAD_BYTES_MAX
+    }
+
+    /// A short chunk counts as a full one, since it costs as much memory.
+    pub(super) fn loose_bytes(&self, sender: DeviceId) -> u64 {
+        (self.loose_chunks(sender) * CHUNK_BYTES) as u64
     }
 
     fn loose_chunks(&self, sender: DeviceId) -> usize {
@@ -89,6 +95,7 @@ impl Bodies {
     fn attach(&mut self, key: BodyKey, at: Location, give_up_at: BootTime) {
         let empty = || Body { key, chunks: Vec::with_capacity(1), bytes: 0, envelopes: 0 };
         let index = *self.by_key.entry(key).or_insert_with(|| self.all.insert(empty()));
+        self.accounts.charge(key.0, at);
         self.all[index].chunks.push(at);
         self.all[index].bytes += record::chunk_data_bytes(at);
         *self.loose_chunks.entry(key.0).or_default() += 1;
@@ -117,6 +124,14 @@ impl Bodies {
         }
     }
 
+    /// Discards one body, unless an envelope names it.
+    pub(crate) fn abandon(&mut self, store: &mut Store, key: &BodyKey) {
+        if let Some(index) = self.by_key.get(key).copied().filter(|index| self.loose.contains_key(index)) {
+            self.unloose(index);
+            self.discard(store, Store::free, index);
+        }
+    }
+
     fn unloose(&mut self, index: usize) {
         if self.loose.remove(&index).is_some() {
             let Body { key: (sender, _), ref chunks, .. } = self.all[index];
@@ -130,6 +145,9 @@ impl Bodies {
     fn discard(&mut self, store: &mut Store, free: Free, index: usize) {
         let body = self.all.remove(index);
         self.by_key.remove(&body.key);
-        body.chunks.into_iter().for_each(|at| free(store, at));
+        for at in body.chunks {
+            self.accounts.refund(body.key.0, at);
+            free(store, at);
+        }
     }
 }

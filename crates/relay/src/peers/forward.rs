@@ -1,12 +1,11 @@
 //! Takes what a sender submits to the custodians of each recipient. The forwarder keeps nothing: if the
 //! way breaks, the sender submits again.
 
-use bytes::Bytes;
 use postern_wire::limits::RECIPIENTS_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{DeviceId, Envelope, GrantId, LinkId, Network, Partition, RelayId, WireError};
+use postern_wire::{DeviceId, Envelope, GrantId, LinkId, Network, RelayId, WireError};
 
 use crate::Relay;
 use crate::devices::Route;
@@ -24,20 +23,20 @@ impl<T> Split<T> {
 }
 
 impl Relay {
-    /// The edge's partition, and the relay to forward to if that is not this one's.
+    /// The relay to forward to, if the edge's partition is not this one's.
     fn way_to(
         &mut self,
         net: &mut dyn Network,
         route: Route,
         sender: DeviceId,
         grant: GrantId,
-    ) -> Result<(Partition, Option<RelayId>), Reason> {
+    ) -> Result<Option<RelayId>, Reason> {
         let edge = self.custody.directory.edges.get(&grant).ok_or(Reason::DirectoryBehind)?;
         let partition = edge.partition;
         if edge.terms.sender != sender {
             return Err(Reason::Malformed);
         } else if self.shares.get(partition).is_some() {
-            return Ok((partition, None));
+            return Ok(None);
         } else if route.via.is_some() {
             return Err(Reason::NotCustodian);
         }
@@ -51,7 +50,7 @@ impl Relay {
             .ok_or(Reason::NoSecondZone)?;
         match self.reach(net, relay) {
             Some(link) if link.is_congested(net) => Err(Reason::Busy),
-            Some(_) => Ok((partition, Some(relay))),
+            Some(_) => Ok(Some(relay)),
             None => Err(Reason::NoSecondZone),
         }
     }
@@ -92,7 +91,7 @@ impl Relay {
             match parsed.and_then(|envelope| {
                 Ok((self.way_to(net, route, sender, envelope.header().grant)?, envelope))
             }) {
-                Ok(((_, to), envelope)) => split.add(to, (ticket, envelope)),
+                Ok((to, envelope)) => split.add(to, (ticket, envelope)),
                 Err(reason) => self.sessions.refuse(route, ticket, reason, 0),
             }
         }
@@ -124,23 +123,22 @@ impl Relay {
         let mut split = Split(Vec::new());
         for bytes in std::mem::take(&mut upload.grants).into_iter().take(RECIPIENTS_MAX) {
             let grant = GrantId::parse(&bytes)?;
-            let edge = self.custody.directory.edges.get(&grant);
-            if edge.is_some_and(|edge| self.gate.admit(&edge.terms).is_ok())
-                && let Ok((partition, to)) = self.way_to(net, route, sender, grant)
-            {
-                split.add(to, (bytes, partition));
+            if let Ok(to) = self.way_to(net, route, sender, grant) {
+                split.add(to, grant);
             }
         }
-        for (to, items) in split.0 {
-            let (grants, partitions): (Vec<Bytes>, Vec<Partition>) = items.into_iter().unzip();
+        for (to, grants) in split.0 {
             match to {
-                None => self.accept_chunk(net, sender, &upload, &partitions)?,
+                None => self.accept_chunk(net, sender, &upload, &grants)?,
                 Some(relay) => self.forward(
                     net,
                     relay,
                     route,
                     sender,
-                    FromDevice::Upload(pb::Upload { grants, ..upload.clone() }),
+                    FromDevice::Upload(pb::Upload {
+                        grants: grants.iter().map(|grant| grant.to_bytes()).collect(),
+                        ..upload.clone()
+                    }),
                 ),
             }
         }
@@ -160,8 +158,8 @@ impl Relay {
         {
             let grant = GrantId::parse(&bytes)?;
             match self.way_to(net, route, sender, grant) {
-                Ok((_, None)) => self.watch_for(route, grant, true, after),
-                Ok((_, to)) => split.add(to, (bytes, after)),
+                Ok(None) => self.watch_for(route, grant, true, after),
+                Ok(to) => split.add(to, (bytes, after)),
                 Err(_) => {}
             }
         }

@@ -49,6 +49,7 @@ pub(super) struct Outbound {
     pub(super) round_trip: Duration,
     pub(super) placement_epoch: u64,
     pub(super) is_refusing: bool,
+    usage: Option<pb::Usage>,
     pub(super) has_skipped: bool,
     /// For each copied envelope that has no signal yet, the acceptance that it counts towards.
     pub(super) unsignalled: VecDeque<Option<u64>>,
@@ -124,6 +125,11 @@ impl Peers {
         self.answers_within(relay, now, SUSPECT_AFTER)
     }
 
+    /// Who held how much of the peer's disk at its last pong.
+    pub(super) fn usage(&self, relay: RelayId) -> Option<&pb::Usage> {
+        self.all.get(&relay)?.link.as_ref()?.usage.as_ref()
+    }
+
     /// The round trip to a peer that takes copies.
     pub(super) fn distance(&self, relay: RelayId) -> Option<Duration> {
         self.all.get(&relay)?.link.as_ref().filter(|link| !link.is_refusing).map(|link| link.round_trip)
@@ -177,6 +183,7 @@ impl Relay {
                 round_trip: ROUND_TRIP_GUESS,
                 placement_epoch: 0,
                 is_refusing: false,
+                usage: None,
                 has_skipped: true,
                 unsignalled: VecDeque::new(),
                 signalled: 0,
@@ -267,6 +274,7 @@ impl Relay {
         match request.kind {
             Some(Request::Ping(ping)) => {
                 let refusing = self.accepting().err().unwrap_or(Reason::Unspecified).into();
+                let usage = Some(self.custody.usage.by_sender(&self.custody.bodies));
                 reply(
                     net,
                     link,
@@ -274,7 +282,7 @@ impl Relay {
                         token: ping.token,
                         placement_epoch: self.layout.epoch,
                         refusing,
-                        usage: None,
+                        usage,
                     }),
                 );
             }
@@ -314,7 +322,7 @@ impl Relay {
                     sample.min(link.round_trip + link.round_trip / 4 + Duration::from_millis(1));
                 link.is_refusing = pong.refusing() != Reason::Unspecified;
                 link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
-                link.awaits_pong = false;
+                (link.usage, link.awaits_pong) = (pong.usage, false);
                 if !std::mem::replace(&mut link.is_ready, true) {
                     self.merges.wake();
                 }

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_store::Room;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{
@@ -119,7 +118,7 @@ impl Relay {
         let Some(merge) = self.merges.asked.get(&merged.merge).filter(|merge| merge.peer == peer) else {
             return Ok(());
         };
-        let has_room = self.custody.store.room() != Room::Full && self.shares.get(merge.partition).is_some();
+        let has_room = self.admission().has_space_to_merge() && self.shares.get(merge.partition).is_some();
         let is_bulk = matches!(merge.purpose, Purpose::Partition { .. })
             && matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_)));
         let bulk_bytes = is_bulk.then(|| merged.encoded_len());
@@ -163,7 +162,7 @@ impl Relay {
         for bytes in &copy.envelopes {
             let envelope = Envelope::parse(bytes.clone())?;
             let edge = self.custody.directory.edges.get(&envelope.header().grant);
-            if edge.is_none_or(|edge| self.gate.ended(&edge.terms).is_none()) {
+            if edge.is_none_or(|edge| self.admission().of_merged(edge)) {
                 match self.custody.keep_merged(self.now, &envelope, &Arrival { repeat, ..arrival_of(copy) }) {
                     Ok(Kept::New) => {
                         self.counters.repaired += 1;

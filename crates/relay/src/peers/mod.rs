@@ -1,6 +1,7 @@
 //! What relays do with each other: copy, forward and merge.
 
 mod accept;
+mod admit;
 mod copies;
 mod forward;
 mod hand_off;

@@ -27,18 +27,21 @@ pub(crate) fn card(device: u8) -> pb::Signed {
     sign(pb::DeviceCard { number: device.into(), device: id, signing_key, ..Default::default() })
 }
 
-pub(crate) fn directory() -> pb::Directory {
-    let grant = |recipient: u8| pb::Grant {
-        number: u64::from(recipient) + 2,
-        grant: GrantId([recipient; 16]).to_bytes(),
-        sender: DeviceId([SENDER; 16]).to_bytes(),
+pub(crate) fn grant(edge: u8, (sender, recipient): (u8, u8), number: u64, not_after: u64) -> pb::Signed {
+    sign(pb::Grant {
+        number,
+        grant: GrantId([edge; 16]).to_bytes(),
+        sender: DeviceId([sender; 16]).to_bytes(),
         recipient: DeviceId([recipient; 16]).to_bytes(),
-        not_after: u64::MAX,
+        not_after,
         ..Default::default()
-    };
+    })
+}
+
+pub(crate) fn directory() -> pb::Directory {
     pb::Directory {
         cards: [SENDER].into_iter().chain(RECIPIENTS).map(card).collect(),
-        grants: RECIPIENTS.map(grant).map(sign).into(),
+        grants: RECIPIENTS.map(|to| grant(to, (SENDER, to), u64::from(to) + 2, u64::MAX)).into(),
         through: 14,
     }
 }
@@ -50,11 +53,11 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub(crate) fn revoke_edge(&mut self, edge: u8) {
-        let measure = pb::Measure {
-            kind: pb::MeasureKind::RevokeGrant.into(),
-            subjects: vec![edge; 16].into(),
-            before: 0,
-        };
+        self.order(pb::MeasureKind::RevokeGrant, edge);
+    }
+
+    pub(crate) fn order(&mut self, kind: pb::MeasureKind, subject: u8) {
+        let measure = pb::Measure { kind: kind.into(), subjects: vec![subject; 16].into(), before: 0 };
         self.revocations.push(sign(pb::Revocation {
             number: self.revocations.len() as u64 + 1,
             previous_hash: self.revocation_hash().to_bytes(),

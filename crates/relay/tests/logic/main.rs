@@ -1,5 +1,6 @@
 //! Three relays' logic against a scripted authority, and devices that send whatever a test tells them to.
 
+mod admission;
 mod authority;
 mod floods;
 mod merges;

@@ -171,6 +171,10 @@ impl Rig {
         self.boot_again(relay, self.store.clone());
     }
 
+    pub(crate) fn restart_with_disk(&mut self, relay: usize, disk_bytes_max: u64) {
+        self.boot_again(relay, Config { disk_bytes_max, ..self.store.clone() });
+    }
+
     pub(crate) fn fill_disk_and_restart(&mut self, relay: usize) {
         let disk = &self.members[relay].disk;
         self.boot_again(

@@ -1,0 +1,67 @@
+//! How much of a disk one sender may take: no more than it leaves free.
+//!
+//! A fixed share would be too small for a dispatch server and too large for a crowd of phones. This one
+//! shrinks as the disk fills, and any number of senders leave room for one more.
+
+use postern_wire::pb::Reason;
+
+/// The part of the disk that is left for freed records, receipts and papers.
+const SLACK_PART: u64 = 8;
+/// The part of the rest that only bundles of one chunk may take.
+const RESERVE_PART: u64 = 4;
+/// With less than this part of the disk free, the relay is short of space, whoever asks.
+const CROWDED_PART: u64 = 16;
+/// An edge with less than this waiting takes small bundles until its sender has nearly all the disk.
+const SHORT_QUEUE_BYTES: u64 = 64 << 10;
+const SHORT_QUEUE_DISCOUNT: u64 = 8;
+
+/// One relay's disk, in bytes.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Budget {
+    /// What bundles could take if the relay had the disk to itself, and what they can beside others' files.
+    pub(crate) disk: u64,
+    pub(crate) room: u64,
+    pub(crate) held: u64,
+}
+
+/// A request for space.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Claim {
+    pub(crate) bytes: u64,
+    pub(crate) is_small: bool,
+    /// What waits on its edge.
+    pub(crate) edge_bytes: u64,
+    /// What waits on its edge cannot be collected without it.
+    pub(crate) fills_gap: bool,
+}
+
+impl Budget {
+    /// Whether a sender that holds `sender_bytes` may have more. An edge's own bytes count a second time,
+    /// so one edge stops at a third of the disk, and leaves its sender room for the others.
+    pub(crate) fn allow(&self, sender_bytes: u64, claim: Claim) -> Result<(), Reason> {
+        let charge = if claim.is_small && claim.edge_bytes < SHORT_QUEUE_BYTES {
+            sender_bytes / SHORT_QUEUE_DISCOUNT
+        } else if claim.fills_gap {
+            sender_bytes.midpoint(claim.edge_bytes)
+        } else {
+            sender_bytes.saturating_add(claim.edge_bytes)
+        };
+        if charge.saturating_add(claim.bytes) <= self.free(claim.is_small) {
+            Ok(())
+        } else if self.is_crowded(claim.is_small) {
+            Err(Reason::DiskFull)
+        } else {
+            Err(Reason::QuotaExceeded)
+        }
+    }
+
+    pub(crate) fn is_crowded(&self, for_small: bool) -> bool {
+        self.free(for_small) <= self.disk / CROWDED_PART
+    }
+
+    fn free(&self, for_small: bool) -> u64 {
+        let pool = self.room - self.room / SLACK_PART;
+        let reserve = if for_small { 0 } else { pool / RESERVE_PART };
+        (pool - reserve).saturating_sub(self.held)
+    }
+}

@@ -1,0 +1,176 @@
+//! Who holds how much of the disk. It follows the index, so recovery rebuilds it with that.
+
+use std::cmp::Reverse;
+use std::collections::hash_map::Entry as Slot;
+
+use postern_store::{Location, Store};
+use postern_wire::{DeviceId, GrantId, IdMap, Partition, pb};
+
+use super::{Bodies, Budget, Directory};
+
+/// A record's frame, and its line in the segment's index.
+pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 160;
+/// How many senders and queues are named.
+const LARGEST_MAX: usize = 8;
+const EDGES_PER_STEP: usize = 1_024;
+
+/// The keys with the most bytes, among those that it has been told of.
+struct Largest<K>(Vec<(K, u64)>);
+
+impl<K> Default for Largest<K> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<K: Copy + Eq> Largest<K> {
+    fn note(&mut self, key: K, bytes: u64) {
+        if let Some(known) = self.0.iter_mut().find(|(known, _)| *known == key) {
+            known.1 = bytes;
+        } else if self.0.len() < LARGEST_MAX {
+            self.0.push((key, bytes));
+        } else if let Some(least) =
+            self.0.iter_mut().min_by_key(|(_, held)| *held).filter(|least| least.1 < bytes)
+        {
+            *least = (key, bytes);
+        }
+    }
+
+    fn keys(&self) -> impl Iterator<Item = K> {
+        self.0.iter().map(|(key, _)| *key)
+    }
+}
+
+/// The cost of one kind of record, by sender.
+#[derive(Default)]
+pub(super) struct Accounts {
+    by_sender: IdMap<DeviceId, u64>,
+    total: u64,
+    largest: Largest<DeviceId>,
+}
+
+fn cost(at: Location) -> u64 {
+    u64::from(at.bytes()) + RECORD_OVERHEAD_BYTES
+}
+
+impl Accounts {
+    pub(super) fn charge(&mut self, sender: DeviceId, at: Location) {
+        let held = self.by_sender.entry(sender).or_default();
+        *held += cost(at);
+        self.total += cost(at);
+        self.largest.note(sender, *held);
+    }
+
+    pub(super) fn refund(&mut self, sender: DeviceId, at: Location) {
+        let Slot::Occupied(mut held) = self.by_sender.entry(sender) else {
+            panic!("a refund follows a charge")
+        };
+        *held.get_mut() -= cost(at);
+        self.total -= cost(at);
+        self.largest.note(sender, *held.get());
+        if *held.get() == 0 {
+            held.remove();
+        }
+    }
+
+    fn of(&self, sender: DeviceId) -> u64 {
+        self.by_sender.get(&sender).copied().unwrap_or(0)
+    }
+
+    /// A sender can become one of the largest by another's refund.
+    fn rank(&mut self, sender: DeviceId) {
+        self.largest.note(sender, self.of(sender));
+    }
+}
+
+/// The envelopes' accounts, and what the disk has room for. [`Bodies`] keeps the chunks' accounts.
+#[derive(Default)]
+pub(crate) struct Usage {
+    pub(super) envelopes: Accounts,
+    capacity: (u64, u64),
+    queues: Largest<GrantId>,
+    /// What is left of the present round through all edges: partitions, and a position in the last of them.
+    unseen: Vec<Partition>,
+    seen: usize,
+}
+
+impl Usage {
+    /// Measures the disk, and looks at a few more edges in the endless search for the largest.
+    pub(super) fn step(&mut self, store: &Store, directory: &Directory, bodies: &mut Bodies) {
+        self.capacity = store.capacity();
+        let bytes = |grant| directory.queue(grant).map_or(0, |queue| queue.bytes);
+        self.queues.0.iter_mut().for_each(|(grant, held)| *held = bytes(*grant));
+        if self.unseen.is_empty() {
+            let shelves = directory.shelves.iter().filter(|(_, shelf)| shelf.bundles > 0);
+            self.unseen.extend(shelves.map(|(partition, _)| *partition));
+        }
+        for _ in 0..EDGES_PER_STEP {
+            let Some(&partition) = self.unseen.last() else { break };
+            let Some(edge) = directory.shelved(partition).get(self.seen).map(|grant| &directory.edges[grant])
+            else {
+                self.unseen.pop();
+                self.seen = 0;
+                continue;
+            };
+            self.seen += 1;
+            if let Some(queue) = edge.queue.as_deref().filter(|queue| queue.bundles > 0) {
+                self.queues.note(edge.terms.grant, queue.bytes);
+                self.envelopes.rank(edge.terms.sender);
+                bodies.accounts.rank(edge.terms.sender);
+            }
+        }
+    }
+
+    pub(crate) fn budget(&self, bodies: &Bodies) -> Budget {
+        let (disk, room) = self.capacity;
+        Budget { disk, room, held: self.envelopes.total + bodies.accounts.total }
+    }
+
+    pub(crate) fn of_sender(&self, bodies: &Bodies, sender: DeviceId) -> u64 {
+        self.envelopes.of(sender) + bodies.accounts.of(sender)
+    }
+
+    /// What peers are told.
+    pub(crate) fn by_sender(&self, bodies: &Bodies) -> pb::Usage {
+        let mut senders: Vec<_> =
+            self.envelopes.largest.keys().chain(bodies.accounts.largest.keys()).collect();
+        senders.sort_unstable();
+        senders.dedup();
+        let holding = |sender: DeviceId| pb::Holding {
+            id: sender.to_bytes(),
+            bytes: self.of_sender(bodies, sender),
+            loose_bytes: bodies.loose_bytes(sender),
+            bundles: 0,
+        };
+        let budget = self.budget(bodies);
+        pb::Usage {
+            disk_bytes: budget.disk,
+            room_bytes: budget.room,
+            held_bytes: budget.held,
+            senders: ranked(senders.into_iter().map(holding)),
+            queues: Vec::new(),
+            crowded: budget.is_crowded(false),
+        }
+    }
+
+    /// What the authority is told.
+    pub(crate) fn report(&self, bodies: &Bodies, directory: &Directory) -> pb::Usage {
+        let holding = |grant: GrantId| {
+            let queue = directory.queue(grant)?;
+            Some(pb::Holding {
+                id: grant.to_bytes(),
+                bytes: queue.bytes,
+                bundles: queue.bundles,
+                loose_bytes: 0,
+            })
+        };
+        pb::Usage { queues: ranked(self.queues.keys().filter_map(holding)), ..self.by_sender(bodies) }
+    }
+}
+
+fn ranked(holdings: impl Iterator<Item = pb::Holding>) -> Vec<pb::Holding> {
+    let mut holdings: Vec<_> = holdings.filter(|holding| holding.bytes > 0).collect();
+    holdings.sort_by_key(|holding| Reverse(holding.bytes));
+    holdings.truncate(LARGEST_MAX);
+    holdings
+}
