@@ -6,6 +6,7 @@ use postern_wire::pb::feed_reply::Kind as Reply;
 use postern_wire::pb::feed_request::Kind as Request;
 use postern_wire::{BootTime, GrantId, LinkId, Network, PublicKey, Service, WireError, pb};
 
+use super::followed::Followed;
 use crate::Relay;
 use crate::relay::send;
 
@@ -20,6 +21,7 @@ pub(super) struct Feed {
     dial_at: BootTime,
     report_at: BootTime,
     heard_at: BootTime,
+    followed: Followed,
 }
 
 impl Relay {
@@ -59,10 +61,18 @@ impl Relay {
         }
     }
 
-    pub(super) fn follow(&self, net: &mut dyn Network) {
+    pub(super) fn follow(&mut self, net: &mut dyn Network) {
+        // Those numbers spoke for other partitions.
+        self.uplink.feed.followed = Followed::default();
         let (partitions, after) =
             self.shares.iter().map(|(partition, share)| (partition, share.directory_through)).unzip();
         self.tell_feed(net, Request::Follow(pb::Follow { partitions, after }));
+    }
+
+    pub(super) fn confirm_feed(&mut self, net: &mut dyn Network) {
+        if let Some(number) = self.uplink.feed.followed.take_saved(self.custody.store.durable()) {
+            self.tell_feed(net, Request::Followed(number));
+        }
     }
 
     pub(super) fn feed_ended(&mut self, net: &mut dyn Network) {
@@ -85,8 +95,10 @@ impl Relay {
                         share.directory_through = share.directory_through.max(directory.through);
                     }
                 }
-                if directory.through > 0 {
-                    self.tell_feed(net, Request::Followed(directory.through));
+                if directory.through > 0
+                    && self.shares.iter().all(|(_, share)| share.directory_through >= directory.through)
+                {
+                    self.uplink.feed.followed.reach(&mut self.custody, directory.through);
                 }
             }
             Some(Reply::Enrolled(enrolled)) => self.enrolled(net, enrolled),

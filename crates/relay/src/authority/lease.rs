@@ -108,6 +108,7 @@ impl Relay {
             None if self.now >= self.uplink.dial_at => self.dial_authority(net),
             _ => {}
         }
+        self.confirm_feed(net);
         let confirmation @ (revocation, placement_epoch, (revocation_saved, placement_saved)) =
             self.confirmation();
         if self
