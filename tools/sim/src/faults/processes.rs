@@ -1,5 +1,5 @@
 use super::phones;
-use crate::clock::{Micros, SECOND};
+use crate::clock::{MS, Micros, SECOND};
 use crate::hosts::{AUTHORITIES, HostId};
 use crate::world::World;
 
@@ -40,7 +40,7 @@ pub(super) fn pause_for(world: &mut World, host: HostId, span: Micros) {
     world.undo_after(span, move |world| world.resume(host));
 }
 
-/// Relays read no wall clock. The authority needs most of its nodes' to be right.
+/// The authority needs most of its nodes' to be right.
 pub(super) fn jump_wall_clock(world: &mut World) -> bool {
     let authority = world.consensus.leader.unwrap_or(AUTHORITIES[0]);
     let host = match world.dice.pick(&world.phones()) {
@@ -61,10 +61,31 @@ pub(super) fn jump_most_wall_clocks(world: &mut World) -> bool {
     true
 }
 
+/// The authority's wall clocks or the relays' may all come back wrong by the same amount, but not both.
+pub(super) fn reboot_all(world: &mut World) -> bool {
+    let (outage, lasting) = (world.fault_span(), world.fault_span());
+    let error_ms = world.dice.spread(10 * SECOND..7_000 * SECOND) as i64 / 1_000 * world.dice.one_of([-1, 1]);
+    let is_right = |hosts: &[HostId]| hosts.iter().all(|host| world.hosts[*host].clock.wall_error_ms == 0);
+    let (relays, nodes) = (world.relays(), Vec::from(AUTHORITIES));
+    let (relays_are_right, nodes_are_right) = (is_right(&relays), is_right(&nodes));
+    let wrong = match world.dice.index(3) {
+        0 if relays_are_right => nodes,
+        1 if nodes_are_right => relays,
+        _ => Vec::new(),
+    };
+    wrong.iter().for_each(|host| skew(world, *host, error_ms, outage + lasting));
+    for host in world.nodes() {
+        world.power_off(host);
+        let span = outage + world.dice.spread(MS..3 * SECOND);
+        world.undo_after(span, move |world| world.start(host));
+    }
+    true
+}
+
 fn skew(world: &mut World, host: HostId, error_ms: i64, span: Micros) {
     tracing::info!("SKEW {} by {error_ms} ms for {span} µs", world.name(host));
     world.hosts[host].clock.wall_error_ms = error_ms;
-    if !AUTHORITIES.contains(&host) {
+    if world.phones().contains(&host) {
         phones::record(world, host, "skew");
     }
     world.undo_after(span, move |world| world.hosts[host].clock.wall_error_ms = 0);
