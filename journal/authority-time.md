@@ -35,6 +35,26 @@ undelivered waits for up to the length of the outage, and that shrinks by only 1
 
 Validities count from the early bound. Counted from the late one, a grant issued while that was 18 hours ahead lasted 18 hours too long.
 
+## After every machine has rebooted
+
+The price above proved too high. Every machine lost power for 45 s under load: the early bound stayed 47 s behind, edges stalled
+behind bundles that ended between the bounds, reconnect p99 was 33 s, and four valid bundles expired behind them with their recipient
+online. The same rule also leaked: the late bound rested on the authority's wall clocks alone, so two of them behind released expired bundles.
+
+| Rule | Verdict |
+| --- | --- |
+| Believe the authority's clocks for short gaps | Three machines often share one time source. It would delete on that one source's word |
+| Take the late bound from the later set, the early one from the earlier set, and always serve | Safe against either set alone, but a set that is a day ahead stalls every edge while `status` shows fresh relays, and checkpoint numbers and invites follow the late bound. Not built |
+| Sign nothing until both sets agree on at most an hour, or an operator confirms | Simplest, but a development cluster that is started again the next day would never be ready |
+| **Sign nothing until both sets agree. Cross up to an hour at once; after more, raise only the late bound** | Chosen |
+
+A relay's reading rides on its Hello, which it repeats every 2.5 s while the leader is silent, so mended clocks are noticed with no
+new message. The bounds cover every clock that was counted, so they hold the truth if either set is right.
+
+The first simulator fault for this skewed one set at each reboot, and failed 4 of 5,534 seeds. In each, two reboots had overlapped and left
+both sets wrong within 4 s of each other (for instance +41.2 s and +43.0 s), which is the one case that the rule gives up. With that
+overlap ruled out, the same range of seeds had no failure.
+
 ## Wrong guesses
 
 **"A Hello is at most 3 s old, because a relay drops a silent link."** The simulator froze a leader during its hearing. It
