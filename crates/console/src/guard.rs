@@ -43,6 +43,7 @@ pub(crate) async fn logged_in(State(shared): State<Arc<Shared>>, request: Reques
     if !lock(&shared.sessions).is_open(session(request.headers()), Instant::now()) {
         return refusal(StatusCode::UNAUTHORIZED, "log in with a link from `postern console`");
     }
+    postern_http::trust(&request);
     next.run(request).await
 }
 

@@ -11,12 +11,16 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
+use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use postern_operator::{Client, Profile};
 
 use crate::sampler::Overview;
 use crate::sessions::Sessions;
+
+/// The one body that is read from a caller without a session.
+const LOGIN_BYTES_MAX: usize = 1 << 10;
 
 pub struct Console {
     listener: TcpListener,
@@ -58,13 +62,12 @@ impl Console {
             .route("/api/ask", post(api::ask))
             .route("/api/logout", post(api::logout))
             .route_layer(from_fn_with_state(shared.clone(), guard::logged_in))
-            .route("/api/login", post(api::login))
+            .route("/api/login", post(api::login).layer(DefaultBodyLimit::max(LOGIN_BYTES_MAX)))
             .fallback(get(assets::serve))
             .layer(from_fn_with_state(shared.clone(), guard::own_origin))
             .with_state(shared);
-        listener.set_nonblocking(true)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async { axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).await })
+        postern_http::Server::new(listener)?.run(routes, std::future::pending::<()>());
+        Ok(())
     }
 }
 

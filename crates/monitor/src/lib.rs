@@ -5,12 +5,15 @@
 
 mod snapshot;
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tiny_http::{Header, Response, Server};
+use axum::Router;
+use axum::http::{StatusCode, Uri, header};
+use postern_http::Server;
+use tokio::sync::oneshot;
 
 pub use snapshot::Snapshot;
 
@@ -23,27 +26,23 @@ type Latest = Mutex<Option<(Instant, Arc<Snapshot>)>>;
 
 /// Stops serving when dropped.
 pub struct Monitor {
-    server: Arc<Server>,
+    _stop: oneshot::Sender<()>,
     address: SocketAddr,
     latest: Arc<Latest>,
 }
 
 impl Monitor {
     pub fn serve(address: SocketAddr) -> io::Result<Self> {
-        let server = Server::http(address)
+        let listener = TcpListener::bind(address)
             .map_err(|error| io::Error::other(format!("cannot serve metrics on {address}: {error}")))?;
-        let address = server.server_addr().to_ip().unwrap_or(address);
-        let monitor = Self { server: Arc::new(server), address, latest: Arc::default() };
-        let (server, latest) = (monitor.server.clone(), monitor.latest.clone());
-        thread::Builder::new().name("monitor".into()).spawn(move || {
-            for request in server.incoming_requests() {
-                let (status, kind, body) = answer(request.url(), &latest);
-                let kind = Header::from_bytes("Content-Type", kind).expect("both types are ASCII");
-                // A caller that has hung up needs no answer.
-                let _ =
-                    request.respond(Response::from_string(body).with_status_code(status).with_header(kind));
-            }
-        })?;
+        let (stop, stopped) = oneshot::channel();
+        let monitor = Self { _stop: stop, address: listener.local_addr()?, latest: Arc::default() };
+        let (server, latest) = (Server::new(listener)?, monitor.latest.clone());
+        let routes = Router::new().fallback(move |uri: Uri| {
+            let (status, kind, body) = answer(uri.path(), &latest);
+            std::future::ready((status, [(header::CONTENT_TYPE, kind)], body))
+        });
+        thread::Builder::new().name("monitor".into()).spawn(move || server.run(routes, stopped))?;
         Ok(monitor)
     }
 
@@ -57,26 +56,28 @@ impl Monitor {
     }
 }
 
-impl Drop for Monitor {
-    fn drop(&mut self) {
-        self.server.unblock();
-    }
-}
-
-fn answer(url: &str, latest: &Latest) -> (u16, &'static str, String) {
+fn answer(path: &str, latest: &Latest) -> (StatusCode, &'static str, String) {
     let latest = latest.lock().unwrap_or_else(PoisonError::into_inner).clone();
-    let Some((published, snapshot)) = latest else { return (503, PLAIN_TEXT, "starting\n".into()) };
+    let Some((published, snapshot)) = latest else {
+        return (StatusCode::SERVICE_UNAVAILABLE, PLAIN_TEXT, "starting\n".into());
+    };
     if published.elapsed() > SILENCE_MAX {
-        return (503, PLAIN_TEXT, format!("stuck for {} s\n", published.elapsed().as_secs()));
+        return (
+            StatusCode::SERVICE_UNAVAILABLE,
+            PLAIN_TEXT,
+            format!("stuck for {} s\n", published.elapsed().as_secs()),
+        );
     }
-    let readiness = match url.split('?').next().unwrap_or_default() {
-        "/metrics" => return (200, OPEN_METRICS, snapshot.metrics()),
-        "/healthz" => return (200, PLAIN_TEXT, "ok\n".into()),
+    let readiness = match path {
+        "/metrics" => return (StatusCode::OK, OPEN_METRICS, snapshot.metrics()),
+        "/healthz" => return (StatusCode::OK, PLAIN_TEXT, "ok\n".into()),
         "/readyz" => Some(snapshot.readiness(None)),
         path => path.strip_prefix("/readyz/").map(|name| snapshot.readiness(Some(name))),
     };
     match readiness {
-        Some((ready, lines)) if !lines.is_empty() => (if ready { 200 } else { 503 }, PLAIN_TEXT, lines),
-        _ => (404, PLAIN_TEXT, "try /metrics, /healthz or /readyz\n".into()),
+        Some((ready, lines)) if !lines.is_empty() => {
+            (if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, PLAIN_TEXT, lines)
+        }
+        _ => (StatusCode::NOT_FOUND, PLAIN_TEXT, "try /metrics, /healthz or /readyz\n".into()),
     }
 }
