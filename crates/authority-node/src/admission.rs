@@ -13,38 +13,16 @@ use postern_authority::Contact;
 use postern_wire::{BootTime, PublicKey, Time};
 use tokio::time::{sleep, timeout};
 
-use crate::Error;
 use crate::audience::Rivalry;
-use crate::node::Node;
+use crate::error::Error;
+use crate::node::{Node, Raft};
 use crate::rpc::{Standing, probe};
-use crate::types::{LogId, Raft, Vote, node_id};
+use crate::stage::Stage;
+use crate::types::{LogId, Vote, node_id};
 
 const PROBE_TIME_MAX: Duration = Duration::from_millis(1_500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) enum Stage {
-    /// Takes no part in Raft.
-    Asking {
-        silent_zones: Vec<String>,
-    },
-    /// Follows a leader, and does not stand for election.
-    CatchingUp {
-        floor: Option<LogId>,
-    },
-    Member,
-}
-
-impl Stage {
-    pub(crate) fn may_vote_for(&self, candidates_last: Option<LogId>) -> bool {
-        match self {
-            Self::Asking { .. } => false,
-            Self::CatchingUp { floor } => candidates_last >= *floor,
-            Self::Member => true,
-        }
-    }
-}
 
 /// Returns, before Raft starts, once enough nodes have answered.
 pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {

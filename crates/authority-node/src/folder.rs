@@ -10,8 +10,7 @@ use postern_wire::SigningKey;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
-use crate::error::about;
+use crate::error::{Error, about};
 use crate::roster::Roster;
 
 const CONFIG: &str = "authority.toml";

@@ -10,10 +10,9 @@ use openraft::Instant;
 use postern_monitor::{Monitor, Snapshot};
 use postern_wire::BootTime;
 
-use crate::Error;
-use crate::admission::Stage;
-use crate::node::Node;
-use crate::types::read_metrics;
+use crate::error::Error;
+use crate::node::{Node, read_metrics};
+use crate::stage::Stage;
 
 const ADDRESS_DEFAULT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9470);
 const INTERVAL: Duration = Duration::from_millis(250);

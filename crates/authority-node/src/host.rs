@@ -12,7 +12,7 @@ use postern_wire::{BootTime, LinkId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::audience::Audience;
-use crate::rpc::{Caller, Links};
+use crate::raft_links::{Caller, Links};
 
 /// Raft's links are checked for silence this often.
 const IDLE_MAX: Duration = Duration::from_millis(250);

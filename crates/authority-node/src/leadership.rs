@@ -13,10 +13,13 @@ use postern_wire::{BootTime, Time};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{sleep, timeout};
 
-use crate::Error;
-use crate::node::{ELECTION_TIMEOUT_MAX, Node};
-use crate::types::{Proposal, Raft, Types, Vote, read_metrics};
+use crate::error::Error;
+use crate::node::{Node, Raft, read_metrics};
+use crate::types::{Proposal, Types, Vote};
 
+pub(crate) const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+/// A follower stands for election after this long, and then a random time between the two.
+pub(crate) const ELECTION_TIMEOUT_MAX: Duration = Duration::from_millis(1_000);
 /// A new reign must wait a whole lease out before it commits a revocation, so a leader that has lost
 /// touch with both others holds its proposals back for this long before it gives its reign up.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -12,13 +12,16 @@ mod host;
 mod leadership;
 mod node;
 mod operations;
+mod raft_links;
 mod roster;
 mod rpc;
+mod run;
 mod setup;
+mod stage;
 mod storage;
 mod timekeeping;
 mod types;
 
 pub use error::Error;
-pub use node::run;
+pub use run::run;
 pub use setup::{Founded, Founding, NewNode, init, prepare, restore};

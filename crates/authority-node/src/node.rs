@@ -1,37 +1,29 @@
-//! Starts a node's parts, and holds what they share.
+//! What a running node's parts share.
 
 use std::collections::BTreeSet;
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
-use std::{env, io, process, thread};
 
-use openraft::SnapshotPolicy;
-use postern_authority::Authority;
-use postern_monitor::Monitor;
-use postern_net::Reactor;
-use postern_wire::{Entropy, PublicKey, Service};
-use tokio::sync::{Notify, oneshot, watch};
-use tokio::task::{JoinSet, block_in_place};
+use openraft::async_runtime::WatchReceiver;
+use postern_wire::PublicKey;
+use tokio::sync::{Notify, watch};
+use tokio::task::block_in_place;
 
-use crate::admission::{self, Stage};
-use crate::error::about;
+use crate::error::Error;
 use crate::folder::{Folder, was_in_use, write_in_use, write_roster};
-use crate::host::{Handle, Host, Outputs};
+use crate::host::Handle;
 use crate::roster::Roster;
-use crate::storage::{self, LogStore, Machine, SnapshotFile};
-use crate::types::{Raft, node_id, read_metrics};
-use crate::{Error, health, leadership, operations, rpc, timekeeping};
+use crate::stage::Stage;
+use crate::storage::{LogStore, Machine, SnapshotFile};
+use crate::types::Types;
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(500);
-/// A follower stands for election after this long, and then a random time between the two.
-pub(crate) const ELECTION_TIMEOUT_MAX: Duration = Duration::from_millis(1_000);
-/// A snapshot is due when the log has grown by this much, and by half the last snapshot's size.
-const SNAPSHOT_AFTER_BYTES: u64 = 2 << 20;
-const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+
+pub(crate) fn read_metrics<T>(raft: &Raft, read: impl FnOnce(&openraft::RaftMetrics<Types>) -> T) -> T {
+    read(&raft.metrics().borrow_watched())
+}
 
 pub(crate) struct Node {
     pub key: PublicKey,
@@ -43,180 +35,42 @@ pub(crate) struct Node {
     /// Rung when the leader's log contradicts what this node has applied.
     pub forked: Notify,
     pub faults: AtomicU64,
-    snapshot_wanted: AtomicBool,
+    pub snapshot_wanted: AtomicBool,
     was_in_use: AtomicBool,
     pub dir: PathBuf,
     stage: watch::Sender<Stage>,
     roster: watch::Sender<Roster>,
 }
 
-/// Runs the node in `dir` until the process is ended or the disk fails. A node that must start again
-/// from nothing runs the process's own command line anew, under the same process id.
-pub fn run(dir: &Path) -> Result<(), Error> {
-    let folder = Folder::read(dir)?;
-    let _lock = folder.lock()?;
-    let (key, config, data) = (folder.key.public(), &folder.config, folder.data());
-    let mut logic = Authority::new(&folder.genesis, key, Entropy::from_os())
-        .map_err(|error| Error::bad_file(dir, format!("genesis.toml: {error}")))?;
-    let storage::Opened { log, snapshots, restored, faults } = storage::open(&data, folder.genesis.root)?;
-    if let Some(restored) = restored {
-        logic.restore(restored);
-    }
-    timekeeping::recall(dir, &mut logic);
-
-    let mut reactor = Reactor::new(&folder.key, config.routes.clone())?;
-    let services = [Service::Raft, Service::Lease, Service::Feed, Service::Admin, Service::Device];
-    let address = reactor
-        .listen(config.listen, &services)
-        .map_err(about(format!("cannot listen on {}", config.listen)))?;
-    let monitor = health::open(config.metrics)?;
-    tracing::info!(%address, %key, "authority node started");
-
-    let (host, handle, outputs) = Host::new(reactor, logic);
-    let node = Arc::new(Node {
-        key,
-        host: handle,
-        log,
-        snapshots,
-        raft: OnceLock::new(),
-        forked: Notify::new(),
-        faults: faults.into(),
-        snapshot_wanted: false.into(),
-        was_in_use: false.into(),
-        dir: dir.to_owned(),
-        stage: watch::Sender::new(Stage::Asking { silent_zones: Vec::new() }),
-        roster: watch::Sender::new(folder.roster.clone()),
-    });
-    node.announce_roster();
-    if was_in_use(dir) {
-        node.note_use();
-    }
-    let (host_ended, host_outcome) = oneshot::channel();
-    thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;
-
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(2)
-        .thread_name("raft")
-        .enable_time()
-        .build()?;
-    let outcome = runtime.block_on(async {
-        tokio::select! {
-            outcome = serve(node.clone(), outputs, monitor) => outcome,
-            outcome = host_outcome => Ok(outcome.map_err(|_| Error::stopped("the network thread failed"))??),
-            () = node.forked.notified() => {
-                tracing::error!("the other nodes were restored to an older state; setting this node's data aside");
-                if let Some(raft) = node.raft.get() {
-                    raft.shutdown().await.map_err(Error::stopped)?;
-                }
-                // Queued behind any write that could bring the log's file back.
-                node.log.set_rejoining(true).await?;
-                storage::abandon(&data)?;
-                Err(start_again().into())
-            }
-        }
-    });
-    runtime.shutdown_background();
-    outcome
-}
-
-fn start_again() -> io::Error {
-    let mut arguments = env::args_os();
-    let name = arguments.next().unwrap_or_default();
-    let error =
-        env::current_exe().map(|program| process::Command::new(program).arg0(name).args(arguments).exec());
-    about("cannot start again")(error.unwrap_or_else(|error| error))
-}
-
-async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> Result<(), Error> {
-    let Outputs { proposals, mut requests, mut callers } = outputs;
-    let mut tasks = JoinSet::new();
-    if let Some(monitor) = monitor {
-        tasks.spawn(health::publish(node.clone(), monitor));
-    }
-    let server = node.clone();
-    tokio::spawn(async move {
-        while let Some(caller) = callers.recv().await {
-            tokio::spawn(rpc::serve(server.clone(), caller));
-        }
-    });
-
-    let floor = admission::hear_peers(&node).await?;
-    let machine = Machine::new(node.host.clone(), node.snapshots.clone());
-    let raft =
-        Raft::new(node_id(node.key), raft_config()?, rpc::Connector(node.clone()), node.log.clone(), machine);
-    let raft = raft.await.map_err(Error::stopped)?;
-    node.raft.get_or_init(|| raft.clone());
-    tasks.spawn(leadership::follow_and_lead(node.clone(), raft.clone(), proposals));
-    tasks.spawn(keep_house(node.clone(), raft.clone()));
-    tasks.spawn(timekeeping::take_notes(node.clone()));
-    let (joiner, joining) = (node.clone(), raft.clone());
-    tasks.spawn(async move {
-        admission::catch_up(&joiner, &joining, floor).await?;
-        admission::keep_in_touch(joiner, joining).await
-    });
-    loop {
-        tokio::select! {
-            Some((link, request, closed)) = requests.recv() => {
-                tokio::spawn(operations::answer(node.clone(), raft.clone(), link, request, closed));
-            }
-            Some(ended) = tasks.join_next() => return ended.map_err(Error::stopped)?,
-        }
-    }
-}
-
-fn raft_config() -> Result<Arc<openraft::Config>, Error> {
-    let config = openraft::Config {
-        cluster_name: "postern".into(),
-        heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
-        election_timeout_min: ELECTION_TIMEOUT_MIN.as_millis() as u64,
-        election_timeout_max: ELECTION_TIMEOUT_MAX.as_millis() as u64,
-        enable_pre_vote: Some(true),
-        // Admission decides when the node may stand, and is what makes a shortened log safe.
-        enable_elect: false,
-        enable_leader_restore: Some(false),
-        allow_log_reversion: Some(true),
-        snapshot_policy: SnapshotPolicy::Never,
-        // A purge rewrites the entries that it keeps.
-        max_in_snapshot_log_to_keep: 32,
-        // Links notice silence themselves, and a large snapshot on a thin line takes what it takes.
-        install_snapshot_timeout: 24 * 3_600_000,
-        replication_lag_threshold: 32,
-        broadcast_submitted_on_append: Some(true),
-        backoff: Some("50ms 100ms ...500ms".into()),
-        ..Default::default()
-    };
-    config.validate().map(Arc::new).map_err(Error::stopped)
-}
-
-/// Follows Raft's membership, asks for snapshots, and ends the node if Raft has stopped.
-async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
-    for round in 0_u64.. {
-        let metrics = read_metrics(&raft, Clone::clone);
-        metrics.running_state.map_err(Error::stopped)?;
-        // An old membership that a node meets while it catches up must not shut the leader out.
-        let is_current =
-            metrics.last_applied.is_some_and(|applied| applied.leader_id == metrics.vote.leader_id);
-        if let Some(roster) = Roster::of(&metrics.membership_config)
-            && (is_current || roster.since > node.roster().since)
-        {
-            node.set_roster(roster)?;
-        }
-        if !node.was_in_use() && node.host.ask(|host| host.logic.has_witnesses()).await? {
+impl Node {
+    pub(crate) fn new(
+        folder: &Folder,
+        host: Handle,
+        log: LogStore,
+        snapshots: SnapshotFile,
+        faults: u64,
+    ) -> Self {
+        let node = Self {
+            key: folder.key.public(),
+            host,
+            log,
+            snapshots,
+            raft: OnceLock::new(),
+            forked: Notify::new(),
+            faults: faults.into(),
+            snapshot_wanted: false.into(),
+            was_in_use: false.into(),
+            dir: folder.dir.clone(),
+            stage: watch::Sender::new(Stage::Asking { silent_zones: Vec::new() }),
+            roster: watch::Sender::new(folder.roster.clone()),
+        };
+        node.announce_roster();
+        if was_in_use(&node.dir) {
             node.note_use();
         }
-        let is_long =
-            || node.log.bytes_after(metrics.snapshot) > SNAPSHOT_AFTER_BYTES.max(node.snapshots.bytes() / 2);
-        if node.snapshot_wanted.swap(false, Ordering::Relaxed)
-            || (round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long())
-        {
-            raft.trigger().snapshot().await.map_err(Error::stopped)?;
-        }
-        tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
+        node
     }
-    Ok(())
-}
 
-impl Node {
     pub(crate) fn stage(&self) -> Stage {
         self.stage.borrow().clone()
     }

@@ -14,9 +14,9 @@ use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use crate::node::Node;
+use crate::node::{Node, Raft, read_metrics};
 use crate::rpc::probe;
-use crate::types::{Peer, Raft, node_id, read_metrics};
+use crate::types::{Peer, node_id};
 
 const CHUNK_BYTES: u64 = 128 << 10;
 const BACKLOG_BYTES_MAX: usize = 2 << 20;

@@ -1,73 +1,9 @@
-//! Calls between authority nodes. Each request gets one response, in order, on its link. Both are
-//! postcard-encoded, and the link's ALPN name carries their version.
+//! Calls between authority nodes. Each request gets one response, in order, on its link.
 
 mod client;
-mod links;
+mod messages;
 mod server;
 
-use bytes::Bytes;
-use openraft::raft::{
-    AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
-};
-use postern_authority::KeptTime;
-use postern_wire::Time;
-use serde::{Deserialize, Serialize};
-
 pub(crate) use self::client::{Connector, probe};
-pub(crate) use self::links::{Caller, Links};
+pub(crate) use self::messages::Standing;
 pub(crate) use self::server::serve;
-use crate::roster::Roster;
-use crate::storage::Mark;
-use crate::types::{LogId, SnapshotMeta, Types, Vote};
-
-#[derive(Serialize, Deserialize)]
-enum Request {
-    Probe,
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    TakeOver(TransferLeaderRequest<Types>),
-    Append(AppendEntriesRequest<Types>),
-    /// One record of a snapshot's file. Number 0 starts a new file.
-    SnapshotRecord {
-        number: u64,
-        body: Bytes,
-    },
-    InstallSnapshot {
-        vote: Vote,
-        meta: SnapshotMeta,
-        records: u64,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-enum Response {
-    Probed(Box<Standing>),
-    Voted(VoteResponse<Types>),
-    TakingOver(TransferLeaderResponse<Types>),
-    Appended(Option<LogId>),
-    Conflict { at: LogId, hint: Option<Vec<LogId>> },
-    HigherVote(Vote),
-    Received,
-    Installed(Vote),
-    Unavailable(String),
-}
-
-/// What a node says of itself and of the caller.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Standing {
-    pub mark: Mark,
-    /// The part of `mark` that is on its disk. Absent until it has caught up after its start.
-    pub durable: Option<Mark>,
-    /// How far it remembers that the caller had come.
-    pub yours: Mark,
-    pub roster: Roster,
-    pub was_in_use: bool,
-    pub wall_clock: Time,
-    pub kept_time: Option<KeptTime>,
-    /// How many relays have reached it lately.
-    pub audience: usize,
-}
-
-fn encode(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("every message has a known length")
-}

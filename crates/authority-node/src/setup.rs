@@ -9,9 +9,10 @@ use postern_admin::limits::NAME_BYTES_MAX;
 use postern_authority::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 use postern_wire::{Entropy, SigningKey};
 
+use crate::error::Error;
 use crate::folder::{Config, Folder};
 use crate::roster::Roster;
-use crate::{Error, storage};
+use crate::storage;
 
 const NODES: usize = 3;
 

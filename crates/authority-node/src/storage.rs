@@ -1,5 +1,6 @@
 //! A node's `data/` folder: one log and one snapshot, both made of checksummed records.
 
+mod files;
 mod log;
 mod log_file;
 mod machine;
@@ -16,6 +17,7 @@ use postern_authority::Restored;
 use postern_net::create_folder;
 use postern_wire::PublicKey;
 
+use self::files::{DRAFT_PREFIX, LOG, SNAPSHOT, set_aside};
 pub(crate) use self::log::LogStore;
 pub(crate) use self::log_file::Mark;
 use self::log_file::{Change, Log};
@@ -25,12 +27,6 @@ pub(crate) use self::snapshot_file::SnapshotFile;
 use crate::error::about;
 use crate::roster::Roster;
 use crate::types::{Membership, SnapshotMeta};
-
-const LOG: &str = "log";
-const SNAPSHOT: &str = "snapshot";
-/// The last files that the node gave up on. Nothing reads them.
-const SET_ASIDE: &str = "set-aside";
-const DRAFT_PREFIX: &str = "draft-";
 
 pub(crate) struct Opened {
     pub log: LogStore,
@@ -122,24 +118,4 @@ pub(crate) fn restore(
     abandon(data)?;
     log_file::replace(data, &Log { rejoining: true, ..Log::default() })?;
     SnapshotFile::new(data, root, None).copy_in(&meta, &file)
-}
-
-fn set_aside(data: &Path, names: &[&str]) -> io::Result<()> {
-    create_folder(&data.join(SET_ASIDE))?;
-    for name in names.iter().filter(|name| data.join(name).exists()) {
-        fs::rename(data.join(name), data.join(SET_ASIDE).join(name)).map_err(about(data.display()))?;
-    }
-    File::open(data)?.sync_all()
-}
-
-/// A file that only its owner can read, and that [`publish`] gives its name.
-fn draft(data: &Path) -> io::Result<tempfile::NamedTempFile> {
-    tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(data)
-}
-
-/// The caller has synced the draft.
-fn publish(draft: tempfile::NamedTempFile, data: &Path, name: &str) -> io::Result<File> {
-    let file = draft.persist(data.join(name))?;
-    File::open(data)?.sync_all()?;
-    Ok(file)
 }

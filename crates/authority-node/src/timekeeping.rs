@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use crate::Error;
+use crate::error::Error;
 use crate::folder::{read_toml, write_toml};
 use crate::node::Node;
 

@@ -3,14 +3,12 @@
 use std::fmt;
 
 use openraft::alias;
-use openraft::async_runtime::WatchReceiver;
 use postern_authority::{Command, Contact};
 use postern_wire::{Entropy, PublicKey};
 use serde::{Deserialize, Serialize};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Proposal, R = (), Node = Peer, Term = Term);
 
-pub(crate) type Raft = openraft::Raft<Types, crate::storage::Machine>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
@@ -88,8 +86,4 @@ impl Default for Peer {
     fn default() -> Self {
         Self(Contact { zone: String::new(), address: String::new(), key: PublicKey::default() })
     }
-}
-
-pub(crate) fn read_metrics<T>(raft: &Raft, read: impl FnOnce(&openraft::RaftMetrics<Types>) -> T) -> T {
-    read(&raft.metrics().borrow_watched())
 }

@@ -17,10 +17,10 @@ use postern_authority::Contact;
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 
-use super::links::Lane;
-use super::{Request, Response, Standing, encode};
+use super::messages::{Request, Response, Standing, encode};
 use crate::host::Handle;
 use crate::node::Node;
+use crate::raft_links::Lane;
 use crate::storage::read_record;
 use crate::types::{Peer, Snapshot, Types, Vote};
 

@@ -8,11 +8,12 @@ use openraft::raft::{AppendEntriesRequest, AppendError};
 use postern_wire::{BootTime, Network, Time};
 use tokio::task::block_in_place;
 
-use super::{Caller, Request, Response, Standing, encode};
-use crate::admission::Stage;
-use crate::node::Node;
+use super::messages::{Request, Response, Standing, encode};
+use crate::node::{Node, Raft, read_metrics};
+use crate::raft_links::Caller;
+use crate::stage::Stage;
 use crate::storage::write_record;
-use crate::types::{LogId, Raft, Snapshot, Types, Vote, node_id, read_metrics};
+use crate::types::{LogId, Snapshot, Types, Vote, node_id};
 
 pub(crate) async fn serve(node: Arc<Node>, Caller { link, key, mut frames }: Caller) {
     let mut session = Session { node: &node, caller: node_id(key), arriving: None };

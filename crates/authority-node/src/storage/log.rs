@@ -10,7 +10,7 @@ use std::{io, thread};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use tokio::sync::{oneshot, watch};
 
-use super::LOG;
+use super::files::LOG;
 use super::log_file::{self, Change, Log, Mark};
 use crate::error::about;
 use crate::types::{Entry, LogId, Types, Vote, entry_bytes};

@@ -7,8 +7,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::files::{LOG, draft, publish};
 use super::record::{damaged, read_format, read_value, write_format, write_value};
-use super::{LOG, draft, publish};
 use crate::types::{Entry, LogId, Vote};
 
 const FORMAT: &str = "Postern authority log";

@@ -9,7 +9,7 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use postern_wire::BootTime;
 use tokio::task::spawn_blocking;
 
-use super::SnapshotFile;
+use super::snapshot_file::SnapshotFile;
 use crate::host::Handle;
 use crate::types::{LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types, entry_bytes};
 

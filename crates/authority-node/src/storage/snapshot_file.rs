@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use postern_authority::Restored;
 use postern_wire::PublicKey;
 
+use super::files::{SNAPSHOT, draft, publish};
 use super::record::{damaged, read_format, read_record, read_value, write_format, write_record, write_value};
-use super::{SNAPSHOT, draft, publish};
 use crate::error::about;
 use crate::types::{Snapshot, SnapshotMeta};
 

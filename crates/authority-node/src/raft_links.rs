@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 /// Each has its own link to a peer, so that nothing small waits behind something large.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lane {
+pub(crate) enum Lane {
     /// Probes keep it open, so votes use it too.
     Probe,
     Heartbeat,
@@ -27,9 +27,9 @@ impl Lane {
 
 /// A link that another authority node has dialled.
 pub(crate) struct Caller {
-    pub(super) link: LinkId,
-    pub(super) key: PublicKey,
-    pub(super) frames: mpsc::UnboundedReceiver<Bytes>,
+    pub link: LinkId,
+    pub key: PublicKey,
+    pub frames: mpsc::UnboundedReceiver<Bytes>,
 }
 
 struct Outgoing {
@@ -61,7 +61,7 @@ impl Links {
     }
 
     /// `reply` is dropped if the link ends first.
-    pub(super) fn call(
+    pub(crate) fn call(
         &mut self,
         reactor: &mut Reactor,
         peer: Contact,
