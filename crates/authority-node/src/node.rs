@@ -1,10 +1,9 @@
 //! What a running node's parts share.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use openraft::async_runtime::WatchReceiver;
 use postern_wire::PublicKey;
@@ -16,7 +15,7 @@ use crate::folder::{Folder, was_in_use, write_in_use, write_roster};
 use crate::host::Handle;
 use crate::roster::Roster;
 use crate::stage::Stage;
-use crate::storage::{LogStore, Machine, SnapshotFile};
+use crate::storage::{Damage, LogStore, Machine, SnapshotFile};
 use crate::types::Types;
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
@@ -34,8 +33,7 @@ pub(crate) struct Node {
     pub raft: OnceLock<Raft>,
     /// Rung when the leader's log contradicts what this node has applied.
     pub forked: Notify,
-    pub faults: AtomicU64,
-    pub snapshot_wanted: AtomicBool,
+    pub damage: Damage,
     was_in_use: AtomicBool,
     pub dir: PathBuf,
     stage: watch::Sender<Stage>,
@@ -48,7 +46,7 @@ impl Node {
         host: Handle,
         log: LogStore,
         snapshots: SnapshotFile,
-        faults: u64,
+        damage: Damage,
     ) -> Self {
         let node = Self {
             key: folder.key.public(),
@@ -57,8 +55,7 @@ impl Node {
             snapshots,
             raft: OnceLock::new(),
             forked: Notify::new(),
-            faults: faults.into(),
-            snapshot_wanted: false.into(),
+            damage,
             was_in_use: false.into(),
             dir: folder.dir.clone(),
             stage: watch::Sender::new(Stage::Asking { silent_zones: Vec::new() }),
@@ -115,12 +112,5 @@ impl Node {
             host.links.set_members(&mut host.reactor, keys);
             host.logic.set_members(roster.voters);
         });
-    }
-
-    /// The state in memory is sound, so a new snapshot mends it.
-    pub(crate) fn snapshot_is_damaged(&self, error: &io::Error) {
-        tracing::error!(%error, "the snapshot file is damaged; writing a new one");
-        self.faults.fetch_add(1, Ordering::Relaxed);
-        self.snapshot_wanted.store(true, Ordering::Relaxed);
     }
 }

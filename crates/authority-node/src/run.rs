@@ -3,7 +3,6 @@
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{env, io, process, thread};
 
@@ -28,6 +27,7 @@ use crate::{admission, health, leadership, operations, rpc, timekeeping};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A snapshot is due when the log has grown by this much, and by half the last snapshot's size.
 const SNAPSHOT_AFTER_BYTES: u64 = 2 << 20;
+const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs the node in `dir` until the process is ended or the disk fails. A node that must start again
@@ -38,7 +38,7 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let (key, config, data) = (folder.key.public(), &folder.config, folder.data());
     let mut logic = Authority::new(&folder.genesis, key, Entropy::from_os())
         .map_err(|error| Error::bad_file(dir, format!("genesis.toml: {error}")))?;
-    let storage::Opened { log, snapshots, restored, faults } = storage::open(&data, folder.genesis.root)?;
+    let storage::Opened { log, snapshots, restored, damage } = storage::open(&data, folder.genesis.root)?;
     if let Some(restored) = restored {
         logic.restore(restored);
     }
@@ -53,7 +53,7 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     tracing::info!(%address, %key, "authority node started");
 
     let (host, handle, outputs) = Host::new(reactor, logic);
-    let node = Arc::new(Node::new(&folder, handle, log, snapshots, faults));
+    let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage));
     let (host_ended, host_outcome) = oneshot::channel();
     thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;
 
@@ -103,8 +103,11 @@ async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> R
         }
     });
 
-    let floor = admission::hear_peers(&node).await?;
     let machine = Machine::new(node.host.clone(), node.snapshots.clone());
+    // It outlives this function, whose caller may still write to the log.
+    tokio::spawn(machine.clone().mend_snapshots(node.damage.clone()));
+    tasks.spawn(watch_files(node.clone()));
+    let floor = admission::hear_peers(&node).await?;
     let raft =
         Raft::new(node_id(node.key), raft_config()?, rpc::Connector(node.clone()), node.log.clone(), machine);
     let raft = raft.await.map_err(Error::stopped)?;
@@ -124,6 +127,14 @@ async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> R
             }
             Some(ended) = tasks.join_next() => return ended.map_err(Error::stopped)?,
         }
+    }
+}
+
+/// Each write checks the files. This is for a node that has nothing to write.
+async fn watch_files(node: Arc<Node>) -> Result<(), Error> {
+    loop {
+        node.log.check_files().await?;
+        tokio::time::sleep(FILE_CHECK_INTERVAL).await;
     }
 }
 
@@ -169,9 +180,7 @@ async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
         }
         let is_long =
             || node.log.bytes_after(metrics.snapshot) > SNAPSHOT_AFTER_BYTES.max(node.snapshots.bytes() / 2);
-        if node.snapshot_wanted.swap(false, Ordering::Relaxed)
-            || (round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long())
-        {
+        if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long() {
             raft.trigger().snapshot().await.map_err(Error::stopped)?;
         }
         tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;

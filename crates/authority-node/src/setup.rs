@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use postern_admin::limits::NAME_BYTES_MAX;
@@ -32,7 +32,7 @@ pub struct NewNode {
     pub zone: String,
     /// The `host:port` that others dial.
     pub address: String,
-    /// By default `address` if that is numeric, and else its port on every interface.
+    /// By default `address` if that is numeric, and else its port on every interface, for IPv4 and IPv6.
     pub listen: Option<SocketAddr>,
     pub metrics: Option<SocketAddr>,
 }
@@ -117,7 +117,7 @@ fn create(folder: &Folder) -> Result<(), Error> {
 impl NewNode {
     fn config(&self) -> Result<Config, Error> {
         check_name("zone", &self.zone)?;
-        let everywhere = SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), port_of(&self.address)?);
+        let everywhere = SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), port_of(&self.address)?);
         Folder::check_vacant(&self.dir)?;
         let listen = self.listen.or_else(|| self.address.parse().ok()).unwrap_or(everywhere);
         Ok(Config {

@@ -1,8 +1,10 @@
 //! A node's `data/` folder: one log and one snapshot, both made of checksummed records.
 
+mod damage;
 mod files;
 mod log;
 mod log_file;
+mod log_writer;
 mod machine;
 mod record;
 mod snapshot_file;
@@ -17,10 +19,12 @@ use postern_authority::Restored;
 use postern_net::create_folder;
 use postern_wire::PublicKey;
 
+pub(crate) use self::damage::Damage;
 use self::files::{DRAFT_PREFIX, LOG, SNAPSHOT, set_aside};
 pub(crate) use self::log::LogStore;
 pub(crate) use self::log_file::Mark;
 use self::log_file::{Change, Log};
+use self::log_writer::LogWriter;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::record::{read_record, write_record};
 pub(crate) use self::snapshot_file::SnapshotFile;
@@ -32,8 +36,7 @@ pub(crate) struct Opened {
     pub log: LogStore,
     pub snapshots: SnapshotFile,
     pub restored: Option<Restored>,
-    /// Files that were missing, damaged or cut short.
-    pub faults: u64,
+    pub damage: Damage,
 }
 
 /// The data of a node that has never run, which unlike a wiped one can have forgotten nothing.
@@ -51,13 +54,13 @@ pub(crate) fn open(data: &Path, root: PublicKey) -> io::Result<Opened> {
             fs::remove_file(entry.path())?;
         }
     }
-    let mut faults = 0;
-    let mut report = |name: &str, error: io::Error| {
+    let damage = Damage::default();
+    let report = |name: &str, error: io::Error| {
         // Another release or another network wrote it, and repair would destroy it.
         if matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::PermissionDenied) {
             return Err(about(data.join(name).display())(error));
         }
-        faults += 1;
+        damage.count_file();
         tracing::error!(file = %data.join(name).display(), %error, "damaged or missing; repairing from the other nodes");
         Ok(())
     };
@@ -88,8 +91,9 @@ pub(crate) fn open(data: &Path, root: PublicKey) -> io::Result<Opened> {
         log.apply(Change::Truncate(None))?;
         log.apply(Change::Purge(covered))?;
     }
-    let log = LogStore::start(data, log)?;
-    Ok(Opened { log, snapshots: SnapshotFile::new(data, root, meta), restored, faults })
+    let snapshots = SnapshotFile::new(data, root, meta);
+    let writer = LogWriter::new(data.to_owned(), log, snapshots.clone(), damage.clone());
+    Ok(Opened { log: LogStore::start(writer.map_err(about(data.display()))?)?, snapshots, restored, damage })
 }
 
 /// After this the node starts as if wiped.

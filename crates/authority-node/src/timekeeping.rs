@@ -1,5 +1,6 @@
 //! The machine's monotonic clock runs on while the process is down, so a note of the time spans a restart.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use crate::error::Error;
+use crate::error::{Error, about};
 use crate::folder::{read_toml, write_toml};
 use crate::node::Node;
 
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const FILE: &str = "time.toml";
 /// An older note is as true, but its bounds have widened by the drift allowance.
 const NOTE_INTERVAL: Duration = Duration::from_secs(20);
@@ -27,13 +29,13 @@ struct Note {
     time: KeptTime,
 }
 
-fn kernel_boot() -> Option<String> {
-    Some(std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
+fn kernel_boot() -> io::Result<String> {
+    Ok(std::fs::read_to_string(BOOT_ID).map_err(about(BOOT_ID))?.trim().to_owned())
 }
 
 /// A note that is missing, damaged or from another boot is no loss: the peers or relays tell the time.
 pub(crate) fn recall(dir: &Path, logic: &mut Authority) {
-    if let Some(note) = kernel_boot().and_then(|boot| read_note(dir, &boot, BootTime::now())) {
+    if let Some(note) = kernel_boot().ok().and_then(|boot| read_note(dir, &boot, BootTime::now())) {
         logic.keep_time(note.time, BootTime(note.since_boot), BootTime(note.since_boot));
     }
 }
@@ -43,7 +45,10 @@ fn read_note(dir: &Path, boot: &str, now: BootTime) -> Option<Note> {
 }
 
 pub(crate) async fn take_notes(node: Arc<Node>) -> Result<(), Error> {
-    let Some(boot) = kernel_boot() else { return std::future::pending().await };
+    let unreadable = |error: &io::Error| {
+        tracing::error!(%error, "cannot tell one boot from the next, so the time will not span a restart; remove ProcSubset=pid from the unit");
+    };
+    let Ok(boot) = kernel_boot().inspect_err(unreadable) else { return std::future::pending().await };
     loop {
         let read = node.host.ask(|host| {
             let now = BootTime::now();

@@ -130,7 +130,7 @@ impl Client {
         while !ended {
             let record =
                 block_in_place(|| read_record(&mut file)?.ok_or(io::ErrorKind::UnexpectedEof.into()));
-            let body = record.inspect_err(|error| self.node.snapshot_is_damaged(error))?;
+            let body = record.inspect_err(|error: &io::Error| self.node.damage.report_snapshot(error))?;
             ended = body.is_empty();
             under_way
                 .push_back(self.call(Lane::Snapshot, &Request::SnapshotRecord { number, body: body.into() }));

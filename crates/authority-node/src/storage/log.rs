@@ -1,18 +1,15 @@
 //! Raft's log: read from memory, and written in order by a thread that syncs many changes at once.
 
 use std::fmt::Debug;
-use std::fs::File;
 use std::ops::{Bound, RangeBounds};
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::{io, thread};
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use tokio::sync::{oneshot, watch};
 
-use super::files::LOG;
-use super::log_file::{self, Change, Log, Mark};
-use crate::error::about;
+use super::log_file::{Change, Log, Mark};
+use super::log_writer::{Job, LogWriter};
 use crate::types::{Entry, LogId, Types, Vote, entry_bytes};
 
 /// One replication request carries this much, unless a single entry is larger.
@@ -25,24 +22,19 @@ pub(crate) struct LogStore {
     durable: watch::Receiver<Mark>,
 }
 
-struct Job {
-    changes: Vec<Change>,
-    /// The whole log after these changes, if the file is to be written anew.
-    whole: Option<Log>,
-    mark: Mark,
-    done: Box<dyn FnOnce(io::Result<()>) + Send>,
-}
-
 impl LogStore {
-    pub(super) fn start(data: &Path, log: Log) -> io::Result<Self> {
-        let file = log_file::replace(data, &log).map_err(about(data.display()))?;
-        let (writer, jobs) = mpsc::channel();
-        let (publisher, durable) = watch::channel(log.mark());
-        let data = data.to_owned();
-        thread::Builder::new()
-            .name("raft-log".into())
-            .spawn(move || write_jobs(data, file, jobs, publisher))?;
-        Ok(Self { log: Arc::new(Mutex::new(log)), writer, durable })
+    pub(super) fn start(file: LogWriter) -> io::Result<Self> {
+        let (log, (writer, jobs)) = (file.log(), mpsc::channel());
+        let (publisher, durable) = watch::channel(Mark::default());
+        let store = Self { log, writer, durable };
+        publisher.send_replace(store.mark());
+        thread::Builder::new().name("raft-log".into()).spawn(move || file.run(&jobs, &publisher))?;
+        Ok(store)
+    }
+
+    /// Returns once the files are known to be in place, as after any write.
+    pub(crate) async fn check_files(&self) -> io::Result<()> {
+        self.save_all(Vec::new()).await
     }
 
     pub(crate) fn mark(&self) -> Mark {
@@ -98,46 +90,18 @@ impl LogStore {
     }
 
     async fn save(&self, change: Change) -> io::Result<()> {
+        self.save_all(vec![change]).await
+    }
+
+    async fn save_all(&self, changes: Vec<Change>) -> io::Result<()> {
         let (done, outcome) = oneshot::channel();
-        self.submit(vec![change], |result| drop(done.send(result)))?;
+        self.submit(changes, |result| drop(done.send(result)))?;
         outcome.await.map_err(|_| writer_ended())?
     }
 }
 
 fn writer_ended() -> io::Error {
     io::Error::other("the log's writer has ended")
-}
-
-fn write_jobs(data: PathBuf, mut file: File, jobs: mpsc::Receiver<Job>, durable: watch::Sender<Mark>) {
-    // After a failed sync the kernel may have dropped the pages, so no later success means anything.
-    let mut failure = None;
-    while let Ok(first) = jobs.recv() {
-        let mut batch: Vec<_> = [first].into_iter().chain(jobs.try_iter()).collect();
-        if failure.is_none() {
-            let written = write_batch(&data, &mut file, &mut batch);
-            failure = written.map_err(about(data.join(LOG).display())).err();
-        }
-        for job in batch {
-            if let Some(failure) = &failure {
-                (job.done)(Err(io::Error::new(failure.kind(), failure.to_string())));
-            } else {
-                durable.send_replace(job.mark);
-                (job.done)(Ok(()));
-            }
-        }
-    }
-}
-
-fn write_batch(data: &Path, file: &mut File, batch: &mut [Job]) -> io::Result<()> {
-    let mut changes = Vec::new();
-    for job in batch {
-        changes.append(&mut job.changes);
-        if let Some(whole) = job.whole.take() {
-            *file = log_file::replace(data, &whole)?;
-            changes.clear();
-        }
-    }
-    log_file::append(file, changes)
 }
 
 impl RaftLogReader<Types> for LogStore {

@@ -2,47 +2,78 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use postern_wire::BootTime;
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
+use super::damage::Damage;
 use super::snapshot_file::SnapshotFile;
 use crate::host::Handle;
 use crate::types::{LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types, entry_bytes};
 
 /// The host applies about this much between two looks at its sockets.
 const STEP_BYTES: usize = 128 << 10;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub(crate) struct Machine {
     host: Handle,
     snapshots: SnapshotFile,
-    applied: SnapshotMeta,
+    applied: Applied,
+}
+
+/// How far the logic's state has come. It changes on the host thread, together with that state.
+#[derive(Clone)]
+struct Applied(Arc<Mutex<SnapshotMeta>>);
+
+impl Applied {
+    fn lock(&self) -> MutexGuard<'_, SnapshotMeta> {
+        self.0.lock().expect("nothing panics while it holds this")
+    }
 }
 
 impl Machine {
     /// The host's logic has been restored from the current snapshot.
     pub(crate) fn new(host: Handle, snapshots: SnapshotFile) -> Self {
-        Self { applied: snapshots.meta().unwrap_or_default(), host, snapshots }
+        Self { applied: Applied(Arc::new(Mutex::new(snapshots.meta().unwrap_or_default()))), host, snapshots }
+    }
+
+    /// Writes a snapshot whenever one is damaged. It does not go through Raft, which may be waiting for the
+    /// log, and the log for this.
+    pub(crate) async fn mend_snapshots(mut self, damage: Damage) {
+        loop {
+            damage.until_snapshot_is_wanted().await;
+            if let Err(error) = self.get_snapshot_builder().await.build_snapshot().await {
+                tracing::error!(%error, "cannot write a new snapshot");
+                sleep(RETRY_AFTER).await;
+                damage.want_snapshot();
+            }
+        }
     }
 
     async fn apply_step(&mut self, step: Vec<EntryResponder<Types>>) -> io::Result<()> {
         let (mut commands, mut responders) = (Vec::new(), Vec::new());
+        let (applied, mut meta) = (self.applied.clone(), self.applied.lock().clone());
         for (entry, responder) in step {
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(Proposal(command)) => commands.push(command),
                 EntryPayload::Membership(members) => {
-                    self.applied.last_membership = Membership::new(Some(entry.log_id), members);
+                    meta.last_membership = Membership::new(Some(entry.log_id), members);
                 }
             }
-            self.applied.last_log_id = Some(entry.log_id);
+            meta.last_log_id = Some(entry.log_id);
             responders.extend(responder);
         }
         let applied = self.host.ask(move |host| {
-            commands.iter().try_for_each(|command| host.logic.apply(BootTime::now(), command))
+            let outcome = commands.iter().try_for_each(|command| host.logic.apply(BootTime::now(), command));
+            outcome.map(|()| *applied.lock() = meta)
         });
         applied.await?.map_err(|error| io::Error::other(format!("in a log entry: {error}")))?;
         responders.into_iter().for_each(|responder| responder.send(()));
@@ -55,7 +86,8 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Builder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+        let applied = self.applied.lock();
+        Ok((applied.last_log_id, applied.last_membership.clone()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -75,19 +107,24 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        let state = self.host.ask(|host| host.logic.snapshot()).await.ok();
-        Builder { state, meta: self.applied.clone(), snapshots: self.snapshots.clone() }
+        let applied = self.applied.clone();
+        let state = self.host.ask(move |host| (host.logic.snapshot(), applied.lock().clone())).await.ok();
+        Builder { state, snapshots: self.snapshots.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: File) -> io::Result<()> {
-        self.applied = meta.clone();
+        let (applied, installed) = (self.applied.clone(), meta.clone());
         let (snapshots, meta) = (self.snapshots.clone(), meta.clone());
         let restored = spawn_blocking(move || {
             let restored = snapshots.load(&file)?;
             snapshots.copy_in(&meta, &file).map(|()| restored)
         });
         let restored = restored.await??;
-        self.host.ask(|host| host.logic.restore(restored)).await
+        let installing = self.host.ask(move |host| {
+            host.logic.restore(restored);
+            *applied.lock() = installed;
+        });
+        installing.await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
@@ -96,8 +133,7 @@ impl RaftStateMachine<Types> for Machine {
 }
 
 pub(crate) struct Builder {
-    state: Option<postern_authority::Snapshot>,
-    meta: SnapshotMeta,
+    state: Option<(postern_authority::Snapshot, SnapshotMeta)>,
     snapshots: SnapshotFile,
 }
 
@@ -105,8 +141,9 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = File;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let state = self.state.take().ok_or_else(|| io::Error::other("the logic gave no snapshot"))?;
-        let (snapshots, meta) = (self.snapshots.clone(), self.meta.clone());
+        let (state, meta) =
+            self.state.take().ok_or_else(|| io::Error::other("the logic gave no snapshot"))?;
+        let snapshots = self.snapshots.clone();
         spawn_blocking(move || snapshots.save(&meta, |to| state.write(to))).await??;
         self.snapshots.open()?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }

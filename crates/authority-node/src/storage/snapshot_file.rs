@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use postern_authority::Restored;
 use postern_wire::PublicKey;
 
-use super::files::{SNAPSHOT, draft, publish};
+use super::files::{SNAPSHOT, Stamp, draft, publish};
 use super::record::{damaged, read_format, read_record, read_value, write_format, write_record, write_value};
 use crate::error::about;
 use crate::types::{Snapshot, SnapshotMeta};
@@ -24,22 +24,41 @@ const UNSYNCED_BYTES_MAX: usize = 4 << 20;
 pub(crate) struct SnapshotFile {
     data: PathBuf,
     root: PublicKey,
-    current: Arc<Mutex<Option<SnapshotMeta>>>,
+    current: Arc<Mutex<Current>>,
+}
+
+struct Current {
+    meta: Option<SnapshotMeta>,
+    /// Of the file as this node wrote or found it.
+    stamp: Option<Stamp>,
+    saves: u64,
 }
 
 impl SnapshotFile {
-    pub(super) fn new(data: &Path, root: PublicKey, current: Option<SnapshotMeta>) -> Self {
+    pub(super) fn new(data: &Path, root: PublicKey, meta: Option<SnapshotMeta>) -> Self {
+        let current = Current { meta, stamp: Stamp::at(&data.join(SNAPSHOT)), saves: 0 };
         Self { data: data.to_owned(), root, current: Arc::new(Mutex::new(current)) }
     }
 
     pub(super) fn meta(&self) -> Option<SnapshotMeta> {
-        self.lock().clone()
+        self.lock().meta.clone()
+    }
+
+    /// False if something else has removed, replaced or brought in the file.
+    pub(super) fn is_in_place(&self) -> bool {
+        let current = self.lock();
+        current.stamp == Stamp::at(&self.data.join(SNAPSHOT))
+    }
+
+    /// Rises each time that the node has written the file.
+    pub(super) fn saves(&self) -> u64 {
+        self.lock().saves
     }
 
     pub(crate) fn open(&self) -> io::Result<Option<Snapshot>> {
         let current = self.lock();
         let open = |meta| Ok(Snapshot { meta, snapshot: File::open(self.data.join(SNAPSHOT))? });
-        current.clone().map(open).transpose().map_err(about(self.data.join(SNAPSHOT).display()))
+        current.meta.clone().map(open).transpose().map_err(about(self.data.join(SNAPSHOT).display()))
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -77,14 +96,15 @@ impl SnapshotFile {
         file.sync_data()?;
 
         let mut current = self.lock();
-        if current.as_ref().is_none_or(|current| current.last_log_id <= meta.last_log_id) {
+        if current.meta.as_ref().is_none_or(|current| current.last_log_id <= meta.last_log_id) {
+            let stamp = Some(Stamp::of(&file.metadata()?));
             publish(draft, &self.data, SNAPSHOT)?;
-            *current = Some(meta.clone());
+            *current = Current { meta: Some(meta.clone()), stamp, saves: current.saves + 1 };
         }
         Ok(())
     }
 
-    fn lock(&self) -> MutexGuard<'_, Option<SnapshotMeta>> {
+    fn lock(&self) -> MutexGuard<'_, Current> {
         self.current.lock().expect("nothing panics while it holds the snapshot")
     }
 }

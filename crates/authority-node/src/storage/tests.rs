@@ -25,7 +25,7 @@ fn start(data: &Path) -> (LogStore, Machine, u64) {
     let (host, handle, _) = Host::new(Reactor::new(&root, Default::default()).unwrap(), logic);
     std::thread::spawn(|| host.run());
     let opened = open(data, root.public()).unwrap();
-    (opened.log, Machine::new(handle, opened.snapshots), opened.faults)
+    (opened.log, Machine::new(handle, opened.snapshots), opened.damage.files())
 }
 
 fn fresh() -> (TempDir, LogStore, Machine) {
@@ -95,13 +95,13 @@ async fn every_flipped_bit_and_every_cut_is_noticed() {
             bad.truncate(if cut { at } else { bytes.len() });
             fs::write(dir.path().join(name), bad).unwrap();
 
-            let Opened { mut log, faults, .. } = open(dir.path(), root().public()).unwrap();
+            let Opened { mut log, damage, .. } = open(dir.path(), root().public()).unwrap();
             let case = format!("{name}, byte {at}, cut {cut}");
             if cut && *name == LOG {
                 // Only its peers can tell this from a crash, by its mark.
                 assert!(log.mark().is_behind(&whole), "{case}");
             } else {
-                assert!(faults > 0 && log.is_rejoining(), "{case}");
+                assert!(damage.files() > 0 && log.is_rejoining(), "{case}");
                 assert!(open(dir.path(), root().public()).unwrap().log.is_rejoining(), "{case}");
             }
             let written = |found: &LogId| *found == id(1, found.index) || *found == id(2, 6);

@@ -1,0 +1,149 @@
+//! The thread that writes the log. It confirms a change only if the next start would find it: a sync says
+//! nothing of a file that has been removed or replaced.
+
+use std::fs::File;
+use std::io::{self, Seek};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use postern_net::create_folder;
+use tokio::sync::watch;
+
+use super::damage::Damage;
+use super::files::{LOG, SNAPSHOT, Stamp, link_aside};
+use super::log_file::{self, Change, Log, Mark};
+use super::snapshot_file::SnapshotFile;
+use crate::error::about;
+
+const MEDDLING: &str = "removed or replaced while the node was running";
+/// Lets an `rm -r` or a `cp` finish before the files are written again.
+const SETTLE_TIME: Duration = Duration::from_millis(200);
+const SNAPSHOT_TIME_MAX: Duration = Duration::from_secs(120);
+const SNAPSHOT_POLL: Duration = Duration::from_millis(10);
+
+pub(super) struct Job {
+    pub changes: Vec<Change>,
+    /// The whole log after these changes, if the file is to be written anew.
+    pub whole: Option<Log>,
+    pub mark: Mark,
+    pub done: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+pub(super) struct LogWriter {
+    data: PathBuf,
+    file: File,
+    /// Of the file as this thread left it. Absent if it is not as this thread wrote it.
+    stamp: Option<Stamp>,
+    /// With every queued job applied.
+    log: Arc<Mutex<Log>>,
+    snapshots: SnapshotFile,
+    damage: Damage,
+}
+
+impl LogWriter {
+    pub(super) fn new(data: PathBuf, log: Log, snapshots: SnapshotFile, damage: Damage) -> io::Result<Self> {
+        let file = log_file::replace(&data, &log)?;
+        Ok(Self { stamp: stamp(&file)?, data, file, log: Arc::new(Mutex::new(log)), snapshots, damage })
+    }
+
+    pub(super) fn log(&self) -> Arc<Mutex<Log>> {
+        self.log.clone()
+    }
+
+    pub(super) fn run(mut self, jobs: &mpsc::Receiver<Job>, durable: &watch::Sender<Mark>) {
+        // After a failed sync the kernel may have dropped the pages, so no later success means anything.
+        let mut failure = None;
+        while let Ok(first) = jobs.recv() {
+            let mut batch: Vec<_> = [first].into_iter().chain(jobs.try_iter()).collect();
+            if failure.is_none() {
+                failure = self.save(&mut batch, jobs).map_err(about(self.data.join(LOG).display())).err();
+            }
+            for job in batch {
+                if let Some(failure) = &failure {
+                    (job.done)(Err(io::Error::new(failure.kind(), failure.to_string())));
+                } else {
+                    durable.send_replace(job.mark);
+                    (job.done)(Ok(()));
+                }
+            }
+        }
+    }
+
+    fn save(&mut self, batch: &mut Vec<Job>, jobs: &mpsc::Receiver<Job>) -> io::Result<()> {
+        let mut outcome = if self.is_log_in_place() { self.write(batch) } else { Ok(()) };
+        while !(self.is_log_in_place() && self.snapshots.is_in_place()) {
+            sleep(SETTLE_TIME);
+            create_folder(&self.data)?;
+            // The log may start where the snapshot ends, so the snapshot comes first.
+            self.mend_snapshot()?;
+            if !self.is_log_in_place() {
+                self.mend_log(batch, jobs)?;
+                outcome = Ok(());
+            }
+        }
+        outcome
+    }
+
+    fn write(&mut self, batch: &mut [Job]) -> io::Result<()> {
+        let mut changes = Vec::new();
+        for job in batch {
+            changes.append(&mut job.changes);
+            if let Some(whole) = job.whole.take() {
+                self.replace(&whole)?;
+                changes.clear();
+            }
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let outcome = log_file::append(&self.file, changes);
+        self.stamp = stamp(&self.file)?;
+        outcome
+    }
+
+    fn replace(&mut self, whole: &Log) -> io::Result<()> {
+        self.file = log_file::replace(&self.data, whole)?;
+        self.stamp = stamp(&self.file)?;
+        Ok(())
+    }
+
+    fn is_log_in_place(&self) -> bool {
+        self.stamp.is_some() && self.stamp == Stamp::at(&self.data.join(LOG))
+    }
+
+    /// Memory has the later jobs too, so they join the batch.
+    fn mend_log(&mut self, batch: &mut Vec<Job>, jobs: &mpsc::Receiver<Job>) -> io::Result<()> {
+        tracing::error!(file = %self.data.join(LOG).display(), "{MEDDLING}; writing it again");
+        self.damage.count_file();
+        link_aside(&self.data, LOG)?;
+        let log = self.log.lock().expect("nothing panics while it holds the log");
+        batch.extend(jobs.try_iter());
+        let whole = log.clone();
+        drop(log);
+        self.replace(&whole)
+    }
+
+    fn mend_snapshot(&self) -> io::Result<()> {
+        if self.snapshots.is_in_place() {
+            return Ok(());
+        }
+        link_aside(&self.data, SNAPSHOT)?;
+        self.damage.report_snapshot(MEDDLING);
+        let (deadline, saves) = (Instant::now() + SNAPSHOT_TIME_MAX, self.snapshots.saves());
+        while self.snapshots.saves() == saves {
+            if Instant::now() > deadline {
+                return Err(io::Error::other(format!("its snapshot was {MEDDLING}, and no new one came")));
+            }
+            sleep(SNAPSHOT_POLL);
+        }
+        Ok(())
+    }
+}
+
+/// A file that does not end where the last write did has had another writer.
+fn stamp(mut file: &File) -> io::Result<Option<Stamp>> {
+    let metadata = file.metadata()?;
+    Ok((metadata.len() == file.stream_position()?).then(|| Stamp::of(&metadata)))
+}
