@@ -3,6 +3,7 @@
 //! An added operator makes a good probe: it is in the log, and no relay can give it back.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -144,7 +145,10 @@ fn a_snapshot_that_rots_under_a_running_leader_is_written_anew() {
     let mut bytes = fs::read(leader.data.join("snapshot")).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
-    fs::write(leader.data.join("snapshot"), bytes).unwrap();
+    // Rot changes no date, so the leader finds it only by reading.
+    let file = fs::File::options().write(true).open(leader.data.join("snapshot")).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(&bytes, 0).and_then(|()| file.set_modified(modified)).unwrap();
 
     cluster.wipe(&wiped.name).unwrap();
     cluster.start(&wiped.name).unwrap();

@@ -5,6 +5,7 @@ mod authority_upkeep;
 mod custody;
 mod scene;
 mod support;
+mod vanishing_data;
 
 use std::time::Duration;
 

@@ -8,5 +8,6 @@ mod limits;
 mod load;
 mod revocation;
 mod secrecy;
+mod strangers;
 mod support;
 mod time;
