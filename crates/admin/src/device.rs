@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GrantInfo, Paging};
 
-/// Adds all of the devices or none. A name that exists with the same mission is left as it is, and a
-/// revoked one stays revoked.
+/// Adds all of the devices or none. A name that exists with the same mission only has its zone
+/// corrected, if the row gives one. A revoked one stays revoked.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct AddDevices {
@@ -14,6 +14,8 @@ pub struct AddDevices {
     /// [`crate::limits::INVITE_VALIDITY_DEFAULT`] if absent.
     pub invite_valid_ms: Option<u64>,
     pub dry_run: bool,
+    /// Refuses a row that would change a known device.
+    pub corrects_nothing: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -102,6 +104,8 @@ pub struct DeviceReplaced {
     pub revocation: u64,
     /// Grants that the new phone took over.
     pub grants: usize,
+    /// Suspended edges, which it takes over once they are resumed.
+    pub suspended: usize,
 }
 
 /// Names of devices and missions that differ only in case are one name, which keeps its first spelling.

@@ -1,4 +1,4 @@
-use postern_wire::{GrantId, RequestId, Time};
+use postern_wire::{GrantId, Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Paging;
@@ -10,11 +10,13 @@ pub struct AddGrants {
     pub rows: Vec<GrantRow>,
     /// Besides the rows: both directions between all of a mission's devices that are not revoked.
     pub mission: Option<MissionGrant>,
-    /// Allows an edge that was revoked, under a new id.
+    /// Allows an edge that was revoked, under a new id. Only an admin may.
     pub regrant: bool,
     /// Also revokes every unrevoked edge that is not listed. Random, and the same when repeated.
     pub sync: Option<RequestId>,
     pub dry_run: bool,
+    /// A dry run's [`GrantsAdded::fingerprint`]. A sync is refused if it would now withdraw other edges.
+    pub shown: Option<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -49,6 +51,10 @@ pub struct GrantsAdded {
     pub regranted: usize,
     pub unchanged: usize,
     pub withdrawn: usize,
+    /// Listed edges that are suspended, and stay so.
+    pub suspended: usize,
+    /// Stands for all the withdrawals.
+    pub fingerprint: Hash,
     /// The first [`crate::limits::LISTED_MAX`] withdrawals, and as many other rows.
     pub changes: Vec<GrantChange>,
     /// The revocation that withdraws, which may still be pending.

@@ -21,6 +21,9 @@ pub struct Restrict {
     pub skip_unknown: bool,
     /// Only says what would be hit.
     pub preview: bool,
+    /// A preview's [`Restricted::fingerprint`]. The request is refused if it would now hit anything else.
+    #[serde(default)]
+    pub shown: Option<Hash>,
 }
 
 /// The union of all its parts.
@@ -51,9 +54,14 @@ pub struct Restricted {
     pub devices: usize,
     pub edges: usize,
     pub already: usize,
+    /// Left out of a suspension or a resumption, because they are revoked.
+    pub revoked: usize,
+    /// Stands for all that is selected.
+    pub fingerprint: Hash,
     /// The first [`crate::limits::LISTED_MAX`] of each.
     pub device_names: Vec<String>,
     pub edge_names: Vec<(String, String)>,
+    /// Names that are unknown or, in a release, have nothing to free.
     pub skipped: Vec<crate::RowError>,
     pub skipped_count: usize,
     /// Absent in a preview. If all was revoked before, this is the earlier revocation.
@@ -170,9 +178,13 @@ pub struct QuarantinedEdge {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReleaseQuarantine {
     pub request: RequestId,
-    /// Revoked senders, by name. A name covers the phones that it had before a replacement.
+    /// Revoked senders, by name. Each means one phone: the first of that name that was not yet revoked
+    /// at `before`, or else the present one.
     pub devices: Vec<String>,
     pub before: Time,
     pub reason: String,
     pub preview: bool,
+    /// As [`Restrict::shown`].
+    #[serde(default)]
+    pub shown: Option<Hash>,
 }

@@ -161,6 +161,7 @@ impl World {
             reason: "simulated".into(),
             skip_unknown: false,
             preview: false,
+            shown: None,
         });
         let committed = move |world: &mut Self, number, at| {
             world.observer.record(match action {
@@ -186,7 +187,7 @@ impl World {
         });
         let (request, before) = (RequestId(self.dice.bytes()), true_time(before));
         let order =
-            ReleaseQuarantine { request, devices, before, reason: "simulated".into(), preview: false };
+            ReleaseQuarantine { request, devices, before, reason: "simulated".into(), ..Default::default() };
         self.ask(Request::ReleaseQuarantine(order), move |world, _| _ = world.roster.busy.remove(&subject));
     }
 

@@ -14,6 +14,12 @@ impl State {
         if self.revocations.number_of(order.request).is_some() {
             return;
         }
+        let mut order = order.clone();
+        for Proto(measure) in order.measures.iter_mut().filter(|_| self.directory.is_upgraded()) {
+            if matches!(measure.kind(), MeasureKind::RevokeGrant | MeasureKind::SuspendGrant) {
+                self.directory.add_successors(measure);
+            }
+        }
         let signed = self.keys.sign(&pb::Revocation {
             number: self.revocations.latest() + 1,
             previous_hash: self.revocations.hash().to_bytes(),
@@ -22,7 +28,12 @@ impl State {
             issuer: self.operators.id(order.issue.by).to_bytes(),
             measures: order.measures.iter().map(|measure| measure.0.clone()).collect(),
         });
-        self.append(order, signed);
+        self.append(&order, signed);
+        for Proto(measure) in &order.measures {
+            if measure.kind() == MeasureKind::ResumeGrant && self.directory.is_upgraded() {
+                self.directory.grant_held_edges(measure, self.lead.time.early);
+            }
+        }
     }
 
     /// Keeps its number if it follows this list's end, and gets a new one if not.

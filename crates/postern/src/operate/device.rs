@@ -96,7 +96,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 shell_word(&name)
             );
             let rows = vec![DeviceRow { line: 0, name, mission, zone: zone.unwrap_or_default() }];
-            let add = AddDevices { rows, invite_valid_ms: life.invite_for, dry_run: false };
+            let add =
+                AddDevices { rows, invite_valid_ms: life.invite_for, dry_run: false, corrects_nothing: true };
             let invite = admin.ask::<DevicesAdded>(Request::AddDevices(add))?.invites.pop().context(taken)?;
             display.show(&invite, &invite, out)
         }
@@ -124,7 +125,12 @@ fn import(options: Import, context: &Context) -> Result<()> {
     let (rows, invites_file) =
         (code_page.read_sheet(&file, sheet::read_devices)?, invites::file_for(&file, invites)?);
     let size = rows.len();
-    let request = Request::AddDevices(AddDevices { rows, invite_valid_ms: life.invite_for, dry_run });
+    let request = Request::AddDevices(AddDevices {
+        rows,
+        invite_valid_ms: life.invite_for,
+        dry_run,
+        corrects_nothing: false,
+    });
     let DevicesAdded { added, corrected, unchanged, names, invites } =
         ask_in_bulk(&mut context.admin()?, "Importing", size, request)?;
 

@@ -7,6 +7,7 @@ use postern_wire::Time;
 use serde::Serialize;
 
 use super::listing::Limit;
+use super::restrict::do_as_shown;
 use super::{ask_in_bulk, revocation};
 use crate::context::Context;
 use crate::exit::bad_input;
@@ -89,7 +90,7 @@ pub(crate) struct Import {
 
 #[derive(clap::Args)]
 pub(crate) struct Manner {
-    /// Allow edges that were revoked. What waited on them stays gone
+    /// Allow edges that were revoked, which takes an admin. What waited on them stays gone
     #[arg(long)]
     regrant: bool,
     /// Only show what would change
@@ -133,14 +134,21 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 !request.rows.is_empty(),
                 bad_input("the file lists no edge, so a sync would revoke them all")
             );
-            if !yes && !request.dry_run {
-                let preview = ask(&mut admin, AddGrants { dry_run: true, ..request.clone() })?;
-                if preview.withdrawn > 0 {
-                    out.note(describe(&preview, true));
-                    out.confirm(&format!("Revoke {} for good?", count(preview.withdrawn, "edge")), false)?;
-                }
+            if yes || request.dry_run {
+                return apply(&mut admin, request, context);
             }
-            apply(&mut admin, request, context)
+            let confirm = |preview: &GrantsAdded| {
+                if preview.withdrawn == 0 {
+                    return Ok(());
+                }
+                out.note(describe(preview, true));
+                out.confirm(&format!("Revoke {} for good?", count(preview.withdrawn, "edge")), false)
+            };
+            let sync = |shown: Option<_>| {
+                ask(&mut admin, AddGrants { dry_run: shown.is_none(), shown, ..request.clone() })
+            };
+            let added = do_as_shown(sync, |added| added.fingerprint, confirm, out)?;
+            conclude(&mut admin, &added, false, context)
         }
         Command::List { from, to, mission, expiring, state, limit } => {
             let query =
@@ -157,6 +165,12 @@ fn ask(admin: &mut Client, request: AddGrants) -> Result<GrantsAdded> {
 }
 
 fn apply(admin: &mut Client, request: AddGrants, context: &Context) -> Result<()> {
+    let dry_run = request.dry_run;
+    let added = ask(admin, request)?;
+    conclude(admin, &added, dry_run, context)
+}
+
+fn conclude(admin: &mut Client, added: &GrantsAdded, dry_run: bool, context: &Context) -> Result<()> {
     #[derive(Serialize)]
     struct Outcome<'a> {
         dry_run: bool,
@@ -166,12 +180,10 @@ fn apply(admin: &mut Client, request: AddGrants, context: &Context) -> Result<()
         #[serde(skip_serializing_if = "Option::is_none")]
         state: Option<CommitState>,
     }
-    let dry_run = request.dry_run;
-    let added = ask(admin, request)?;
     let withdrawal =
         added.revocation.map(|number| revocation::follow_number(admin, number, context)).transpose()?;
-    let text = [describe(&added, dry_run)].into_iter().chain(withdrawal.as_ref().map(revocation::verdict));
-    let outcome = Outcome { dry_run, added: &added, state: withdrawal.as_ref().map(|status| status.state) };
+    let text = [describe(added, dry_run)].into_iter().chain(withdrawal.as_ref().map(revocation::verdict));
+    let outcome = Outcome { dry_run, added, state: withdrawal.as_ref().map(|status| status.state) };
     context.out.result(&outcome, text.collect::<Vec<_>>().join("\n"))?;
     withdrawal.as_ref().map_or(Ok(()), revocation::require_committed)
 }
@@ -190,11 +202,14 @@ fn describe(added: &GrantsAdded, dry_run: bool) -> String {
         .filter(|(edges, _)| *edges > 0)
         .map(|(edges, what)| format!("{} {what}", count(*edges, "edge")));
     let summary = if total == 0 { "No edges".into() } else { parts.collect::<Vec<_>>().join(", ") };
-    let summary = if dry_run {
+    let mut summary = if dry_run {
         format!("Nothing is changed yet. It would leave: {summary}.")
     } else {
         format!("{summary}.")
     };
+    if added.suspended > 0 {
+        summary += &format!(" Suspended until `postern resume`: {}.", count(added.suspended, "edge"));
+    }
 
     // What is taken away matters most, and what stays as it is least.
     let mut changes: Vec<_> = added.changes.iter().collect();

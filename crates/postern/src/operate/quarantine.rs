@@ -24,7 +24,7 @@ pub(crate) enum Command {
     },
     /// Deliver what revoked devices had sent before a time
     Release {
-        /// A revoked sender
+        /// A revoked sender. Of several phones of that name, the one that it had at --before
         #[arg(long = "device", value_name = "NAME", num_args = 1.., required_unless_present = "file", value_parser = options::name)]
         devices: Vec<String>,
         /// A list of them, as for `revoke --file`
@@ -56,11 +56,20 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 devices.extend(list_file::devices(&file, &code_page, context)?);
             }
             let reason = caution.consent.reason.clone();
-            let release =
-                ReleaseQuarantine { request: new_request_id(), devices, before, reason, preview: false };
+            let release = ReleaseQuarantine {
+                request: new_request_id(),
+                devices,
+                before,
+                reason,
+                ..Default::default()
+            };
             let verb = format!("Deliver what reached a relay before {}", human::time(before));
-            super::restrict::carry_out(&verb, &caution, context, |admin, preview| {
-                Ok(admin.ask(Request::ReleaseQuarantine(ReleaseQuarantine { preview, ..release.clone() }))?)
+            super::restrict::carry_out(&verb, &caution, context, |admin, preview, shown| {
+                Ok(admin.ask(Request::ReleaseQuarantine(ReleaseQuarantine {
+                    preview,
+                    shown,
+                    ..release.clone()
+                }))?)
             })
         }
     }

@@ -52,17 +52,23 @@ fn one(
 ) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     out.confirm(&format!("Revoke {name}'s present phone for good, and drop what waits for it?"), yes)?;
-    let DeviceReplaced { invite, revocation, grants } =
+    let DeviceReplaced { invite, revocation, grants, suspended } =
         admin.ask(Request::ReplaceDevice { request: new_request_id(), name, reason })?;
     let status = revocation::follow_number(&mut admin, revocation, context)?;
     let DeviceInvite { name, id, invite: text, expires_at } = &invite;
     let replaced = json!({
         "name": name, "id": id, "invite": text, "expires_at": expires_at, "grants": grants,
+        "suspended": suspended,
         "number": status.number, "state": status.state
     });
     display.show(&invite, &replaced, out)?;
+    let held = if suspended > 0 {
+        format!(", and {} once resumed", count(suspended, "suspended edge"))
+    } else {
+        String::new()
+    };
     out.hint(format!(
-        "The new phone takes over {}. {}",
+        "The new phone takes over {}{held}. {}",
         count(grants, "grant"),
         revocation::verdict(&status)
     ));

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
-use postern_admin::{Action, Request, Restrict, Restricted, Selection, Target};
+use postern_admin::{Action, ErrorKind, Request, Restrict, Restricted, Selection, Target};
 use postern_operator::{Client, new_request_id, normal_name};
-use postern_wire::Time;
+use postern_wire::{Hash, Time};
 use serde_json::json;
 
 use super::{list_file, revocation};
@@ -14,6 +14,7 @@ use crate::exit::{bad_input, rows_text};
 use crate::files::CodePage;
 use crate::human::{self, count};
 use crate::options::{self, Caution, past_moment};
+use crate::output::Output;
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -67,46 +68,71 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
     let selection = Selection { targets, issued_by: selectors.issued_by, since, open_invites };
     let reason = caution.consent.reason.clone();
     let restrict =
-        Restrict { request: new_request_id(), action, selection, reason, skip_unknown, preview: false };
+        Restrict { request: new_request_id(), action, selection, reason, skip_unknown, ..Default::default() };
     let verb = match action {
         Action::Revoke => "Revoke for good",
         Action::Suspend => "Suspend",
         Action::Resume => "Resume",
     };
-    carry_out(verb, &caution, context, |admin, preview| {
-        Ok(admin.ask(Request::Restrict(Restrict { preview, ..restrict.clone() }))?)
+    carry_out(verb, &caution, context, |admin, preview, shown| {
+        Ok(admin.ask(Request::Restrict(Restrict { preview, shown, ..restrict.clone() }))?)
     })
 }
 
-/// Previews, asks, logs, and waits for the commit. `request` is told whether it is the preview.
+/// Previews, asks, logs, and waits for the commit. `request` is told whether it is the preview, and else
+/// what the preview showed.
 pub(super) fn carry_out(
     verb: &str,
     caution: &Caution,
     context: &Context,
-    request: impl Fn(&mut Client, bool) -> Result<Restricted>,
+    request: impl Fn(&mut Client, bool, Option<Hash>) -> Result<Restricted>,
 ) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     if caution.dry_run {
-        let preview = request(&mut admin, true)?;
+        let preview = request(&mut admin, true, None)?;
         return out.result(&preview, format!("{}\nNothing was changed.", describe(&preview)));
     }
     // With --yes not even a preview stands between the operator and the commit.
-    if !caution.consent.yes {
-        out.note(describe(&request(&mut admin, true)?));
-        out.confirm(&format!("{verb}?"), false)?;
-    }
-    let hit = request(&mut admin, false)?;
-    if caution.consent.yes {
-        out.note(describe(&hit));
-    }
+    let hit = if caution.consent.yes {
+        request(&mut admin, false, None).inspect(|hit| out.note(describe(hit)))?
+    } else {
+        let ask = |preview: &Restricted| {
+            out.note(describe(preview));
+            out.confirm(&format!("{verb}?"), false)
+        };
+        do_as_shown(|shown| request(&mut admin, shown.is_none(), shown), |hit| hit.fingerprint, ask, out)?
+    };
     let logged = hit.revocation.context("nothing that is selected needs this, so nothing was changed")?;
     let status = revocation::follow(&mut admin, logged, context)?;
     let outcome = json!({
         "number": status.number, "state": status.state, "devices": hit.devices, "edges": hit.edges,
-        "already": hit.already, "skipped": hit.skipped_count, "waiting_for": status.waiting_for
+        "already": hit.already, "revoked": hit.revoked, "skipped": hit.skipped_count, "waiting_for": status.waiting_for
     });
     out.result(&outcome, revocation::verdict(&status))?;
     revocation::require_committed(&status)
+}
+
+/// Does only what `ask` has agreed to, and asks again if that changes meanwhile. `request` previews, unless it
+/// is given the fingerprint of a preview.
+pub(super) fn do_as_shown<T>(
+    mut request: impl FnMut(Option<Hash>) -> Result<T>,
+    fingerprint: impl Fn(&T) -> Hash,
+    ask: impl Fn(&T) -> Result<()>,
+    out: Output,
+) -> Result<T> {
+    let is_refusal = |error: &postern_admin::Error| error.kind == ErrorKind::Refused;
+    let mut preview = request(None)?;
+    loop {
+        ask(&preview)?;
+        let shown = fingerprint(&preview);
+        let refusal = match request(Some(shown)) {
+            Err(error) if error.downcast_ref().is_some_and(is_refusal) => error,
+            outcome => return outcome,
+        };
+        preview = request(None)?;
+        ensure!(fingerprint(&preview) != shown, refusal);
+        out.note("What this would hit has changed since it was shown. Nothing is changed yet.");
+    }
 }
 
 fn describe(hit: &Restricted) -> String {
@@ -120,9 +146,12 @@ fn describe(hit: &Restricted) -> String {
     if hit.already > 0 {
         text += &format!("\nIn that state already: {}.", human::number(hit.already as u64));
     }
+    if hit.revoked > 0 {
+        text += &format!("\nLeft out, since revoked for good: {}.", human::number(hit.revoked as u64));
+    }
     if hit.skipped_count > 0 {
         let rows = rows_text(&hit.skipped, hit.skipped_count);
-        text += &format!("\nSkipped {}:{rows}", count(hit.skipped_count, "unknown name"));
+        text += &format!("\nSkipped {}:{rows}", count(hit.skipped_count, "name"));
     }
     text
 }

@@ -1,6 +1,6 @@
 //! Adding and inviting devices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub(super) struct DeviceRows {
     count: usize,
     /// Each name once, in the order of the rows.
     names: Vec<Arc<str>>,
-    missions: BTreeMap<Arc<str>, Arc<str>>,
+    listed: BTreeMap<Arc<str>, NewDevice>,
     new: Vec<NewDevice>,
     corrections: Vec<NewDevice>,
     faults: Faults,
@@ -28,34 +28,40 @@ pub(super) struct DeviceRows {
 impl DeviceRows {
     pub(super) fn extend(&mut self, state: &State, rows: Vec<DeviceRow>) {
         self.count += rows.len();
+        let zones = zones(state);
         for row in rows {
             if self.names.len() < ROWS_MAX
-                && let Err(error) = self.take(state, &row)
+                && let Err(error) = self.take(state, &row, &zones)
             {
                 self.faults.add(row.line, error);
             }
         }
     }
 
-    fn take(&mut self, state: &State, row: &DeviceRow) -> Result<(), Error> {
+    fn take(&mut self, state: &State, row: &DeviceRow, zones: &BTreeSet<&str>) -> Result<(), Error> {
         check::name("device's name", &row.name)?;
         check::optional_name("mission", &row.mission)?;
         check::optional_name("zone", &row.zone)?;
+        let zone = spelled_zone(&row.zone, zones)?;
         let other_mission =
             |mission: &str| format!("device {:?} is in mission {mission:?} already", row.name);
         let is_its_mission = |mission: &str| name_key(mission) == name_key(&row.mission);
-        match self.missions.get(&*name_key(&row.name)) {
-            Some(mission) if is_its_mission(mission) => return Ok(()),
-            Some(mission) => return Err(check::bad_input(other_mission(mission))),
+        match self.listed.get(&*name_key(&row.name)) {
+            Some(first) if !is_its_mission(&first.mission) => {
+                return Err(check::bad_input(other_mission(&first.mission)));
+            }
+            Some(first) if *first.zone != *zone => {
+                return Err(check::bad_input(format!("device {:?} is listed with two zones", row.name)));
+            }
+            Some(_) => return Ok(()),
             None => {}
         }
-        let new =
-            NewDevice { name: (*row.name).into(), mission: (*row.mission).into(), zone: (*row.zone).into() };
-        self.missions.insert(name_key(&new.name).into(), new.mission.clone());
+        let new = NewDevice { name: (*row.name).into(), mission: (*row.mission).into(), zone: zone.into() };
+        self.listed.insert(name_key(&new.name).into(), new.clone());
         self.names.push(new.name.clone());
         match holder(state, &row.name) {
-            Some(known) if is_its_mission(&known.mission) => {}
-            Some(known) if !known.has_lost_mission() => {
+            Some(known) if is_its_mission(&known.mission) && (zone.is_empty() || *known.zone == *zone) => {}
+            Some(known) if !is_its_mission(&known.mission) && !known.has_lost_mission() => {
                 return Err(check::refused(other_mission(&known.mission)));
             }
             Some(_) => self.corrections.push(new),
@@ -68,6 +74,27 @@ impl DeviceRows {
         }
         Ok(())
     }
+}
+
+/// Those of the relays. Until there are relays in three, those of the authority's nodes too.
+fn zones(state: &State) -> BTreeSet<&str> {
+    let relays = state.roster.relays.values().filter(|relay| !relay.is_gone()).map(|relay| &*relay.zone);
+    let mut zones: BTreeSet<_> = relays.chain(state.roster.custodians(0).map(|card| &*card.zone)).collect();
+    if zones.len() < state.roster.authorities.len() {
+        zones.extend(state.roster.authorities.iter().map(|node| &*node.zone));
+    }
+    zones
+}
+
+/// A device finds its nearest relay by this exact text.
+fn spelled_zone<'a>(given: &'a str, zones: &BTreeSet<&'a str>) -> Result<&'a str, Error> {
+    if given.is_empty() || zones.contains(given) {
+        return Ok(given);
+    }
+    zones.iter().copied().find(|zone| name_key(zone) == name_key(given)).ok_or_else(|| {
+        let known = zones.iter().copied().collect::<Vec<_>>().join(", ");
+        check::bad_input(format!("there is no zone named {given:?}; this network has {known}"))
+    })
 }
 
 fn holder<'a>(state: &'a State, name: &str) -> Option<&'a Device> {
@@ -99,6 +126,12 @@ pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Out
     let DeviceRows { count, names, mut new, corrections, faults, .. } = rows;
     check::row_count(count)?;
     faults.into_result()?;
+    if let Some(known) = corrections.first().filter(|_| add.corrects_nothing) {
+        return Err(check::refused(format!(
+            "device {:?} exists with another zone or mission; `postern device import` corrects it",
+            known.name
+        )));
+    }
     let invite_expiry = invite_expiry(desk, add.invite_valid_ms)?;
     let (corrected, unchanged) = (corrections.len(), count - new.len() - corrections.len());
     let mut added = DevicesAdded { added: new.len(), corrected, unchanged, ..Default::default() };
@@ -107,7 +140,7 @@ pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Out
     let audit = match &new[..] {
         _ if add.dry_run => return done(Response::DevicesAdded(added)),
         [] => Vec::new(),
-        [only] => vec![desk.audit("device add", only.name.to_string())],
+        [only] if corrected == 0 => vec![desk.audit("device add", only.name.to_string())],
         all => vec![desk.audit("device import", check::count(all.len(), "device"))],
     };
     import(

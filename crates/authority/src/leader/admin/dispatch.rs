@@ -5,8 +5,8 @@ use postern_wire::LinkId;
 
 use super::desk::{Desk, Outcome, Step, done};
 use super::{
-    audit, devices, grants, inspect, listing, operators, relays, replace, report, restrict, revocations,
-    status, upkeep, write_off,
+    audit, devices, grants, inspect, listing, operators, quarantine, relays, replace, report, restrict,
+    revocations, status, upkeep, write_off,
 };
 
 /// Rows that have come ahead of their request.
@@ -51,7 +51,7 @@ pub(super) fn dispatch(
         Request::RevocationReport { number } => report::report(desk, number),
         Request::Exposure { number } => report::exposure(desk, number),
         Request::ListQuarantine { device, paging } => inspect::quarantine(desk, device.as_deref(), paging),
-        Request::ReleaseQuarantine(release) => restrict::release_quarantine(desk, release),
+        Request::ReleaseQuarantine(release) => quarantine::release(desk, release),
         Request::AddOperator(add) => operators::add(desk, add),
         Request::ListOperators => operators::list(state),
         Request::RevokeOperator { name, reason } => operators::revoke(desk, &name, reason),

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use postern_admin::limits::{GRANT_VALIDITY_MAX, ROWS_MAX};
 use postern_admin::{
-    AddGrants, ChangeKind, Error, GrantChange, GrantRow, GrantsAdded, MissionGrant, Response, Validity,
+    AddGrants, ChangeKind, Error, ErrorKind, GrantChange, GrantRow, GrantsAdded, MissionGrant, Response,
+    Role, Validity,
 };
 use postern_wire::pb::MeasureKind;
-use postern_wire::{GrantId, RequestId, Time};
+use postern_wire::{GrantId, Hash, RequestId, Time};
 
 use super::check::{self, Faults};
 use super::desk::{Desk, Outcome, Step, done, repeat, when};
 use super::import::import;
-use super::restrict::check_subject_count;
+use super::selection::{check_as_shown, check_subject_count};
 use crate::state::{DeviceIndex, Edge, GrantIndex, NewGrant, Rows, State, measure};
 
 /// A few milliseconds of look-ups.
@@ -69,19 +70,23 @@ struct Plan {
     rows: std::vec::IntoIter<Row>,
     faults: Faults,
     regrant: bool,
+    /// Undoing a revocation takes a role that can make one.
+    may_revoke: bool,
+    shown: Option<Hash>,
     sync: Option<RequestId>,
     dry_run: bool,
+    /// By their edge keys.
     listed: BTreeSet<(DeviceIndex, DeviceIndex)>,
     new: Vec<NewGrant>,
     /// For a sync: the next grant to look for among the listed edges.
     scanned: GrantIndex,
-    withdrawn: Vec<GrantId>,
+    withdrawn: BTreeSet<GrantId>,
     withdrawals: Vec<GrantChange>,
     added: GrantsAdded,
 }
 
 pub(super) fn add(desk: &mut Desk, mut rows: GrantRows, add: AddGrants) -> Outcome {
-    let AddGrants { rows: last_rows, mission, regrant, sync, dry_run } = add;
+    let AddGrants { rows: last_rows, mission, regrant, sync, dry_run, shown } = add;
     rows.extend(desk.state(), last_rows);
     check::row_count(rows.count)?;
     sync.map_or(Ok(()), check::request_id)?;
@@ -97,6 +102,8 @@ pub(super) fn add(desk: &mut Desk, mut rows: GrantRows, add: AddGrants) -> Outco
         rows: rows.rows.into_iter(),
         faults: rows.faults,
         regrant,
+        may_revoke: desk.state().operators.all[desk.operator].role.covers(Role::Revoker),
+        shown,
         sync,
         dry_run,
         added,
@@ -155,29 +162,48 @@ impl Plan {
                 from.name
             )));
         }
-        if let Some(revoked) = [from, to].into_iter().find(|device| device.restriction.is_revoked()) {
-            return Err(check::refused(format!("device {:?} is revoked", revoked.name)));
-        }
         let not_after = expiry(row.validity, self.added.at)?;
-        let (change, overrules, expires_at) = match directory.edge(row.sender, row.recipient) {
+        let key = directory.edge_key(row.sender, row.recipient);
+        if let Some(revoked) = [from, to].into_iter().find(|device| device.restriction.is_revoked()) {
+            // A sync lists such an edge to keep it for the next phone.
+            let latest = directory.latest_grant(row.sender, row.recipient);
+            if self.sync.is_none()
+                || latest.is_none_or(|grant| directory.grants()[grant].restriction.is_revoked())
+            {
+                return Err(check::refused(format!("device {:?} is revoked", revoked.name)));
+            }
+            self.listed.insert(key);
+            self.added.unchanged += 1;
+            return Ok(());
+        }
+        let edge = directory.edge(row.sender, row.recipient);
+        let (change, overrules, expires_at) = match edge {
             Edge::Ungranted => (ChangeKind::Granted, 0, not_after),
-            Edge::Granted(known) => match directory.grants()[known].not_after {
+            Edge::Granted(known) | Edge::Held(known) => match directory.grants()[known].not_after {
                 present if present >= not_after => (ChangeKind::Unchanged, 0, present),
                 _ => (ChangeKind::Renewed, 0, not_after),
             },
-            Edge::Revoked(number) if self.regrant => (ChangeKind::Regranted, number, not_after),
+            Edge::Revoked(number) if self.regrant && self.may_revoke => {
+                (ChangeKind::Regranted, number, not_after)
+            }
             Edge::Revoked(number) => {
+                let kind = if self.regrant { ErrorKind::Forbidden } else { ErrorKind::Refused };
                 let edge = format!("the edge from {:?} to {:?}", from.name, to.name);
-                return Err(check::refused(format!(
-                    "{edge} was revoked (number {number}); --regrant grants it again"
-                )));
+                let message = format!(
+                    "{edge} was revoked (number {number}); only an admin's --regrant grants it again"
+                );
+                return Err(Error::new(kind, message));
             }
         };
         if change != ChangeKind::Unchanged {
             self.new.push(NewGrant { sender: row.sender, recipient: row.recipient, not_after, overrules });
         }
         let added = &mut self.added;
-        let change = if self.listed.insert(ends) { change } else { ChangeKind::Unchanged };
+        let is_first = self.listed.insert(key);
+        if let Edge::Granted(known) | Edge::Held(known) = edge {
+            added.suspended += usize::from(is_first && directory.grants()[known].restriction.is_suspended());
+        }
+        let change = if is_first { change } else { ChangeKind::Unchanged };
         *match change {
             ChangeKind::Granted => &mut added.granted,
             ChangeKind::Renewed => &mut added.renewed,
@@ -191,12 +217,16 @@ impl Plan {
         Ok(())
     }
 
+    /// The edges of revoked phones count too, or a replacement would bring back what the file left out.
     fn scan(&mut self, state: &State) {
-        let grant = &state.directory.grants()[self.scanned];
+        let (directory, index) = (&state.directory, self.scanned);
         self.scanned += 1;
+        let grant = &directory.grants()[index];
         let ends = (grant.sender, grant.recipient);
-        if !self.listed.contains(&ends) && !state.directory.is_dead(grant) {
-            self.withdrawn.push(grant.id);
+        let is_kept = self.listed.contains(&directory.edge_key(grant.sender, grant.recipient));
+        if !is_kept && !grant.restriction.is_revoked() && directory.is_latest(index) {
+            self.withdrawn.extend(directory.grants_in_force(index).map(|grant| directory.grants()[grant].id));
+            self.added.withdrawn += 1;
             check::push_listed(&mut self.withdrawals, || {
                 describe(state, ends, ChangeKind::Withdrawn, grant.not_after)
             });
@@ -212,7 +242,8 @@ impl Plan {
         let Self { faults, sync, new, withdrawn, withdrawals, mut added, .. } = self;
         faults.into_result()?;
         check_subject_count(withdrawn.len())?;
-        added.withdrawn = withdrawn.len();
+        let withdrawal = measure(MeasureKind::RevokeGrant, withdrawn.iter().map(|grant| grant.0));
+        added.fingerprint = Hash::of(&[&withdrawal.subjects]);
         let mut changes = match (&new[..], added.changes.first()) {
             ([], _) => Vec::new(),
             ([_], Some(only)) => vec![desk.audit("grant add", format!("{} to {}", only.from, only.to))],
@@ -223,8 +254,11 @@ impl Plan {
             return done(Response::GrantsAdded(added));
         }
         if let Some(request) = sync.filter(|_| !withdrawn.is_empty()) {
-            let measures = vec![measure(MeasureKind::RevokeGrant, withdrawn.iter().map(|grant| grant.0))];
-            let subject = check::count(withdrawn.len(), "edge");
+            check_as_shown(self.shown, added.fingerprint)?;
+            if desk.state().revocations.number_of(request).is_some() {
+                return Err(check::refused("edges have been granted since this sync was done; sync again"));
+            }
+            let (measures, subject) = (vec![withdrawal], check::count(added.withdrawn, "edge"));
             changes.extend(desk.order(
                 request,
                 measures,

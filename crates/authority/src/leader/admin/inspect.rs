@@ -12,7 +12,7 @@ use postern_wire::{GrantId, IdMap, Partition, RelayId, Time, pb};
 use super::desk::{Desk, Outcome, Step, done, repeat};
 use super::listing::{device_state, grant_info};
 use super::problems::{argument, problem};
-use super::restrict::is_quarantined;
+use super::quarantine::is_quarantined;
 use super::survey::survey;
 use super::{check, pages};
 use crate::state::{Device, GrantIndex, State, relay_id};
@@ -112,7 +112,7 @@ pub(super) fn why(desk: &mut Desk, from: &str, to: &str) -> Outcome {
         [sender, recipient].into_iter().filter_map(|end| device_obstacle(&devices[end], now)).collect();
     let (pair, edge) = (format!("{} {}", argument(from), argument(to)), argument(&format!("{from}:{to}")));
     let grant_again = |flags| format!("postern grant add {pair} --for 30d{flags}");
-    let Some(index) = state.directory.grants_between(sender, recipient).next_back() else {
+    let Some(index) = state.directory.latest_grant(sender, recipient) else {
         obstacles.push(problem("no_grant", "this edge has never been granted", grant_again("")));
         return done(Response::Explanation(Explanation { grant: None, custodians: Vec::new(), obstacles }));
     };
@@ -122,7 +122,7 @@ pub(super) fn why(desk: &mut Desk, from: &str, to: &str) -> Outcome {
         let message =
             format!("revocation {} ended this edge and purged its bundles", grant.restriction.revoked);
         obstacles.push(problem("edge_revoked", message, grant_again(" --regrant")));
-    } else if (grant.sender, grant.recipient) != (sender, recipient) {
+    } else if (grant.sender, grant.recipient) != (sender, recipient) && !grant.restriction.is_suspended() {
         obstacles.push(problem(
             "no_grant",
             "only a phone that has been replaced had this edge",

@@ -53,6 +53,7 @@ fn device_info(state: &State, device: &Device, now: Time) -> DeviceInfo {
 
 fn grant_state(state: &State, grant: &Grant, now: Time) -> GrantState {
     match state.directory.restrictions(grant) {
+        _ if grant.restriction.is_suspended() && state.directory.is_holding(grant) => GrantState::Suspended,
         all if all.into_iter().any(Restriction::is_revoked) => GrantState::Revoked,
         all if all.into_iter().any(Restriction::is_suspended) => GrantState::Suspended,
         _ if now < grant.not_after => GrantState::Active,

@@ -49,9 +49,10 @@ pub(super) fn one(desk: &mut Desk, request: RequestId, name: String, reason: Str
         };
         let invite = invite(state, &state.directory.devices()[index]);
         let grants = state.directory.grants_of(index).count();
+        let suspended = state.directory.held_edges_of(index);
         // The old phone is being shut out already. A send that follows the answer must reach the new one.
         let open = desk.turn.now + desk.wait_for_senders(revocation);
-        let answer = Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants });
+        let answer = Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants, suspended });
         desk.spread(grants, move |_| when(move |desk| desk.has_reached(open), |_| done(answer)))
     })
 }

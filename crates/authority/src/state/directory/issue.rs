@@ -1,6 +1,5 @@
 //! Adds devices and grants, one batch at a time.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use postern_wire::{DeviceId, GrantId, Hash, Partition, Time};
@@ -112,36 +111,16 @@ impl Directory {
         self.publish_card(old);
         self.add_device(Device { standing: Standing::Good, ..fresh });
         for (row, grant) in self.latest_grants_of_name(old).into_iter().enumerate() {
-            // Each keeps its issuer, or a replacement would hide an edge that a stolen key had granted.
-            let Grant { sender, recipient, not_after, issue, restriction, .. } = self.grants()[grant];
-            let holder = |end: DeviceIndex| self.device_by_name(&self.devices()[end].name).unwrap_or(end);
-            if !restriction.is_revoked() && !restriction.is_suspended() {
-                let edge = NewGrant {
-                    sender: holder(sender),
-                    recipient: holder(recipient),
-                    not_after,
-                    overrules: 0,
-                };
-                self.grant(GrantId(derived_id(&id.0, row)), &edge, issue, not_before);
-            }
+            self.pass_on(grant, GrantId(derived_id(&id.0, row)), not_before);
         }
     }
 
-    /// Earlier phones' grants count too: one whose far end was revoked as well has not been passed on yet.
-    fn latest_grants_of_name(&self, device: DeviceIndex) -> BTreeSet<GrantIndex> {
-        let Device { line, mission, .. } = &self.devices()[device];
-        let members = self.mission(mission).unwrap_or_default().iter();
-        let phones = members.filter(|member| self.devices()[**member].line == *line);
-        let all = self.grants_from_name(device).chain(phones.flat_map(|phone| self.grants_to(*phone)));
-        let latest = |grant| {
-            let Grant { sender, recipient, .. } = self.grants()[grant];
-            self.grants_between(sender, recipient).next_back()
-        };
-        all.filter_map(latest).collect()
-    }
-
     fn invite(&mut self, id: DeviceId, new: &NewDevice, issue: Issue, invite_expiry: Time) {
-        if self.device_by_name(&new.name).is_some() {
+        if let Some(known) = self.device_by_name(&new.name) {
+            if self.is_upgraded() && !new.zone.is_empty() && new.zone != self.devices()[known].zone {
+                self.records.devices[known].zone = new.zone.clone();
+                self.revise_card(known);
+            }
             return;
         }
         self.add_device(Device {
@@ -169,13 +148,13 @@ impl Directory {
         least.map_or(0, |(partition, _)| partition)
     }
 
-    fn grant(&mut self, id: GrantId, new: &NewGrant, issue: Issue, not_before: Time) {
+    pub(super) fn grant(&mut self, id: GrantId, new: &NewGrant, issue: Issue, not_before: Time) {
         let NewGrant { sender, recipient, not_after, overrules } = *new;
         if [sender, recipient].iter().any(|end| self.devices()[*end].restriction.is_revoked()) {
             return;
         }
         match self.edge(sender, recipient) {
-            Edge::Granted(index) => self.renew(index, not_after, issue),
+            Edge::Granted(index) | Edge::Held(index) => self.renew(index, not_after, issue),
             Edge::Revoked(number) if number != overrules => {}
             Edge::Revoked(_) | Edge::Ungranted => {
                 let id = if self.is_upgraded() { self.next_grant_id(sender, recipient) } else { id };

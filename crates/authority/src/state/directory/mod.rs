@@ -2,6 +2,7 @@
 
 mod adopt;
 mod dossier;
+mod edges;
 mod history;
 mod issue;
 mod missions;
@@ -16,6 +17,7 @@ use postern_wire::{DeviceId, GrantId, Partition, Time};
 
 use super::Table;
 pub(crate) use dossier::LOST_MISSION;
+pub(crate) use edges::Edge;
 use history::History;
 use missions::Missions;
 pub(crate) use records::*;
@@ -36,15 +38,6 @@ pub(crate) struct Directory {
     /// Devices in each partition.
     loads: Vec<u32>,
     revoked_devices: usize,
-}
-
-/// What there is between two devices.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Edge {
-    Ungranted,
-    Granted(GrantIndex),
-    /// By that revocation.
-    Revoked(u64),
 }
 
 impl Directory {
@@ -128,41 +121,25 @@ impl Directory {
         self.missions.members(name)
     }
 
-    /// The oldest first, with those of phones that had the same names before.
+    /// With those of phones that had the same names before.
     pub(crate) fn grants_between(
         &self,
         sender: DeviceIndex,
         recipient: DeviceIndex,
     ) -> impl DoubleEndedIterator<Item = GrantIndex> {
-        let (from, to) = (self.devices()[sender].line, self.devices()[recipient].line);
+        let (from, to) = self.edge_key(sender, recipient);
         self.edges.range((from, to, 0)..=(from, to, u32::MAX)).map(|(_, _, grant)| *grant)
-    }
-
-    pub(crate) fn edge(&self, sender: DeviceIndex, recipient: DeviceIndex) -> Edge {
-        let mut revoked = None;
-        for index in self.grants_between(sender, recipient).rev() {
-            let grant = &self.grants()[index];
-            if !grant.restriction.is_revoked() && (grant.sender, grant.recipient) == (sender, recipient) {
-                return Edge::Granted(index);
-            }
-            revoked.get_or_insert(grant.restriction.revoked);
-        }
-        revoked.filter(|number| *number != 0).map_or(Edge::Ungranted, Edge::Revoked)
     }
 
     /// Of the same sender's earlier grants to the same name, the last to be revoked, and by which revocation.
     pub(crate) fn predecessor(&self, index: GrantIndex) -> Option<(u64, GrantId)> {
         let Grant { sender, recipient, .. } = self.grants()[index];
-        let earlier = self.grants_between(sender, recipient).take_while(|other| *other < index);
-        let ending = |grant: &Grant| {
-            let numbers = self.restrictions(grant).map(|restriction| restriction.revoked);
-            Some((numbers.into_iter().filter(|number| *number != 0).min()?, grant.id))
-        };
-        earlier
-            .map(|other| &self.grants()[other])
+        let end = self.ending(&self.grants()[index]).unwrap_or(u64::MAX);
+        let others = self.grants_between(sender, recipient).map(|other| &self.grants()[other]);
+        let ended = others
             .filter(|grant| grant.sender == sender)
-            .filter_map(ending)
-            .max()
+            .filter_map(|grant| Some((self.ending(grant)?, grant.id)));
+        ended.filter(|(number, _)| *number < end).max()
     }
 
     /// With those of phones that had the same name before or after.
@@ -238,7 +215,7 @@ impl Directory {
     }
 
     fn add_grant(&mut self, grant: Grant) {
-        let (from, to) = (self.devices()[grant.sender].line, self.devices()[grant.recipient].line);
+        let (from, to) = self.edge_key(grant.sender, grant.recipient);
         let (id, recipient) = (grant.id, grant.recipient);
         let index = self.records.grants.push(grant);
         self.grant_ids.insert(id, index);

@@ -1,0 +1,114 @@
+//! Releasing what revoked devices had sent.
+
+use std::collections::BTreeSet;
+
+use postern_admin::{Error, ReleaseQuarantine, Response, Restricted};
+use postern_wire::pb::MeasureKind;
+use postern_wire::{Hash, Time, pb};
+
+use super::check::{self, Faults};
+use super::desk::{Desk, Outcome, done};
+use super::restrict::{answer, subject};
+use super::selection::{Selected, check_as_shown, check_subject_count};
+use crate::state::{DeviceIndex, GrantIndex, State, measure};
+
+/// The edges on which a revoked sender's bundles may wait for a recipient that could have them.
+pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
+    let [edge, sender, recipient] = state.directory.restrictions(&state.directory.grants()[grant]);
+    let is_discarded = state.revocations.is_discarded(state.directory.grants()[grant].id);
+    sender.is_revoked() && !edge.is_revoked() && !recipient.is_revoked() && !is_discarded
+}
+
+pub(super) fn release(desk: &mut Desk, release: ReleaseQuarantine) -> Outcome {
+    let ReleaseQuarantine { request, devices, before, reason, preview, shown } = release;
+    check::reason(&reason)?;
+    if before > desk.time().late {
+        return Err(check::bad_input("a release cannot reach into the future"));
+    }
+    let (state, mut grants, mut idle) = (desk.state(), BTreeSet::new(), Faults::default());
+    for name in &devices {
+        match releasable(state, check::device(state, name)?, before) {
+            Ok(edges) => grants.extend(edges),
+            Err(error) => idle.add(0, error),
+        }
+    }
+    check_subject_count(grants.len())?;
+    let ids: Vec<_> = grants.iter().map(|grant| state.directory.grants()[*grant].id).collect();
+    let release = pb::Measure {
+        before: before.0,
+        ..measure(MeasureKind::ReleaseQuarantine, ids.iter().map(|id| id.0))
+    };
+    let summary = Restricted {
+        already: ids.iter().filter(|id| state.directory.released_before(**id) >= Some(before)).count(),
+        skipped: idle.listed.clone(),
+        skipped_count: idle.count,
+        fingerprint: Hash::of(&[&release.subjects]),
+        ..Selected::of_grants(grants).summary(state)
+    };
+    if !preview && state.revocations.number_of(request).is_some() {
+        return answer(desk, request, summary);
+    }
+    if ids.is_empty() {
+        return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));
+    }
+    if preview {
+        return done(Response::Restricted(summary));
+    }
+    check_as_shown(shown, summary.fingerprint)?;
+    check::request_id(request)?;
+    let changes = desk.order(request, vec![release], "quarantine release", subject(&summary), reason);
+    desk.log(changes, move |desk| answer(desk, request, summary))
+}
+
+/// The quarantined edges of the one phone that the time vouches for, or why there are none.
+fn releasable(state: &State, holder: DeviceIndex, before: Time) -> Result<Vec<GrantIndex>, Error> {
+    let directory = &state.directory;
+    let phone = phone_at(state, holder, before);
+    let (device, name) = (&directory.devices()[phone], &directory.devices()[holder].name);
+    let earlier = || {
+        let others = senders(state, holder).filter(|other| *other != phone);
+        let ended = others.map(|other| directory.devices()[other].restriction.revoked);
+        ended.filter(|number| revoked_at(state, *number).is_some_and(|at| at < before)).max()
+    };
+    let refusal = |why: &str| {
+        let hint = earlier().map_or_else(String::new, |number| {
+            format!("; for the phone that revocation {number} ended, give a time before that revocation")
+        });
+        Err(check::refused(format!("device {name:?} {why}{hint}")))
+    };
+    let own = directory.grants_from_name(phone).filter(|grant| directory.grants()[*grant].sender == phone);
+    let edges: Vec<_> = own.filter(|grant| is_quarantined(state, *grant)).collect();
+    let is_freed_further =
+        |grant: &GrantIndex| directory.released_before(directory.grants()[*grant].id) > Some(before);
+    if !device.restriction.is_revoked() {
+        refusal("is not revoked")
+    } else if device.issue.at > before && earlier().is_some() {
+        refusal("had no phone at that time")
+    } else if edges.is_empty() {
+        refusal("has no quarantined edge")
+    } else if edges.iter().all(is_freed_further) {
+        Err(check::refused(format!(
+            "device {name:?} is released up to a later time, which cannot be taken back"
+        )))
+    } else {
+        Ok(edges)
+    }
+}
+
+/// The first of a name's phones that was not yet revoked at that time, or else its present one. That the
+/// owner had this one says nothing for the phones before it, which thieves may have used.
+fn phone_at(state: &State, holder: DeviceIndex, time: Time) -> DeviceIndex {
+    let ended =
+        senders(state, holder).map(|phone| (state.directory.devices()[phone].restriction.revoked, phone));
+    let later = ended.filter(|(number, _)| revoked_at(state, *number) >= Some(time));
+    later.min().map_or(holder, |(_, phone)| phone)
+}
+
+/// The phones of a name that could ever send, some more than once.
+fn senders(state: &State, holder: DeviceIndex) -> impl Iterator<Item = DeviceIndex> {
+    state.directory.grants_from_name(holder).map(|grant| state.directory.grants()[grant].sender)
+}
+
+fn revoked_at(state: &State, number: u64) -> Option<Time> {
+    state.revocations.get(number).map(|revocation| revocation.issue.at)
+}

@@ -1,0 +1,179 @@
+//! Which devices and edges a request's selectors mean.
+
+use std::collections::BTreeSet;
+
+use postern_admin::limits::SUBJECTS_MAX;
+use postern_admin::{Action, Error, Restricted, Selection, Target};
+use postern_wire::Hash;
+
+use super::check::{self, Faults};
+use super::lost;
+use crate::state::{Device, DeviceIndex, GrantIndex, Issue, Restriction, State};
+
+/// A device's or a grant's id, and what holds for it now.
+pub(super) type Subject = ([u8; 16], Restriction);
+
+pub(super) fn check_subject_count(subjects: usize) -> Result<(), Error> {
+    if subjects > SUBJECTS_MAX {
+        return Err(check::bad_input(format!(
+            "one revocation is limited to {SUBJECTS_MAX} devices and edges"
+        )));
+    }
+    Ok(())
+}
+
+/// What an operator agreed to must still be what the request would do.
+pub(super) fn check_as_shown(shown: Option<Hash>, present: Hash) -> Result<(), Error> {
+    if shown.is_some_and(|shown| shown != present) {
+        return Err(check::refused("what this would hit has changed since the preview; nothing was changed"));
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+pub(super) struct Selected {
+    devices: BTreeSet<DeviceIndex>,
+    /// One grant for each edge.
+    edges: BTreeSet<GrantIndex>,
+}
+
+impl Selected {
+    /// Also returns the names that it cannot place.
+    pub(super) fn by(state: &State, selection: &Selection) -> Result<(Self, Faults), Error> {
+        let (mut selected, mut unknown) = (Self::default(), Faults::default());
+        for target in &selection.targets {
+            selected.add(state, target).unwrap_or_else(|error| unknown.add(line(target), error));
+        }
+        if let Some(name) = &selection.issued_by {
+            selected.add_issued(state, name, selection)?;
+        }
+        lost::name_the_doubtful(state, selection, &selected.devices, &mut unknown);
+        check_subject_count(selected.devices.len() + selected.edges.len())?;
+        Ok((selected, unknown))
+    }
+
+    pub(super) fn of_grants(edges: BTreeSet<GrantIndex>) -> Self {
+        Self { edges, ..Self::default() }
+    }
+
+    /// Returns how many it has left out.
+    pub(super) fn leave_out_revoked(&mut self, state: &State) -> usize {
+        let before = self.devices.len() + self.edges.len();
+        self.devices.retain(|device| !state.directory.devices()[*device].restriction.is_revoked());
+        self.edges.retain(|grant| !state.directory.grants()[*grant].restriction.is_revoked());
+        before - self.devices.len() - self.edges.len()
+    }
+
+    pub(super) fn has_held_edge(&self, state: &State) -> bool {
+        self.edges.iter().any(|grant| state.directory.is_holding(&state.directory.grants()[*grant]))
+    }
+
+    /// The devices, and every grant that the edges have in force.
+    pub(super) fn subjects(&self, state: &State) -> [Vec<Subject>; 2] {
+        let directory = &state.directory;
+        let devices = self.devices.iter().map(|index| &directory.devices()[*index]);
+        let grants: BTreeSet<_> =
+            self.edges.iter().flat_map(|edge| directory.grants_in_force(*edge)).collect();
+        let grants = grants.into_iter().map(|index| &directory.grants()[index]);
+        [
+            devices.map(|device| (device.id.0, device.restriction)).collect(),
+            grants.map(|grant| (grant.id.0, grant.restriction)).collect(),
+        ]
+    }
+
+    pub(super) fn count_as_wanted(&self, state: &State, action: Action) -> usize {
+        let devices = self.devices.iter().map(|device| state.directory.devices()[*device].restriction);
+        let edges = self.edges.iter().map(|grant| state.directory.grants()[*grant].restriction);
+        let is_as_wanted = |restriction: &Restriction| match action {
+            Action::Revoke => restriction.is_revoked(),
+            Action::Suspend => restriction.is_suspended(),
+            Action::Resume => !restriction.is_suspended(),
+        };
+        devices.chain(edges).filter(is_as_wanted).count()
+    }
+
+    pub(super) fn summary(&self, state: &State) -> Restricted {
+        let mut summary =
+            Restricted { devices: self.devices.len(), edges: self.edges.len(), ..Default::default() };
+        let name = |device| state.directory.devices()[device].name.to_string();
+        self.devices
+            .iter()
+            .for_each(|device| check::push_listed(&mut summary.device_names, || name(*device)));
+        for grant in self.edges.iter().map(|grant| &state.directory.grants()[*grant]) {
+            check::push_listed(&mut summary.edge_names, || (name(grant.sender), name(grant.recipient)));
+        }
+        summary
+    }
+
+    fn add(&mut self, state: &State, target: &Target) -> Result<(), Error> {
+        match target {
+            Target::Device { name, .. } => _ = self.devices.insert(check::device(state, name)?),
+            Target::Mission { name, .. } => {
+                let members = check::mission(state, name)?.iter();
+                self.devices.extend(members.filter(|member| state.directory.devices()[**member].holds_name));
+            }
+            Target::Edge { from, to, .. } => _ = self.edges.insert(edge(state, from, to)?),
+        }
+        Ok(())
+    }
+
+    fn add_issued(&mut self, state: &State, name: &str, selection: &Selection) -> Result<(), Error> {
+        let (directory, keys) = (&state.directory, state.operators.named(name));
+        if keys.is_empty() {
+            return Err(check::not_found("operator", name));
+        }
+        let is_hit =
+            |issue: &Issue| keys.contains(&issue.by) && selection.since.is_none_or(|since| issue.at >= since);
+        let had_open_invite = |device: &Device| {
+            let was_open =
+                |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
+            selection.open_invites && keys.contains(&device.issue.by) && selection.since.is_some_and(was_open)
+        };
+        let (devices, grants) = (directory.devices().indexed(), directory.grants().indexed());
+        let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
+        let edges = grants.filter(|(index, grant)| is_hit(&grant.issue) && directory.is_latest(*index));
+        // Building a set from sorted rows is many times faster than inserting each.
+        self.devices.append(&mut devices.map(|(index, _)| index).collect());
+        self.edges.append(&mut edges.map(|(index, _)| index).collect());
+        Ok(())
+    }
+}
+
+/// Fails if any target that is named by itself is revoked.
+pub(super) fn check_none_revoked(state: &State, targets: &[Target]) -> Result<(), Error> {
+    let mut faults = Faults::default();
+    for target in targets {
+        if let Some(fate) = fate(state, target) {
+            faults.add(line(target), check::refused(fate));
+        }
+    }
+    faults.into_result()
+}
+
+fn fate(state: &State, target: &Target) -> Option<String> {
+    let (what, restriction, way_back) = match target {
+        Target::Device { name, .. } => (
+            format!("device {name:?}"),
+            state.directory.devices()[state.directory.device_by_name(name)?].restriction,
+            "`postern device replace` gives its name a new phone",
+        ),
+        Target::Edge { from, to, .. } => (
+            format!("the edge from {from:?} to {to:?}"),
+            state.directory.grants()[edge(state, from, to).ok()?].restriction,
+            "an admin's `postern grant add --regrant` makes a new one",
+        ),
+        Target::Mission { .. } => return None,
+    };
+    let number = restriction.revoked;
+    restriction.is_revoked().then(|| format!("{what} is revoked for good (number {number}); {way_back}"))
+}
+
+fn edge(state: &State, from: &str, to: &str) -> Result<GrantIndex, Error> {
+    let latest = state.directory.latest_grant(check::device(state, from)?, check::device(state, to)?);
+    latest.ok_or_else(|| check::not_found("edge", &format!("{from}:{to}")))
+}
+
+fn line(target: &Target) -> u64 {
+    let (Target::Device { line, .. } | Target::Edge { line, .. } | Target::Mission { line, .. }) = target;
+    *line
+}
