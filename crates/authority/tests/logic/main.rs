@@ -2,6 +2,7 @@
 
 mod commit;
 mod directory;
+mod model;
 mod operators;
 mod reboot;
 mod relay;

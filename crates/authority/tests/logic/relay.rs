@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use postern_gate::{Gate, Renewal};
 use postern_wire::pb::{feed_reply, feed_request, lease_reply, lease_request};
 use postern_wire::*;
 
@@ -12,10 +13,13 @@ pub(crate) struct Relay {
     pub enrolment: pb::Signed,
     pub boot: BootId,
     ring: KeyRing,
-    nonces: u128,
+    /// The seed of its latest nonce.
+    nonces: u64,
     drawn_at: BootTime,
     /// When the nonce of its last lease was drawn.
     lease_drawn_at: BootTime,
+    /// Its last lease, with the seed of that nonce.
+    lease: Option<(pb::Lease, u64)>,
     pub lease_link: Option<LinkId>,
     pub feed_link: Option<LinkId>,
     /// Neither reads nor writes.
@@ -42,6 +46,10 @@ pub(crate) struct Relay {
     pub outbox: Vec<(Service, Vec<u8>)>,
 }
 
+fn renewal(seed: u64, drawn_at: BootTime) -> Renewal {
+    Renewal::draw(&mut Entropy::from_seed(seed), drawn_at)
+}
+
 impl Relay {
     pub(crate) fn new(invite: &str, entropy: &mut Entropy) -> Self {
         let (invite, key) = (pb::Invite::from_text(invite).unwrap(), SigningKey::generate(entropy));
@@ -60,6 +68,7 @@ impl Relay {
             nonces: 0,
             drawn_at: BootTime::default(),
             lease_drawn_at: BootTime::default(),
+            lease: None,
             lease_link: None,
             feed_link: None,
             silent: false,
@@ -105,6 +114,19 @@ impl Relay {
 
     pub(crate) fn revocation(&self, number: usize) -> pb::Revocation {
         self.ring.open(&self.revocations[number - 1]).unwrap()
+    }
+
+    /// The real gate, given what this relay has been told.
+    pub(crate) fn gate(&self) -> Gate {
+        let mut gate = Gate::default();
+        for signed in &self.revocations {
+            gate.revocations.add(signed.clone(), pb::Revocation::unverified(signed).unwrap()).unwrap();
+        }
+        if let Some(((proof, seed), at)) = self.lease.clone().zip(self.leased_at) {
+            let own = (self.key.public(), self.boot);
+            gate.extend(renewal(seed, self.lease_drawn_at).answer(proof, own, &self.ring, at).unwrap());
+        }
+        gate
     }
 
     pub(crate) fn partitions(&self) -> Vec<Partition> {
@@ -164,7 +186,7 @@ impl Relay {
     fn renew(&mut self, now: BootTime) {
         (self.nonces, self.drawn_at) = (self.nonces + 1, now);
         self.ask_lease(lease_request::Kind::Renew(pb::Renew {
-            nonce: self.nonces.to_be_bytes().to_vec().into(),
+            nonce: renewal(self.nonces, now).nonce().to_bytes(),
         }));
     }
 
@@ -212,7 +234,7 @@ impl Relay {
                 let checkpoint = merkle::open_lease(&lease, self.key.public(), &self.ring).unwrap();
                 assert_eq!(
                     (&lease.nonce[..], &lease.boot[..]),
-                    (&self.nonces.to_be_bytes()[..], &self.boot.0[..])
+                    (&renewal(self.nonces, now).nonce().0[..], &self.boot.0[..])
                 );
                 assert!(
                     self.checkpoint.as_ref().is_none_or(|(_, last)| last.number < checkpoint.number),
@@ -224,6 +246,7 @@ impl Relay {
                     "the checkpoint forks from the relay's list"
                 );
                 assert!(checkpoint.placement_epoch <= self.epoch());
+                self.lease = Some((lease.clone(), self.nonces));
                 (self.checkpoint, self.leased_at) =
                     (Some((lease.checkpoint.unwrap(), checkpoint)), Some(now));
                 self.lease_drawn_at = self.drawn_at;

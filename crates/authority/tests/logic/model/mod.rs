@@ -1,0 +1,62 @@
+//! Plays random operators' commands on the real authority and on a model of who may collect what.
+//! `POSTERN_MODEL_SEEDS=FROM..TO` sets the seeds.
+
+mod command;
+mod gates;
+mod network;
+mod rules;
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use postern_admin::ErrorKind;
+use rayon::prelude::*;
+
+use command::{Command, Dice};
+use gates::Mailboxes;
+use network::Network;
+use rules::Model;
+
+const STEPS: usize = 60;
+const QUICK_SEEDS: Range<u64> = 0..100;
+
+/// Adds a line to `story` for each command.
+fn play(seed: u64, story: &mut String) {
+    let (mut dice, mut network) = (Dice::new(seed), Network::new(seed));
+    let (mut model, mut mailboxes) = (Model::new(), Mailboxes::default());
+    for step in 1..=STEPS {
+        let (operator, command) = (dice.operator(), dice.command(step));
+        let expected = model.obey(operator, &command, step);
+        *story += &format!("\n{step:3} {operator:5} {command:?}: {expected:?}");
+        match (network.obey(operator, &command), expected) {
+            (Ok(()), Ok(())) => {}
+            (Err(error), Err(_)) if error.kind != ErrorKind::Unavailable => {}
+            // A release with nothing to free is refused. The gates show whether there was nothing.
+            (Err(error), Ok(())) if matches!(command, Command::Release { .. }) => {
+                assert_eq!(error.kind, ErrorKind::Refused)
+            }
+            (answer, _) => panic!("the authority answered {answer:?}"),
+        }
+        mailboxes.judge(&network, &mut model, step);
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("POSTERN_MODEL_SEEDS") else { return QUICK_SEEDS };
+    let (from, to) = range.split_once("..").expect("POSTERN_MODEL_SEEDS is FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[test]
+fn random_commands_let_phones_collect_only_what_the_model_does() {
+    let failure = |seed| {
+        let mut story = String::new();
+        let panic = catch_unwind(AssertUnwindSafe(|| play(seed, &mut story))).err()?;
+        let message = panic.downcast_ref::<String>().map_or("see above", String::as_str);
+        Some((story.lines().count(), format!("seed {seed}:{story}\n{message}")))
+    };
+    let failures: Vec<_> = seeds().into_par_iter().filter_map(failure).collect();
+    if let Some((_, shortest)) = failures.iter().min() {
+        panic!("{} of the seeds {:?} disagree. The shortest is {shortest}", failures.len(), seeds());
+    }
+}

@@ -1,0 +1,231 @@
+//! Carries commands to the real authority, through the operator API.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use postern_admin::*;
+use postern_wire::{DeviceId, Entropy, PublicKey, RequestId, SigningKey, Time};
+
+use super::command::{Command, Edges, Ends, Mishap, Name, OPERATORS, Selector};
+use super::rules::PhoneId;
+use crate::relay::Relay;
+use crate::requests::{DAY_MS, device, edge};
+use crate::rig::{Rig, seconds};
+
+pub(super) struct Network {
+    rig: Rig,
+    keys: BTreeMap<Name, PublicKey>,
+    phones: BTreeMap<DeviceId, PhoneId>,
+    /// The authority's time after each step.
+    moments: Vec<Time>,
+    backups: Vec<Vec<u8>>,
+    signer: u32,
+}
+
+impl Network {
+    pub(super) fn new(seed: u64) -> Self {
+        let mut rig = Rig::without_relays(4);
+        rig.entropy = Entropy::from_seed(!seed);
+        rig.add_relays(1 + seed as usize % 2);
+        rig.await_ready();
+        let mut keys = BTreeMap::from([(OPERATORS[0].0, rig.operator)]);
+        keys.extend(OPERATORS[1..].iter().map(|(name, _)| (*name, rig.new_key())));
+        let backups = vec![rig.backup()];
+        let mut network =
+            Self { rig, keys, phones: BTreeMap::new(), moments: Vec::new(), backups, signer: 1 };
+        for (name, role) in &OPERATORS[1..] {
+            network.carry_out(OPERATORS[0].0, &Command::SetRole(name, *role)).unwrap();
+        }
+        network.settle();
+        network
+    }
+
+    pub(super) fn rig(&self) -> &Rig {
+        &self.rig
+    }
+
+    pub(super) fn phone(&self, id: DeviceId) -> PhoneId {
+        *self.phones.get(&id).expect("a relay knows a phone that no operator was told of")
+    }
+
+    pub(super) fn now(&self) -> Time {
+        self.moments[self.moments.len() - 1]
+    }
+
+    pub(super) fn day(&self, day: u64) -> Time {
+        Time(self.moments[0].0 + day * DAY_MS)
+    }
+
+    /// Returns once every relay has what came of it.
+    pub(super) fn obey(&mut self, operator: Name, command: &Command) -> Result<(), Error> {
+        let outcome = self.carry_out(operator, command);
+        self.settle();
+        outcome
+    }
+
+    fn carry_out(&mut self, operator: Name, command: &Command) -> Result<(), Error> {
+        let (key, request) = (self.keys[operator], RequestId(self.rig.entropy.bytes()));
+        let (reason, mut named) = (String::new(), Vec::new());
+        let request = match command.clone() {
+            Command::AddDevices(rows) => {
+                named.extend(rows.iter().map(|(name, _)| *name));
+                let row = |(name, mission): (Name, Name)| DeviceRow {
+                    name: name.into(),
+                    mission: mission.into(),
+                    ..Default::default()
+                };
+                Request::AddDevices(AddDevices {
+                    rows: rows.into_iter().map(row).collect(),
+                    ..Default::default()
+                })
+            }
+            Command::Replace(name) => {
+                named.push(name);
+                Request::ReplaceDevice { request, name: name.into(), reason }
+            }
+            Command::ReplaceRevoked(names) => {
+                named.extend(&names);
+                Request::ReplaceRevoked {
+                    request,
+                    names: names.into_iter().map(Into::into).collect(),
+                    reason,
+                }
+            }
+            Command::Grant { edges, until_day, regrant } => {
+                let validity = Validity::Until(self.day(until_day));
+                Request::AddGrants(AddGrants { regrant, ..grants(edges, validity, request) })
+            }
+            Command::Restrict(action, selectors) => {
+                let selection = self.selection(&selectors);
+                Request::Restrict(Restrict { request, action, selection, ..Default::default() })
+            }
+            Command::Release { name, before } => {
+                let (devices, before) = (vec![name.into()], self.moments[before]);
+                Request::ReleaseQuarantine(ReleaseQuarantine {
+                    request,
+                    devices,
+                    before,
+                    ..Default::default()
+                })
+            }
+            Command::SetRole(name, role) => Request::AddOperator(AddOperator {
+                name: name.into(),
+                key: self.keys[name],
+                role,
+                valid_ms: DAY_MS,
+            }),
+            Command::RotateKey { retire_older } => return self.rotate_key(key, retire_older),
+            Command::ReplaceNode => return self.replace_node(key),
+            Command::BackUp => {
+                return self
+                    .ask_node(key, NodeRequest::Backup)
+                    .map(|()| self.backups.push(self.rig.backup()));
+            }
+            Command::Mishap(mishap) => {
+                self.suffer(mishap);
+                return Ok(());
+            }
+        };
+        self.rig.ask_as(key, request)?;
+        named.into_iter().for_each(|name| self.learn_phone(name));
+        Ok(())
+    }
+
+    fn selection(&self, selectors: &[Selector]) -> Selection {
+        let mut selection = Selection::default();
+        for selector in selectors {
+            match *selector {
+                Selector::Device(name) => selection.targets.push(device(name)),
+                Selector::Edge((from, to)) => selection.targets.push(edge(from, to)),
+                Selector::Mission(name) => {
+                    selection.targets.push(Target::Mission { line: 0, name: name.into() })
+                }
+                Selector::IssuedBy { operator, since } => {
+                    selection.issued_by = Some(operator.into());
+                    selection.since = since.map(|step| self.moments[step]);
+                }
+            }
+        }
+        selection
+    }
+
+    fn learn_phone(&mut self, name: Name) {
+        let earlier = self.phones.values().filter(|phone| phone.0 == name).count();
+        self.phones.entry(self.rig.show(name).device.id).or_insert((name, earlier));
+    }
+
+    fn rotate_key(&mut self, operator: PublicKey, retire_older: bool) -> Result<(), Error> {
+        let key = SigningKey::generate(&mut self.rig.entropy);
+        let signer = NewSigner::certify(&self.rig.root, self.signer + 1, &key);
+        self.rig.ask_as(operator, Request::RotateSigner { signer, retire_older })?;
+        self.signer += 1;
+        Ok(())
+    }
+
+    /// The new node gets the others' snapshot, and then leads.
+    fn replace_node(&mut self, operator: PublicKey) -> Result<(), Error> {
+        let key = self.rig.new_key();
+        self.ask_node(operator, NodeRequest::Replace { zone: "west".into(), address: "new:1".into(), key })?;
+        self.rig.take_over(Some(&self.rig.backup()));
+        Ok(())
+    }
+
+    /// The logic only allows or refuses these, and leaves the rest to its process.
+    fn ask_node(&mut self, operator: PublicKey, request: NodeRequest) -> Result<(), Error> {
+        let link = self.rig.send(operator, Request::Node(request));
+        if let Some(Step::Finished(Err(error))) = self.rig.answer(link, Duration::from_millis(20)) {
+            return Err(error);
+        }
+        assert_eq!(self.rig.authority.take_node_requests().len(), 1);
+        Ok(())
+    }
+
+    fn suffer(&mut self, mishap: Mishap) {
+        match mishap {
+            Mishap::Restore { backup } => {
+                self.rig.take_over(Some(&self.backups[backup % self.backups.len()]))
+            }
+            Mishap::WipeAuthority => {
+                self.rig.take_over(None);
+                self.rig.authority.note_use();
+            }
+            Mishap::WipeRelay { relay } => {
+                let relays = self.rig.relays.len();
+                return self.rig.relays[relay % relays].wipe();
+            }
+        }
+        // This waits for the hearing. After it, the runbook has an admin do what `status` asks for.
+        self.rig.ask(Request::WhoAmI).unwrap();
+        if self.rig.has_problem("signer_retired") {
+            self.rotate_key(self.rig.operator, true).unwrap();
+        }
+    }
+
+    fn settle(&mut self) {
+        let (began, deadline) = (self.rig.now, self.rig.now + seconds(30));
+        loop {
+            self.rig.run(Duration::from_millis(20));
+            let status = self.rig.status();
+            let is_current = |relay: &Relay| {
+                relay.leased_at > Some(began) && relay.checkpoint().revocation == status.revocation
+            };
+            if self.rig.relays.iter().all(is_current) {
+                return self.moments.push(status.time.late);
+            }
+            assert!(self.rig.now < deadline, "the relays never caught up: {:?}", status.problems);
+            self.rig.run(Duration::from_millis(100));
+        }
+    }
+}
+
+fn grants(edges: Edges, validity: Validity, request: RequestId) -> AddGrants {
+    let row = |(from, to): Ends| GrantRow { line: 0, from: from.into(), to: to.into(), validity };
+    let rows = |listed: Vec<Ends>| listed.into_iter().map(row).collect();
+    match edges {
+        Edges::Import(listed) => AddGrants { rows: rows(listed), ..Default::default() },
+        Edges::Sync(listed) => AddGrants { rows: rows(listed), sync: Some(request), ..Default::default() },
+        Edges::Mission(name) => {
+            AddGrants { mission: Some(MissionGrant { mission: name.into(), validity }), ..Default::default() }
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Who may collect what, said as plainly as can be. It knows no grant ids, keys, logs or backups.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use postern_admin::{Action, Role};
+
+use super::command::{Command, Edges, Ends, Name, OPERATORS, Selector, Step};
+
+/// A name, and how many phones had it before.
+pub(super) type PhoneId = (Name, usize);
+
+#[derive(Clone, Copy)]
+struct Issue {
+    by: Name,
+    step: Step,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Good,
+    Suspended,
+    Revoked(Step),
+}
+
+#[derive(Clone)]
+struct Phone {
+    standing: Standing,
+    issue: Issue,
+}
+
+#[derive(Clone)]
+struct Person {
+    mission: Name,
+    /// The last is the present one.
+    phones: Vec<Phone>,
+}
+
+/// Between two names, whatever phones they have.
+#[derive(Clone)]
+struct Edge {
+    standing: Standing,
+    until_day: u64,
+    issue: Issue,
+}
+
+#[derive(Clone)]
+struct Bundle {
+    from: PhoneId,
+    to: PhoneId,
+    sent: Step,
+    is_purged: bool,
+    is_released: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Refusal;
+
+fn require(holds: bool) -> Result<(), Refusal> {
+    holds.then_some(()).ok_or(Refusal)
+}
+
+#[derive(Clone)]
+pub(super) struct Model {
+    roles: BTreeMap<Name, Role>,
+    people: BTreeMap<Name, Person>,
+    edges: BTreeMap<Ends, Edge>,
+    bundles: Vec<Bundle>,
+}
+
+impl Standing {
+    fn is_revoked(self) -> bool {
+        matches!(self, Self::Revoked(_))
+    }
+
+    fn take(&mut self, action: Action, step: Step) {
+        *self = match action {
+            _ if self.is_revoked() => *self,
+            Action::Revoke => Self::Revoked(step),
+            Action::Suspend => Self::Suspended,
+            Action::Resume => Self::Good,
+        };
+    }
+}
+
+impl Model {
+    pub(super) fn new() -> Self {
+        Self { roles: OPERATORS.into(), people: BTreeMap::new(), edges: BTreeMap::new(), bundles: Vec::new() }
+    }
+
+    /// Returns the bundle's number.
+    pub(super) fn send(&mut self, from: PhoneId, to: PhoneId, sent: Step) -> usize {
+        let is_purged = self.edges.get(&(from.0, to.0)).is_none_or(|edge| edge.standing.is_revoked());
+        self.bundles.push(Bundle { from, to, sent, is_purged, is_released: false });
+        self.bundles.len() - 1
+    }
+
+    pub(super) fn may_collect(&self, bundle: usize) -> bool {
+        let Bundle { from, to, is_purged, is_released, .. } = self.bundles[bundle];
+        !is_purged
+            && self.edges[&(from.0, to.0)].standing == Standing::Good
+            && self.standing(to) == Standing::Good
+            && (self.standing(from) == Standing::Good || is_released)
+    }
+
+    /// The edges on which what is sent now must arrive, each with its last day.
+    pub(super) fn open_edges(&self) -> impl Iterator<Item = (Ends, u64)> {
+        let is_good = |name| self.phone_of(name).is_ok_and(|phone| self.standing(phone) == Standing::Good);
+        let is_open = move |((from, to), edge): &(&Ends, &Edge)| {
+            edge.standing == Standing::Good && is_good(from) && is_good(to)
+        };
+        self.edges.iter().filter(is_open).map(|(ends, edge)| (*ends, edge.until_day))
+    }
+
+    /// A command that is refused changes nothing.
+    pub(super) fn obey(&mut self, operator: Name, command: &Command, step: Step) -> Result<(), Refusal> {
+        let mut next = self.clone();
+        next.carry_out(command, Issue { by: operator, step })?;
+        *self = next;
+        Ok(())
+    }
+
+    fn carry_out(&mut self, command: &Command, issue: Issue) -> Result<(), Refusal> {
+        self.require_role(issue, command_role(command))?;
+        match command {
+            Command::AddDevices(rows) => {
+                for &(name, mission) in rows {
+                    let phones = vec![Phone { standing: Standing::Good, issue }];
+                    require(
+                        self.people.entry(name).or_insert(Person { mission, phones }).mission == mission,
+                    )?;
+                }
+            }
+            Command::Replace(name) => self.replace(self.phone_of(name)?, issue),
+            Command::ReplaceRevoked(names) => {
+                for name in names {
+                    let phone = self.phone_of(name)?;
+                    if self.standing(phone).is_revoked() {
+                        self.replace(phone, issue);
+                    }
+                }
+            }
+            Command::Grant { edges, until_day, regrant } => self.grant(edges, *until_day, *regrant, issue)?,
+            Command::Restrict(action, selectors) => self.restrict(*action, selectors, issue.step)?,
+            Command::Release { name, before } => self.release(name, *before)?,
+            Command::SetRole(operator, role) => _ = self.roles.insert(operator, *role),
+            Command::RotateKey { .. } | Command::ReplaceNode | Command::BackUp | Command::Mishap(_) => {}
+        }
+        Ok(())
+    }
+
+    fn replace(&mut self, old: PhoneId, issue: Issue) {
+        self.phone_mut(old).standing.take(Action::Revoke, issue.step);
+        self.people.get_mut(old.0).unwrap().phones.push(Phone { standing: Standing::Good, issue });
+    }
+
+    fn grant(&mut self, edges: &Edges, until_day: u64, regrant: bool, issue: Issue) -> Result<(), Refusal> {
+        let listed = match edges {
+            Edges::Import(listed) | Edges::Sync(listed) => listed.clone(),
+            Edges::Mission(mission) => {
+                let mut phones = self.members(mission)?;
+                phones.retain(|phone| !self.standing(*phone).is_revoked());
+                let pairs = phones.iter().flat_map(|from| phones.iter().map(|to| (from.0, to.0)));
+                pairs.filter(|(from, to)| from != to).collect()
+            }
+        };
+        let is_sync = matches!(edges, Edges::Sync(_));
+        for &ends in &listed {
+            let phones = [self.phone_of(ends.0)?, self.phone_of(ends.1)?];
+            let known = self.edges.get(&ends);
+            if phones.iter().any(|phone| self.standing(*phone).is_revoked()) {
+                // A sync may list such an edge to keep it for the next phone.
+                require(is_sync && known.is_some_and(|edge| !edge.standing.is_revoked()))?;
+                continue;
+            }
+            let standing = match known {
+                Some(edge) if edge.standing.is_revoked() => {
+                    require(regrant).and(self.require_role(issue, Role::Admin))?;
+                    Standing::Good
+                }
+                Some(edge) if edge.until_day >= until_day => continue,
+                Some(edge) => edge.standing,
+                None => Standing::Good,
+            };
+            self.edges.insert(ends, Edge { standing, until_day, issue });
+        }
+        let unlisted = self.edges.keys().filter(|ends| is_sync && !listed.contains(ends));
+        for ends in unlisted.copied().collect::<Vec<_>>() {
+            self.restrict_edge(ends, Action::Revoke, issue.step);
+        }
+        Ok(())
+    }
+
+    fn restrict(&mut self, action: Action, selectors: &[Selector], step: Step) -> Result<(), Refusal> {
+        let (mut phones, mut edges) = (BTreeSet::new(), BTreeSet::new());
+        for selector in selectors {
+            match *selector {
+                Selector::Device(name) => {
+                    let phone = self.phone_of(name)?;
+                    require(action != Action::Resume || !self.standing(phone).is_revoked())?;
+                    phones.insert(phone);
+                }
+                Selector::Edge(ends) => {
+                    let edge = self.edges.get(&ends).ok_or(Refusal)?;
+                    require(action != Action::Resume || !edge.standing.is_revoked())?;
+                    edges.insert(ends);
+                }
+                Selector::Mission(mission) => phones.extend(self.members(mission)?),
+                Selector::IssuedBy { operator, since } => {
+                    let is_hit = |issue: Issue| issue.by == operator && Some(issue.step) > since;
+                    phones.extend(self.phones().filter(|(_, phone)| is_hit(phone.issue)).map(|(id, _)| id));
+                    edges.extend(
+                        self.edges.iter().filter(|(_, edge)| is_hit(edge.issue)).map(|(ends, _)| ends),
+                    );
+                }
+            }
+        }
+        let standings = phones.iter().map(|phone| self.standing(*phone));
+        let mut standings = standings.chain(edges.iter().map(|ends| self.edges[ends].standing));
+        require(standings.any(|standing| action == Action::Revoke || !standing.is_revoked()))?;
+        phones.into_iter().for_each(|phone| self.phone_mut(phone).standing.take(action, step));
+        edges.into_iter().for_each(|ends| self.restrict_edge(ends, action, step));
+        Ok(())
+    }
+
+    fn restrict_edge(&mut self, ends: Ends, action: Action, step: Step) {
+        self.edges.get_mut(&ends).unwrap().standing.take(action, step);
+        for bundle in self.bundles.iter_mut().filter(|bundle| (bundle.from.0, bundle.to.0) == ends) {
+            bundle.is_purged |= action == Action::Revoke;
+        }
+    }
+
+    /// It vouches for one phone: the first that was still unrevoked at that moment, or else the present one.
+    fn release(&mut self, name: Name, before: Step) -> Result<(), Refusal> {
+        let present = self.phone_of(name)?;
+        let was_unrevoked =
+            |phone: &PhoneId| matches!(self.standing(*phone), Standing::Revoked(step) if step > before);
+        let phone = (0..present.1).map(|turn| (name, turn)).find(was_unrevoked).unwrap_or(present);
+        require(self.standing(phone).is_revoked())?;
+        for bundle in &mut self.bundles {
+            bundle.is_released |= bundle.from == phone && bundle.sent < before;
+        }
+        Ok(())
+    }
+
+    fn require_role(&self, issue: Issue, needed: Role) -> Result<(), Refusal> {
+        require(needed == Role::Viewer || [needed, Role::Admin].contains(&self.roles[issue.by]))
+    }
+
+    fn phone_of(&self, name: Name) -> Result<PhoneId, Refusal> {
+        Ok((name, self.people.get(name).ok_or(Refusal)?.phones.len() - 1))
+    }
+
+    fn members(&self, mission: Name) -> Result<Vec<PhoneId>, Refusal> {
+        let members = self.people.iter().filter(|(_, person)| person.mission == mission);
+        let phones: Vec<_> = members.map(|(name, person)| (*name, person.phones.len() - 1)).collect();
+        require(!phones.is_empty()).map(|()| phones)
+    }
+
+    fn phones(&self) -> impl Iterator<Item = (PhoneId, &Phone)> {
+        self.people.iter().flat_map(|(name, person)| (0..).map(|turn| (*name, turn)).zip(&person.phones))
+    }
+
+    fn standing(&self, (name, turn): PhoneId) -> Standing {
+        self.people[name].phones[turn].standing
+    }
+
+    fn phone_mut(&mut self, (name, turn): PhoneId) -> &mut Phone {
+        &mut self.people.get_mut(name).unwrap().phones[turn]
+    }
+}
+
+fn command_role(command: &Command) -> Role {
+    match command {
+        Command::Mishap(_) => Role::Viewer,
+        Command::AddDevices(_) | Command::Grant { edges: Edges::Import(_) | Edges::Mission(_), .. } => {
+            Role::Issuer
+        }
+        Command::Restrict(..) | Command::Release { .. } => Role::Revoker,
+        _ => Role::Admin,
+    }
+}
