@@ -72,6 +72,8 @@ pub enum Request {
     },
     /// `Restricted`.
     ReleaseQuarantine(ReleaseQuarantine),
+    /// `Restricted`.
+    DiscardQuarantine(DiscardQuarantine),
 
     /// `Operator`.
     AddOperator(AddOperator),
@@ -199,7 +201,7 @@ impl Request {
             | Self::AddGrants(_)
             | Self::DeviceRows(_)
             | Self::GrantRows(_) => Role::Issuer,
-            Self::Restrict(_) | Self::ReleaseQuarantine(_) => Role::Revoker,
+            Self::Restrict(_) | Self::ReleaseQuarantine(_) | Self::DiscardQuarantine(_) => Role::Revoker,
             Self::AddOperator(_)
             | Self::RevokeOperator { .. }
             | Self::AddRelays(_)

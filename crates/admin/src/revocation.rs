@@ -188,3 +188,17 @@ pub struct ReleaseQuarantine {
     #[serde(default)]
     pub shown: Option<Hash>,
 }
+
+/// Frees the space of what revoked devices had sent. It can never be released after that.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiscardQuarantine {
+    pub request: RequestId,
+    /// Revoked senders, by name. A name covers every revoked phone that has had it.
+    pub devices: Vec<String>,
+    /// Without it, an edge of which some is released stops the request.
+    pub released_too: bool,
+    pub reason: String,
+    pub preview: bool,
+    /// As [`Restrict::shown`].
+    pub shown: Option<Hash>,
+}

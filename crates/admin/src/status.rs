@@ -1,4 +1,4 @@
-use postern_wire::{NetworkId, TimeBounds};
+use postern_wire::{DeviceId, GrantId, NetworkId, TimeBounds};
 use serde::{Deserialize, Serialize};
 
 use crate::RelayInfo;
@@ -26,7 +26,33 @@ pub struct Status {
     pub grants: usize,
     pub relays: Vec<RelayInfo>,
     pub copies: Copies,
+    /// The first few of each, by the relays' latest reports.
+    #[serde(default)]
+    pub largest_queues: Vec<LargeQueue>,
+    #[serde(default)]
+    pub largest_senders: Vec<LargeSender>,
     pub problems: Vec<Problem>,
+}
+
+/// What waits on one edge, at the custodian that has most.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LargeQueue {
+    pub from: String,
+    pub to: String,
+    pub grant: GrantId,
+    pub quarantined: bool,
+    pub bundles: u64,
+    pub bytes: u64,
+}
+
+/// What one device's bundles and uploads take, at the relay where that is most.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LargeSender {
+    pub name: String,
+    pub id: DeviceId,
+    pub revoked: bool,
+    pub relay: String,
+    pub bytes: u64,
 }
 
 /// Counts of partitions.

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use postern_admin::{QuarantinedEdge, ReleaseQuarantine, Request};
+use postern_admin::{DiscardQuarantine, QuarantinedEdge, ReleaseQuarantine, Request};
 use postern_operator::new_request_id;
 use postern_wire::Time;
 
@@ -38,6 +38,22 @@ pub(crate) enum Command {
         #[command(flatten)]
         caution: Caution,
     },
+    /// Delete what revoked devices had sent, for good, and free its space
+    Discard {
+        /// A revoked sender. It covers every revoked phone that has had the name
+        #[arg(long = "device", value_name = "NAME", num_args = 1.., required_unless_present = "file", value_parser = options::name)]
+        devices: Vec<String>,
+        /// A list of them, as for `revoke --file`
+        #[arg(long)]
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        code_page: CodePage,
+        /// Also delete what is released and not yet collected
+        #[arg(long)]
+        released_too: bool,
+        #[command(flatten)]
+        caution: Caution,
+    },
 }
 
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
@@ -49,6 +65,21 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 let bundles = edge.bundles.map_or_else(|| "unknown".into(), human::number);
                 let released = human::or_dash(edge.released_before.map(human::time));
                 [edge.from.clone(), edge.to.clone(), bundles, edge.revocation.to_string(), released]
+            })
+        }
+        Command::Discard { mut devices, file, code_page, released_too, caution } => {
+            if let Some(file) = file {
+                devices.extend(list_file::devices(&file, &code_page, context)?);
+            }
+            let (request, reason) = (new_request_id(), caution.consent.reason.clone());
+            let discard = DiscardQuarantine { request, devices, released_too, reason, ..Default::default() };
+            let verb = "Delete all that waits on these edges, for good";
+            super::restrict::carry_out(verb, &caution, context, |admin, preview, shown| {
+                Ok(admin.ask(Request::DiscardQuarantine(DiscardQuarantine {
+                    preview,
+                    shown,
+                    ..discard.clone()
+                }))?)
             })
         }
         Command::Release { mut devices, file, code_page, before, caution } => {

@@ -1,5 +1,5 @@
 use anyhow::Result;
-use postern_admin::{Copies, Problem, RelayInfo, RelayState, Status};
+use postern_admin::{Copies, LargeQueue, LargeSender, Problem, RelayInfo, RelayState, Status};
 
 use crate::context::Context;
 use crate::human::{self, count, number};
@@ -32,12 +32,34 @@ fn describe(status: &Status) -> String {
     if !relays.is_empty() {
         parts.push(table(RELAY_HEADINGS, relays.into_iter().map(relay_cells)));
     }
+    if !status.largest_queues.is_empty() {
+        parts.push(table(
+            ["largest queues", "bundles", "size"],
+            status.largest_queues.iter().map(queue_cells),
+        ));
+    }
+    if !status.largest_senders.is_empty() {
+        parts.push(table(
+            ["largest senders", "most at", "size"],
+            status.largest_senders.iter().map(sender_cells),
+        ));
+    }
     parts.push(match (&status.problems[..], status.ready) {
         ([], true) => "All is well.".into(),
         ([], false) => "Not ready yet.".into(),
         (problems, _) => describe_problems(problems),
     });
     parts.join("\n\n")
+}
+
+fn queue_cells(queue: &LargeQueue) -> [String; 3] {
+    let note = if queue.quarantined { " (quarantined)" } else { "" };
+    [format!("{}:{}{note}", queue.from, queue.to), number(queue.bundles), human::bytes(queue.bytes)]
+}
+
+fn sender_cells(sender: &LargeSender) -> [String; 3] {
+    let note = if sender.revoked { " (revoked)" } else { "" };
+    [format!("{}{note}", sender.name), sender.relay.clone(), human::bytes(sender.bytes)]
 }
 
 fn describe_copies(copies: &Copies) -> String {

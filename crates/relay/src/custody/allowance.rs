@@ -3,6 +3,7 @@
 //! A fixed share would be too small for a dispatch server and too large for a crowd of phones. This one
 //! shrinks as the disk fills, and any number of senders leave room for one more.
 
+use postern_wire::limits::BODY_BYTES_MAX;
 use postern_wire::pb::Reason;
 
 /// The part of the disk that is left for freed records, receipts and papers.
@@ -55,7 +56,12 @@ impl Budget {
         }
     }
 
-    pub(crate) fn is_crowded(&self, for_small: bool) -> bool {
+    /// Whether an operator should hear of it. A sliver of a large disk can still be ample.
+    pub(crate) fn needs_attention(&self) -> bool {
+        self.is_crowded(false) && self.free(false) <= self.held.max(BODY_BYTES_MAX as u64)
+    }
+
+    fn is_crowded(&self, for_small: bool) -> bool {
         self.free(for_small) <= self.disk / CROWDED_PART
     }
 

@@ -149,7 +149,7 @@ impl Usage {
             held_bytes: budget.held,
             senders: ranked(senders.into_iter().map(holding)),
             queues: Vec::new(),
-            crowded: budget.is_crowded(false),
+            crowded: budget.needs_attention(),
         }
     }
 

@@ -51,6 +51,7 @@ pub(super) fn dispatch(
         Request::RevocationReport { number } => report::report(desk, number),
         Request::Exposure { number } => report::exposure(desk, number),
         Request::ListQuarantine { device, paging } => inspect::quarantine(desk, device.as_deref(), paging),
+        Request::DiscardQuarantine(request) => super::discard::discard(desk, request),
         Request::ReleaseQuarantine(release) => quarantine::release(desk, release),
         Request::AddOperator(add) => operators::add(desk, add),
         Request::ListOperators => operators::list(state),

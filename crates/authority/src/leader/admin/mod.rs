@@ -4,6 +4,8 @@ mod audit;
 mod check;
 mod desk;
 mod devices;
+mod discard;
+mod disks;
 mod dispatch;
 mod grants;
 mod import;

@@ -7,6 +7,7 @@ use postern_wire::RelayId;
 
 use super::check::count;
 use super::desk::Desk;
+use super::disks;
 use super::survey::{Survey, is_fresh};
 
 pub(super) fn problem(code: &str, message: impl Into<String>, mend: impl Into<Option<String>>) -> Problem {
@@ -119,11 +120,14 @@ pub(super) fn relay_problem(desk: &Desk, survey: &Survey, relay: &RelayInfo) -> 
         (_, Some(report)) if !is_fresh(report) => {
             ("relay_stale", "has no fresh checkpoint, and releases nothing".to_owned(), None)
         }
-        (_, Some(report)) if report.disk_full => (
-            "disk_full",
-            "has a full disk, and takes no new bundles".to_owned(),
-            Some(format!("postern relay drain {name}")),
-        ),
+        (_, Some(report)) if report.disk_full || report.usage.as_ref().is_some_and(|usage| usage.crowded) => {
+            let (cause, mend) = disks::advice(desk.state(), relay, &report.usage.clone().unwrap_or_default());
+            if report.disk_full {
+                ("disk_full", format!("has a full disk, and takes no new bundles; {cause}"), mend)
+            } else {
+                ("disk_crowded", format!("has little room for large bundles; {cause}"), mend)
+            }
+        }
         (_, Some(report)) if share.whole < share.seats => {
             let awaited: BTreeSet<_> = report
                 .partitions

@@ -6,6 +6,7 @@ use postern_admin::{RelayInfo, RelayState, Status};
 use postern_wire::RelayId;
 
 use super::desk::Desk;
+use super::disks::{largest_queues, largest_senders};
 use super::problems::{network_problems, relay_problem};
 use super::survey::{Survey, is_fresh, survey};
 use crate::state::{Duty, Relay};
@@ -36,6 +37,8 @@ pub(super) fn status(desk: &Desk) -> Status {
         effective_epoch: roster.effective_epoch,
         devices: state.directory.unrevoked_devices(),
         grants: state.directory.grants().len(),
+        largest_queues: largest_queues(desk, &relays),
+        largest_senders: largest_senders(desk, &relays),
         relays,
         copies: survey.copies,
         problems,

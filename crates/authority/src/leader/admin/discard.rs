@@ -1,0 +1,61 @@
+//! Giving up what revoked devices had sent, so that its space comes back.
+
+use std::collections::BTreeSet;
+
+use postern_admin::{DiscardQuarantine, Error, Response, Restricted};
+use postern_wire::Hash;
+use postern_wire::pb::MeasureKind;
+
+use super::check::{self, Faults};
+use super::desk::{Desk, Outcome, done};
+use super::quarantine::is_quarantined;
+use super::restrict::{answer, subject};
+use super::selection::{Selected, check_as_shown, check_subject_count};
+use crate::state::{GrantIndex, State, measure};
+
+pub(super) fn discard(desk: &mut Desk, discard: DiscardQuarantine) -> Outcome {
+    let DiscardQuarantine { request, devices, released_too, reason, preview, shown } = discard;
+    check::reason(&reason)?;
+    let (state, mut grants, mut idle) = (desk.state(), BTreeSet::new(), Faults::default());
+    for name in &devices {
+        let sent = state.directory.grants_from_name(check::device(state, name)?);
+        let edges: Vec<_> = sent.filter(|grant| is_quarantined(state, *grant)).collect();
+        if edges.is_empty() {
+            idle.add(0, check::refused(format!("device {name:?} has no quarantined edge")));
+        } else if !released_too {
+            check_unreleased(state, name, &edges)?;
+        }
+        grants.extend(edges);
+    }
+    check_subject_count(grants.len())?;
+    let ids = grants.iter().map(|grant| state.directory.grants()[*grant].id.0);
+    let discard = measure(MeasureKind::DiscardQuarantine, ids);
+    let summary = Restricted {
+        skipped: idle.listed.clone(),
+        skipped_count: idle.count,
+        fingerprint: Hash::of(&[&discard.subjects]),
+        ..Selected::of_grants(grants).summary(state)
+    };
+    if !preview && state.revocations.number_of(request).is_some() {
+        return answer(desk, request, Restricted::default());
+    } else if summary.edges == 0 {
+        return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));
+    } else if preview {
+        return done(Response::Restricted(summary));
+    }
+    check_as_shown(shown, summary.fingerprint)?;
+    check::request_id(request)?;
+    let changes = desk.order(request, vec![discard], "quarantine discard", subject(&summary), reason);
+    desk.log(changes, move |desk| answer(desk, request, summary))
+}
+
+/// Relays free whole edges, so a discard would take what a release has freed and nobody has collected yet.
+fn check_unreleased(state: &State, name: &str, edges: &[GrantIndex]) -> Result<(), Error> {
+    let directory = &state.directory;
+    if edges.iter().any(|grant| directory.released_before(directory.grants()[*grant].id).is_some()) {
+        return Err(check::refused(format!(
+            "some of what {name:?} sent is released, and may not be collected yet; --released-too discards that as well"
+        )));
+    }
+    Ok(())
+}
