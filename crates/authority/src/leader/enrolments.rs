@@ -57,17 +57,29 @@ impl Enrolments {
         while let Some((_, batch)) = self.logging.pop_front_if(|(ticket, _)| log.is_applied(*ticket)) {
             self.spreading.push_back((turn.state.directory.number(), turn.now + FOLLOW_WAIT, batch));
         }
-        let Some((number, deadline, _)) = self.spreading.front() else { return };
-        if turn.now < *deadline && feeds.followed_by_all(turn.now) < *number {
+        let Some((number, deadline, batch)) = self.spreading.front() else { return };
+        let is_late = turn.now >= *deadline;
+        if !is_late && feeds.followed_by_all(turn.now) < *number {
             return turn.wake_at(*deadline);
         }
-        for Joining { link, request, device, keys } in
-            self.spreading.pop_front().into_iter().flat_map(|ready| ready.2)
-        {
-            let joined = &turn.state.directory.devices()[device];
-            let is_own = joined.keys == Some(keys) && !joined.restriction.is_revoked();
-            let card = is_own.then(|| feeds.signatures.card(turn.state, device));
-            answer(turn, link, request, card.ok_or(Reason::InviteRefused));
+        let (devices, is_saved) = (turn.state.directory.devices(), feeds.confirmations(turn.state));
+        let cards = batch.iter().map(|joining| &devices[joining.device]);
+        let saved: Vec<_> = cards.map(|card| is_saved(card.partition, card.number)).collect();
+        drop(is_saved);
+        if !is_late && saved.contains(&false) {
+            return turn.wake_at(*deadline);
+        }
+        let batch = self.spreading.pop_front().into_iter().flat_map(|ready| ready.2);
+        for (Joining { link, request, device, keys }, is_saved) in batch.zip(saved) {
+            let joined = &devices[device];
+            let outcome = if joined.keys != Some(keys) || joined.restriction.is_revoked() {
+                Err(Reason::InviteRefused)
+            } else if is_saved {
+                Ok(feeds.signatures.card(turn.state, device))
+            } else {
+                Err(Reason::Busy)
+            };
+            answer(turn, link, request, outcome);
         }
         turn.wake_at(turn.now);
     }
@@ -75,6 +87,11 @@ impl Enrolments {
     fn propose(&mut self, turn: &mut Turn, log: &mut Proposer, time: Time) {
         let (mut changes, mut batch) = (Vec::new(), Vec::new());
         for (link, enrol) in self.unchecked.drain(..self.unchecked.len().min(CHECKS_A_POLL)) {
+            // An unheard custodian may know that the invite is new, void or used.
+            if turn.state.directory.is_recovering() {
+                answer(turn, link, enrol.request, Err(Reason::Busy));
+                continue;
+            }
             match check(turn.state, &enrol.enrolment.unwrap_or_default(), time) {
                 Ok((device, keys)) => {
                     let invite_expiry = turn.state.directory.devices()[device].invite_expiry;

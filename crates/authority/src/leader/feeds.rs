@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_wire::pb::feed_reply::Kind as ReplyKind;
 use postern_wire::pb::feed_request::Kind;
-use postern_wire::{BootTime, GrantId, LinkId, Message, Network, PublicKey, RelayId, Service, pb};
+use postern_wire::{BootTime, GrantId, LinkId, Message, Network, Partition, PublicKey, RelayId, Service, pb};
 
 use super::follower::Follower;
 use super::leases::Leases;
 use super::signatures::Signatures;
 use super::{Reign, Turn};
-use crate::state::Change;
+use crate::state::{Change, State, relay_id};
 
 /// About 4 ms of work, after which checkpoints get their turn.
 const COST_A_POLL: usize = 4_000;
@@ -124,11 +124,26 @@ impl Feeds {
         self.links.remove(&link);
     }
 
-    /// The directory number that every custodian in reach has applied.
+    /// The directory number that every custodian in reach has saved.
     pub(super) fn followed_by_all(&self, now: BootTime) -> u64 {
         let is_custodian = |feed: &&FeedLink| feed.follower.as_ref().is_some_and(Follower::has_partitions);
         let in_reach = self.links.values().filter(is_custodian).filter(|feed| now - feed.heard_at < SILENT);
         in_reach.map(|feed| feed.followed).min().unwrap_or(u64::MAX)
+    }
+
+    /// Tells whether a partition's changes up to a number would outlast the loss of the authority's data.
+    pub(super) fn confirmations<'a>(&'a self, state: &'a State) -> impl Fn(Partition, u64) -> bool + 'a {
+        let feeds: BTreeMap<_, _> = self.links.values().map(|feed| (feed.relay, feed)).collect();
+        let known_to_most =
+            state.roster.majority_reached(|relay| feeds.get(&relay).map_or(0, |it| it.followed));
+        move |partition, number| {
+            let custodians = state.roster.custodians(partition).filter_map(|card| feeds.get(&relay_id(card)));
+            let saved = custodians.filter(|feed| {
+                feed.followed >= number && feed.follower.as_ref().is_some_and(|it| it.follows(partition))
+            });
+            // Before the first placement there is nobody to ask.
+            state.roster.placed.is_none() || (saved.count() >= 2 && known_to_most >= number)
+        }
     }
 
     pub(super) fn pump(&mut self, turn: &mut Turn, leases: &Leases) {

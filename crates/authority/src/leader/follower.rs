@@ -30,12 +30,17 @@ impl Follower {
         let cursor = |(partition, after): (&Partition, u64)| {
             (*partition, after.max(*sent.get(partition).unwrap_or(&0)))
         };
-        let cursors = follow.partitions.iter().zip(after).map(cursor).collect();
+        let mut cursors: Vec<_> = follow.partitions.iter().zip(after).map(cursor).collect();
+        cursors.sort_unstable();
         is_valid.then_some(Self { cursors, cards_sent: Vec::new(), announced: None })
     }
 
     pub(super) fn has_partitions(&self) -> bool {
         !self.cursors.is_empty()
+    }
+
+    pub(super) fn follows(&self, partition: Partition) -> bool {
+        self.cursors.binary_search_by_key(&partition, |(followed, _)| *followed).is_ok()
     }
 
     pub(super) fn is_current(&self, state: &State) -> bool {

@@ -3,23 +3,20 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
-use postern_wire::{BootTime, KeyRing, Partition, RelayId, RequestId, Signable, Time, TimeBounds, pb};
+use postern_wire::{BootTime, KeyRing, RelayId, RequestId, Signable, Time, TimeBounds, pb};
 
 use super::Turn;
 use super::proposer::{Proposer, Ticket};
+use super::recovery::Recovery;
 use crate::clock::{Reading, RelayWalls};
 use crate::format::Proto;
-use crate::state::{Change, State, relay_id};
+use crate::state::{Change, State};
 
 /// Each takes a signature check of about 30 µs.
 const ITEMS_A_POLL: usize = 128;
 /// Directory numbers that a leader may use for each millisecond of its reign without meeting a later leader's.
 const DIRECTORY_NUMBERS_A_MILLISECOND: u64 = 1024;
-
-/// How long operators wait for a partition none of whose custodians has been heard.
-const CUSTODIAN_WAIT: Duration = Duration::from_secs(5);
 
 /// A Recall that asks for nothing, to be narrowed.
 const NOTHING: pb::Recall =
@@ -42,9 +39,9 @@ pub(super) struct Hearing {
     adopted: Ticket,
     directory_adopted: Ticket,
     concluded: bool,
-    /// Each partition below this has had a custodian heard, or has been waited for.
-    partitions_heard: Partition,
-    custodians_awaited_since: Option<BootTime>,
+    /// Whether a relay has shown a directory number from a lost log.
+    has_lost_numbers: bool,
+    pub recovery: Recovery,
     /// A newer placement that came after the conclusion. Its relays have not been heard.
     reopening: Option<Ticket>,
 }
@@ -52,7 +49,7 @@ pub(super) struct Hearing {
 /// What to ask a relay whose Hello shows that it knows more than the log.
 pub(super) fn recall_for(state: &State, hello: &pb::RelayHello) -> Option<pb::Recall> {
     let has_more_revocations = !state.revocations.starts_with(hello.revocation, &hello.revocation_hash);
-    let has_lost_items = state.directory.never_gave(hello.directory);
+    let has_lost_items = has_lost_numbers(state, hello);
     let knows_more = has_more_revocations
         || has_lost_items
         || hello.placement_epoch > state.roster.epoch()
@@ -64,6 +61,10 @@ pub(super) fn recall_for(state: &State, hello: &pb::RelayHello) -> Option<pb::Re
         // A log that was restored twice may also lack older items, which it had adopted after the first time.
         directory_after: if has_lost_items { 0 } else { NOTHING.directory_after },
     })
+}
+
+fn has_lost_numbers(state: &State, hello: &pb::RelayHello) -> bool {
+    [hello.directory, hello.followed].into_iter().any(|number| state.directory.never_gave(number))
 }
 
 /// What to ask a relay that the log does not know, but that a lost placement may name.
@@ -83,6 +84,7 @@ impl Hearing {
         ring: &mut KeyRing,
     ) {
         let state = turn.state;
+        self.has_lost_numbers |= has_lost_numbers(state, hello);
         // Stopping at the first bad one bounds the signature checks that a stranger can cause.
         let signers =
             recalled.signers.into_iter().map_while(|card| Some((ring.add_signer(&card).ok()?, card)));
@@ -139,6 +141,10 @@ impl Hearing {
         true
     }
 
+    pub(super) fn has_heard(&self, relay: RelayId) -> bool {
+        self.heard.contains_key(&relay)
+    }
+
     pub(super) fn witnesses_missing(&self, state: &State) -> usize {
         state.roster.short_of_hearing(&self.heard)
     }
@@ -168,9 +174,13 @@ impl Hearing {
     /// Numbers go on from the time, which takes them past those of lost logs that no witness saw.
     pub(super) fn conclude(&mut self, turn: &Turn, log: &mut Proposer, time: Time) {
         let checkpoint = self.newest.number.max(time.0);
-        let directory = self.newest.directory.max(time.0.saturating_mul(DIRECTORY_NUMBERS_A_MILLISECOND));
+        let directory =
+            (self.newest.directory + 1).max(time.0.saturating_mul(DIRECTORY_NUMBERS_A_MILLISECOND));
         self.newest.number = 0;
-        self.adopted = log.propose(turn.now, vec![Change::SkipNumbers { checkpoint, directory }]);
+        let mut changes = vec![Change::SkipNumbers { checkpoint, directory }];
+        // It is logged, since the relays that could tell a later leader are about to get new numbers.
+        changes.extend(self.has_lost_numbers.then_some(Change::SetRecovering(true)));
+        self.adopted = log.propose(turn.now, changes);
         self.concluded = true;
     }
 
@@ -183,23 +193,25 @@ impl Hearing {
         self.cards.is_empty() && self.grants.is_empty() && log.is_applied(self.directory_adopted)
     }
 
-    /// Only its custodians hold a partition's cards and grants, and the first half heard may include none.
-    pub(super) fn await_custodians(&mut self, turn: &Turn, is_recalling: impl Fn() -> bool) {
-        let (roster, partitions) = (&turn.state.roster, turn.state.directory.partitions());
-        let deadline = *self.custodians_awaited_since.get_or_insert(turn.now) + CUSTODIAN_WAIT;
-        let is_witness = |card| self.heard.get(&relay_id(card)) == Some(&true);
-        let is_heard = |partition| {
-            roster.custodians(partition).any(is_witness)
-                || roster.custodians(partition).all(|card| self.heard.contains_key(&relay_id(card)))
-        };
-        let unheard = (self.partitions_heard..partitions).find(|partition| !is_heard(*partition));
-        self.partitions_heard =
-            unheard.filter(|_| turn.now < deadline || is_recalling()).unwrap_or(partitions);
+    /// Ends the recovery once enough custodians of each partition have told what they have.
+    pub(super) fn await_custodians(
+        &mut self,
+        turn: &Turn,
+        log: &mut Proposer,
+        is_recalling: impl Fn() -> bool,
+    ) {
+        if turn.state.directory.is_recovering()
+            && self.recovery.review(turn, &self.heard, is_recalling())
+            && self.is_directory_adopted(log)
+        {
+            tracing::info!("the custodians are heard, and the directory is whole again");
+            self.directory_adopted = log.propose(turn.now, vec![Change::SetRecovering(false)]);
+        }
     }
 
     /// Whether the log has every device and grant that a relay in reach could tell of.
     pub(super) fn knows_directory(&self, state: &State, log: &Proposer) -> bool {
-        self.partitions_heard == state.directory.partitions() && self.is_directory_adopted(log)
+        self.is_directory_adopted(log) && (!state.directory.is_recovering() || self.recovery.is_overdue())
     }
 
     pub(super) fn adopt(&mut self, turn: &mut Turn, log: &mut Proposer) {

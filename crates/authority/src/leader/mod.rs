@@ -10,6 +10,7 @@ mod holders;
 mod leases;
 mod placements;
 mod proposer;
+mod recovery;
 mod signatures;
 mod watch;
 
@@ -34,7 +35,7 @@ use leases::Leases;
 use proposer::{Proposer, Ticket};
 use watch::Watch;
 
-/// How long an answer waits for custodians to have the cards or grants that it speaks of.
+/// How long an answer waits for the slowest custodians to have the cards or grants that it speaks of.
 const FOLLOW_WAIT: Duration = Duration::from_secs(1);
 /// How often a new leader looks whether other nodes' wall clocks have been read.
 const WALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -237,7 +238,8 @@ impl Reign {
         if !self.is_open {
             return;
         }
-        self.hearing.await_custodians(turn, || self.applicants.values().any(Applicant::is_recalling));
+        self.hearing
+            .await_custodians(turn, &mut self.log, || self.applicants.values().any(Applicant::is_recalling));
         if self.leases.is_regular_due(turn.now) {
             self.holders.wait_out(turn.now);
             if let (Some(clock), Some(wall)) = (&mut self.clock, turn.agreed_wall()) {

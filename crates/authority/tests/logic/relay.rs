@@ -173,6 +173,7 @@ impl Relay {
             revocation_hash: self.hash().to_bytes(),
             placement_epoch: self.epoch(),
             directory: numbers.max().unwrap_or(0),
+            followed: self.cursors.values().copied().max().unwrap_or(0),
             signer: self.ring.complete_through(),
             time_early: time.early.0,
             time_late: time.late.0,

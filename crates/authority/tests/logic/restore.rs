@@ -1,5 +1,6 @@
 //! The authority's own failures: relays are the witnesses.
 
+mod confirmed;
 mod dossiers;
 
 use postern_admin::*;

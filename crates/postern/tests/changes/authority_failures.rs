@@ -1,6 +1,6 @@
 //! Authority nodes that come back empty, old or damaged, or wake up deposed.
 //!
-//! An added operator makes a good probe: it is in the log, and no relay can give it back.
+//! The audit trail makes a good probe: it is in the log, and no relay can give it back.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -20,11 +20,11 @@ use crate::support::*;
 /// Several times as long as an election.
 const WATCH: Duration = Duration::from_secs(6);
 
+/// Those whose adding is in the audit trail.
 fn operators(cluster: &Cluster) -> Vec<String> {
-    postern(cluster, "operator list")
-        .iter()
-        .map(|operator| operator["name"].as_str().unwrap().into())
-        .collect()
+    let audit = postern(cluster, "audit");
+    let added = audit.iter().filter(|entry| entry["action"] == "operator add");
+    added.map(|entry| entry["subject"].as_str().unwrap().trim_end_matches(" as viewer").into()).collect()
 }
 
 fn add_operator(cluster: &Cluster, name: &str) {
@@ -130,7 +130,7 @@ fn each_damaged_file_is_reported_and_repaired() {
             cluster.start(&victim.name).unwrap();
             await_ready(&victim);
             assert!(reports() > before, "damage to the {name} was not reported");
-            assert_eq!(operators(cluster).len(), 2 + round);
+            assert_eq!(operators(cluster).len(), 1 + round);
         }
     });
     run.finish().unwrap().assert_passed();
@@ -293,7 +293,7 @@ fn a_forked_history_is_noticed_and_healed() {
 
     nodes.iter().for_each(await_ready);
     let agreed = operators(&cluster);
-    assert_eq!(agreed.len(), 2);
+    assert_eq!(agreed.len(), 1);
     for _ in 0..3 {
         let [leader, ..] = authorities(&cluster);
         cluster.kill(&leader.name).unwrap();

@@ -8,6 +8,7 @@ use postern_wire::pb::lease_request::Kind as Request;
 use postern_wire::{BootTime, LinkId, Network, PublicKey, Service, Time, WireError, pb};
 
 use super::feed::Feed;
+use super::followed::Followed;
 use crate::Relay;
 use crate::custody::PaperKind;
 use crate::relay::send;
@@ -169,6 +170,7 @@ impl Relay {
             revocation_hash: self.gate.revocations.hash().to_bytes(),
             placement_epoch: self.layout.epoch,
             directory: self.custody.directory.highest_number,
+            followed: Followed::highest(&self.custody),
             signer: self.keys.complete_through(),
             time_early: time.early.0,
             time_late: time.late.0,

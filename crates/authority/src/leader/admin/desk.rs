@@ -1,9 +1,10 @@
 //! What a request's handler works with, and how it waits.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_admin::{AuditEntry, Error, Reply, Response, Role};
-use postern_wire::{BootTime, LinkId, RequestId, Time, TimeBounds, pb};
+use postern_admin::{AuditEntry, Error, ErrorKind, Reply, Response, Role};
+use postern_wire::{BootTime, LinkId, Partition, RequestId, Time, TimeBounds, pb};
 
 use crate::format::Proto;
 use crate::leader::{FOLLOW_WAIT, Reign, Turn};
@@ -13,6 +14,8 @@ use crate::state::{Change, Issue, OperatorIndex, Order, State};
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// What each row of an import adds to the wait for custodians to have it.
 const FOLLOW_WAIT_A_ROW: Duration = Duration::from_micros(40);
+/// After this much more, too few custodians are in reach, and the change is called pending.
+const SAVE_WAIT: Duration = Duration::from_secs(2);
 /// A sender gives up what it may have queued before a revocation. An edge opens again this long after that,
 /// so that one whose sense of time is no further behind gives up nothing that it sent after the opening.
 const REOPENING_GAP: Duration = Duration::from_secs(1);
@@ -145,26 +148,42 @@ impl<'t> Desk<'_, 't> {
         when(move |desk| desk.reign.log.is_applied(ticket), then)
     }
 
-    /// Goes on with `then` once custodians have the directory as it is now, so that a send that
-    /// follows the answer works. It gives up waiting for a slow one.
+    /// Goes on with `then` once custodians have saved these partitions' cards and grants as they are now, so
+    /// that no restore can lose them, and a send that follows the answer works. Two of each are enough.
     pub(super) fn spread(
         &mut self,
+        partitions: impl IntoIterator<Item = Partition>,
         rows: usize,
         then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static,
     ) -> Outcome {
-        let number = self.state().directory.number();
-        let deadline = self.turn.now + FOLLOW_WAIT + FOLLOW_WAIT_A_ROW * rows as u32;
-        let mut report_at = self.turn.now + PROGRESS_INTERVAL;
-        when(
-            move |desk| {
-                if desk.has_reached(report_at) {
-                    desk.send(&Reply::Progress { done: rows as u64, total: rows as u64 });
-                    report_at = desk.turn.now + PROGRESS_INTERVAL;
-                }
-                desk.reign.feeds.followed_by_all(desk.turn.now) >= number || desk.has_reached(deadline)
-            },
-            then,
-        )
+        let directory = &self.state().directory;
+        let last = |partition| directory.history_after(partition, 0).last().map_or(0, |(number, _)| *number);
+        let partitions: BTreeSet<_> = partitions.into_iter().collect();
+        let mut unsaved: Vec<_> =
+            partitions.into_iter().map(|partition| (partition, last(partition))).collect();
+        let number = directory.number();
+        let slowest_due = self.turn.now + FOLLOW_WAIT + FOLLOW_WAIT_A_ROW * rows as u32;
+        let (mut report_at, mut then) = (self.turn.now + PROGRESS_INTERVAL, Some(then));
+        repeat(move |desk| {
+            if desk.has_reached(report_at) {
+                desk.send(&Reply::Progress { done: rows as u64, total: rows as u64 });
+                report_at = desk.turn.now + PROGRESS_INTERVAL;
+            }
+            if desk.reign.feeds.followed_by_all(desk.turn.now) < number && !desk.has_reached(slowest_due) {
+                return Ok(Step::Wait);
+            }
+            let is_saved = desk.reign.feeds.confirmations(desk.state());
+            unsaved.retain(|(partition, number)| !is_saved(*partition, *number));
+            drop(is_saved);
+            match then.take_if(|_| unsaved.is_empty()) {
+                Some(then) => then(desk),
+                None if desk.has_reached(slowest_due + SAVE_WAIT) => Err(Error::new(
+                    ErrorKind::Unavailable,
+                    "it is logged, but pending until two of its custodians and most relays have saved it",
+                )),
+                None => Ok(Step::Wait),
+            }
+        })
     }
 
     fn audit_entry(&self, action: &str, subject: String, reason: &str) -> AuditEntry {

@@ -13,6 +13,9 @@ use super::desk::{BACKLOG_MAX, Desk, Outcome, Step, done, repeat};
 use super::import::import;
 use crate::state::{Change, Device, LOST_MISSION, NewDevice, Rows, State};
 
+/// More names would hold a checkpoint up, and touch nearly every partition anyway.
+const LOOK_UPS_MAX: usize = 50_000;
+
 /// The rows of one request, checked as their frames come.
 #[derive(Default)]
 pub(super) struct DeviceRows {
@@ -148,11 +151,22 @@ pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Out
         new,
         move |rows| Rows::Devices { invite_expiry, rows },
         audit,
-        |_| hand_out_invites(names, added),
+        |desk| hand_out_invites(desk, names, added),
     )
 }
 
-pub(super) fn hand_out_invites(names: Vec<Arc<str>>, mut added: DevicesAdded) -> Outcome {
+/// Once the devices' cards are saved, also those of an earlier attempt.
+pub(super) fn hand_out_invites(desk: &mut Desk, names: Vec<Arc<str>>, added: DevicesAdded) -> Outcome {
+    let state = desk.state();
+    let partitions: Vec<_> = if names.len() > LOOK_UPS_MAX {
+        (0..state.directory.partitions()).collect()
+    } else {
+        names.iter().filter_map(|name| Some(holder(state, name)?.partition)).collect()
+    };
+    desk.spread(partitions, added.added + added.corrected, |_| send_invites(names, added))
+}
+
+fn send_invites(names: Vec<Arc<str>>, mut added: DevicesAdded) -> Outcome {
     let mut names = names.into_iter();
     repeat(move |desk| {
         if desk.turn.net.backlog(desk.link) > BACKLOG_MAX {
@@ -196,5 +210,7 @@ pub(super) fn reinvite(desk: &mut Desk, name: &str, valid_ms: Option<u64>) -> Ou
         Change::Reinvite { device: index, issue: desk.issue(), expires_at },
         desk.audit("device invite", name.to_owned()),
     ];
-    desk.log(changes, move |desk| done(Response::Invite(invite(desk.state(), &unjoined(desk)?))))
+    let partition = desk.state().directory.devices()[index].partition;
+    let answer = move |desk: &mut Desk| done(Response::Invite(invite(desk.state(), &unjoined(desk)?)));
+    desk.log(changes, move |desk| desk.spread([partition], 1, answer))
 }

@@ -9,7 +9,7 @@ use postern_admin::{
     Role, Validity,
 };
 use postern_wire::pb::MeasureKind;
-use postern_wire::{GrantId, Hash, RequestId, Time};
+use postern_wire::{GrantId, Hash, Partition, RequestId, Time};
 
 use super::check::{self, Faults};
 use super::desk::{Desk, Outcome, Step, done, repeat, when};
@@ -78,6 +78,8 @@ struct Plan {
     /// By their edge keys.
     listed: BTreeSet<(DeviceIndex, DeviceIndex)>,
     new: Vec<NewGrant>,
+    /// Those of the recipients, of unchanged edges too: an earlier attempt may still be pending.
+    partitions: BTreeSet<Partition>,
     /// For a sync: the next grant to look for among the listed edges.
     scanned: GrantIndex,
     withdrawn: BTreeSet<GrantId>,
@@ -162,6 +164,7 @@ impl Plan {
                 from.name
             )));
         }
+        self.partitions.insert(to.partition);
         let not_after = expiry(row.validity, self.added.at)?;
         let key = directory.edge_key(row.sender, row.recipient);
         if let Some(revoked) = [from, to].into_iter().find(|device| device.restriction.is_revoked()) {
@@ -239,7 +242,7 @@ impl Plan {
     }
 
     fn carry_out(self, desk: &mut Desk) -> Outcome {
-        let Self { faults, sync, new, withdrawn, withdrawals, mut added, .. } = self;
+        let Self { faults, sync, new, partitions, withdrawn, withdrawals, mut added, .. } = self;
         faults.into_result()?;
         check_subject_count(withdrawn.len())?;
         let withdrawal = measure(MeasureKind::RevokeGrant, withdrawn.iter().map(|grant| grant.0));
@@ -267,7 +270,7 @@ impl Plan {
                 "no longer listed".to_owned(),
             ));
         }
-        let not_before = desk.time().early;
+        let (not_before, total) = (desk.time().early, new.len());
         import(
             desk,
             new,
@@ -275,7 +278,7 @@ impl Plan {
             changes,
             move |desk| {
                 added.revocation = sync.and_then(|request| desk.state().revocations.number_of(request));
-                done(Response::GrantsAdded(added))
+                desk.spread(partitions, total, |_| done(Response::GrantsAdded(added)))
             },
         )
     }

@@ -11,7 +11,7 @@ use crate::state::{Batch, Change, Rows};
 /// About 5 ms of work to apply.
 const BATCH_ROWS: usize = 4_096;
 
-/// Logs the rows together with `changes`, and goes on with `then` once custodians have them.
+/// Logs the rows together with `changes`, and goes on with `then` once they are issued.
 pub(super) fn import<R: Clone + Send + 'static>(
     desk: &mut Desk,
     rows: Vec<R>,
@@ -25,7 +25,7 @@ pub(super) fn import<R: Clone + Send + 'static>(
     };
     if total <= BATCH_ROWS {
         changes.insert(0, Change::Issue(batch(desk, &rows)));
-        return desk.log(changes, move |desk| desk.spread(total, then));
+        return desk.log(changes, then);
     }
 
     let import = *desk.trail.staging.insert(desk.turn.entropy.number());
@@ -59,5 +59,5 @@ fn await_issue(
         }
         issued >= last
     };
-    when(is_issued, move |desk| desk.spread(total, then))
+    when(is_issued, then)
 }

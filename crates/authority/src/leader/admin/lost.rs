@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use postern_admin::{Problem, Selection, Target};
+use postern_admin::{Action, Error, ErrorKind, Problem, Request, Restrict, Selection, Target};
 
 use super::check::{self, Faults};
+use super::desk::Desk;
 use super::problems::problem;
-use crate::state::{DeviceIndex, State};
+use crate::state::{DeviceIndex, State, relay_id};
 
 /// A card from release 0.1.0 does not say its device's mission or issuer. A selector by either might miss
 /// such a device, so it counts as a name that is not known, unless it is selected anyway.
@@ -39,7 +40,80 @@ pub(super) fn name_the_doubtful(
     }
 }
 
-pub(super) fn problems(state: &State) -> Option<Problem> {
+/// While custodians are unheard, only what they could not change the meaning of is done.
+pub(super) fn check_request(desk: &Desk, request: &Request) -> Result<(), Error> {
+    let is_in_doubt = desk.state().directory.is_recovering()
+        && match request {
+            Request::Restrict(restrict) => !is_beyond_doubt(desk, restrict),
+            _ => matches!(
+                request,
+                Request::AddDevices(_)
+                    | Request::Reinvite { .. }
+                    | Request::ReplaceDevice { .. }
+                    | Request::ReplaceRevoked { .. }
+                    | Request::AddGrants(_)
+                    | Request::ReleaseQuarantine(_)
+                    | Request::AddOperator(_)
+            ),
+        };
+    if is_in_doubt { Err(unheard(desk)) } else { Ok(()) }
+}
+
+/// What the log does not have, an unheard custodian may.
+pub(super) fn qualify(desk: &Desk, error: Error) -> Error {
+    if error.kind == ErrorKind::NotFound && desk.state().directory.is_recovering() {
+        return Error::new(
+            ErrorKind::Unavailable,
+            format!("{}, but {}", error.message, unheard(desk).message),
+        );
+    }
+    error
+}
+
+/// A phone can still be cut off by name, unless it is revoked: its name may then have a successor.
+fn is_beyond_doubt(desk: &Desk, restrict: &Restrict) -> bool {
+    let (directory, unheard) = (&desk.state().directory, desk.reign.hearing.recovery.unheard());
+    let is_certain = |device: DeviceIndex, is_dead: bool| {
+        !is_dead || unheard.binary_search(&directory.devices()[device].partition).is_err()
+    };
+    let is_plain = |target: &Target| match target {
+        Target::Device { name, .. } => directory
+            .device_by_name(name)
+            .is_none_or(|device| is_certain(device, directory.devices()[device].restriction.is_revoked())),
+        Target::Edge { from, to, .. } => {
+            directory.device_by_name(from).zip(directory.device_by_name(to)).is_none_or(|(from, to)| {
+                let mut grants = directory.grants_between(from, to);
+                is_certain(to, grants.all(|grant| directory.is_dead(&directory.grants()[grant])))
+            })
+        }
+        Target::Mission { .. } => false,
+    };
+    let Selection { targets, issued_by, .. } = &restrict.selection;
+    desk.state().revocations.number_of(restrict.request).is_some()
+        || (restrict.action != Action::Resume && issued_by.is_none() && targets.iter().all(is_plain))
+}
+
+fn unheard(desk: &Desk) -> Error {
+    let (roster, hearing) = (&desk.state().roster, &desk.reign.hearing);
+    let keepers = hearing.recovery.unheard().iter().flat_map(|partition| roster.keepers(*partition));
+    let silent: BTreeSet<_> = keepers.map(relay_id).filter(|relay| !hearing.has_heard(*relay)).collect();
+    let names: Vec<_> = silent.into_iter().map(|relay| roster.name(relay)).collect();
+    let from = if names.is_empty() { "the relays".to_owned() } else { names.join(", ") };
+    let message = format!(
+        "the restored authority has yet to take its devices and grants back from {from}; \
+         until then it changes none, but revokes and suspends by name"
+    );
+    Error::new(ErrorKind::Unavailable, message)
+}
+
+pub(super) fn problems(desk: &Desk) -> impl Iterator<Item = Problem> + use<> {
+    let mend = "postern relay write-off NAME".to_owned();
+    let is_recovering = desk.state().directory.is_recovering();
+    let recovering = is_recovering.then(|| problem("custodians_unheard", unheard(desk).message, mend));
+    recovering.into_iter().chain(lost_missions(desk.state()))
+}
+
+fn lost_missions(state: &State) -> Option<Problem> {
     const NAMED_MAX: usize = 5;
     let count = state.directory.without_mission().count();
     let names: Vec<_> =

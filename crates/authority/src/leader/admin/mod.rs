@@ -181,7 +181,8 @@ impl Session {
         match allowed.and_then(|operator| Ok((operator, rows?))) {
             Ok((operator, mut rows)) => {
                 let desk = &mut Desk { turn, reign, link, operator, trail: &mut self.trail };
-                let outcome = dispatch(desk, request, &mut rows, node_requests);
+                let outcome = lost::check_request(desk, &request)
+                    .and_then(|()| dispatch(desk, request, &mut rows, node_requests));
                 if is_rows {
                     self.rows = Ok(rows);
                 }
@@ -207,7 +208,11 @@ impl Session {
                 self.phase = Phase::Working(operator, task);
             }
             Ok(Step::Done(response)) => self.answer(turn, reign, link, &Reply::Done(*response)),
-            Err(error) => self.answer(turn, reign, link, &Reply::Failed(error)),
+            Err(error) => {
+                let error =
+                    lost::qualify(&Desk { turn, reign, link, operator, trail: &mut self.trail }, error);
+                self.answer(turn, reign, link, &Reply::Failed(error));
+            }
         }
     }
 

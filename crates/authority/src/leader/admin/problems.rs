@@ -75,7 +75,7 @@ pub(super) fn network_problems(desk: &Desk, survey: &Survey) -> Vec<Problem> {
             "postern authority rotate-key --root-key FILE".to_owned(),
         ));
     }
-    problems.extend(super::lost::problems(state));
+    problems.extend(super::lost::problems(desk));
     problems
 }
 

@@ -53,7 +53,9 @@ pub(super) fn one(desk: &mut Desk, request: RequestId, name: String, reason: Str
         // The old phone is being shut out already. A send that follows the answer must reach the new one.
         let open = desk.turn.now + desk.wait_for_senders(revocation);
         let answer = Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants, suspended });
-        desk.spread(grants, move |_| when(move |desk| desk.has_reached(open), |_| done(answer)))
+        desk.spread([state.directory.devices()[index].partition], grants, move |_| {
+            when(move |desk| desk.has_reached(open), |_| done(answer))
+        })
     })
 }
 
@@ -74,7 +76,7 @@ pub(super) fn revoked(desk: &mut Desk, request: RequestId, names: &[String], rea
     let added =
         DevicesAdded { added: left.len(), unchanged: listed.len() - left.len(), ..Default::default() };
     let Some(last_revocation) = left.iter().map(|index| devices[*index].restriction.revoked).max() else {
-        return hand_out_invites(names, added);
+        return hand_out_invites(desk, names, added);
     };
     let audit = desk.audit_with_reason("device replace", check::count(left.len(), "device"), reason);
     Batch { request, left, last_revocation, names, added }.go_on(desk, vec![audit])
@@ -93,8 +95,8 @@ impl Batch {
         let total = self.added.added;
         if self.left.is_empty() {
             let open = desk.turn.now + desk.wait_for_senders(self.last_revocation);
-            let hand_out = |_: &mut Desk| hand_out_invites(self.names, self.added);
-            return desk.spread(total, move |_| when(move |desk| desk.has_reached(open), hand_out));
+            let hand_out = |desk: &mut Desk| hand_out_invites(desk, self.names, self.added);
+            return when(move |desk| desk.has_reached(open), hand_out);
         }
         desk.send(&Reply::Progress { done: (total - self.left.len()) as u64, total: total as u64 });
         let (issue, invite_expiry) = (desk.issue(), invite_expiry(desk, None)?);

@@ -99,9 +99,13 @@ fn select_and_log(desk: &mut Desk, restrict: Restrict) -> Outcome {
     });
     check::request_id(request)?;
     let changes = desk.order(request, measures.into(), name, subject(&summary), reason);
-    let (makes_grants, edges) = (action == Action::Resume && selected.has_held_edge(state), summary.edges);
+    let (partitions, edges) = (selected.held_partitions(state), summary.edges);
+    let makes_grants = action == Action::Resume && !partitions.is_empty();
     let then = move |desk: &mut Desk| answer(desk, request, summary);
-    desk.log(changes, move |desk| if makes_grants { desk.spread(edges, then) } else { then(desk) })
+    desk.log(
+        changes,
+        move |desk| if makes_grants { desk.spread(partitions, edges, then) } else { then(desk) },
+    )
 }
 
 /// A suspension that is made after the preview must not be lifted unseen either.

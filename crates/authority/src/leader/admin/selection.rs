@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_admin::limits::SUBJECTS_MAX;
 use postern_admin::{Action, Error, Restricted, Selection, Target};
-use postern_wire::Hash;
+use postern_wire::{Hash, Partition};
 
 use super::check::{self, Faults};
 use super::lost;
@@ -64,8 +64,12 @@ impl Selected {
         before - self.devices.len() - self.edges.len()
     }
 
-    pub(super) fn has_held_edge(&self, state: &State) -> bool {
-        self.edges.iter().any(|grant| state.directory.is_holding(&state.directory.grants()[*grant]))
+    /// Those of the recipients whose edges get a grant only when they are resumed.
+    pub(super) fn held_partitions(&self, state: &State) -> Vec<Partition> {
+        let directory = &state.directory;
+        let held =
+            self.edges.iter().map(|grant| &directory.grants()[*grant]).filter(|it| directory.is_holding(it));
+        held.map(|grant| directory.devices()[grant.recipient].partition).collect()
     }
 
     /// The devices, and every grant that the edges have in force.

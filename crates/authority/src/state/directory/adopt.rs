@@ -28,6 +28,11 @@ impl Directory {
         skipped.any(|(from, to)| from < number && number < to)
     }
 
+    /// Whether relays may hold confirmed cards or grants that the log has yet to take back.
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.added.is_recovering
+    }
+
     pub(in crate::state) fn set_recovering(&mut self, is_recovering: bool) {
         self.added.is_recovering = is_recovering;
     }

@@ -1,0 +1,85 @@
+//! What is answered as done outlasts a restore, whichever relays are heard first.
+
+use postern_admin::*;
+use postern_wire::*;
+
+use super::network;
+use crate::requests::{DAY_MS, device, device_rows, enrolment, grant_rows};
+use crate::rig::{Rig, seconds};
+
+fn custodians(rig: &Rig, device: DeviceId) -> Vec<usize> {
+    (0..rig.relays.len()).filter(|at| rig.relays[*at].cards.contains_key(&device)).collect()
+}
+
+fn silence(rig: &mut Rig, relays: &[usize]) {
+    rig.relays.iter_mut().enumerate().for_each(|(at, relay)| relay.silent = relays.contains(&at));
+}
+
+#[test]
+fn a_change_is_pending_until_two_custodians_have_it() {
+    let mut rig = network();
+    let (invite, key) = (rig.add_devices("m", &["a"]).remove(0).invite, rig.new_key());
+    let requests = [
+        Request::AddGrants(grant_rows(&[("b", "c")])),
+        Request::AddDevices(device_rows("m", &["d"])),
+        Request::Reinvite { name: "b".into(), invite_valid_ms: None },
+        Request::ReplaceDevice { request: RequestId([1; 16]), name: "d".into(), reason: String::new() },
+        Request::AddOperator(AddOperator { name: "olga".into(), key, role: Role::Viewer, valid_ms: DAY_MS }),
+    ];
+    silence(&mut rig, &[1, 2]);
+    // A repeat has nothing to log, and is no less pending.
+    for request in requests.iter().chain(&requests) {
+        assert_eq!(rig.ask(request.clone()).unwrap_err().kind, ErrorKind::Unavailable, "{request:?}");
+    }
+    assert_eq!(rig.join(enrolment(&invite, key)), Err(pb::Reason::Busy));
+    silence(&mut rig, &[2]);
+    requests.into_iter().for_each(|request| _ = rig.ask(request).unwrap());
+    rig.join(enrolment(&invite, key)).unwrap();
+}
+
+#[test]
+fn a_custodian_that_missed_a_change_does_not_speak_for_its_partition() {
+    let mut rig = Rig::new(4);
+    let id = rig.add_devices("m", &["a"])[0].id;
+    let (backup, own) = (rig.backup(), custodians(&rig, id));
+    silence(&mut rig, &own[..1]);
+    let late = rig.add_devices("m", &["late"]).remove(0);
+    rig.take_over(Some(&backup));
+    rig.relays[own[0]].restart();
+    silence(&mut rig, &own[1..]);
+    rig.run(seconds(6));
+    // Nor does a later leader, to whom the other relays show only new numbers.
+    rig.take_over(Some(&rig.backup()));
+
+    let by_mission = rig.restriction(Action::Revoke, vec![Target::Mission { line: 0, name: "m".into() }]);
+    let by_name = rig.restriction(Action::Revoke, vec![device("late")]);
+    for request in [Request::Restrict(by_mission.clone()), Request::Restrict(by_name)] {
+        assert_eq!(rig.ask(request).unwrap_err().kind, ErrorKind::Unavailable);
+    }
+    assert!(rig.has_problem("custodians_unheard"));
+    let key = rig.new_key();
+    rig.relays.swap(0, own[0]);
+    assert_eq!(rig.join(enrolment(&late.invite, key)), Err(pb::Reason::Busy));
+    rig.relays.swap(0, own[0]);
+    let number = rig.revoke(device("a"));
+    rig.await_commit(number);
+
+    silence(&mut rig, &own[2..]);
+    rig.run(seconds(1));
+    assert!(
+        matches!(rig.ask(Request::Restrict(by_mission)), Ok(Response::Restricted(it)) if it.devices == 2)
+    );
+    assert!(!rig.has_problem("custodians_unheard"));
+}
+
+#[test]
+fn a_leader_that_lost_nothing_waits_for_no_custodian() {
+    let mut rig = Rig::new(4);
+    let id = rig.add_devices("m", &["a"])[0].id;
+    let own = custodians(&rig, id);
+    silence(&mut rig, &own);
+    rig.take_over(Some(&rig.backup()));
+    let by_mission = rig.restriction(Action::Revoke, vec![Target::Mission { line: 0, name: "m".into() }]);
+    let link = rig.send(rig.operator, Request::Restrict(by_mission));
+    assert!(matches!(rig.answer(link, seconds(3)), Some(Step::Finished(Ok(_)))));
+}
