@@ -113,7 +113,7 @@ impl Cluster {
                 self.admin().ask(Request::AddRelays(new.iter().map(request).collect()))?;
             for (node, invite) in new.iter().zip(invites) {
                 let mut init = Command::new(&self.program);
-                init.args(["relay", "init", "--invite", &invite.invite, "--dir"]).arg(node.dir());
+                init.env("POSTERN_INVITE", &invite.invite).args(["relay", "init", "--dir"]).arg(node.dir());
                 run(init.args([
                     "--listen",
                     &node.address.to_string(),

@@ -283,7 +283,8 @@ impl Reactor {
         let read_before = link.bytes_read;
         let opened = link.read(&mut self.scratch);
         if link.is_stranger {
-            self.strangers.charge(id, (link.bytes_read - read_before) as usize);
+            // Twice, since a buffer grows by doubling.
+            self.strangers.charge(id, 2 * (link.bytes_read - read_before) as usize);
         }
         let (wanted, now) = (link.ending == Ending::No, BootTime::now());
         self.visiting = Some((id, now));

@@ -107,9 +107,10 @@ fn listen_address(advertised: &str) -> Result<SocketAddr> {
     let port = port.parse().with_context(|| format!("the invite's address {advertised:?} has no port"))?;
     let ip = match advertised.parse().map(|address: SocketAddr| address.ip()) {
         Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        // Both families, since a name may have addresses of either.
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(ip, port))
 }
@@ -137,7 +138,7 @@ mod tests {
         init(dir, &text, None, None).unwrap();
         let key = Folder::open(dir).unwrap().key.public();
         let mut config = RelayConfig::read(dir).unwrap();
-        assert_eq!(config.listen.to_string(), "0.0.0.0:7400");
+        assert_eq!(config.listen.to_string(), "[::]:7400");
         config.disk_bytes_max = Some(1 << 30);
         config.routes.insert("a:1".into(), "b:2".into());
         config.write(dir).unwrap();

@@ -1,13 +1,16 @@
+use std::io::{IsTerminal, stdin};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use postern_admin::{AddRelay, RelayChange, RelayInfo, RelayInvite, RelayState, Request, Status};
+use postern_relay_node::RelayConfig;
 use postern_wire::pb::Invite;
 
 use crate::context::Context;
 use crate::exit::{bad_input, unfinished};
+use crate::files::read_file;
 use crate::human;
 use crate::operate::revocation::commit_one;
 use crate::operate::status::{RELAY_HEADINGS, relay_cells};
@@ -61,7 +64,7 @@ pub(crate) struct Setup {
     /// Holds the relay's key, relay.toml and data
     #[arg(long)]
     dir: PathBuf,
-    /// From `postern relay add`
+    /// From `postern relay add`, or - to read it from standard input, which keeps it out of `ps` and logs
     #[arg(long, env = "POSTERN_INVITE", hide_env_values = true)]
     invite: Option<String>,
     /// Where it listens, if not at the port of its address
@@ -75,9 +78,22 @@ pub(crate) struct Setup {
 impl Setup {
     fn take_invite(&self) -> Result<()> {
         let Some(invite) = &self.invite else { return Ok(()) };
-        Invite::from_text(invite).map_err(bad_input)?;
-        postern_relay_node::init(&self.dir, invite, self.listen, self.metrics)
+        let invite = if invite == "-" { read_invite()? } else { invite.clone() };
+        // A relay's worker is this command again, with no input.
+        if invite.is_empty() && RelayConfig::read(&self.dir).is_ok() {
+            return Ok(());
+        }
+        Invite::from_text(&invite).map_err(bad_input)?;
+        postern_relay_node::init(&self.dir, &invite, self.listen, self.metrics)
     }
+}
+
+fn read_invite() -> Result<String> {
+    if !stdin().is_terminal() {
+        return Ok(String::from_utf8_lossy(&read_file("-".as_ref())?).into_owned());
+    }
+    eprint!("Paste the invite: ");
+    Ok(stdin().lines().next().transpose()?.unwrap_or_default())
 }
 
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
@@ -100,7 +116,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             let invite = invites.first().context("the authority gave no invite")?;
             out.result(invite, &invite.invite)?;
             let until = human::time(invite.expires_at);
-            out.hint(format!("By {until}, run on its machine: postern relay run --dir DIR --invite INVITE"));
+            out.hint(format!("By {until}, run this on its machine, and paste the invite: postern relay run --dir DIR --invite -"));
             Ok(())
         }
         Command::List => out.list(

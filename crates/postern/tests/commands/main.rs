@@ -3,6 +3,7 @@
 mod browser;
 mod console;
 mod devices;
+mod hosts;
 mod imports;
 mod local;
 mod nodes;
