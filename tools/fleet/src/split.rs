@@ -7,7 +7,7 @@ use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use postern_history::{Event, is_history_file};
+use postern_history::{Account, Event, is_history_file};
 use rayon::prelude::*;
 
 use crate::payload;
@@ -49,6 +49,7 @@ fn split_file(file: &Path, mut outputs: Vec<BufWriter<File>>) -> Result<u64> {
             Event::Handed { device: to, .. }
             | Event::Delivered { device: to, .. }
             | Event::Skipped { device: to, .. }
+            | Event::Reported { account: Account { device: to, .. }, .. }
             | Event::Told { to, .. } => writeln!(outputs[part_of(to)], "{line}")?,
             Event::Sent { .. } | Event::Accepted { .. } | Event::Refused { .. } => {
                 write_dealt(event, recipients, part_of, &mut outputs)?

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Account;
+
 /// Unix microseconds on the recording machine. Every `at`, `due_at`, `asked_at` and `expires_at` is one.
 pub type Micros = u64;
 
@@ -177,6 +179,12 @@ pub enum Event<S = String> {
         devices: Vec<S>,
         before: Micros,
     },
+    /// Extra: a revocation's report was read.
+    Reported {
+        at: Micros,
+        #[serde(flatten)]
+        account: Account,
+    },
     /// A kind of line that this release does not know.
     #[serde(other)]
     Unknown,
@@ -205,6 +213,7 @@ impl<S> Event<S> {
                 | Self::ResumeAsked { .. }
                 | Self::ResumeCommitted { .. }
                 | Self::ReleaseAsked { .. }
+                | Self::Reported { .. }
         )
     }
 }

@@ -4,6 +4,7 @@
 //! recipient. Each of the [`checks`] then judges an edge against the [`timeline`] of grants,
 //! revocations and faults.
 
+mod account;
 mod checks;
 mod edge;
 mod event;
@@ -19,6 +20,7 @@ mod writer;
 use std::path::Path;
 use std::time::Duration;
 
+pub use account::{Account, ReportedEdge};
 pub use event::{Event, Micros, Subjects};
 pub use read::{ReadError, is_history_file};
 pub use report::{Finding, Report};

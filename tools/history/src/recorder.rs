@@ -4,9 +4,10 @@ use foldhash::HashMap;
 
 use crate::names::{Id, Name, SharedNames, fingerprint};
 use crate::records::{
-    Answer, Delivery, Ends, Fact, Grant, Handover, Notice, NoticeKind, Order, Records, Sent, Subject, Word,
+    Answer, Delivery, Ends, Fact, Grant, Handover, Notice, NoticeKind, Order, Records, Reported,
+    ReportedShare, Sent, Subject, Word,
 };
-use crate::{Event, Micros, Subjects};
+use crate::{Account, Event, Micros, Subjects};
 
 /// What a slowed link may hold of bytes that have left the relay.
 const LINK_QUEUE_BITS: f64 = 48_000.0;
@@ -137,7 +138,12 @@ impl<'a> Recorder<'a> {
             Event::Settled { at, timed_out } => {
                 self.records.facts.push((*at, Fact::Settled { timed_out: *timed_out }));
             }
-            Event::Offline { .. } | Event::Phase { .. } | Event::Unknown => {}
+            Event::Offline { at, device } => self.about(*at, device, Fact::Offline),
+            Event::Reported { at, account } => {
+                let report = Box::new(self.report(*at, account));
+                self.about(*at, &account.device, |device| Fact::Reported(device, report));
+            }
+            Event::Phase { .. } | Event::Unknown => {}
         }
     }
 
@@ -176,6 +182,23 @@ impl<'a> Recorder<'a> {
     fn order<S: AsRef<str>>(&mut self, at: Micros, named: &Subjects<S>, order: Order) {
         let subjects = self.subjects(named);
         self.records.facts.extend(subjects.into_iter().map(|subject| (at, Fact::Ordered(subject, order))));
+    }
+
+    fn report(&mut self, at: Micros, account: &Account) -> Reported {
+        let mut shares = HashMap::<_, ReportedShare>::default();
+        for edge in &account.edges {
+            let share = shares.entry(self.name(&edge.from)).or_default();
+            share.acknowledged += edge.acknowledged;
+            share.maybe_handed += edge.maybe_handed;
+            share.unknown += edge.unknown;
+            share.never_handed += edge.never_handed;
+            share.expired += edge.expired;
+        }
+        for [id, from] in &account.bundles {
+            shares.entry(self.name(from)).or_default().ids.push(Id::of(id));
+        }
+        let Account { number, vouched, in_doubt, all_named, .. } = *account;
+        Reported { at, number, vouched, in_doubt, all_named, shares }
     }
 
     fn fault(&mut self, at: Micros, action: &str, target: &str) {

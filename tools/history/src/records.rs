@@ -1,5 +1,7 @@
 //! The compact form of a history's lines.
 
+use foldhash::HashMap;
+
 use crate::Micros;
 use crate::names::{Id, Name};
 
@@ -98,9 +100,32 @@ pub(crate) enum Order {
     ResumeCommitted,
 }
 
+/// What a report says of one device.
+pub(crate) struct Reported {
+    pub(crate) at: Micros,
+    pub(crate) number: u64,
+    pub(crate) vouched: bool,
+    pub(crate) in_doubt: bool,
+    pub(crate) all_named: bool,
+    /// By sender, over all grants.
+    pub(crate) shares: HashMap<Name, ReportedShare>,
+}
+
+#[derive(Default)]
+pub(crate) struct ReportedShare {
+    pub(crate) acknowledged: u64,
+    pub(crate) maybe_handed: u64,
+    pub(crate) unknown: u64,
+    pub(crate) never_handed: u64,
+    pub(crate) expired: u64,
+    pub(crate) ids: Vec<Id>,
+}
+
 /// A line that is about no single bundle.
 pub(crate) enum Fact {
     Online(Name),
+    Offline(Name),
+    Reported(Name, Box<Reported>),
     CaughtUp { device: Name, asked_at: Option<Micros> },
     Hostile(Name),
     Link { device: Name, transit: Micros },

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 
 use crate::Micros;
 use crate::names::Name;
-use crate::records::{Ends, Fact, Grant, Order, Subject};
+use crate::records::{Ends, Fact, Grant, Order, Reported, Subject};
 
 /// The time of what did not happen. Far enough from the type's end for sums.
 pub(crate) const NEVER: Micros = Micros::MAX / 4;
@@ -85,6 +85,11 @@ pub(crate) struct Device {
     pub(crate) orders: Orders,
     pub(crate) hostile_since: Option<Micros>,
     pub(crate) last_online: Option<Micros>,
+    /// When it came or went, and whether it came.
+    presence: Vec<(Micros, bool)>,
+    /// A sender may connect with no `online` line.
+    pub(crate) last_sent: Micros,
+    pub(crate) reports: Vec<Reported>,
     pub(crate) caught_up: Vec<CaughtUp>,
     pub(crate) restores: Vec<Restore>,
     pub(crate) was_skewed: bool,
@@ -101,6 +106,12 @@ impl Device {
         self.restores
             .iter()
             .any(|restore| restore.snapshot < did_at && did_at <= restore.at && restore.at <= by)
+    }
+
+    /// Since when it had surely not been connected by that time. `None` if it may have been just then.
+    pub(crate) fn left_before(&self, by: Micros) -> Option<Micros> {
+        let (at, is_online) = self.presence.iter().rfind(|(at, _)| *at <= by).copied().unwrap_or_default();
+        (!is_online && self.hostile_since.is_none()).then(|| at.max(self.last_sent))
     }
 
     /// How long a slowed link may have held bytes that arrived at that time.
@@ -163,7 +174,12 @@ impl Timeline {
     fn add(&mut self, at: Micros, fact: Fact) {
         self.end = at;
         match fact {
-            Fact::Online(name) => self.device(name).last_online = Some(at),
+            Fact::Online(name) => {
+                self.device(name).last_online = Some(at);
+                self.device(name).presence.push((at, true));
+            }
+            Fact::Offline(name) => self.device(name).presence.push((at, false)),
+            Fact::Reported(name, report) => self.device(name).reports.push(*report),
             Fact::CaughtUp { device, asked_at } => {
                 let device = self.device(device);
                 let asked_at = asked_at.or(device.last_online).unwrap_or(0);

@@ -450,3 +450,31 @@ fn files_in_any_order_with_unknown_lines_and_fields() {
         Err(ReadError::Line { offset: 0, .. })
     ));
 }
+
+#[test]
+fn reports() {
+    let reported = |named: &[&str], counts: Value| {
+        let mut edge = counts;
+        edge["from"] = "a".into();
+        let bundles: Vec<_> = named.iter().map(|id| [*id, "a"]).collect();
+        let account = json!({
+            "number": 1, "device": "b", "vouched": true, "all_named": true, "edges": [edge], "bundles": bundles,
+        });
+        let left =
+            Story::new().sent(3.0, "x", FAR).handed(4.0, "x").line("offline", 5.0, json!({"device": "b"}));
+        left.sent(200.0, "y", FAR).revoke(300.0, json!({"devices": ["b"]})).line("reported", 302.0, account)
+    };
+    let truth = || json!({"acknowledged": 1, "maybe_handed": 1, "never_handed": 1});
+    reported(&["first", "x"], truth()).passes();
+    reported(&["first", "x"], json!({"acknowledged": 1, "unknown": 1, "never_handed": 1})).passes();
+    for (named, counts) in [
+        (&["first"][..], json!({"acknowledged": 1, "never_handed": 2})),
+        (&["first"], json!({"acknowledged": 1, "never_handed": 1})),
+        (&["first"], truth()),
+        (&["first", "x", "other"], truth()),
+        (&["first", "x"], json!({"acknowledged": 3, "never_handed": 1})),
+        (&["first", "x", "y"], json!({"acknowledged": 1, "maybe_handed": 1, "unknown": 1})),
+    ] {
+        reported(named, counts).breaks(&["reports"]);
+    }
+}

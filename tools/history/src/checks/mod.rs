@@ -1,4 +1,4 @@
-//! One check a promise, and three that no promise can do without.
+//! One check a promise, and those that no promise can do without.
 
 mod caught_up;
 mod custody;
@@ -8,6 +8,7 @@ mod notices;
 mod order;
 mod origin;
 mod progress;
+mod reports;
 mod revocation;
 mod secrecy;
 mod senders;
@@ -34,7 +35,7 @@ struct Check {
     overall: fn(&Context, &mut Finding),
 }
 
-const CHECKS: [Check; 10] = [
+const CHECKS: [Check; 11] = [
     custody::CHECK,
     revocation::CHECK,
     expiry::CHECK,
@@ -44,6 +45,7 @@ const CHECKS: [Check; 10] = [
     caught_up::CHECK,
     origin::CHECK,
     senders::CHECK,
+    reports::CHECK,
     progress::CHECK,
 ];
 
@@ -73,7 +75,11 @@ impl Context {
         records.handovers.par_sort_by_key(|handover| (handover.ends, handover.at));
         records.deliveries.par_sort_by_key(|delivery| (delivery.ends, delivery.at));
         records.notices.par_sort_by_key(|notice| (notice.ends, notice.at));
-        let timeline = Timeline::new(std::mem::take(&mut records.facts), names.all().count());
+        let mut timeline = Timeline::new(std::mem::take(&mut records.facts), names.all().count());
+        for sent in &records.sent {
+            let sender = &mut timeline.devices[sent.ends.0 as usize];
+            sender.last_sent = sender.last_sent.max(sent.at);
+        }
         let relays = names.all().filter(|(_, text)| text.starts_with("relay:"));
         let micros = |span: Duration| span.as_micros().min(u128::from(NEVER / 4)) as Micros;
         Self {

@@ -1,0 +1,89 @@
+//! A revocation's report never understates what a device got, and clears what it cannot have got.
+
+use foldhash::HashSet;
+
+use super::Check;
+use crate::edge::{Edge, Parcel};
+use crate::records::{Reported, ReportedShare, Subject};
+use crate::timeline::NEVER;
+use crate::{Finding, Micros};
+
+pub(super) const CHECK: Check =
+    Check { name: "reports", unit: "reported edges", each_edge, overall: |_, _| {} };
+
+/// What is queued this long after a device has left was never handed to it.
+const CLEARED_AFTER: Micros = 120_000_000;
+
+fn each_edge(edge: &Edge, finding: &mut Finding) {
+    let nothing = ReportedShare::default();
+    for report in &edge.recipient.reports {
+        let mut numbered =
+            edge.context.timeline.numbered.iter().filter(|(number, _)| *number == report.number);
+        let subjects = [Subject::Device(edge.ends.1), Subject::Edge(edge.ends)];
+        if numbered.any(|(_, named)| subjects.iter().any(|subject| named.binary_search(subject).is_ok())) {
+            finding.examined += 1;
+            let share = report.shares.get(&edge.ends.0).unwrap_or(&nothing);
+            if let Some(fault) = fault(edge, report, share) {
+                finding.violation(|| format!("{edge}: report {} {fault}", report.number));
+            }
+        }
+    }
+}
+
+fn was_handed(parcel: &&Parcel) -> bool {
+    parcel.handed_at != NEVER || parcel.is_delivered()
+}
+
+fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String> {
+    if let Some(id) = share.ids.iter().find(|id| edge.parcel(**id).is_none()) {
+        return Some(format!("names bundle {id}, which was not sent there"));
+    }
+    // Across a new grant or a restored sender, one bundle can have two places.
+    let revocations = &edge.permission.orders.revocations;
+    if !edge.sender.restores.is_empty() || revocations.iter().any(|it| edge.reopened_after(it) != NEVER) {
+        return None;
+    }
+    let count = |picked: &dyn Fn(&&Parcel) -> bool| edge.parcels.iter().filter(picked).count() as u64;
+    let (handed, unidentified) =
+        (count(&was_handed), edge.handovers.iter().filter(|it| it.id.is_none()).count());
+    let unhanded = edge.parcels.len() as u64 - handed;
+    if share.never_handed > unhanded {
+        return Some(format!("calls {} never handed, but only {unhanded} were not", share.never_handed));
+    }
+    if edge.recipient.hostile_since.is_none() && share.acknowledged > handed + unidentified as u64 {
+        return Some(format!("calls {} collected, but only {handed} were handed over", share.acknowledged));
+    }
+    if !report.vouched {
+        return None;
+    }
+
+    // A lost relay takes along what it alone had, and its word against the device's that something had expired.
+    let is_known = |parcel: &&Parcel| was_handed(parcel) && (parcel.is_accepted() || !report.in_doubt);
+    let excused = if report.in_doubt || !report.all_named { share.expired } else { 0 };
+    let (known, exposed) = (count(&is_known), share.acknowledged + share.maybe_handed + share.unknown);
+    if exposed + excused < known {
+        return Some(format!("has {exposed} as read or maybe read, but {known} were handed over"));
+    }
+    let named: HashSet<_> = share.ids.iter().collect();
+    let left_out = count(&|parcel| is_known(parcel) && !named.contains(&parcel.sent.id));
+    if report.all_named && left_out > excused {
+        return Some(format!("claims to name all, but leaves out {left_out} that were handed over"));
+    }
+    let revocations = [&edge.recipient.orders, &edge.permission.orders].map(|it| it.revoked());
+    let revoked = revocations.into_iter().min_by_key(|it| it.asked)?;
+    // Where only the edge has ended, the device may come back before a late custodian has testified.
+    let is_shut_out = revocations[0].asked == revoked.asked;
+    let left_at = edge.recipient.left_before(if is_shut_out { revoked.committed } else { report.at })?;
+    // An expired bundle may have left no time behind.
+    let cleared = count(&|parcel| {
+        parcel.sent.at > left_at + CLEARED_AFTER
+            && parcel.accepted_at < revoked.asked
+            && !edge.may_be_over(parcel.sent.expires_at, report.at)
+    });
+    (share.never_handed < cleared).then(|| {
+        format!(
+            "calls {} never handed, but {cleared} came long after the device had left",
+            share.never_handed
+        )
+    })
+}
