@@ -21,6 +21,7 @@
 //! A [`Run`] reads the events. It hands those of devices to the *crew* of *shards*, each a thread
 //! that plays many devices, and the rest to a thread for faults and one for the operator.
 
+mod cache;
 mod clock;
 mod crew;
 mod meeting;
@@ -38,6 +39,7 @@ mod shard;
 mod split;
 mod worker;
 
+pub use cache::trim_cache;
 pub use nodes::{NodeUse, Sample};
 pub use options::{Options, Share, Stage};
 pub use payload::MARKER;

@@ -16,6 +16,8 @@ use serde_json::json;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A stand-in fleet for Postern: makes workloads, plays them, and checks what happened.
 ///
 /// Exit codes: 0 done, 1 failed or a promise was broken, 2 wrong usage or bad input.
@@ -31,7 +33,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Writes a workload: harrowgate, steady, smoke or chaos.
+    /// Writes a workload: harrowgate, cold, steady, smoke or chaos.
     Generate {
         name: Recipe,
         dir: PathBuf,
@@ -43,7 +45,7 @@ enum Command {
         /// Bundles a second, in place of 5,000 times the scale.
         #[arg(long)]
         rate: Option<f64>,
-        /// The length of chaos or steady, such as 5m.
+        /// The length of chaos, steady or the reconnects of cold, such as 5m.
         #[arg(long, value_parser = parse_duration)]
         length: Option<Duration>,
     },
@@ -71,6 +73,13 @@ enum Command {
         /// A new file in the history's folder, such as history/search-node7.jsonl.
         #[arg(long)]
         into: PathBuf,
+    },
+    /// Keeps all but the newest part of a node's data out of the page cache, until it is ended.
+    TrimCache {
+        dir: PathBuf,
+        /// The share of its bytes that may stay.
+        #[arg(long, default_value_t = 0.2)]
+        share: f64,
     },
     /// Plays devices for a run, which starts it.
     #[command(hide = true)]
@@ -186,6 +195,10 @@ fn execute(command: Command) -> Result<Option<Answer>> {
             let text = format!("searched {bytes} bytes; files with plaintext: {found:?}");
             Answer { passed: found.is_empty(), text, json: json!({"bytes": bytes, "found": found}) }
         }
+        Command::TrimCache { dir, share } => loop {
+            postern_fleet::trim_cache(&dir, share)?;
+            std::thread::sleep(TRIM_INTERVAL);
+        },
         Command::Worker => return postern_fleet::serve_as_worker().map(|()| None),
     }))
 }

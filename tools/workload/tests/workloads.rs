@@ -122,7 +122,7 @@ fn smoke_has_every_operation_and_fault() {
 #[test]
 fn a_seed_fixes_the_events_even_at_the_smallest_scale() {
     let dir = tempfile::tempdir().unwrap();
-    for recipe in [Recipe::Harrowgate, Recipe::Steady, Recipe::Chaos] {
+    for recipe in [Recipe::Harrowgate, Recipe::Cold, Recipe::Steady, Recipe::Chaos] {
         let with = |seed| events(&generate(recipe, dir.path(), Size::scaled(0.001), seed).unwrap());
         assert!(with(1) == with(1) && with(1) != with(2));
     }

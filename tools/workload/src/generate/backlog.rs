@@ -5,16 +5,23 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::population::{Population, apportion, zipf_weights};
-use super::traffic::{order_bytes, payload_bytes};
+use super::traffic::order_bytes;
 use crate::Builder;
 
-/// The share of the backlog, counted by recipient, that is mission-wide orders.
-const ORDER_SHARE: f64 = 0.55;
-/// Each sender connects this often, so that no mailbox lies in one piece on a relay's disk.
-const ROUNDS: usize = 4;
-/// Bundles of one size that one event may queue.
-const BATCH_MAX: usize = 16;
 const VALID_S: u64 = 7 * 86_400;
+
+/// How a backlog comes about.
+pub(super) struct Arrival<'d> {
+    /// Each sender has this many turns, so that no mailbox lies in one piece on a relay's disk.
+    pub rounds: usize,
+    /// Bundles of one size that one event may queue.
+    pub batch_max: usize,
+    /// The share of the backlog, counted by recipient, that is mission-wide orders.
+    pub order_share: f64,
+    /// They include all leaders. Without them, anyone sends.
+    pub senders: Option<&'d [usize]>,
+    pub bytes: fn(&mut StdRng) -> u32,
+}
 
 /// Devices that together have `queued` bundles waiting.
 pub(super) struct Group<'d> {
@@ -29,28 +36,36 @@ struct Batch {
 }
 
 /// Writes the sends that give each group exactly its backlog, spread by Zipf's law.
-pub(super) fn write(work: &mut Builder, population: &Population, groups: &[Group<'_>], rng: &mut StdRng) {
+pub(super) fn write(
+    work: &mut Builder,
+    population: &Population,
+    groups: &[Group<'_>],
+    arrival: &Arrival<'_>,
+    rng: &mut StdRng,
+) {
     let mut waits = vec![false; population.len()];
     groups.iter().flat_map(|group| group.devices).for_each(|device| waits[*device] = true);
     let audience = |leader: usize| -> Vec<usize> {
         let mission = population.missions.iter().find(|members| members.start == leader);
         mission.into_iter().flat_map(Clone::clone).filter(|member| waits[*member]).collect()
     };
-    let mut rounds: Vec<Vec<(usize, Batch)>> = (0..ROUNDS).map(|_| vec![]).collect();
+    let mut rounds: Vec<Vec<(usize, Batch)>> = (0..arrival.rounds).map(|_| vec![]).collect();
     let mut plan = |from: usize, to: Option<usize>, count: usize, rng: &mut StdRng| {
-        rounds[rng.random_range(0..ROUNDS)].push((from, Batch { to, count }));
+        rounds[rng.random_range(0..arrival.rounds)].push((from, Batch { to, count }));
     };
 
-    let orders = orders_by_device(population, groups, rng);
+    let orders = orders_by_device(population, groups, arrival.order_share, rng);
     for members in population.missions.iter().filter(|members| waits[(*members).clone()].contains(&true)) {
-        batches(orders[members.start], rng, |count, rng| plan(members.start, None, count, rng));
+        batches(orders[members.start], arrival.batch_max, rng, |count, rng| {
+            plan(members.start, None, count, rng)
+        });
     }
-    let senders = senders_by_device(population);
+    let senders = senders_by_device(population, arrival.senders);
     for group in groups {
         let rest = group.queued - group.devices.iter().map(|device| orders[*device]).sum::<usize>();
         let shares = apportion(rest, &zipf_weights(group.devices.len(), 0.5, rng));
         for (to, share) in group.devices.iter().zip(shares) {
-            batches(share, rng, |count, rng| {
+            batches(share, arrival.batch_max, rng, |count, rng| {
                 let from = senders[*to].choose(rng).expect("every member hears from its leader");
                 plan(*from, Some(*to), count, rng);
             });
@@ -64,7 +79,7 @@ pub(super) fn write(work: &mut Builder, population: &Population, groups: &[Group
         round.sort_by_key(|(from, _)| turn[*from]);
         for (from, Batch { to, count }) in round {
             let (to, bytes) = match to {
-                Some(to) => (vec![to], payload_bytes(rng)),
+                Some(to) => (vec![to], (arrival.bytes)(rng)),
                 None => (audience(from), order_bytes(rng)),
             };
             work.send_valid_for(population.name(from), &population.names(&to), bytes, count as u32, VALID_S);
@@ -73,30 +88,35 @@ pub(super) fn write(work: &mut Builder, population: &Population, groups: &[Group
 }
 
 /// How many orders each device's mission has sent. No group gets more than its share of them.
-fn orders_by_device(population: &Population, groups: &[Group<'_>], rng: &mut StdRng) -> Vec<usize> {
+fn orders_by_device(
+    population: &Population,
+    groups: &[Group<'_>],
+    order_share: f64,
+    rng: &mut StdRng,
+) -> Vec<usize> {
     let mut weights = vec![0.0; population.len()];
     for (members, weight) in population.missions.iter().zip(zipf_weights(population.missions.len(), 0.3, rng))
     {
         weights[members.clone()].fill(weight);
     }
     let factor = |group: &Group<'_>| {
-        ORDER_SHARE * group.queued as f64 / group.devices.iter().map(|device| weights[*device]).sum::<f64>()
+        order_share * group.queued as f64 / group.devices.iter().map(|device| weights[*device]).sum::<f64>()
     };
     let factor = groups.iter().map(factor).fold(f64::INFINITY, f64::min);
     weights.iter().map(|weight| (weight * factor) as usize).collect()
 }
 
-fn senders_by_device(population: &Population) -> Vec<Vec<usize>> {
+fn senders_by_device(population: &Population, only: Option<&[usize]>) -> Vec<Vec<usize>> {
     let mut senders = vec![vec![]; population.len()];
-    for (from, recipients) in population.recipients.iter().enumerate() {
-        recipients.iter().for_each(|to| senders[*to].push(from));
+    for from in only.map_or_else(|| (0..population.len()).collect(), <[usize]>::to_vec) {
+        population.recipients[from].iter().for_each(|to| senders[*to].push(from));
     }
     senders
 }
 
-fn batches(mut total: usize, rng: &mut StdRng, mut each: impl FnMut(usize, &mut StdRng)) {
+fn batches(mut total: usize, batch_max: usize, rng: &mut StdRng, mut each: impl FnMut(usize, &mut StdRng)) {
     while total > 0 {
-        let count = rng.random_range(1..=BATCH_MAX).min(total);
+        let count = rng.random_range(1..=batch_max).min(total);
         each(count, rng);
         total -= count;
     }

@@ -6,15 +6,17 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::Size;
-use super::backlog::{self, Group};
+use super::backlog::{self, Arrival, Group};
 use super::population::Population;
-use super::traffic::{Script, Traffic};
+use super::traffic::{Script, Traffic, payload_bytes};
 use crate::FaultAction::{CutAuthority, Heal, Kill, Rollback, Snapshot, Start};
 use crate::{Builder, HostileMode, Layout, Workload, WorkloadError};
 
 const MINUTE_MS: u64 = 60_000;
 /// The authority replaces a relay a minute after its death, so the incident starts just after that.
 const LEAD_IN_MS: u64 = 66_000;
+/// A fifth of the reconnects come this soon.
+const RUSH_MS: u64 = 6_000;
 const REVOCATION_AT: u64 = 10_000;
 
 /// What each device does in the story.
@@ -44,7 +46,9 @@ pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, Workl
         Group { devices: &cast.retired, queued: purged },
         Group { devices: &cast.away, queued: size.of(20_000_000) - 2 * purged },
     ];
-    backlog::write(work.untimed_phase("fill"), &population, &groups, rng);
+    let arrival =
+        Arrival { rounds: 4, batch_max: 16, order_share: 0.55, senders: None, bytes: payload_bytes };
+    backlog::write(work.untimed_phase("fill"), &population, &groups, &arrival, rng);
     work.await_repair(600);
 
     work.phase("connect");
@@ -98,7 +102,7 @@ fn incident<'a>(
     script.at(25_000, |work| work.fault(Rollback, "relay:north:3").fault(Start, "relay:north:3"));
 
     // Thieves: some are at work before the revocation, and the rest try once it is surely committed.
-    let hostile = (stolen.len() / 100).max(1);
+    let hostile = (stolen.len() / 20).max(1);
     let (greedy, rest) = stolen.split_at(hostile);
     let (stalling, rest) = rest.split_at(hostile);
     script.at(REVOCATION_AT - 3_000, move |work| {
@@ -115,9 +119,10 @@ fn incident<'a>(
         script.at(rng.random_range(REVOCATION_AT + 12_000..MINUTE_MS), move |work| work.online(&name));
     }
 
-    for device in returning {
+    for (turn, device) in returning.iter().enumerate() {
         let name = [population.name(*device)];
-        script.at(5_000 + rng.random_range(0..MINUTE_MS), move |work| work.online(&name));
+        let within = if turn % 5 == 0 { 0..RUSH_MS } else { RUSH_MS..MINUTE_MS };
+        script.at(5_000 + rng.random_range(within), move |work| work.online(&name));
     }
     script
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod chaos;
+mod cold;
 mod harrowgate;
 mod population;
 mod smoke;
@@ -18,6 +19,8 @@ use crate::{Workload, WorkloadError};
 pub enum Recipe {
     /// The full incident: a mass revocation, a reconnect storm and relay failures at once.
     Harrowgate,
+    /// A backlog that arrived a bundle at a time is collected beside live traffic.
+    Cold,
     /// Live traffic alone, with a small revocation now and then.
     Steady,
     /// Every operation and fault once, on a handful of devices. It has one size.
@@ -32,7 +35,7 @@ pub struct Size {
     pub scale: f64,
     /// Bundles a second, in place of the scaled rate.
     pub rate: Option<f64>,
-    /// The length of `chaos` or `steady`, in place of their own.
+    /// The length of `chaos`, `steady` or the reconnects of `cold`, in place of their own.
     pub length: Option<Duration>,
 }
 
@@ -48,6 +51,7 @@ pub fn generate(recipe: Recipe, dir: &Path, size: Size, seed: u64) -> Result<Wor
     }
     match recipe {
         Recipe::Harrowgate => harrowgate::write(dir, size, seed),
+        Recipe::Cold => cold::write(dir, size, seed),
         Recipe::Steady => steady::write(dir, size, seed),
         Recipe::Smoke => smoke::write(dir, seed),
         Recipe::Chaos => chaos::write(dir, size, seed),
@@ -74,10 +78,11 @@ impl FromStr for Recipe {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         match name {
             "harrowgate" => Ok(Self::Harrowgate),
+            "cold" => Ok(Self::Cold),
             "steady" => Ok(Self::Steady),
             "smoke" => Ok(Self::Smoke),
             "chaos" => Ok(Self::Chaos),
-            _ => Err("the workloads are harrowgate, steady, smoke and chaos"),
+            _ => Err("the workloads are harrowgate, cold, steady, smoke and chaos"),
         }
     }
 }
