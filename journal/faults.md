@@ -12,11 +12,16 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| B1 | Strangers kept their links, and the leader their greetings, for ever | `strangers_that_greet_and_fall_silent_are_few_and_soon_gone`; `net`'s `links` tests | Only `Network::trust` lifts the deadline, and all strangers share one budget. See [strangers](strangers.md) |
+| B4 | An endless header grew a node, and an unfinished POST blocked scrapes | `an_endless_header_or_an_unfinished_post_holds_up_no_scrape` | One bounded server, `crates/http`, for metrics and the console |
+| B5 | A silent IPv6 address hid a working IPv4 one, with nothing in the log | `a_name_with_a_silent_ipv6_address_is_reached` (root), `a_relay_says_when_its_dials_keep_failing` | Addresses race as in RFC 8305; named nodes listen on `[::]`; failing dials are logged |
+| B6 | The unit hid the boot id, silently; one user for both units; an invite on a `sudo` line | `hosts::` | No `ProcSubset` for the authority, and an error without a boot id; a user for each unit; `--invite -` |
 
 ## C. Losses and wrong answers
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| C11 | Authority nodes confirmed changes into a deleted log | `vanishing_data::` | The writer checks its files around each write, and writes them again from memory. See [vanishing data](vanishing-data.md) |
 
 ## D. Overload and failures that cost minutes
 
