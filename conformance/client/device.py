@@ -108,7 +108,7 @@ class Device:
 
     def _ask(self, link: Link) -> None:
         self._request, self._asked_at = self._request + 1, now()
-        link.send(pb.FromDevice(collect=pb.Collect(request=self._request)))
+        link.send(pb.FromDevice(collect=pb.Collect(request=self._request, envelope_version=2)))
 
     def _take(self, link: Link, frame: pb.ToDevice) -> None:
         self.recorder.note_handed(self.identity, link, frame)

@@ -126,6 +126,9 @@ class Envelope:
     def decode(cls, data: bytes) -> Self:
         header = Header.decode(data)
         rest = data[len(header.encode()) :]
+        if header.queued_after is None and len(rest) % 2 and rest[-1] == 1:
+            # The mark of version 1 matters only to a recipient that can be restored.
+            rest = rest[:-1]
         if len(rest) - 64 not in (32, 80):
             raise Invalid(f"an envelope of {len(data)} bytes")
         return cls(header, rest[:64], rest[64:])
@@ -158,10 +161,11 @@ class Receipt:
     grant: bytes
     position: Position
     serial: int
+    expires_at: int
     skips: tuple[Skip, ...] = ()
 
     def sign(self, network: Network, key: Ed25519PrivateKey) -> bytes:
-        content = b"\1" + self.grant + self.position.encode() + self.serial.to_bytes(6)
+        content = b"\2" + self.grant + self.position.encode() + self.serial.to_bytes(6) + self.expires_at.to_bytes(6)
         content += b"".join(skip.start.to_bytes(6) + skip.end.to_bytes(6) + bytes([skip.reason]) for skip in self.skips)
         return content + network.sign(key, "receipt", content)
 
@@ -172,9 +176,11 @@ class Receipt:
     @classmethod
     def open(cls, network: Network, key: bytes, data: bytes) -> Self:
         content, signature = data[:-64], data[-64:]
-        if len(content) < 51 or (len(content) - 51) % 13 or content[0] != 1:
+        skips_at = {b"\1": 51, b"\2": 57}.get(data[:1])
+        if not skips_at or len(content) < skips_at or (len(content) - skips_at) % 13:
             raise Invalid("a malformed receipt")
         network.verify(key, "receipt", content, signature)
-        rows = (content[at : at + 13] for at in range(51, len(content), 13))
+        rows = (content[at : at + 13] for at in range(skips_at, len(content), 13))
         skips = tuple(Skip(int.from_bytes(row[:6]), int.from_bytes(row[6:12]), row[12]) for row in rows)
-        return cls(cls.grant_of(data), Position.decode(content[17:45]), int.from_bytes(content[45:51]), skips)
+        serial, expires_at = int.from_bytes(content[45:51]), int.from_bytes(content[51:skips_at])
+        return cls(cls.grant_of(data), Position.decode(content[17:45]), serial, expires_at, skips)

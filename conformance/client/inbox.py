@@ -1,6 +1,6 @@
 """Receiving: the judge of order, duplicates and expiry, and the signer of receipts."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import device_pb2 as pb
@@ -25,7 +25,7 @@ from .formats import (
 from .identity import Identity
 from .recorder import Recorder
 
-RUNS_SIGNED = 8
+RECEIPT_VALIDITY_MAX_MS = (30 * 24 + 25) * 3_600_000
 
 
 class Bundle(NamedTuple):
@@ -39,7 +39,8 @@ class Edge:
     sender: str
     tips: dict[int, Position] = field(default_factory=dict)
     skips: dict[int, list[Skip]] = field(default_factory=dict)
-    to_acknowledge: set[int] = field(default_factory=set)
+    # The latest parcel of each run that awaits a receipt.
+    to_acknowledge: dict[int, Header] = field(default_factory=dict)
     # The furthest parcel that was dropped for want of its predecessor.
     gap: Position | None = None
     # How far the expired prefixes go that the application has heard of. Their runs may be unknown.
@@ -77,7 +78,6 @@ class Edge:
     def take(self, position: Position) -> None:
         self.skips_of(position)
         self.tips[position.run] = position
-        self.to_acknowledge.add(position.run)
         if self.gap and self.reached(self.gap.run) >= self.gap.seq:
             self.gap = None
 
@@ -107,7 +107,7 @@ class Inbox:
         edge = self.edges.setdefault(header.grant, Edge(me.name_of(grant.sender)))
         edge.download = None
         if edge.reached(position.run) >= position.seq:
-            edge.to_acknowledge.add(position.run)
+            edge.to_acknowledge[position.run] = header
             return
         if edge.reached(position.previous_run) < position.seq - 1:
             if header.horizon >= me.clock.for_expiry():
@@ -147,6 +147,7 @@ class Inbox:
             self._skip(edge, header, UNOPENABLE)
             return
         edge.take(header.position)
+        edge.to_acknowledge[header.position.run] = header
         if (edge.sender, header.bundle) not in self._had:
             self._had.add((edge.sender, header.bundle))
             self.bundles.append(Bundle(header.bundle.hex(), edge.sender, payload))
@@ -171,6 +172,7 @@ class Inbox:
         position = header.position
         edge.add_skip(position, Skip(position.seq, position.seq, reason))
         edge.take(position)
+        edge.to_acknowledge[position.run] = header
         if reason != EXPIRED or not edge.had_notice(position.seq, max(header.horizon, header.expires_at)):
             why = "expired" if reason == EXPIRED else "unopenable"
             self._tell("skipped", edge, count=1, reason=why, ids=[header.bundle.hex()])
@@ -187,14 +189,14 @@ class Inbox:
         return sorted(grants)
 
     def sign_receipts(self) -> list[bytes]:
-        receipts = []
+        receipts, longest = [], self.identity.clock.for_expiry() + RECEIPT_VALIDITY_MAX_MS
         for grant, edge in self.edges.items():
-            tips = sorted(edge.tips.values(), key=lambda tip: tip.seq) if edge.to_acknowledge else []
-            for tip in (tip for tip in tips if tip.run in edge.to_acknowledge or tip in tips[-RUNS_SIGNED:]):
+            for run, header in edge.to_acknowledge.items():
                 self.serial += 1
-                receipt = Receipt(
-                    grant, tip, self.serial, tuple(skip for skip in edge.skips[tip.run] if skip.end <= tip.seq)
-                )
+                tip = replace(header.position, seq=edge.reached(run))
+                expires_at = min(max(header.expires_at, header.horizon), longest) if tip == header.position else longest
+                skips = (Skip(start, min(end, tip.seq), why) for start, end, why in edge.skips[run] if start <= tip.seq)
+                receipt = Receipt(grant, tip, self.serial, expires_at, tuple(skips))
                 receipts.append(receipt.sign(self.identity.network, self.identity.signing_key))
             edge.to_acknowledge.clear()
         return receipts

@@ -132,7 +132,7 @@ def test_nobody_but_the_recipient_can_acknowledge(cluster, add):
     ((grant, edge),) = sender.outbox.edges.items()
     for forger in (sender, outsider):
         me = forger.identity
-        receipt = Receipt(grant, Position(edge.run, 1, 1, 0), serial=1).sign(me.network, me.signing_key)
+        receipt = Receipt(grant, Position(edge.run, 1, 1, 0), serial=1, expires_at=0).sign(me.network, me.signing_key)
         for address in cluster.relays:
             for bad in (receipt, receipt[:50], b""):
                 with Thief(forger, cluster.relays).raw_link(address) as link:

@@ -135,6 +135,7 @@ impl Relay {
                 match reader {
                     Reader::Session(link) => self.sessions.record_arrived(link, token, &record),
                     Reader::Merges(link) => self.merge_record_arrived(net, link, token, &record),
+                    Reader::Sender(route) => self.owed_receipt_arrived(net, route, token, &record),
                     Reader::Expiry => self.expiry.arrived(&mut self.custody, token, &record),
                 }
             }

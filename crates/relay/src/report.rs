@@ -28,7 +28,7 @@ impl Relay {
             boot: self.boot.to_bytes(),
             placement_epoch: self.layout.epoch,
             checkpoint_age_ms: self.gate.lease().map(|lease| lease.age(now).as_millis() as u64),
-            bundles: shelves.values().map(|shelf| shelf.bundles).sum(),
+            bundles: shelves.values().map(|shelf| shelf.bundles - shelf.leftovers).sum(),
             bundle_bytes: shelves.values().map(|shelf| shelf.bytes).sum(),
             disk_bytes: self.custody.store.disk_bytes(),
             disk_full: self.custody.store.room() == Room::Full,
@@ -51,7 +51,8 @@ impl Relay {
     fn partition_report(&self, partition: Partition) -> pb::PartitionReport {
         let mut report = pb::PartitionReport { partition, ..Default::default() };
         if let Some(shelf) = self.custody.directory.shelves.get(&partition) {
-            (report.bundles, report.bundle_bytes, report.taken) = (shelf.bundles, shelf.bytes, shelf.taken);
+            (report.bundles, report.bundle_bytes, report.taken) =
+                (shelf.bundles - shelf.leftovers, shelf.bytes, shelf.taken);
         }
         if let Some(share) = self.shares.get(partition) {
             report.whole = share.is_whole();
@@ -71,14 +72,15 @@ impl Relay {
         let unexpired = Stamp { expires_at: Time(u64::MAX), received_at: Time(u64::MAX) };
         let blocked = match self.gate.check(self.now, &edge.terms, unexpired) {
             Verdict::Wait(reason) | Verdict::Refuse(reason) => reason,
+            _ if self.sessions.needs_update(edge.terms.recipient, grant) => Reason::UpdateNeeded,
             Verdict::Release(_) | Verdict::Notice(_) => Reason::Unspecified,
         };
         Some(pb::EdgeReport {
             grant: grant.to_bytes(),
-            bundles: queue.bundles,
+            bundles: queue.bundles - queue.leftovers,
             bundle_bytes: queue.bytes,
             held_through: queue.held_through(),
-            acknowledged_through: queue.receipts.iter().map(|held| held.place.seq).max().unwrap_or(0),
+            acknowledged_through: queue.receipts.highest_seq(),
             handed_through: queue.handed_through,
             unknown_through: queue.unknown_through,
             blocked: blocked.into(),

@@ -5,22 +5,27 @@
 //!
 //! Only this file knows that there are two versions. Version 1 is read, for what 0.1.0 sealed.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::limits::CHUNK_BYTES;
 use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array};
 use crate::signed::signing_input;
-use crate::{BundleId, GrantId, Hash, NetworkId, Place, PublicKey, SigningKey, Time, WireError};
+use crate::{BundleId, GrantId, Hash, NetworkId, Place, PublicKey, SigningKey, Time, WireError, pb};
 
 /// Ed25519, SHA-256, AES-256-GCM, and HPKE with X25519, HKDF-SHA256 and AES-256-GCM.
 pub const SUITE: u8 = 1;
+pub const ENVELOPE_VERSION: u8 = 2;
 const HEADER_BYTES_V1: usize = 4 + 16 + PLACE_BYTES + 2 * UINT48_BYTES + 4 + 32;
 pub const HEADER_BYTES_MAX: usize = HEADER_BYTES_V1 + UINT48_BYTES;
 pub const WRAPPED_KEY_BYTES: usize = 80;
 const SIGNATURE_BYTES: usize = 64;
 const KEY_HASH_BYTES: usize = 32;
-/// A version 1 envelope may end in this unsigned byte, which no longer means anything.
+/// A version 1 envelope may end in this unsigned byte, which makes its length odd.
 const MARK_V1: u8 = 1;
+/// A sender that can place the moment of queueing within this span knows it closely.
+const CLOSE_SPAN: Duration = Duration::from_secs(2);
 
 /// How many chunks a sealed body of this length has.
 pub fn chunk_count(body_bytes: u32) -> u32 {
@@ -40,7 +45,8 @@ pub struct Header {
     pub horizon: Time,
     pub body_bytes: u32,
     pub body_hash: Hash,
-    /// An authority time that had certainly passed when the bundle was queued. `None` in version 1.
+    /// An authority time that had certainly passed when the bundle was queued, from [`Self::queued_between`].
+    /// `None` in version 1.
     pub queued_after: Option<Time>,
 }
 
@@ -49,8 +55,19 @@ impl Header {
         BundleId(self.body_hash.first_half())
     }
 
-    fn version(&self) -> u8 {
-        if self.queued_after.is_some() { 2 } else { 1 }
+    /// The value of `queued_after` for a bundle that was queued between these times. It is odd if they are close.
+    pub fn queued_between(earliest: Time, latest: Time) -> Time {
+        let is_close = latest - earliest <= CLOSE_SPAN;
+        Time(earliest.0.saturating_sub(u64::from((earliest.0 % 2 == 1) != is_close)))
+    }
+
+    /// When the bundle was queued, if its sender knew that closely.
+    pub fn queued_at(&self) -> Option<Time> {
+        self.queued_after.filter(|time| time.0 % 2 == 1)
+    }
+
+    pub fn version(&self) -> u8 {
+        if self.queued_after.is_some() { ENVELOPE_VERSION } else { 1 }
     }
 
     fn encoded_bytes(&self) -> usize {
@@ -76,7 +93,7 @@ impl Header {
     pub fn parse(mut from: &[u8]) -> Result<Self, WireError> {
         let length = match from.first() {
             None | Some(1) => HEADER_BYTES_V1,
-            Some(2) => HEADER_BYTES_MAX,
+            Some(&ENVELOPE_VERSION) => HEADER_BYTES_MAX,
             Some(&version) => return Err(WireError::UnknownVersion { what: "envelope", version }),
         };
         if from.len() < length {
@@ -118,14 +135,10 @@ impl Envelope {
     }
 
     /// Checks the form, not the signature.
-    pub fn parse(mut bytes: Bytes) -> Result<Self, WireError> {
-        let header = Header::parse(&bytes)?;
-        if header.version() == 1 && bytes.len() % 2 == 1 && bytes.ends_with(&[MARK_V1]) {
-            bytes.truncate(bytes.len() - 1);
-        }
-        let envelope = Self { header, bytes };
-        match envelope.bytes.len().checked_sub(envelope.tail_at()) {
-            Some(WRAPPED_KEY_BYTES | KEY_HASH_BYTES) => Ok(envelope),
+    pub fn parse(bytes: Bytes) -> Result<Self, WireError> {
+        let envelope = Self { header: Header::parse(&bytes)?, bytes };
+        match (envelope.bytes.len() > envelope.tail_at()).then(|| (envelope.tail().len(), envelope.mark())) {
+            Some((WRAPPED_KEY_BYTES | KEY_HASH_BYTES, [] | [MARK_V1])) => Ok(envelope),
             _ => Err(WireError::Malformed("envelope")),
         }
     }
@@ -147,8 +160,13 @@ impl Envelope {
     pub fn shrunk(&self) -> Self {
         Self {
             header: self.header,
-            bytes: [&self.bytes[..self.tail_at()], &self.key_hash().0].concat().into(),
+            bytes: [&self.bytes[..self.tail_at()], &self.key_hash().0, self.mark()].concat().into(),
         }
+    }
+
+    /// Whether a sender of release 0.1.0 had seen the predecessor accepted when it submitted this.
+    pub fn is_marked(&self) -> bool {
+        !self.mark().is_empty()
     }
 
     pub fn is_signed_by(&self, network: NetworkId, sender: &PublicKey) -> bool {
@@ -162,11 +180,23 @@ impl Envelope {
 
     /// The wrapped key, or its hash.
     fn tail(&self) -> &[u8] {
-        &self.bytes[self.tail_at()..]
+        &self.bytes[self.tail_at()..self.bytes.len() - self.mark().len()]
+    }
+
+    fn mark(&self) -> &[u8] {
+        let is_marked = self.header.version() == 1 && self.bytes.len() % 2 == 1;
+        &self.bytes[self.bytes.len() - usize::from(is_marked)..]
     }
 
     fn key_hash(&self) -> Hash {
         let tail = self.tail();
         Hash::parse(tail).unwrap_or_else(|_| Hash::of(&[tail]))
+    }
+}
+
+impl pb::Collect {
+    /// From a device that reads every version, and has no part of any body.
+    pub fn new(request: u64) -> Self {
+        Self { request, partials: Vec::new(), envelope_version: ENVELOPE_VERSION.into() }
     }
 }

@@ -24,7 +24,9 @@ pub mod pb {
 }
 
 pub use entropy::Entropy;
-pub use envelope::{Envelope, HEADER_BYTES_MAX, Header, SUITE, WRAPPED_KEY_BYTES, chunk_count};
+pub use envelope::{
+    ENVELOPE_VERSION, Envelope, HEADER_BYTES_MAX, Header, SUITE, WRAPPED_KEY_BYTES, chunk_count,
+};
 pub use error::WireError;
 pub use ids::{
     BootId, BundleId, DeviceId, GrantId, Hash, IdMap, IdSet, NetworkId, Nonce, OperatorId, Partition,

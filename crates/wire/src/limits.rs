@@ -45,8 +45,12 @@ pub const EDGE_QUEUE_RUNS_MAX: usize = 65_536;
 /// Chunks that one sender may have at a relay with no envelope that names them.
 pub const LOOSE_UPLOAD_BYTES_MAX: u64 = 256 << 20;
 pub const LOOSE_UPLOAD_TIME_MAX: Duration = Duration::from_secs(3600);
-/// Receipts that a relay keeps for one edge, each for another run.
-pub const EDGE_RECEIPTS_MAX: usize = 8;
+/// Receipts that a relay keeps for one recipient: one run a second, for the longest validity.
+pub const RECIPIENT_RECEIPTS_MAX: usize = VALIDITY_MAX.as_secs() as usize;
+/// Any edge may have this many, so that no sender can use up the quota of the others.
+pub const EDGE_RECEIPTS_ASSURED: usize = 1_024;
+/// No bundle that has been accepted is valid for longer than this from now.
+pub const RECEIPT_VALIDITY_MAX: Duration = VALIDITY_MAX.saturating_add(VALIDITY_CLOCK_SLACK);
 pub const RECEIPT_SKIPS_MAX: usize = 64;
 
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);

@@ -66,7 +66,7 @@ impl fmt::Display for Reason {
             Self::TimeUncertain => "the relay cannot tell yet whether a bundle has expired",
             Self::AuthorityUnreachable => "the relay cannot reach the authority",
             Self::Superseded => "another connection of this device is collecting",
-            Self::PredecessorMissing => "the relay lacks the bundle before this one",
+            Self::UpdateNeeded => "the recipient's application must be updated to read what waits for it",
         })
     }
 }

@@ -5,10 +5,10 @@ use bytes::{Buf, BufMut, Bytes};
 use crate::limits::RECEIPT_SKIPS_MAX;
 use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array};
 use crate::signed::signing_input;
-use crate::{GrantId, NetworkId, Place, PublicKey, SigningKey, WireError};
+use crate::{GrantId, NetworkId, Place, PublicKey, SigningKey, Time, WireError};
 
-const VERSION: u8 = 1;
-const FIXED_BYTES: usize = 1 + 16 + PLACE_BYTES + UINT48_BYTES;
+const FIXED_BYTES_V1: usize = 1 + 16 + PLACE_BYTES + UINT48_BYTES;
+const FIXED_BYTES: usize = FIXED_BYTES_V1 + UINT48_BYTES;
 const SKIP_BYTES: usize = 2 * UINT48_BYTES + 1;
 const SIGNATURE_BYTES: usize = 64;
 
@@ -19,6 +19,9 @@ pub struct Receipt {
     pub place: Place,
     /// Rises with each receipt that the device signs, over all its edges.
     pub serial: u64,
+    /// By then this position and all its ancestors have expired, and nobody needs proof of them.
+    /// `None` in version 1.
+    pub expires_at: Option<Time>,
     /// The ancestors that the application did not get. It got all others.
     pub skips: Vec<Skip>,
 }
@@ -43,10 +46,13 @@ pub enum SkipReason {
 impl Receipt {
     pub fn sign(&self, network: NetworkId, recipient: &SigningKey) -> Bytes {
         let mut bytes = Vec::with_capacity(FIXED_BYTES + self.skips.len() * SKIP_BYTES + SIGNATURE_BYTES);
-        bytes.put_u8(VERSION);
+        bytes.put_u8(if self.expires_at.is_some() { 2 } else { 1 });
         bytes.put_slice(&self.grant.0);
         self.place.write(&mut bytes);
         bytes.put_uint(self.serial, UINT48_BYTES);
+        if let Some(expires_at) = self.expires_at {
+            bytes.put_uint(expires_at.0, UINT48_BYTES);
+        }
         for skip in &self.skips {
             bytes.put_uint(skip.from, UINT48_BYTES);
             bytes.put_uint(skip.to, UINT48_BYTES);
@@ -59,20 +65,24 @@ impl Receipt {
 
     /// Checks the form, not the signature.
     pub fn parse(mut from: &[u8]) -> Result<Self, WireError> {
-        let skips = match from.len().checked_sub(FIXED_BYTES + SIGNATURE_BYTES) {
+        let version = from.first().copied().unwrap_or(1);
+        let fixed_bytes = match version {
+            1 => FIXED_BYTES_V1,
+            2 => FIXED_BYTES,
+            _ => return Err(WireError::UnknownVersion { what: "receipt", version }),
+        };
+        let skips = match from.len().checked_sub(fixed_bytes + SIGNATURE_BYTES) {
             Some(rest) if rest % SKIP_BYTES == 0 && rest / SKIP_BYTES <= RECEIPT_SKIPS_MAX => {
                 rest / SKIP_BYTES
             }
             _ => return Err(WireError::Malformed("receipt")),
         };
-        let version = from.get_u8();
-        if version != VERSION {
-            return Err(WireError::UnknownVersion { what: "receipt", version });
-        }
+        from.advance(1);
         Ok(Self {
             grant: GrantId(read_array(&mut from)),
             place: Place::read(&mut from)?,
             serial: from.get_uint(UINT48_BYTES),
+            expires_at: (version > 1).then(|| Time(from.get_uint(UINT48_BYTES))),
             skips: (0..skips).map(|_| Skip::read(&mut from)).collect(),
         })
     }

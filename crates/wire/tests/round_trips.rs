@@ -44,7 +44,9 @@ fn an_envelope_verifies_whole_and_shrunk_for_its_sender_and_network_only() {
         assert!(Envelope::parse([&whole.bytes()[..], &[2]].concat().into()).is_err());
         for (form, wrapped) in [(whole.shrunk(), None), (whole, Some(&wrapped))] {
             let marked = Envelope::parse([&form.bytes()[..], &[1]].concat().into());
-            assert_eq!(marked.ok(), header.queued_after.is_none().then(|| form.clone()));
+            let is_sound = |it: Envelope| it.shrunk().is_marked() && it.is_signed_by(network, &key.public());
+            assert_eq!(marked.is_ok_and(is_sound), header.version() == 1);
+            assert!(!form.is_marked());
             let parsed = Envelope::parse(form.bytes().clone()).unwrap();
             assert_eq!((parsed.header(), parsed.wrapped_key()), (&header, wrapped));
             assert!(parsed.is_signed_by(network, &key.public()));
@@ -65,8 +67,14 @@ fn a_receipt_holds_skips_up_to_the_limit() {
             Skip { from, to, reason }
         });
         let skips = skips.collect();
-        let receipt =
-            Receipt { grant: GrantId(dice.bytes()), place: place(dice), serial: uint48(dice), skips };
+        let expires_at = (count % 2 == 0).then(|| Time(uint48(dice)));
+        let receipt = Receipt {
+            grant: GrantId(dice.bytes()),
+            place: place(dice),
+            serial: uint48(dice),
+            expires_at,
+            skips,
+        };
         let bytes = receipt.sign(network, &key);
         let read = Receipt::verify(&bytes, network, &key.public()).ok();
         assert_eq!(read, (count <= RECEIPT_SKIPS_MAX).then_some(receipt));

@@ -36,7 +36,8 @@ pub(crate) mod envelope {
         assert!(data.starts_with(&header.encode()), "a header has one encoding");
         assert!(header.place.predecessor().is_none_or(|(run, seq)| run != 0 && seq < header.place.seq));
         assert_eq!(Envelope::parse(envelope.shrunk().bytes().clone()), Ok(envelope.shrunk()));
-        let is_sample = samples().iter().any(|each| each == envelope.bytes());
+        let signed = &data[..data.len() - usize::from(envelope.is_marked())];
+        let is_sample = samples().iter().any(|each| each == signed);
         assert_eq!(envelope.is_signed_by(NETWORK, &KEY.public()), is_sample);
         true
     }
@@ -49,8 +50,15 @@ pub(crate) mod receipt {
 
     pub(crate) fn samples() -> Vec<Vec<u8>> {
         let skip = Skip { from: 2, to: 4, reason: SkipReason::Expired };
-        let receipt = |skips| Receipt { grant: GrantId([3; 16]), place: PLACE, serial: 8, skips };
-        [vec![], vec![skip; 3]].map(|skips| receipt(skips).sign(NETWORK, &KEY).to_vec()).into()
+        let receipt = |(expires_at, skips)| Receipt {
+            grant: GrantId([3; 16]),
+            place: PLACE,
+            serial: 8,
+            expires_at,
+            skips,
+        };
+        let forms = [(None, vec![skip]), (Some(Time(9)), vec![]), (Some(Time(9)), vec![skip; 3])];
+        forms.map(|form| receipt(form).sign(NETWORK, &KEY).to_vec()).into()
     }
 
     pub(crate) fn check(data: &[u8]) -> bool {

@@ -4,8 +4,8 @@
 //! position outside them for delivered.
 
 use bytes::Bytes;
-use postern_wire::limits::RECEIPT_SKIPS_MAX;
-use postern_wire::{self as wire, GrantId, Place, Receipt, SkipReason};
+use postern_wire::limits::{RECEIPT_SKIPS_MAX, RECEIPT_VALIDITY_MAX};
+use postern_wire::{self as wire, GrantId, Header, Place, Receipt, SkipReason};
 
 use crate::Result;
 use crate::book::Book;
@@ -20,6 +20,11 @@ impl Book {
         } else {
             Ok(self.run(grant, run)?.map_or(0, |run| run.tip.seq))
         }
+    }
+
+    pub(super) fn has_predecessor(&mut self, grant: GrantId, place: Place) -> Result<bool> {
+        let (run, seq) = place.predecessor().unwrap_or_default();
+        Ok(seq <= self.through(grant, run)?)
     }
 
     /// Takes a position whose predecessor is on record.
@@ -53,14 +58,23 @@ impl Book {
         Ok(place.seq - known)
     }
 
-    /// Signs for the position that the run of `place` has reached.
-    pub(super) fn sign_receipt(&mut self, grant: GrantId, place: Place) -> Result<Bytes> {
+    /// Signs for the position that the run of `header` has reached.
+    pub(super) fn sign_receipt(&mut self, header: &Header) -> Result<Bytes> {
+        let Header { grant, place, .. } = *header;
         let run = self.run(grant, place.run)?.unwrap_or_else(|| Run::unknown_through(place.seq));
         self.cache.counters.receipts += 1;
+        let longest = self.clock.latest(self.now) + RECEIPT_VALIDITY_MAX;
+        // A duplicate does not show how long the positions after it are valid.
+        let expires_at = if run.tip.seq > place.seq {
+            longest
+        } else {
+            longest.min(header.expires_at.max(header.horizon))
+        };
         let receipt = Receipt {
             grant,
             place: Place { seq: run.tip.seq, ..place },
             serial: self.cache.counters.receipts,
+            expires_at: Some(expires_at),
             skips: run.skips.iter().map(|skip| skip.0).collect(),
         };
         Ok(receipt.sign(self.network(), &self.signing))

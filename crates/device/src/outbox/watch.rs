@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::EDGE_RECEIPTS_MAX;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, GrantId, Receipt, pb};
 
@@ -16,6 +15,8 @@ use crate::records::Sending;
 /// Edges watched in the first flight, so that a reconnect with nothing new stays small.
 const FIRST_RATION: usize = 16;
 const RATION: usize = 512;
+/// The next Watch brings any others again.
+const EARLY_RUNS_MAX: usize = 8;
 /// The rest follow if the link lasts this long, or as soon as a receipt brings news.
 const REST_AFTER: Duration = Duration::from_secs(1);
 /// A Watch has no answer and can be lost between relays, so it is repeated while receipts are owed.
@@ -84,7 +85,7 @@ impl Watcher {
                 early.retain(|(kept, _)| {
                     kept.place.run != receipt.place.run || kept.place.seq > receipt.place.seq
                 });
-                early.truncate(EDGE_RECEIPTS_MAX);
+                early.truncate(EARLY_RUNS_MAX - 1);
                 early.insert(0, (receipt, Bytes::copy_from_slice(signed)));
             }
         }

@@ -156,6 +156,7 @@ fn garbage_on_any_port_costs_only_its_connection() {
                 0 => Request::Submit(pb::Submit { envelopes, body, repeat: false }),
                 1 => Request::Upload(pb::Upload { bundle, index, data: junk, grants: vec![grant] }),
                 2 => Request::Collect(pb::Collect {
+                    envelope_version: 2,
                     request: u64::MAX,
                     partials: vec![pb::Partial { bundle, chunks: index }],
                 }),

@@ -60,7 +60,7 @@ impl Thief {
 
         let mut tls = Identity::new(device.signing_key()).client(Service::Device).unwrap();
         let hello = pb::Hello { card: device.card().cloned(), ..Default::default() };
-        for kind in [Kind::Hello(hello), Kind::Collect(pb::Collect { request: 1, partials: Vec::new() })] {
+        for kind in [Kind::Hello(hello), Kind::Collect(pb::Collect::new(1))] {
             let frame = pb::FromDevice { kind: Some(kind) }.encode_to_vec();
             tls.writer().write_all(&[&(frame.len() as u32).to_be_bytes()[..], &frame].concat()).unwrap();
         }

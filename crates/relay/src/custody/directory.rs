@@ -34,6 +34,8 @@ pub(crate) struct Device {
     pub(crate) card: Option<Card>,
     pub(crate) incoming: Vec<GrantId>,
     pub(crate) outgoing: Vec<GrantId>,
+    /// How many are kept on its incoming edges.
+    pub(crate) receipts: usize,
 }
 
 /// One partition's edges and totals.
@@ -43,6 +45,9 @@ pub(crate) struct Shelf {
     pub(crate) bundles: u64,
     pub(crate) bytes: u64,
     pub(crate) taken: u64,
+    pub(crate) receipts: usize,
+    /// See [`Queue::leftovers`].
+    pub(crate) leftovers: u64,
 }
 
 #[derive(Default)]
@@ -63,7 +68,8 @@ impl Directory {
         for edge in grants.filter_map(|grant| self.edges.get(&grant)) {
             let queue = edge.queue.as_deref();
             let oldest = queue.and_then(|queue| queue.iter().next());
-            let receipt = queue.and_then(|queue| queue.receipts.first()).map(|held| (held.place, held.at));
+            let receipt =
+                queue.and_then(|queue| queue.receipts.iter().next_back()).map(|(run, held)| (run, held.at));
             std::hint::black_box((
                 edge.partition,
                 edge.watcher,
@@ -80,6 +86,12 @@ impl Directory {
 
     pub(crate) fn incoming(&self, device: DeviceId) -> &[GrantId] {
         self.devices.get(&device).map_or(&[], |device| &device.incoming)
+    }
+
+    /// The incoming edges on which something waits.
+    pub(crate) fn waiting_for(&self, device: DeviceId) -> impl Iterator<Item = (GrantId, &Queue)> {
+        let queues = self.incoming(device).iter().filter_map(|grant| Some((*grant, self.queue(*grant)?)));
+        queues.filter(|(_, queue)| queue.bundles > 0)
     }
 
     pub(crate) fn edges_of(&self, device: DeviceId) -> impl Iterator<Item = &Edge> {
@@ -242,10 +254,10 @@ fn keep_signed<T: Signable>(papers: &mut Vec<pb::Signed>, keys: &KeyRing, is_wan
 impl Edge {
     /// An edge that has `ended` says so even with no queue: a peer that is cut off from the authority would
     /// send its bundles again after every summary.
-    pub(crate) fn summary(&self, ended: bool) -> Option<pb::EdgeSummary> {
+    pub(crate) fn summary(&self, ended: bool, listed: usize) -> Option<pb::EdgeSummary> {
         let nothing = Queue::default();
         let queue = self.queue.as_deref().or(ended.then_some(&nothing))?;
-        Some(pb::EdgeSummary { ended, ..queue.summary(self.terms.grant) })
+        Some(pb::EdgeSummary { ended, ..queue.summary(self.terms.grant, listed) })
     }
 
     pub(crate) fn other_end(&self, device: DeviceId) -> DeviceId {

@@ -7,12 +7,15 @@ use postern_store::Location;
 use postern_wire::{IdMap, LinkId};
 
 use super::Custody;
+use crate::devices::Route;
 
 /// Who waits for a read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reader {
     Session(LinkId),
     Merges(LinkId),
+    /// For the receipts that a sender is owed.
+    Sender(Route),
     Expiry,
 }
 
@@ -84,6 +87,12 @@ impl<T> ReadAhead<T> {
         let bytes = (first.bytes() + second.map_or(0, |at| at.bytes())) as usize;
         self.bytes += bytes;
         self.items.push_back(Item { tag, first: read(first), second: second.map(read), bytes });
+    }
+
+    /// For a record that is in memory.
+    pub(super) fn push_read(&mut self, tag: T, record: Bytes) {
+        self.bytes += record.len();
+        self.items.push_back(Item { tag, bytes: record.len(), first: Part::Read(record), second: None });
     }
 
     /// Ignores a token that is not its own.

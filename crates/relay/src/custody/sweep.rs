@@ -5,7 +5,8 @@ use postern_store::Location;
 use postern_wire::{DeviceId, GrantId, IdSet, Message, Partition, Receipt, Signable, pb};
 
 use super::Custody;
-use super::queue::Entry;
+use super::queue::{Entry, Queue};
+use super::receipts::run_key;
 use super::record::{self, Label, PaperKind};
 
 /// Going through all edges pays once it saves reading this many records for each.
@@ -47,8 +48,7 @@ impl Custody {
             Label::Chunk(key, index) => self.bodies.chunk_mut(key, *index),
             Label::Receipt(bytes) => {
                 let receipt = Receipt::parse(bytes).ok()?;
-                let mut receipts = edges.get_mut(&receipt.grant)?.queue.as_mut()?.receipts.iter_mut();
-                receipts.find(|held| held.place == receipt.place).map(|held| &mut held.at)
+                edges.get_mut(&receipt.grant)?.queue.as_mut()?.receipts.location_mut(run_key(&receipt.place))
             }
             Label::Paper(PaperKind::Grant, encoded) => {
                 let grant = pb::Grant::unverified(&pb::Signed::decode(*encoded).ok()?).ok()?;
@@ -71,7 +71,7 @@ impl Custody {
         }
     }
 
-    /// Moves the `picked` ones among papers and receipts.
+    /// Moves the `picked` ones among papers and each edge's highest receipt.
     fn rewrite_from_memory(&mut self, picked: &dyn Fn(Location) -> bool) {
         self.papers.rewrite_if(&mut self.store, picked);
         let cards = self.directory.devices.values_mut().filter_map(|device| device.card.as_mut());
@@ -82,16 +82,19 @@ impl Custody {
             if picked(edge.paper.at) {
                 edge.paper.rewrite(&mut self.store, PaperKind::Grant);
             }
-            let receipts = edge.queue.iter_mut().flat_map(|queue| &mut queue.receipts);
-            for held in receipts.filter(|held| picked(held.at)) {
-                let moved = record::append_receipt(&mut self.store, &held.bytes);
-                self.store.free(std::mem::replace(&mut held.at, moved));
+            if let Some(Queue { receipts, .. }) = edge.queue.as_deref_mut()
+                && let Some((place, bytes)) = receipts.highest()
+                && receipts.get(run_key(&place)).is_some_and(|held| picked(held.at))
+            {
+                let moved = record::append_receipt(&mut self.store, bytes);
+                let old = receipts.location_mut(run_key(&place)).map(|at| std::mem::replace(at, moved));
+                old.into_iter().for_each(|old| self.store.free(old));
             }
         }
     }
 
-    /// Writes the `lost` records again from memory, or else forgets the bundles that they belong to.
-    /// Returns the partitions that have lost bundles, and how many were lost.
+    /// Writes the `lost` records again from memory, or else forgets the bundles and receipts that they belong to.
+    /// Returns the partitions that have lost any, and how many were lost.
     pub(crate) fn write_off(&mut self, lost: &dyn Fn(Location) -> bool) -> (IdSet<Partition>, u64) {
         self.rewrite_from_memory(lost);
         let is_broken = |chunks: &[Location]| chunks.iter().any(|at| lost(*at));
@@ -103,14 +106,19 @@ impl Custody {
 
         let mut hit = Vec::new();
         for (grant, edge) in &self.directory.edges {
-            if edge.queue.iter().flat_map(|queue| queue.iter()).any(|(_, entry)| doomed(&entry)) {
+            if let Some(queue) = &edge.queue
+                && (queue.iter().any(|(_, entry)| doomed(&entry))
+                    || queue.receipts.iter().any(|(_, held)| lost(held.at)))
+            {
                 hit.push((*grant, edge.partition));
             }
         }
-        let count = hit
-            .iter()
-            .map(|(grant, _)| self.unindex(*grant, |queue, removed| queue.remove_if(&doomed, removed)))
-            .sum();
+        let mut count = 0;
+        for (grant, _) in &hit {
+            count += self.unindex(*grant, |queue, removed| queue.remove_if(&doomed, removed));
+            count +=
+                self.change_receipts(*grant, |receipts| receipts.remove_if(|_, held| lost(held.at))) as u64;
+        }
         (hit.into_iter().map(|(_, partition)| partition).collect(), count)
     }
 }

@@ -6,15 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, GrantId, IdMap, LinkId, Network};
+use postern_wire::{BootTime, GrantId, LinkId, Network};
 
 use super::Sessions;
 use crate::Relay;
+use crate::custody::{Reader, ReceiptFeed, Wanted};
 use crate::relay::send;
 
 /// Receipts are cumulative, so waiting a little saves most of those on a busy edge.
 const RECEIPT_INTERVAL: Duration = Duration::from_millis(200);
-const RECEIPTS_PER_FRAME: usize = 256;
 /// A sender that does not read can ask for its receipts again.
 const RECEIPT_BACKLOG_BYTES_MAX: usize = 8 << 20;
 
@@ -26,10 +26,10 @@ pub(crate) struct Route {
     pub(crate) session: LinkId,
 }
 
-/// For each sender, the edges whose receipts above a sequence number it has yet to get.
+/// For each sender, the receipts that it has yet to get.
 #[derive(Default)]
 pub(super) struct Owed {
-    edges: BTreeMap<Route, IdMap<GrantId, u64>>,
+    feeds: BTreeMap<Route, ReceiptFeed>,
     send_at: BootTime,
 }
 
@@ -46,9 +46,8 @@ impl Sessions {
         });
     }
 
-    pub(crate) fn owe_receipt(&mut self, route: Route, grant: GrantId, after: u64) {
-        let owed = self.owed.edges.entry(route).or_default().entry(grant).or_insert(after);
-        *owed = after.min(*owed);
+    pub(crate) fn owe_receipt(&mut self, route: Route, grant: GrantId, wanted: Wanted) {
+        self.owed.feeds.entry(route).or_default().want(grant, wanted);
     }
 }
 
@@ -58,7 +57,7 @@ impl Relay {
         if let Some(edge) = self.custody.directory.edges.get_mut(&grant) {
             edge.watcher = Some(route);
             if with_stored {
-                self.sessions.owe_receipt(route, grant, after);
+                self.sessions.owe_receipt(route, grant, Wanted { above_seq: after, ..Wanted::default() });
             }
         }
     }
@@ -74,19 +73,33 @@ impl Relay {
             return;
         }
         self.sessions.owed.send_at = self.now + RECEIPT_INTERVAL;
-        for (route, edges) in std::mem::take(&mut self.sessions.owed.edges) {
-            if net.backlog(route.via.unwrap_or(route.session)) > RECEIPT_BACKLOG_BYTES_MAX {
-                continue;
-            }
-            let queues = edges
-                .iter()
-                .filter_map(|(grant, after)| Some((self.custody.directory.queue(*grant)?, *after)));
-            let owed = queues
-                .flat_map(|(queue, after)| queue.receipts.iter().filter(move |held| held.place.seq > after));
-            let receipts: Vec<_> = owed.map(|held| Bytes::copy_from_slice(&held.bytes)).collect();
-            for part in receipts.chunks(RECEIPTS_PER_FRAME) {
-                self.send_to_sender(net, route, ToDevice::Receipts(pb::Receipts { receipts: part.to_vec() }));
-            }
+        for (route, feed) in std::mem::take(&mut self.sessions.owed.feeds) {
+            self.feed_sender(net, route, feed);
+        }
+    }
+
+    pub(crate) fn owed_receipt_arrived(
+        &mut self,
+        net: &mut dyn Network,
+        route: Route,
+        token: u64,
+        record: &Option<Bytes>,
+    ) {
+        if let Some(mut feed) = self.sessions.owed.feeds.remove(&route) {
+            feed.arrived(token, record);
+            self.feed_sender(net, route, feed);
+        }
+    }
+
+    fn feed_sender(&mut self, net: &mut dyn Network, route: Route, mut feed: ReceiptFeed) {
+        if route.via.is_none() && !self.sessions.owns(route.session) {
+            return;
+        }
+        while net.backlog(route.via.unwrap_or(route.session)) <= RECEIPT_BACKLOG_BYTES_MAX {
+            let Some(receipts) = feed.next_batch(&mut self.custody, Reader::Sender(route)) else {
+                return self.sessions.owed.feeds.extend((!feed.is_idle()).then_some((route, feed)));
+            };
+            self.send_to_sender(net, route, ToDevice::Receipts(pb::Receipts { receipts }));
         }
     }
 

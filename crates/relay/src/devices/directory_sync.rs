@@ -1,12 +1,10 @@
-//! Brings a device's grants, cards and own receipts up to date, as differences.
+//! Brings a device's grants and cards up to date, as differences.
 
-use bytes::Bytes;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{DeviceId, GrantId, IdSet, LinkId, Network, pb};
+use postern_wire::{DeviceId, IdSet, LinkId, Network, pb};
 
-use super::Sessions;
 use crate::Relay;
-use crate::custody::{Directory, Edge};
+use crate::custody::Edge;
 
 /// About 16 KB, so that a slow link shows signs of life and a broken one loses little.
 const PAPERS_PER_FRAME: usize = 64;
@@ -50,26 +48,5 @@ impl Relay {
         session.outlet.tell(net, ToDevice::Directory(frame));
         session.directory_through = had.max(through);
         session.is_directory_due = false;
-    }
-}
-
-impl Sessions {
-    /// Shows the device its own receipts for these edges with a serial above `after`.
-    pub(super) fn remind(
-        &mut self,
-        net: &mut dyn Network,
-        link: LinkId,
-        directory: &Directory,
-        grants: &[GrantId],
-        after: u64,
-    ) {
-        let held =
-            grants.iter().filter_map(|grant| directory.queue(*grant)).flat_map(|queue| &queue.receipts);
-        let mut forgotten: Vec<_> = held.filter(|held| held.serial > after).collect();
-        forgotten.sort_unstable_by_key(|held| held.serial);
-        for part in forgotten.chunks(PAPERS_PER_FRAME) {
-            let receipts = part.iter().map(|held| Bytes::copy_from_slice(&held.bytes)).collect();
-            self.tell(net, link, ToDevice::Reminders(pb::Receipts { receipts }));
-        }
     }
 }

@@ -40,13 +40,10 @@ impl Relay {
         }
         net.trust(link);
         self.sync_directory(net, link);
-        self.sessions.remind(
-            net,
-            link,
-            &self.custody.directory,
-            self.custody.directory.incoming(device),
-            hello.receipt_serial,
-        );
+        if let Some(session) = self.sessions.all.get_mut(&link) {
+            session.remind_after(&self.custody.directory, device, hello.receipt_serial);
+            session.send_reminders(net, link, &mut self.custody);
+        }
     }
 
     /// The device whose card names the connection's key.

@@ -5,7 +5,9 @@ mod directory_sync;
 mod fence;
 mod greeting;
 mod release;
+mod reminders;
 mod session;
+mod turns;
 mod verdict;
 
 pub(crate) use answers::Route;

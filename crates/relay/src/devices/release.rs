@@ -11,11 +11,12 @@ use postern_gate::{Gate, Stamp, Verdict};
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, BundleId, GrantId, Header, IdMap, LinkId, Network, Place, Time, chunk_count};
+use postern_wire::{BootTime, BundleId, GrantId, Header, IdMap, LinkId, Network, Time, chunk_count};
 
 use super::fence::Outlet;
+use super::turns::{Turn, Turns};
 use crate::Relay;
-use crate::custody::{Custody, Edge, Entry, ReadAhead, Reader, StoredBundle, after, chunk_data};
+use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
 
 /// What is read or queued ahead. On a slow link it is all that a new order has to wait behind.
 const WINDOW_BYTES_MIN: usize = CHUNK_BYTES;
@@ -29,8 +30,11 @@ const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(super) struct Flow {
     /// Everything before this is written, and everything before `planned` is being read.
-    pub(super) sent: Place,
-    planned: Place,
+    sent: Turn,
+    planned: Turn,
+    /// The last one that a verdict waits for.
+    owed: Option<Turn>,
+    order: Turns,
     /// The next chunk to read of the bundle at `planned`, once its envelope is being read.
     next_chunk: Option<u32>,
     /// The stamp of the bundle whose chunks are being written.
@@ -41,13 +45,11 @@ pub(super) struct Flow {
     pub(super) blocked: Option<Reason>,
     /// Bundles that were passed over, where an operator has released only some.
     pub(super) quarantined: u64,
-    /// The device has reported a gap, so it may lack receipts of its own.
-    pub(super) had_gap: bool,
 }
 
 struct Piece {
     grant: GrantId,
-    place: Place,
+    turn: Turn,
     rewinds: u32,
     /// `None` for the envelope.
     chunk: Option<(BundleId, u32)>,
@@ -66,6 +68,8 @@ pub(super) struct Stream {
     pub(super) partials: BTreeMap<BundleId, u32>,
     /// A custodian that is not whole hears its peers first, since the device may have acknowledged much.
     pub(super) is_paused: bool,
+    /// The newest that the device can read.
+    pub(super) envelope_version: u32,
 }
 
 /// What releasing needs of the relay.
@@ -91,6 +95,7 @@ impl Stream {
             filled_at: None,
             partials: BTreeMap::new(),
             is_paused,
+            envelope_version: 1,
         }
     }
 
@@ -102,11 +107,20 @@ impl Stream {
         self.reading.arrived(token, record);
     }
 
-    /// Makes sure that the edge is streamed from `place` on.
-    pub(super) fn include(&mut self, grant: GrantId, place: Place) {
+    /// Streams all that waits on the edge.
+    pub(super) fn start(&mut self, grant: GrantId, queue: &Queue) {
         let flow = self.flows.entry(grant).or_default();
-        if place < flow.planned {
-            flow.rewind(place);
+        (flow.order, flow.quarantined) = (Turns::of(queue), 0);
+        flow.owed = flow.owed.and(flow.order.last(queue));
+        flow.rewind(Turn::default());
+        self.include(grant, Turn::default());
+    }
+
+    /// Makes sure that the edge is streamed from `turn` on.
+    fn include(&mut self, grant: GrantId, turn: Turn) {
+        let flow = self.flows.entry(grant).or_default();
+        if turn < flow.planned {
+            flow.rewind(turn);
         }
         if !std::mem::replace(&mut flow.has_turn, true) {
             self.turns.push_back(grant);
@@ -169,21 +183,25 @@ impl Stream {
         else {
             return;
         };
-        let Some((place, entry)) = edge.queue.as_ref().and_then(|queue| queue.first_from(&flow.planned))
+        let Some((turn, entry)) =
+            edge.queue.as_ref().and_then(|queue| flow.order.first_from(queue, flow.planned))
         else {
             return;
         };
         match context.obstacle(edge, &entry) {
             Some(reason) if reason.is_final() => return,
             Some(reason) => return self.block(grant, reason),
+            None if u32::from(entry.envelope_version()) > self.envelope_version => {
+                return self.block(grant, Reason::UpdateNeeded);
+            }
             None => {}
         }
-        let is_edges_last = edge.queue.as_ref().and_then(|queue| queue.last()) == Some(place);
+        let is_edges_last = edge.queue.as_ref().and_then(|queue| flow.order.last(queue)) == Some(turn);
         let body =
             entry.body().map(|body| context.custody.bodies.get(body)).filter(|body| body.chunks.len() > 1);
         let chunks = body.map_or(0, |body| body.chunks.len() as u32);
         // The bundle that was being read may have been acknowledged or shrunk meanwhile.
-        let chunk = flow.next_chunk.zip(body).filter(|(index, _)| flow.planned == place && *index < chunks);
+        let chunk = flow.next_chunk.zip(body).filter(|(index, _)| flow.planned == turn && *index < chunks);
         let (at, second, next_chunk) = match chunk {
             Some((index, body)) => (body.chunks[index as usize], None, index + 1),
             None => {
@@ -194,13 +212,13 @@ impl Stream {
         let is_last = next_chunk >= chunks;
         let piece = Piece {
             grant,
-            place,
+            turn,
             rewinds: flow.rewinds,
             chunk: chunk.map(|(index, body)| (body.key.1, index)),
             is_last,
         };
         (flow.planned, flow.next_chunk) =
-            if is_last { (after(place), None) } else { (place, Some(next_chunk)) };
+            if is_last { (turn.next(), None) } else { (turn, Some(next_chunk)) };
         if !(is_last && is_edges_last) {
             flow.has_turn = true;
             self.turns.push_back(grant);
@@ -214,8 +232,8 @@ impl Stream {
         };
         let Some(edge) = context.custody.directory.edges.get_mut(&piece.grant) else { return };
         let Some((record, body)) = records else {
-            flow.rewind(piece.place);
-            return self.include(piece.grant, piece.place);
+            flow.rewind(piece.turn);
+            return self.include(piece.grant, piece.turn);
         };
         let bundle = piece.chunk.is_none().then(|| StoredBundle::parse(record.clone(), body.as_ref()));
         if let Some(StoredBundle { envelope, received_at, .. }) = &bundle {
@@ -230,7 +248,7 @@ impl Stream {
                 *context.handed += 1;
                 edge.queue
                     .iter_mut()
-                    .for_each(|queue| queue.handed_through = queue.handed_through.max(piece.place.seq));
+                    .for_each(|queue| queue.handed_through = queue.handed_through.max(piece.turn.place.seq));
                 let body = if chunk_count(envelope.header().body_bytes) == 1 { body } else { Bytes::new() };
                 let parcel = pb::Parcel { envelope: envelope.bytes().clone(), body };
                 context.outlet.hand_over(context.net, context.now, permit, ToDevice::Parcel(parcel));
@@ -255,26 +273,35 @@ impl Stream {
                 is_done = true;
             }
             (verdict, ..) => {
-                flow.rewind(piece.place);
+                flow.rewind(piece.turn);
                 return match verdict {
                     Verdict::Wait(reason) => self.block(piece.grant, reason),
-                    _ => self.include(piece.grant, piece.place),
+                    _ => self.include(piece.grant, piece.turn),
                 };
             }
         }
         if is_done {
-            (flow.sent, flow.open) = (after(piece.place), None);
+            (flow.sent, flow.open) = (piece.turn.next(), None);
             if !piece.is_last {
                 // Its chunks are not wanted after all.
                 flow.rewind(flow.sent);
-                self.include(piece.grant, after(piece.place));
+                self.include(piece.grant, piece.turn.next());
             }
         }
     }
 }
 
 impl Flow {
-    fn rewind(&mut self, to: Place) {
+    /// A verdict is to wait for all that is queued now.
+    pub(super) fn owe(&mut self, queue: &Queue) {
+        self.owed = self.order.last(queue);
+    }
+
+    pub(super) fn owes(&self, queue: &Queue) -> bool {
+        self.order.first_from(queue, self.sent).is_some_and(|(turn, _)| Some(turn) <= self.owed)
+    }
+
+    fn rewind(&mut self, to: Turn) {
         self.sent = self.sent.min(to);
         (self.planned, self.next_chunk, self.open) = (self.sent, None, None);
         self.rewinds = self.rewinds.wrapping_add(1);
@@ -302,20 +329,22 @@ impl Context<'_> {
 impl Relay {
     /// Passes a newly kept bundle on to its recipient, if that is collecting here.
     pub(crate) fn stream(&mut self, header: &Header) {
-        self.stream_from(header.grant, header.place);
-    }
-
-    pub(crate) fn stream_again(&mut self, grant: GrantId) {
-        if let Some(flow) = self.stream_from(grant, Place::default()) {
-            flow.quarantined = 0;
+        let Some((stream, queue)) = self.stream_of(header.grant) else { return };
+        match stream.flows.entry(header.grant).or_default().order.add(queue, header.place) {
+            Some(turn) => stream.include(header.grant, turn),
+            None => stream.start(header.grant, queue),
         }
     }
 
-    fn stream_from(&mut self, grant: GrantId, place: Place) -> Option<&mut Flow> {
-        let recipient = self.custody.directory.edges.get(&grant)?.terms.recipient;
-        let stream = self.sessions.wake_collector(recipient)?;
-        stream.include(grant, place);
-        stream.flows.get_mut(&grant)
+    pub(crate) fn stream_again(&mut self, grant: GrantId) {
+        if let Some((stream, queue)) = self.stream_of(grant) {
+            stream.start(grant, queue);
+        }
+    }
+
+    fn stream_of(&mut self, grant: GrantId) -> Option<(&mut Stream, &Queue)> {
+        let edge = self.custody.directory.edges.get(&grant)?;
+        Some((self.sessions.wake_collector(edge.terms.recipient)?, edge.queue.as_deref()?))
     }
 
     pub(super) fn release(&mut self, net: &mut dyn Network, link: LinkId) {

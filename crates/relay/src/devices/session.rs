@@ -16,6 +16,7 @@ use super::fence::Outlet;
 use super::release::Stream;
 use super::verdict::Request;
 use crate::Relay;
+use crate::custody::{ReceiptFeed, Wanted};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -44,6 +45,7 @@ pub(super) struct Session {
     /// Both are there once the device collects.
     pub(super) stream: Option<Stream>,
     pub(super) request: Option<Request>,
+    pub(super) reminders: ReceiptFeed,
     is_awake: bool,
 }
 
@@ -84,6 +86,7 @@ impl Sessions {
             unanswered: 0,
             stream: None,
             request: None,
+            reminders: ReceiptFeed::default(),
             is_awake: false,
         };
         self.all.insert(link, Box::new(session));
@@ -104,6 +107,14 @@ impl Sessions {
 
     pub(crate) fn links_of(&self, device: DeviceId) -> &[LinkId] {
         self.by_device.get(&device).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the device is collecting here, and cannot read what is next on the edge.
+    pub(crate) fn needs_update(&self, device: DeviceId, grant: GrantId) -> bool {
+        let mut streams = self.links_of(device).iter().filter_map(|link| self.all[link].stream.as_ref());
+        streams.any(|stream| {
+            stream.flows.get(&grant).is_some_and(|flow| flow.blocked == Some(Reason::UpdateNeeded))
+        })
     }
 
     pub(crate) fn devices_connected(&self) -> usize {
@@ -133,15 +144,16 @@ impl Sessions {
     /// Returns whether the link is a session's.
     pub(crate) fn drained(&mut self, link: LinkId) -> bool {
         let Some(session) = self.all.get(&link) else { return false };
-        if session.stream.as_ref().is_some_and(Stream::has_more) {
+        if session.stream.as_ref().is_some_and(Stream::has_more) || !session.reminders.is_idle() {
             self.wake(link);
         }
         true
     }
 
     pub(crate) fn record_arrived(&mut self, link: LinkId, token: u64, record: &Option<Bytes>) {
-        if let Some(stream) = self.wake(link).and_then(|session| session.stream.as_mut()) {
-            stream.record_arrived(token, record);
+        if let Some(session) = self.wake(link) {
+            session.reminders.arrived(token, record);
+            session.stream.iter_mut().for_each(|stream| stream.record_arrived(token, record));
         }
     }
 
@@ -209,31 +221,14 @@ impl Relay {
             (Stage::Served { device, .. }, FromDevice::Rewind(rewind)) => {
                 let grant = GrantId::parse(&rewind.grant)?;
                 if self.is_recipient(device, grant) {
-                    self.rewind(net, link, grant);
+                    self.stream_again(grant);
+                    if let Some(session) = self.sessions.wake(link) {
+                        session.reminders.want(grant, Wanted::default());
+                    }
                 }
             }
         }
         Ok(())
-    }
-
-    fn rewind(&mut self, net: &mut dyn Network, link: LinkId, grant: GrantId) {
-        self.sessions.remind(net, link, &self.custody.directory, &[grant], 0);
-        self.stream_again(grant);
-        if let Some(stream) = self.sessions.all.get_mut(&link).and_then(|session| session.stream.as_mut()) {
-            stream.flows.entry(grant).or_default().had_gap = true;
-        }
-    }
-
-    /// A receipt that a merge brings may be what closes a gap that the device has reported.
-    pub(crate) fn rewind_after_gap(&mut self, net: &mut dyn Network, grant: GrantId) {
-        let Some(edge) = self.custody.directory.edges.get(&grant) else { return };
-        let had_gap = |link: &LinkId| {
-            let stream = self.sessions.all[link].stream.as_ref();
-            stream.and_then(|stream| stream.flows.get(&grant)).is_some_and(|flow| flow.had_gap)
-        };
-        if let Some(link) = self.sessions.links_of(edge.terms.recipient).iter().copied().find(had_gap) {
-            self.rewind(net, link, grant);
-        }
     }
 
     fn is_recipient(&self, device: DeviceId, grant: GrantId) -> bool {
@@ -244,6 +239,7 @@ impl Relay {
         // A stale relay cannot know that the device is not suspended, and a thief must not empty its queue.
         let may_delete =
             self.gate.open(self.now).is_ok() && !self.gate.revocations.is_device_suspended(device);
+        let late = self.gate.time(self.now).unwrap_or_default().late;
         for bytes in &receipts.receipts {
             let receipt = Receipt::parse(bytes)?;
             if !self.is_recipient(device, receipt.grant) {
@@ -252,7 +248,7 @@ impl Relay {
             if !may_delete {
                 // The repeated parcels will draw the receipt again.
                 self.stream_again(receipt.grant);
-            } else if self.custody.has_room_for(&receipt)
+            } else if self.custody.has_room_for(&receipt, late)
                 && let Some(partition) = self.keep_receipt(&receipt, bytes, Some(self.identity.id))
             {
                 self.copy_receipt(partition, &receipt, bytes, None);
@@ -272,8 +268,11 @@ impl Relay {
                 session.stream.iter_mut().for_each(Stream::unblock);
                 self.sync_directory(net, link);
             }
-            self.release(net, link);
-            self.judge(net, link);
+            let session = self.sessions.all.get_mut(&link);
+            if session.is_some_and(|session| session.send_reminders(net, link, &mut self.custody)) {
+                self.release(net, link);
+                self.judge(net, link);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Network, Partition, Place, RelayId, WireError,
+    BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Network, Partition, RelayId, WireError,
 };
 
 use super::release::Stream;
@@ -43,10 +43,10 @@ enum Step {
         /// requests does not become a flood of summaries.
         is_outdated: bool,
     },
-    /// Each edge must be written up to a place.
+    /// Each edge must be written as far as it was queued.
     Streaming {
         version: u64,
-        owed: Vec<(GrantId, Place)>,
+        owed: Vec<GrantId>,
         held: Vec<pb::Held>,
     },
     Met,
@@ -80,20 +80,22 @@ impl Relay {
             }
         }
         let Some(session) = self.sessions.wake(link) else { return Ok(()) };
-        let is_whole = session
-            .served()
-            .and_then(|(_, partition)| self.shares.get(partition))
-            .is_some_and(|share| share.is_whole());
+        // What this relay is known to lack may be due before what it has.
+        let is_current = session.served().is_some_and(|(_, partition)| {
+            let mut fellows = self.layout.fellows(partition, self.identity.id);
+            self.shares.get(partition).is_some_and(|share| {
+                share.is_whole()
+                    && !fellows.any(|peer| share.is_behind(peer) && self.peers.is_healthy(peer, self.now))
+            })
+        });
         let stream = session.stream.get_or_insert_with(|| {
-            let mut stream = Stream::new(!is_whole);
-            let directory = &self.custody.directory;
-            let waiting = directory
-                .incoming(device)
-                .iter()
-                .filter(|grant| directory.queue(**grant).is_some_and(|queue| queue.bundles > 0));
-            waiting.for_each(|grant| stream.include(*grant, Place::default()));
+            let mut stream = Stream::new(!is_current);
+            for (grant, queue) in self.custody.directory.waiting_for(device) {
+                stream.start(grant, queue);
+            }
             stream
         });
+        stream.envelope_version = collect.envelope_version.max(1);
         stream.unblock();
         let partials = collect
             .partials
@@ -229,11 +231,10 @@ impl Relay {
                     } else if *is_outdated {
                         return Ok(None);
                     } else if self.is_conclusive(partition, answers) {
-                        let directory = &self.custody.directory;
-                        let owed = directory
-                            .incoming(device)
-                            .iter()
-                            .filter_map(|grant| Some((*grant, directory.queue(*grant)?.last()?)));
+                        let owed = self.custody.directory.waiting_for(device).map(|(grant, queue)| {
+                            stream.flows.entry(grant).or_default().owe(queue);
+                            grant
+                        });
                         Step::Streaming { version: *version, owed: owed.collect(), held: Vec::new() }
                     } else if !is_hopeless {
                         return Ok(None);
@@ -259,6 +260,7 @@ impl Relay {
                             (request.step, request.retry_delay) = (Step::Met, RETRY_DELAY_MIN);
                             Ok(Some(held))
                         }
+                        Err(Reason::UpdateNeeded) => Err(Reason::UpdateNeeded),
                         Err(reason) if self.now - request.asked_at >= DOUBT_PATIENCE => Err(reason),
                         _ => Ok(None),
                     };
@@ -303,10 +305,10 @@ impl Relay {
         &self,
         partition: Partition,
         stream: &Stream,
-        owed: &mut Vec<(GrantId, Place)>,
+        owed: &mut Vec<GrantId>,
         held: &mut Vec<pb::Held>,
     ) -> Result<bool, Reason> {
-        while let Some(&(grant, last)) = owed.last() {
+        while let Some(&grant) = owed.last() {
             let edge = self
                 .custody
                 .directory
@@ -314,12 +316,11 @@ impl Relay {
                 .get(&grant)
                 .filter(|edge| self.gate.ended(&edge.terms).is_none());
             let flow = stream.flows.get(&grant);
-            let sent = flow.map(|flow| flow.sent).unwrap_or_default();
             let queue = edge.and_then(|edge| edge.queue.as_deref());
             let mut hold = |count: u64, reason: Reason| {
                 held.push(pb::Held { grant: grant.to_bytes(), count, reason: reason.into() })
             };
-            match queue.filter(|queue| queue.first_from(&sent).is_some_and(|(place, _)| place <= last)) {
+            match queue.filter(|queue| flow.is_some_and(|flow| flow.owes(queue))) {
                 None => flow
                     .filter(|flow| flow.quarantined > 0)
                     .into_iter()
@@ -329,7 +330,9 @@ impl Relay {
                     Some(Reason::GrantLapsed) if !self.has_current_directory(partition) => {
                         return Err(Reason::DirectoryBehind);
                     }
-                    Some(reason) if reason.concerns_relay() => return Err(reason),
+                    Some(reason) if reason.concerns_relay() || reason == Reason::UpdateNeeded => {
+                        return Err(reason);
+                    }
                     Some(reason) => hold(queue.bundles, reason),
                 },
             }

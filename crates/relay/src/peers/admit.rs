@@ -180,6 +180,5 @@ fn is_over_limit(queue: &Queue, times: u64) -> bool {
 
 /// Whether the queue starts behind a gap, so that its recipient cannot make room by collecting.
 fn is_stalled(queue: &Queue) -> bool {
-    let predecessor = queue.first_from(&Place::default()).and_then(|(first, _)| first.predecessor());
-    predecessor.is_some_and(|(run, seq)| !queue.is_acknowledged(&Place { run, seq, ..Place::default() }))
+    queue.first_from(&Place::default()).is_some_and(|(first, _)| !queue.receipts.name_predecessor(&first))
 }

@@ -39,7 +39,7 @@ impl Relay {
 
         let (mut offers, mut offered, mut has_let_go) = (Vec::new(), Vec::new(), false);
         for (&partition, shelf) in &self.custody.directory.shelves {
-            if shelf.bundles > 0 && !self.is_keeper(partition) {
+            if (shelf.bundles > 0 || shelf.receipts > 0) && !self.is_keeper(partition) {
                 let takers = self.shares.hand_off.taken_by.entry(partition).or_default();
                 let count = offers.len();
                 let awaited =

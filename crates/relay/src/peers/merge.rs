@@ -7,15 +7,17 @@ use std::time::Duration;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{
-    DeviceId, Envelope, LinkId, Message, Network, Partition, Receipt, RelayId, WireError, pb,
+    DeviceId, Envelope, GrantId, IdMap, LinkId, Message, Network, Partition, Receipt, RelayId, WireError, pb,
 };
 
 use super::copies::arrival_of;
 use super::merge_schedule::{RETRY_DELAY, Schedule};
 use crate::Relay;
-use crate::custody::{Arrival, Edge, Kept, PaperKind};
+use crate::custody::{Arrival, Edge, Kept, PaperKind, RECENT_RUNS};
 
 const SUMMARY_FRAME_BYTES: usize = 256 << 10;
+/// How many times more receipts are listed for an edge whose older ones differ.
+const LISTING_GROWTH: usize = 32;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Purpose {
@@ -31,12 +33,15 @@ pub(crate) enum Purpose {
     Receipts,
 }
 
+#[derive(Clone)]
 pub(super) struct Merge {
     pub(super) peer: RelayId,
     pub(super) partition: Partition,
     pub(super) purpose: Purpose,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
+    /// The edges of which more than the recent receipts are listed, and how many.
+    listed: IdMap<GrantId, usize>,
 }
 
 #[derive(Default)]
@@ -62,6 +67,14 @@ impl Relay {
         partition: Partition,
         purpose: Purpose,
     ) -> bool {
+        self.send_summary(
+            net,
+            Merge { peer, partition, purpose, is_spoiled: false, listed: IdMap::default() },
+        )
+    }
+
+    fn send_summary(&mut self, net: &mut dyn Network, asked: Merge) -> bool {
+        let Merge { peer, partition, purpose, .. } = asked;
         let Some(link) = self.peers.ready(peer) else { return false };
         let epoch = self.layout.version(partition);
         if link.placement_epoch < epoch
@@ -79,11 +92,13 @@ impl Relay {
         };
         let merge = self.merges.next_id;
         self.merges.next_id += 1;
-        self.merges.asked.insert(merge, Merge { peer, partition, purpose, is_spoiled: false });
+        let listed = &self.merges.asked.entry(merge).or_insert(asked).listed;
 
         let wants_no_bundles = matches!(purpose, Purpose::Receipts);
-        let summarize =
-            |edge: &Edge| edge.summary(wants_no_bundles || self.gate.ended(&edge.terms).is_some());
+        let summarize = |edge: &Edge| {
+            let listed = listed.get(&edge.terms.grant).copied().unwrap_or(RECENT_RUNS);
+            edge.summary(wants_no_bundles || self.gate.ended(&edge.terms).is_some(), listed)
+        };
         let mut edges = grants.iter().filter_map(|grant| summarize(&directory.edges[grant])).peekable();
         loop {
             let (mut part, mut bytes) = (Vec::new(), 0);
@@ -139,9 +154,7 @@ impl Relay {
                 for bytes in &copies.receipts {
                     let receipt = Receipt::parse(bytes)?;
                     self.fetch_later_if_unknown(receipt.grant, peer, Some(partition));
-                    if self.keep_receipt(&receipt, bytes, None).is_some() {
-                        self.rewind_after_gap(net, receipt.grant);
-                    }
+                    self.keep_receipt(&receipt, bytes, None);
                 }
                 true
             }
@@ -177,16 +190,21 @@ impl Relay {
     }
 
     fn end_merge(&mut self, net: &mut dyn Network, id: u64, end: pb::MergeEnd) {
-        let Some(merge) = self.merges.asked.remove(&id) else { return };
+        let Some(mut merge) = self.merges.asked.remove(&id) else { return };
         if let Some(share) = self.shares.get_mut(merge.partition) {
             share.watch.note_merge(end.revocation);
         }
         let has_more = end.more && !merge.is_spoiled;
         let outcome = (end.complete && !merge.is_spoiled).then_some(end.whole);
+        for grant in end.unsure.iter().filter_map(|grant| GrantId::parse(grant).ok()) {
+            let listed = merge.listed.entry(grant).or_insert(RECENT_RUNS);
+            *listed = listed.saturating_mul(LISTING_GROWTH);
+        }
         match merge.purpose {
-            Purpose::Mailbox { .. }
-                if has_more && self.ask_to_merge(net, merge.peer, merge.partition, merge.purpose) => {}
-            Purpose::Partition { .. } if has_more => self.retry_merge(&merge, Duration::ZERO),
+            Purpose::Partition { .. } if has_more && end.unsure.is_empty() => {
+                self.retry_merge(&merge, Duration::ZERO)
+            }
+            _ if has_more && self.send_summary(net, merge.clone()) => {}
             _ => self.conclude_merge(merge, outcome),
         }
     }

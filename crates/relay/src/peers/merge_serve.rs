@@ -11,18 +11,30 @@ use postern_wire::{
 
 use super::links::reply;
 use crate::Relay;
-use crate::custody::{BodyKey, Custody, Edge, ReadAhead, Reader, StoredBundle, chunk_data};
+use crate::custody::{
+    BodyKey, Comparison, Custody, Edge, ReadAhead, Reader, RunKey, StoredBundle, chunk_data, receipt_data,
+    run_key,
+};
 
 /// An answer stops about here, and the asker sends a new summary when it has room for more.
 const ANSWER_BYTES: usize = 512 << 10;
 /// A large summary earns a longer answer, or most of a repair would be spent on summaries.
 const ANSWER_BYTES_PER_SUMMARY_BYTE: usize = 16;
+const RECEIPT_BYTES_USUAL: usize = 128;
 /// What may be read or queued ahead on one link. Signals wait behind it.
 const WINDOW_BYTES: usize = 256 << 10;
 
 enum Item {
     Bundle(GrantId, Place),
     Chunk(BodyKey, u32),
+    Receipt(GrantId, RunKey),
+}
+
+/// What is being read.
+enum Read {
+    Bundle { shared: bool },
+    Chunk(BodyKey, u32),
+    Receipt,
 }
 
 struct Answer {
@@ -31,7 +43,8 @@ struct Answer {
     /// The share's generation, if it was whole when the summary came.
     whole_in: Option<u64>,
     items: VecDeque<Item>,
-    reading: ReadAhead<(Option<(BodyKey, u32)>, bool)>,
+    reading: ReadAhead<Read>,
+    unsure: Vec<Bytes>,
     more: bool,
     has_failed: bool,
 }
@@ -82,7 +95,7 @@ impl Relay {
         Ok(())
     }
 
-    /// Sends the grants and receipts that the asker lacks, and lists the bundles.
+    /// Sends the grants that the asker lacks, and lists the receipts and bundles.
     fn plan_answer(
         &self,
         net: &mut dyn Network,
@@ -112,14 +125,6 @@ impl Relay {
         if !plan.directory.grants.is_empty() {
             send_part(net, link, summary.merge, Part::Directory(plan.directory));
         }
-        if !plan.receipts.is_empty() {
-            send_part(
-                net,
-                link,
-                summary.merge,
-                Part::Receipts(pb::ReceiptCopies { receipts: plan.receipts, pass_on: false }),
-            );
-        }
         let share = self
             .shares
             .get(partition)
@@ -130,7 +135,8 @@ impl Relay {
             whole_in: share.map(|share| share.generation),
             items: plan.items,
             reading: ReadAhead::default(),
-            more: plan.more,
+            more: plan.more || !plan.unsure.is_empty(),
+            unsure: plan.unsure,
             has_failed: false,
         })
     }
@@ -141,7 +147,13 @@ impl Relay {
         let whole = answer.whole_in.is_some() && answer.whole_in == generation;
         let complete = !answer.more && !answer.has_failed && (whole || answer.whole_in.is_none());
         let (more, revocation) = (answer.more, self.gate.revocations.number());
-        send_part(net, link, answer.merge, Part::End(pb::MergeEnd { complete, whole, more, revocation }));
+        let unsure = std::mem::take(&mut answer.unsure);
+        send_part(
+            net,
+            link,
+            answer.merge,
+            Part::End(pb::MergeEnd { complete, whole, more, revocation, unsure }),
+        );
     }
 
     pub(crate) fn merge_record_arrived(
@@ -178,62 +190,81 @@ impl Answer {
     /// Sends what the link has room for. Returns whether all is sent.
     fn advance(&mut self, net: &mut dyn Network, link: LinkId, custody: &mut Custody) -> bool {
         loop {
-            while let Some(((chunk, shared), records)) = self.reading.pop() {
-                let Some((record, body)) = records else {
-                    self.has_failed = true;
-                    continue;
-                };
-                let part = if let Some(((sender, bundle), index)) = chunk {
-                    Part::Chunk(pb::ChunkCopy {
-                        sender: sender.to_bytes(),
-                        bundle: bundle.to_bytes(),
-                        index,
-                        data: chunk_data(&record),
-                    })
-                } else {
+            self.send_what_is_read(net, link);
+            let count = self.items.len();
+            while self.reading.bytes() + net.backlog(link) < WINDOW_BYTES
+                && let Some(item) = self.items.pop_front()
+            {
+                self.read(custody, Reader::Merges(link), item);
+            }
+            if self.items.len() == count {
+                return self.items.is_empty() && self.reading.is_empty();
+            }
+        }
+    }
+
+    fn read(&mut self, custody: &mut Custody, reader: Reader, item: Item) {
+        match item {
+            Item::Bundle(grant, place) => {
+                match custody.directory.queue(grant).and_then(|it| it.get(&place)) {
+                    Some(entry) => {
+                        let body = custody.small_body(&entry);
+                        self.reading.push(
+                            custody,
+                            reader,
+                            Read::Bundle { shared: body.is_some() },
+                            entry.at,
+                            body,
+                        );
+                    }
+                    // Since the plan was made it has expired or been revoked, or else its receipt takes its place.
+                    None => self.read(custody, reader, Item::Receipt(grant, run_key(&place))),
+                }
+            }
+            Item::Chunk(key, index) => {
+                if let Some(&mut at) = custody.bodies.chunk_mut(&key, index) {
+                    self.reading.push(custody, reader, Read::Chunk(key, index), at, None);
+                }
+            }
+            Item::Receipt(grant, run) => {
+                self.reading.push_receipt(custody, reader, Read::Receipt, grant, run)
+            }
+        }
+    }
+
+    fn send_what_is_read(&mut self, net: &mut dyn Network, link: LinkId) {
+        let mut parts = Vec::new();
+        while let Some((read, records)) = self.reading.pop() {
+            let Some((record, body)) = records else {
+                self.has_failed = true;
+                continue;
+            };
+            match (read, parts.last_mut()) {
+                (Read::Receipt, Some(Part::Receipts(copies))) => copies.receipts.push(receipt_data(&record)),
+                (Read::Receipt, _) => parts.push(Part::Receipts(pb::ReceiptCopies {
+                    receipts: vec![receipt_data(&record)],
+                    pass_on: false,
+                })),
+                (Read::Chunk((sender, bundle), index), _) => parts.push(Part::Chunk(pb::ChunkCopy {
+                    sender: sender.to_bytes(),
+                    bundle: bundle.to_bytes(),
+                    index,
+                    data: chunk_data(&record),
+                })),
+                (Read::Bundle { shared }, _) => {
                     let StoredBundle { envelope, received_at, body } =
                         StoredBundle::parse(record, body.as_ref());
-                    Part::Copy(pb::Copy {
+                    parts.push(Part::Copy(pb::Copy {
                         envelopes: vec![envelope.bytes().clone()],
                         body,
                         received_at: received_at.0,
                         shared,
                         ..Default::default()
-                    })
-                };
-                send_part(net, link, self.merge, part);
-            }
-            if self.reading.bytes() + net.backlog(link) >= WINDOW_BYTES {
-                return self.items.is_empty() && self.reading.is_empty();
-            }
-            // What has gone since the plan was made is acknowledged, expired or revoked.
-            match self.items.pop_front() {
-                None => return self.reading.is_empty(),
-                Some(Item::Bundle(grant, place)) => {
-                    if let Some(entry) = custody.directory.queue(grant).and_then(|queue| queue.get(&place)) {
-                        let body = custody.small_body(&entry);
-                        self.reading.push(
-                            custody,
-                            Reader::Merges(link),
-                            (None, body.is_some()),
-                            entry.at,
-                            body,
-                        );
-                    }
-                }
-                Some(Item::Chunk(key, index)) => {
-                    if let Some(&mut at) = custody.bodies.chunk_mut(&key, index) {
-                        self.reading.push(
-                            custody,
-                            Reader::Merges(link),
-                            (Some((key, index)), false),
-                            at,
-                            None,
-                        );
-                    }
+                    }));
                 }
             }
         }
+        parts.into_iter().for_each(|part| send_part(net, link, self.merge, part));
     }
 }
 
@@ -244,7 +275,8 @@ struct Plan {
     more: bool,
     directory: pb::Directory,
     carded: IdSet<DeviceId>,
-    receipts: Vec<Bytes>,
+    /// The edges that are left out, since the summary lists too few of their receipts.
+    unsure: Vec<Bytes>,
     items: VecDeque<Item>,
     /// The bodies of several chunks that are in it.
     bodies: IdSet<usize>,
@@ -253,10 +285,19 @@ struct Plan {
 impl Plan {
     fn add(&mut self, custody: &Custody, edge: &Edge, theirs: Option<&pb::EdgeSummary>, has_ended: bool) {
         let Some(queue) = &edge.queue else { return };
-        let (nothing, counts) = (pb::EdgeSummary::default(), (self.receipts.len(), self.items.len()));
+        let (nothing, count, grant) = (pb::EdgeSummary::default(), self.items.len(), edge.terms.grant);
         let summary = theirs.unwrap_or(&nothing);
-        self.receipts
-            .extend(queue.receipts_missing_from(summary).map(|held| Bytes::copy_from_slice(&held.bytes)));
+        let Comparison::Missing(runs) = queue.receipts.compare(summary) else {
+            return self.unsure.push(grant.to_bytes());
+        };
+        for run in runs {
+            if self.room == 0 {
+                self.more = true;
+                break;
+            }
+            self.items.push_back(Item::Receipt(grant, run));
+            self.room = self.room.saturating_sub(RECEIPT_BYTES_USUAL);
+        }
         for (place, entry) in queue.missing_from(summary).filter(|_| !has_ended) {
             let long_body = entry.body().filter(|_| custody.small_body(&entry).is_none());
             // Envelopes that share a long body travel with it, or it would be sent again for each.
@@ -271,10 +312,10 @@ impl Plan {
                 self.items.extend((0..body.chunks.len() as u32).map(|index| Item::Chunk(body.key, index)));
                 bytes += body.bytes;
             }
-            self.items.push_back(Item::Bundle(edge.terms.grant, place));
+            self.items.push_back(Item::Bundle(grant, place));
             self.room = self.room.saturating_sub(bytes as usize);
         }
-        if theirs.is_none() && counts != (self.receipts.len(), self.items.len()) {
+        if theirs.is_none() && count != self.items.len() {
             let ends = [edge.terms.sender, edge.terms.recipient]
                 .into_iter()
                 .filter(|device| self.carded.insert(*device));

@@ -104,5 +104,5 @@ fn an_edge_keeps_the_receipt_of_every_run() {
     rig.run(1);
     let Some(ToDevice::Reminders(kept)) = rig.told(recipient).pop() else { panic!("no reminders") };
     let kept: Vec<_> = kept.receipts.iter().map(|signed| Receipt::parse(signed).unwrap().place.seq).collect();
-    assert_eq!(kept, [2].into_iter().chain(10..30).chain([1]).collect::<Vec<_>>());
+    assert_eq!(kept, [1, 2].into_iter().chain(10..30).collect::<Vec<_>>());
 }

@@ -42,11 +42,15 @@ fn with_a_peer_that_has_not_heard_of_a_revocation() {
 }
 
 #[test]
-fn with_a_peer_that_lacks_the_receipt_of_a_later_run() {
+fn with_a_peer_that_lacks_the_receipts_of_many_runs() {
     let mut rig = filled();
     let before_the_receipt = rig.members[2].disk.snapshot();
     let recipient = rig.connect(0, EDGE);
-    rig.send(recipient, acknowledge(EDGE, Place { first: BUNDLES + 1, run: 8, seq: BUNDLES + 1, parent: 7 }));
+    rig.send(recipient, acknowledge(EDGE, place(BUNDLES)));
+    // So many that a first summary does not list the one that matters.
+    for seq in BUNDLES + 1..BUNDLES + 20 {
+        rig.send(recipient, acknowledge(EDGE, Place { first: seq, run: seq, seq, parent: seq - 1 }));
+    }
     rig.run(50);
     // Like a replaced custodian, a full one merges from nobody at first.
     rig.members[2].disk.roll_back(&before_the_receipt);
@@ -98,7 +102,13 @@ fn and_bring_a_receipt_that_came_before_its_grant() {
     rig.directory.grants.push(grant.sign(root().public().network(), 2, &key(22)));
     (0..2).for_each(|relay| rig.feed(relay));
     let recipient = rig.connect(0, EDGE);
-    let receipt = Receipt { grant: GrantId([99; 16]), place: place(1), serial: 1, skips: Vec::new() };
+    let receipt = Receipt {
+        grant: GrantId([99; 16]),
+        place: place(1),
+        serial: 1,
+        expires_at: Some(NEXT_DAY),
+        skips: Vec::new(),
+    };
     let receipts = pb::Receipts { receipts: vec![signed_receipt(EDGE, &receipt)] };
     rig.send(recipient, FromDevice::Acknowledge(receipts.clone()));
     rig.run(300);

@@ -370,7 +370,16 @@ pub(crate) fn signed(header: Header) -> Envelope {
 }
 
 pub(crate) fn receipt(edge: u8, place: Place) -> Bytes {
-    signed_receipt(edge, &Receipt { grant: GrantId([edge; 16]), place, serial: place.seq, skips: Vec::new() })
+    signed_receipt(
+        edge,
+        &Receipt {
+            grant: GrantId([edge; 16]),
+            place,
+            serial: place.seq,
+            expires_at: Some(NEXT_DAY),
+            skips: Vec::new(),
+        },
+    )
 }
 
 pub(crate) fn signed_receipt(edge: u8, receipt: &Receipt) -> Bytes {
@@ -382,7 +391,7 @@ pub(crate) fn acknowledge(edge: u8, place: Place) -> FromDevice {
 }
 
 pub(crate) fn collect(request: u64) -> FromDevice {
-    FromDevice::Collect(pb::Collect { request, partials: Vec::new() })
+    FromDevice::Collect(pb::Collect::new(request))
 }
 
 pub(crate) fn is_caught_up(told: &[ToDevice], request: u64) -> bool {

@@ -5,11 +5,12 @@ use std::path::Path;
 
 use postern_store::{Config, Disk, Lane, MemoryDisk, Op};
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{Envelope, Header, Time, pb};
+use postern_wire::{Envelope, Header, Receipt, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, directory};
 use crate::rig::{
     NEXT_DAY, Rig, START, acknowledge, collect, envelope, is_caught_up, place, receipt, signed,
+    signed_receipt,
 };
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -55,6 +56,7 @@ fn a_version_1_store_opens() {
         ToDevice::Parcel(pb::Parcel { envelope: envelope.bytes().clone(), body: body.into() })
     };
     let sent = |seq| signed(Header { queued_after: None, ..*sent(seq).header() });
+    let first = Receipt { expires_at: None, ..Receipt::parse(&receipt(EDGE, place(1))).unwrap() };
     let pb::Directory { cards, grants, .. } = directory();
     let expected = [
         ToDevice::Directory(pb::Directory {
@@ -62,7 +64,7 @@ fn a_version_1_store_opens() {
             grants: grants[..1].into(),
             through: 0,
         }),
-        ToDevice::Reminders(pb::Receipts { receipts: vec![receipt(EDGE, place(1))] }),
+        ToDevice::Reminders(pb::Receipts { receipts: vec![signed_receipt(EDGE, &first)] }),
         parcel(sent(2).shrunk(), b""),
         parcel(sent(3), BODIES[2]),
         parcel(sent(4), BODIES[3]),

@@ -111,9 +111,7 @@ impl Thief {
 
     fn ask_around(&mut self, air: &mut Air<'_>) {
         let sweep = self.round.is_multiple_of(ROUNDS_PER_SWEEP);
-        let collect = || {
-            from_device::Kind::Collect(pb::Collect { request: u64::from(self.round) + 1, partials: vec![] })
-        };
+        let collect = || from_device::Kind::Collect(pb::Collect::new(u64::from(self.round) + 1));
         let mut addresses = self.custodians.clone();
         if sweep {
             addresses.extend(air.links.relay_addresses().cloned());

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use postern_net::{Event, Reactor, Routes};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{BootTime, Envelope, Hash, Header, LinkId, Message, Network, Place, Receipt, pb};
+use postern_wire::{BootTime, Envelope, Hash, Header, LinkId, Message, Network, Place, Receipt, Time, pb};
 use rayon::prelude::*;
 
 use super::enrol::{Fleet, Mailbox, frame};
@@ -24,12 +24,14 @@ struct Collector {
     receipt_serial: u64,
     parcels: Vec<pb::Parcel>,
     counted: usize,
+    /// The latest expiry among its parcels.
+    expires_at: Time,
 }
 
 impl Collector {
     fn dial(&mut self, fleet: &Fleet, reactor: &mut Reactor) -> LinkId {
         let link = fleet.mailboxes[self.mailbox].member.dial(reactor, self.zone, self.receipt_serial);
-        reactor.send(link, &frame(FromDevice::Collect(pb::Collect::default())));
+        reactor.send(link, &frame(FromDevice::Collect(pb::Collect::new(0))));
         self.zone += 1;
         link
     }
@@ -40,6 +42,7 @@ impl Collector {
             [own.grants.iter().position(|grant| *grant == header.grant).context("a misdirected parcel")?];
         if header.place.seq == last.seq + 1 {
             *last = header.place;
+            self.expires_at = self.expires_at.max(header.expires_at);
             self.parcels.push(parcel);
         }
         *is_due |= header.place.seq <= last.seq;
@@ -53,8 +56,9 @@ impl Collector {
         for ((place, is_due), grant) in self.edges.iter_mut().zip(own.grants) {
             if std::mem::take(is_due) {
                 self.receipt_serial += 1;
+                let (serial, expires_at) = (self.receipt_serial, Some(self.expires_at));
                 receipts.push(
-                    Receipt { grant, place: *place, serial: self.receipt_serial, skips: Vec::new() }
+                    Receipt { grant, place: *place, serial, expires_at, skips: Vec::new() }
                         .sign(fleet.network, &own.member.key),
                 );
             }
@@ -85,6 +89,7 @@ pub(super) fn collect(
                 receipt_serial: 0,
                 parcels: Vec::new(),
                 counted: 0,
+                expires_at: Time(0),
             };
             online.insert(collector.dial(fleet, &mut reactor), collector);
         }

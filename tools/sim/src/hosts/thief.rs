@@ -43,7 +43,7 @@ impl Node for Thief {
             let hello =
                 link.is_none().then(|| pb::Hello { card: Some(self.card.clone()), ..Default::default() });
             let link = *link.get_or_insert_with(|| net.dial(Service::Device, address, None));
-            let collect = pb::Collect { request: self.rounds, ..Default::default() };
+            let collect = pb::Collect::new(self.rounds);
             for kind in hello.map(Kind::Hello).into_iter().chain([Kind::Collect(collect)]) {
                 net.send(link, &pb::FromDevice { kind: Some(kind) }.encode_to_vec());
             }

@@ -81,7 +81,7 @@ impl Raw {
 
     /// The parcels up to the first verdict or dismissal, and its reason. `None` if the link ends first.
     pub(crate) fn collect(&mut self) -> (Vec<pb::Parcel>, Option<Reason>) {
-        self.send(Request::Collect(pb::Collect { request: 1, partials: vec![] }));
+        self.send(Request::Collect(pb::Collect::new(1)));
         let mut parcels = Vec::new();
         loop {
             match self.receive() {

@@ -62,7 +62,7 @@ impl TicketHolder {
     /// Asks for the mailbox, reads until it is caught up, and acknowledges nothing.
     pub(crate) fn collect(&self, relay: &Node) -> Visit {
         let mut stream = self.dial(TcpStream::connect(relay.address).unwrap());
-        let collect = pb::Collect { request: 1, partials: vec![] };
+        let collect = pb::Collect::new(1);
         for kind in [Request::Hello(self.hello.clone()), Request::Collect(collect)] {
             let frame = pb::FromDevice { kind: Some(kind) }.encode_to_vec();
             stream.write_all(&[&(frame.len() as u32).to_be_bytes()[..], &frame].concat()).unwrap();

@@ -1,0 +1,106 @@
+//! Reads the receipts that one link is owed, a frame's worth at a time.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use postern_wire::{GrantId, Receipt};
+
+use super::receipts::{RunKey, run_key};
+use super::{Custody, ReadAhead, Reader, record};
+
+/// With the most skips, this many still fit one frame.
+const BATCH_MAX: usize = 256;
+
+/// Those of an edge's receipts that pass three bounds. The default is all.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wanted {
+    pub(crate) from: RunKey,
+    pub(crate) above_seq: u64,
+    pub(crate) above_serial: Option<u64>,
+}
+
+impl Wanted {
+    pub(crate) fn only(receipt: &Receipt) -> Self {
+        let Receipt { place, serial, .. } = *receipt;
+        Self { from: run_key(&place), above_seq: place.seq - 1, above_serial: serial.checked_sub(1) }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReceiptFeed {
+    edges: BTreeMap<GrantId, Wanted>,
+    reading: ReadAhead<()>,
+    batch: Vec<Bytes>,
+}
+
+impl ReceiptFeed {
+    pub(crate) fn is_idle(&self) -> bool {
+        self.edges.is_empty() && self.reading.is_empty() && self.batch.is_empty()
+    }
+
+    pub(crate) fn want(&mut self, grant: GrantId, more: Wanted) {
+        let wanted = self.edges.entry(grant).or_insert(more);
+        wanted.from = wanted.from.min(more.from);
+        wanted.above_seq = wanted.above_seq.min(more.above_seq);
+        wanted.above_serial = wanted.above_serial.min(more.above_serial);
+    }
+
+    pub(crate) fn arrived(&mut self, token: u64, record: &Option<Bytes>) {
+        self.reading.arrived(token, record);
+    }
+
+    /// Each edge's ancestors come first. `None` if nothing is left, or until `reader` has been given a read.
+    pub(crate) fn next_batch(&mut self, custody: &mut Custody, reader: Reader) -> Option<Vec<Bytes>> {
+        while self.batch.is_empty() || !self.reading.is_empty() {
+            if self.reading.is_empty() {
+                self.edges.first_key_value()?;
+                self.start_batch(custody, reader);
+            }
+            while let Some(((), records)) = self.reading.pop() {
+                self.batch.extend(records.map(|(record, _)| record::receipt_data(&record)));
+            }
+            if !self.reading.is_empty() {
+                return None;
+            }
+        }
+        Some(std::mem::take(&mut self.batch))
+    }
+
+    fn start_batch(&mut self, custody: &mut Custody, reader: Reader) {
+        let mut picked = Vec::new();
+        while picked.len() < BATCH_MAX
+            && let Some((grant, wanted)) = self.edges.pop_first()
+        {
+            let Some(queue) = custody.directory.queue(grant) else { continue };
+            let later =
+                queue.receipts.iter_from(wanted.from.max(queue.receipts.first_run_above(wanted.above_seq)));
+            let mut runs = later
+                .filter(|(_, held)| held.seq > wanted.above_seq && Some(held.serial) > wanted.above_serial)
+                .map(|(run, _)| (grant, run));
+            picked.extend(runs.by_ref().take(BATCH_MAX - picked.len()));
+            self.edges.extend(runs.next().map(|(_, from)| (grant, Wanted { from, ..wanted })));
+        }
+        for (grant, run) in picked {
+            self.reading.push_receipt(custody, reader, (), grant, run);
+        }
+    }
+}
+
+impl<T> ReadAhead<T> {
+    /// Reads the record of a run's receipt, if there is one.
+    pub(crate) fn push_receipt(
+        &mut self,
+        custody: &mut Custody,
+        reader: Reader,
+        tag: T,
+        grant: GrantId,
+        run: RunKey,
+    ) {
+        let Some(receipts) = custody.directory.queue(grant).map(|queue| &queue.receipts) else { return };
+        if let Some((_, bytes)) = receipts.highest().filter(|(place, _)| run_key(place) == run) {
+            self.push_read(tag, record::receipt_record(bytes));
+        } else if let Some(at) = receipts.get(run).map(|held| held.at) {
+            self.push(custody, reader, tag, at, None);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! One edge's receipts, one for each run. None is dropped while a bundle can still need it as proof that its
+//! predecessor was collected. Their bytes stay on disk, but for those of the highest.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use postern_store::Location;
+use postern_wire::{Hash, Place, Receipt, Skip, Time, pb};
+use smallvec::SmallVec;
+
+/// So many of the last runs keep their receipts for good, for a sender that comes late to read them.
+/// A summary lists as many at first.
+pub(crate) const RECENT_RUNS: usize = 8;
+/// Receipts go on the hour, between one and two hours late, so that custodians seldom differ by their clocks.
+const DROP_PERIOD: Duration = Duration::from_secs(3600);
+const PARENT_SEARCH_MAX: usize = 64;
+
+/// A run's first sequence number, and its id. That puts ancestors first.
+pub(crate) type RunKey = (u64, u64);
+
+pub(crate) fn run_key(place: &Place) -> RunKey {
+    (place.first, place.run)
+}
+
+/// The number of the period in which `time` lies.
+pub(super) fn drop_period(time: Time) -> u32 {
+    (time.0 / DROP_PERIOD.as_millis() as u64).min((u32::MAX - 2).into()) as u32
+}
+
+pub(crate) struct HeldReceipt {
+    pub(crate) seq: u64,
+    pub(crate) serial: u64,
+    pub(crate) at: Location,
+    /// The period from which nothing needs it.
+    spare_from: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Receipts {
+    by_run: BTreeMap<RunKey, HeldReceipt>,
+    /// The skips that reach into a receipt's own run. Few have any.
+    own_skips: BTreeMap<RunKey, Box<[Skip]>>,
+    /// The one that senders and restored recipients ask for nearly always.
+    highest: Option<(Place, SmallVec<[u8; 128]>)>,
+    /// The highest serial, and the most positions in one run, so far.
+    serial_max: u64,
+    run_length_max: u64,
+    /// Of all runs and their sequence numbers, in any order.
+    digest: u128,
+    /// None can be dropped before this period.
+    spare_from: u32,
+}
+
+/// How an edge's receipts compare with those in a peer's summary.
+pub(crate) enum Comparison {
+    Missing(Vec<RunKey>),
+    /// They differ among those that the summary does not list.
+    Unsure,
+}
+
+impl Receipts {
+    pub(crate) fn len(&self) -> usize {
+        self.by_run.len()
+    }
+
+    pub(crate) fn get(&self, key: RunKey) -> Option<&HeldReceipt> {
+        self.by_run.get(&key)
+    }
+
+    pub(super) fn location_mut(&mut self, key: RunKey) -> Option<&mut Location> {
+        self.by_run.get_mut(&key).map(|held| &mut held.at)
+    }
+
+    pub(crate) fn iter_from(&self, key: RunKey) -> impl DoubleEndedIterator<Item = (RunKey, &HeldReceipt)> {
+        self.by_run.range(key..).map(|(key, held)| (*key, held))
+    }
+
+    pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (RunKey, &HeldReceipt)> {
+        self.iter_from((0, 0))
+    }
+
+    /// Those skips of a run's receipt that reach into the run.
+    #[allow(dead_code)]
+    pub(crate) fn own_skips(&self, key: RunKey) -> &[Skip] {
+        self.own_skips.get(&key).map_or(&[], |skips| skips)
+    }
+
+    /// The position and bytes of the receipt with the highest sequence number.
+    pub(crate) fn highest(&self) -> Option<(Place, &[u8])> {
+        self.highest.as_ref().map(|(place, bytes)| (*place, &bytes[..]))
+    }
+
+    pub(crate) fn highest_seq(&self) -> u64 {
+        self.highest.as_ref().map_or(0, |(place, _)| place.seq)
+    }
+
+    pub(crate) fn serial_max(&self) -> u64 {
+        self.serial_max
+    }
+
+    /// No run before this one has a receipt above `seq`.
+    pub(crate) fn first_run_above(&self, seq: u64) -> RunKey {
+        (seq.saturating_sub(self.run_length_max), 0)
+    }
+
+    pub(crate) fn name(&self, place: &Place) -> bool {
+        self.get(run_key(place)).is_some_and(|held| place.seq <= held.seq)
+    }
+
+    /// May miss a parent that is buried under many branches.
+    pub(crate) fn name_predecessor(&self, place: &Place) -> bool {
+        let Some((run, seq)) = place.predecessor() else { return true };
+        let mut earlier = self.by_run.range(..=run_key(place)).rev().take(PARENT_SEARCH_MAX);
+        earlier.any(|(key, held)| key.1 == run && seq <= held.seq)
+    }
+
+    /// The receipt must be news. Returns the record that it replaces.
+    pub(super) fn insert(&mut self, receipt: &Receipt, bytes: &[u8], at: Location) -> Option<Location> {
+        let Receipt { place, serial, .. } = *receipt;
+        let key = run_key(&place);
+        if self.highest.as_ref().is_none_or(|(top, _)| (top.seq, top.run) <= (place.seq, place.run)) {
+            self.highest = Some((place, SmallVec::from_slice(bytes)));
+        }
+        // Version 1 does not say how long it matters.
+        let spare_from = receipt.expires_at.map_or(u32::MAX, |time| drop_period(time) + 2);
+        let replaced = self.by_run.insert(key, HeldReceipt { seq: place.seq, serial, at, spare_from });
+        self.digest ^= term(key, place.seq) ^ replaced.as_ref().map_or(0, |old| term(key, old.seq));
+        let own_skips: Box<[_]> =
+            receipt.skips.iter().copied().filter(|skip| skip.to >= place.first).collect();
+        if !own_skips.is_empty() {
+            self.own_skips.insert(key, own_skips);
+        }
+        self.serial_max = self.serial_max.max(serial);
+        self.run_length_max = self.run_length_max.max(place.seq - place.first + 1);
+        self.spare_from = self.spare_from.min(spare_from);
+        replaced.map(|old| old.at)
+    }
+
+    /// Returns their records.
+    pub(super) fn remove_if(&mut self, doomed: impl Fn(RunKey, &HeldReceipt) -> bool) -> Vec<Location> {
+        let remove = |(key, held): (RunKey, HeldReceipt)| {
+            self.digest ^= term(key, held.seq);
+            self.own_skips.remove(&key);
+            self.highest.take_if(|(top, _)| run_key(top) == key);
+            held.at
+        };
+        self.by_run.extract_if(.., |key, held| doomed(*key, held)).map(remove).collect()
+    }
+
+    pub(super) fn may_have_spare(&self, period: u32) -> bool {
+        self.len() > RECENT_RUNS && self.spare_from <= period
+    }
+
+    /// Removes those that have expired, but for the recent ones, the highest and the newest. The highest tells
+    /// a restored recipient how far it had come, and the newest speaks of a restored sender's short branch.
+    pub(super) fn remove_spare(&mut self, period: u32) -> Vec<Location> {
+        let (recent, highest) =
+            (self.start_of_last(RECENT_RUNS), self.highest().map(|(top, _)| run_key(&top)));
+        let newest = self.serial_max;
+        self.spare_from = period + 1;
+        self.remove_if(|key, held| {
+            held.spare_from <= period && key < recent && Some(key) != highest && held.serial < newest
+        })
+    }
+
+    /// Where the last `count` runs start, or the least key if there are no others.
+    fn start_of_last(&self, count: usize) -> RunKey {
+        let start = self.by_run.keys().nth_back(count - 1).filter(|_| self.len() > count);
+        start.copied().unwrap_or_default()
+    }
+
+    fn digest_before(&self, start: RunKey) -> u128 {
+        self.iter_from(start).fold(self.digest, |digest, (key, held)| digest ^ term(key, held.seq))
+    }
+
+    /// Lists the last `count`, and gives a digest of the others. So a comparison does not grow with old runs.
+    pub(super) fn summary(&self, count: usize) -> pb::EdgeSummary {
+        let start = self.start_of_last(count);
+        let acknowledged = self.iter_from(start).flat_map(|((_, run), held)| [run, held.seq]).collect();
+        let mut summary = pb::EdgeSummary { acknowledged, ..Default::default() };
+        if self.len() > count {
+            summary.listed_from = vec![start.0, start.1];
+            summary.unlisted_digest = self.digest_before(start).to_be_bytes().to_vec().into();
+        }
+        summary
+    }
+
+    pub(crate) fn compare(&self, theirs: &pb::EdgeSummary) -> Comparison {
+        let start = match theirs.listed_from[..] {
+            [first, run] if theirs.unlisted_digest[..] == self.digest_before((first, run)).to_be_bytes() => {
+                (first, run)
+            }
+            [] => (0, 0),
+            _ => return Comparison::Unsure,
+        };
+        let mut had = theirs.acknowledged.as_chunks::<2>().0.to_vec();
+        had.sort_unstable();
+        let lacks =
+            |run, seq| had.get(had.partition_point(|it| *it < [run, seq])).is_none_or(|it| it[0] != run);
+        let missing = self.iter_from(start).filter(|((_, run), held)| lacks(*run, held.seq));
+        Comparison::Missing(missing.map(|(key, _)| key).collect())
+    }
+}
+
+/// Only the recipient chooses what goes in, so a collision that it contrives can harm only itself.
+fn term((first, run): RunKey, seq: u64) -> u128 {
+    let hash = Hash::of(&[&first.to_be_bytes(), &run.to_be_bytes(), &seq.to_be_bytes()]);
+    u128::from_be_bytes(hash.first_half())
+}
