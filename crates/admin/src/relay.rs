@@ -42,6 +42,9 @@ pub struct WriteOff {
     pub reason: String,
     /// Only says what may be lost.
     pub preview: bool,
+    /// A preview's [`WrittenOff::partitions_at_risk`]. The request is refused if there are more by now.
+    #[serde(default)]
+    pub shown_at_risk: Option<usize>,
 }
 
 /// The root key signs it.

@@ -15,7 +15,8 @@ async function call(path, body) {
   const answer = await response.json().catch(() => ({ message: response.statusText }));
   if (response.ok) return answer;
   if (response.status === 401) throw new LoggedOut(answer.message);
-  throw new Error([answer.message, ...(answer.rows ?? []).slice(0, 10).map((row) => row.message)].join("\n"));
+  const lines = [answer.message, ...(answer.rows ?? []).slice(0, 10).map((row) => row.message)];
+  throw Object.assign(new Error(lines.join("\n")), { kind: answer.kind });
 }
 
 export async function logIn(token) {

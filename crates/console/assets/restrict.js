@@ -43,6 +43,7 @@ function describe(hit) {
       names.map((name) => el("bdi.chip", name)),
       more > 0 && el("span.chip", `${more} more`),
     ),
+    hit.revoked > 0 && el("p", `Left out, since revoked for good: ${hit.revoked}.`),
   ];
 }
 
@@ -57,20 +58,34 @@ function open(action, name) {
 
   const send = (request, preview) =>
     ask({ restrict: { ...request, action, reason: reason.value, skip_unknown: false, preview } });
+  const show = (request, hit, note) => {
+    fill(outcome, note && el("p.error", note), describe(hit));
+    offer({ ...request, shown: hit.fingerprint });
+  };
+  // The authority does only what was shown. If that has changed, the operator sees it and decides again.
+  const confirm = async () => {
+    try {
+      const { revocation } = await send(previewed, false);
+      dialog.close();
+      if (revocation) location.hash = route("revocations", revocation.number);
+    } catch (error) {
+      if (error.kind !== "refused") throw error;
+      const hit = await send(previewed, true);
+      if (hit.fingerprint === previewed.shown) throw error;
+      show(previewed, hit, "This has changed since the preview. Nothing was done: check it again.");
+    }
+  };
   const step = async () => {
     [proceed.disabled, names.readOnly, missions.readOnly] = [true, true, true];
     try {
       if (previewed) {
-        const { revocation } = await send(previewed, false);
-        dialog.close();
-        if (revocation) location.hash = route("revocations", revocation.number);
+        await confirm();
       } else {
         const request = {
           request: crypto.randomUUID().replaceAll("-", ""),
           selection: { targets: targets(names, missions) },
         };
-        fill(outcome, describe(await send(request, true)));
-        offer(request);
+        show(request, await send(request, true));
       }
     } catch (error) {
       fill(outcome, el("p.error", error.message));

@@ -8,6 +8,7 @@ mod reboot;
 mod relay;
 mod requests;
 mod restore;
+mod restrictions;
 mod rig;
 mod samples;
 mod scale;

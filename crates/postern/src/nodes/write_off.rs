@@ -21,7 +21,8 @@ pub(crate) struct Options {
 
 pub(super) fn run(Options { relays, root_key, caution }: Options, context: &Context) -> Result<()> {
     let mut admin = context.admin()?;
-    let mut request = WriteOff { relays, root_order: None, reason: caution.consent.reason, preview: true };
+    let mut request =
+        WriteOff { relays, reason: caution.consent.reason, preview: true, ..Default::default() };
     let preview: WrittenOff = admin.ask(Request::WriteOff(request.clone()))?;
     let risk = match preview.partitions_at_risk {
         0 => "Each keeps two whole copies, so no accepted bundle is lost.".into(),
@@ -45,6 +46,7 @@ pub(super) fn run(Options { relays, root_key, caution }: Options, context: &Cont
     }
     let relays = count(request.relays.len(), "relay");
     context.out.confirm(&format!("Write off {relays} for good?"), caution.consent.yes)?;
+    request.shown_at_risk = (!caution.consent.yes).then_some(preview.partitions_at_risk);
     let done: WrittenOff = admin.ask(Request::WriteOff(WriteOff { preview: false, ..request }))?;
     context.out.result(&done, format!("Wrote off {relays}."))
 }

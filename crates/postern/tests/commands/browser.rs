@@ -129,3 +129,25 @@ fn an_operator_finds_a_device_and_watches_its_revocation_commit() {
     browser.visit(&link["url"]);
     browser.sees(".why", &["this link has been used, or has expired"]);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_mission_that_grows_after_its_preview_is_shown_again() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    let mut console = Running::start(desk.command("console --json"));
+    let browser = Browser::start();
+    browser.visit(&console.next_object()["url"]);
+    browser.click("nav a[href='#revocations']");
+    browser.click("button.revoke");
+    browser.type_in("[name=missions]", "red");
+    browser.click("button.proceed");
+    browser.sees(".outcome strong", &["Selected 2 devices and 0 edges."]);
+
+    desk.enrol("c");
+    browser.click("button.proceed.revoke");
+    browser.sees(".outcome strong", &["Selected 3 devices and 0 edges."]);
+    assert!(desk.list("revocation list").is_empty());
+    browser.click("button.proceed.revoke");
+    browser.sees("h1 .badge", &["committed"]);
+    assert_eq!(desk.list("device list --state revoked").len(), 3);
+}

@@ -124,7 +124,12 @@ fn watch_witnesses(world: &mut World, relay: HostId) {
 }
 
 fn preview(world: &World, relay: HostId) -> WriteOff {
-    WriteOff { relays: vec![world.name(relay)], root_order: None, reason: "simulated".into(), preview: true }
+    WriteOff {
+        relays: vec![world.name(relay)],
+        reason: "simulated".into(),
+        preview: true,
+        ..Default::default()
+    }
 }
 
 pub(super) fn maintain(world: &mut World) -> bool {

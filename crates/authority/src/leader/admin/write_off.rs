@@ -31,6 +31,9 @@ pub(super) fn write_off(desk: &mut Desk, write_off: WriteOff) -> Outcome {
     if write_off.preview {
         return done(Response::WrittenOff(outcome));
     }
+    if write_off.shown_at_risk.is_some_and(|shown| outcome.partitions_at_risk > shown) {
+        return Err(check::refused("more may be lost now than the preview showed; nothing was changed"));
+    }
     let mut changes: Vec<_> = ids.iter().map(|id| Change::SetDuty(*id, Duty::WrittenOff)).collect();
     match &write_off.root_order {
         Some(order)
