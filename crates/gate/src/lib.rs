@@ -1,5 +1,8 @@
 //! The check that every release passes: lease, revocations and validity.
 
+// The rules are in `clippy.toml`.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod check;
 mod lease;
 mod revocations;

@@ -3,6 +3,9 @@
 //! Safety does not rest on the choices made here but on the two marks that every change leaves:
 //! the seat's `since`, and the replaced custodian among the partition's `former`s.
 
+// The rules are in `clippy.toml`.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod balance;
 mod first;
 mod layout;

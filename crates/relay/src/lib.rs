@@ -3,6 +3,9 @@
 //! [`Relay`] is one state machine behind [`postern_wire::Node`]. Its folders are its three kinds of
 //! link (`devices`, `peers`, `authority`) and what it holds (`custody`).
 
+// The rules are in `clippy.toml`.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod authority;
 mod custody;
 mod devices;

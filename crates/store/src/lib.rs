@@ -1,6 +1,9 @@
 //! A relay's crash-safe record log. It knows nothing of what the records mean, and after
 //! [`Store::open`] it never blocks. `docs/storage.md` describes the files.
 
+// The rules are in `clippy.toml`.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod clean;
 mod commit;
 mod config;

@@ -5,6 +5,7 @@ use rand::{RngExt, SeedableRng};
 pub struct Entropy(StdRng);
 
 impl Entropy {
+    #[expect(clippy::disallowed_methods, reason = "for I/O shells")]
     pub fn from_os() -> Self {
         Self(rand::make_rng())
     }

@@ -1,10 +1,10 @@
-use std::collections::{HashMap, HashSet};
-
 use aws_lc_rs::digest;
 
 /// Its order of iteration repeats from run to run. Only for keys that no device can choose.
-pub type IdMap<K, V> = HashMap<K, V, foldhash::fast::FixedState>;
-pub type IdSet<K> = HashSet<K, foldhash::fast::FixedState>;
+#[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
+pub type IdMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+#[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
+pub type IdSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 
 /// A share of the mailboxes that is placed and moved as a whole.
 pub type Partition = u32;

@@ -1,5 +1,8 @@
 //! What every part of Postern agrees on: ids, limits, clocks, signed objects and frames.
 
+// The rules are in `clippy.toml`.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod entropy;
 mod envelope;
 mod error;

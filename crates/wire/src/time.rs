@@ -11,6 +11,7 @@ pub struct BootTime(pub Duration);
 
 impl BootTime {
     /// For I/O shells. Protocol logic takes the time as an argument.
+    #[expect(clippy::disallowed_methods, reason = "for I/O shells")]
     pub fn now() -> Self {
         #[cfg(any(target_os = "linux", target_os = "android"))]
         let clock = rustix::time::ClockId::Boottime;
@@ -43,6 +44,7 @@ pub struct Time(pub u64);
 
 impl Time {
     /// For I/O shells. It may be wrong by any amount.
+    #[expect(clippy::disallowed_methods, reason = "for I/O shells")]
     pub fn wall_clock() -> Self {
         Self(0) + std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }

@@ -1,8 +1,12 @@
 //! One folder of files, worked on through jobs that complete later.
 
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod cached_reads;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod file;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod gauge;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod lanes;
 mod memory;
 mod volatile;
