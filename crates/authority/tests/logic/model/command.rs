@@ -42,6 +42,20 @@ pub(super) enum Command {
     Mishap(Mishap),
 }
 
+impl Command {
+    /// What it takes in any case. Granting a revoked edge again takes more.
+    pub(super) fn role(&self) -> Role {
+        match self {
+            Self::Mishap(_) => Role::Viewer,
+            Self::AddDevices(_) | Self::Grant { edges: Edges::Import(_) | Edges::Mission(_), .. } => {
+                Role::Issuer
+            }
+            Self::Restrict(..) | Self::Release { .. } => Role::Revoker,
+            _ => Role::Admin,
+        }
+    }
+}
+
 #[derive(Debug, Clone)]
 pub(super) enum Edges {
     Import(Vec<Ends>),
@@ -65,54 +79,82 @@ pub(super) enum Mishap {
     WipeRelay { relay: usize },
 }
 
-pub(super) struct Dice(Entropy);
+type Draw = fn(&mut Dice, Step) -> Command;
+
+/// Each kind of command, and how often it comes on average.
+const KINDS: [(usize, Draw); 14] = [
+    (3, |dice, _| Command::AddDevices(dice.some(3, Dice::device_row))),
+    (12, |dice, _| Command::Replace(dice.name())),
+    (5, |dice, _| Command::ReplaceRevoked(dice.some(3, Dice::name))),
+    (20, |dice, _| Command::Grant { edges: dice.edges(), until_day: dice.day(), regrant: !dice.one_in(3) }),
+    (8, |dice, step| dice.restrict(Action::Revoke, step)),
+    (10, |dice, step| dice.restrict(Action::Suspend, step)),
+    (10, |dice, step| dice.restrict(Action::Resume, step)),
+    (10, |dice, step| Command::Release { name: dice.name(), before: dice.moment(step) }),
+    (2, |dice, _| Command::SetRole(dice.pick(&OPERATORS[1..]).0, dice.pick(&ROLES))),
+    (2, |dice, _| Command::RotateKey { retire_older: dice.one_in(2) }),
+    (1, |_, _| Command::ReplaceNode),
+    (4, |_, _| Command::BackUp),
+    (4, |dice, _| Command::Mishap(Mishap::Restore { backup: dice.below(64) })),
+    (2, |dice, _| {
+        let relay = dice.below(64);
+        Command::Mishap(dice.pick(&[Mishap::WipeAuthority, Mishap::WipeRelay { relay }]))
+    }),
+];
+
+/// Each seed has its own cast, and its own mix of commands. Faults that take four steps on one edge hardly
+/// ever come up where every seed does a little of everything.
+pub(super) struct Dice {
+    entropy: Entropy,
+    names: &'static [Name],
+    mix: Vec<Draw>,
+}
 
 impl Dice {
     pub(super) fn new(seed: u64) -> Self {
-        Self(Entropy::from_seed(seed))
-    }
-
-    pub(super) fn operator(&mut self) -> Name {
-        if self.one_in(2) { OPERATORS[0].0 } else { self.pick(&OPERATORS).0 }
-    }
-
-    pub(super) fn command(&mut self, step: Step) -> Command {
-        match self.below(100) {
-            // A network needs devices before much else can happen in it.
-            _ if step <= 3 => self.add_devices(),
-            0..8 => self.add_devices(),
-            8..20 => Command::Replace(self.pick(&NAMES)),
-            20..25 => Command::ReplaceRevoked(self.some(3, |dice| dice.pick(&NAMES))),
-            25..48 => Command::Grant {
-                edges: self.edges(),
-                until_day: 1 + self.0.below(99),
-                regrant: self.one_in(2),
-            },
-            48..58 => self.restrict(Action::Revoke, step),
-            58..68 => self.restrict(Action::Suspend, step),
-            68..77 => self.restrict(Action::Resume, step),
-            77..85 => Command::Release { name: self.pick(&NAMES), before: self.moment(step) },
-            85..87 => Command::SetRole(self.pick(&OPERATORS[1..]).0, self.pick(&ROLES)),
-            87..89 => Command::RotateKey { retire_older: self.one_in(2) },
-            89..90 => Command::ReplaceNode,
-            90..94 => Command::BackUp,
-            94..98 => Command::Mishap(Mishap::Restore { backup: self.below(64) }),
-            98 => Command::Mishap(Mishap::WipeAuthority),
-            _ => Command::Mishap(Mishap::WipeRelay { relay: self.below(64) }),
+        let mut dice = Self { entropy: Entropy::from_seed(seed), names: &NAMES, mix: Vec::new() };
+        dice.names = &NAMES[..2 + dice.below(NAMES.len() - 1)];
+        for (weight, draw) in KINDS {
+            let times = weight * dice.pick(&[0, 1, 1, 3]);
+            dice.mix.extend(std::iter::repeat_n(draw, times));
         }
+        dice
     }
 
-    fn add_devices(&mut self) -> Command {
-        Command::AddDevices(self.some(3, |dice| {
-            let at = dice.below(NAMES.len());
-            (NAMES[at], if dice.one_in(10) { dice.pick(&MISSIONS) } else { MISSIONS[at % MISSIONS.len()] })
-        }))
+    /// The command and who gives it. The first two steps set up a network in which things can happen.
+    pub(super) fn draw(&mut self, step: Step) -> (Name, Command) {
+        let command = match step {
+            1 => {
+                Command::AddDevices(self.first_names().iter().map(|name| (*name, mission_of(name))).collect())
+            }
+            2 => {
+                let names = self.first_names();
+                let pairs = names.iter().flat_map(|from| names.iter().map(|to| (*from, *to)));
+                let edges = Edges::Import(pairs.filter(|(from, to)| from != to).collect());
+                Command::Grant { edges, until_day: self.day(), regrant: false }
+            }
+            _ => self.pick(&self.mix.clone())(self, step),
+        };
+        let has_role = |(_, role): &(Name, Role)| role.covers(command.role());
+        let is_anyone = step > 2 && self.one_in(5);
+        let operators: Vec<_> = OPERATORS.into_iter().filter(|it| is_anyone || has_role(it)).collect();
+        (self.pick(&operators).0, command)
+    }
+
+    /// A larger cast leaves some to be added later.
+    fn first_names(&self) -> &'static [Name] {
+        &self.names[..self.names.len() / 2 + 1]
+    }
+
+    fn device_row(&mut self) -> (Name, Name) {
+        let name = self.name();
+        (name, if self.one_in(10) { self.pick(&MISSIONS) } else { mission_of(name) })
     }
 
     fn edges(&mut self) -> Edges {
         match self.below(8) {
             0 => Edges::Sync(self.some(5, Self::ends)),
-            1..4 => Edges::Mission(self.pick(&MISSIONS)),
+            1..3 => Edges::Mission(self.pick(&MISSIONS)),
             _ => Edges::Import(self.some(3, Self::ends)),
         }
     }
@@ -120,21 +162,27 @@ impl Dice {
     fn restrict(&mut self, action: Action, step: Step) -> Command {
         let mut selectors = self.some(2, |dice| match dice.below(8) {
             0 => Selector::Mission(dice.pick(&MISSIONS)),
-            1..4 => Selector::Device(dice.pick(&NAMES)),
+            1..4 => Selector::Device(dice.name()),
             _ => Selector::Edge(dice.ends()),
         });
         if self.one_in(6) {
             let since = (!self.one_in(3)).then(|| self.moment(step));
-            selectors[0] = Selector::IssuedBy { operator: self.operator(), since };
+            selectors[0] = Selector::IssuedBy { operator: self.pick(&OPERATORS).0, since };
         }
         Command::Restrict(action, selectors)
     }
 
-    /// Often within a mission, where most edges are.
+    fn name(&mut self) -> Name {
+        self.pick(self.names)
+    }
+
     fn ends(&mut self) -> Ends {
-        let from = self.below(NAMES.len());
-        let hops = if self.one_in(2) { MISSIONS.len() } else { 1 + self.below(NAMES.len() - 1) };
-        (NAMES[from], NAMES[(from + hops) % NAMES.len()])
+        let (from, hops) = (self.below(self.names.len()), 1 + self.below(self.names.len() - 1));
+        (self.names[from], self.names[(from + hops) % self.names.len()])
+    }
+
+    fn day(&mut self) -> u64 {
+        1 + self.entropy.below(99)
     }
 
     /// Often a recent one.
@@ -156,6 +204,10 @@ impl Dice {
     }
 
     fn below(&mut self, bound: usize) -> usize {
-        self.0.below(bound as u64) as usize
+        self.entropy.below(bound as u64) as usize
     }
+}
+
+fn mission_of(name: Name) -> Name {
+    MISSIONS[usize::from(NAMES[3..].contains(&name))]
 }

@@ -18,14 +18,14 @@ use network::Network;
 use rules::Model;
 
 const STEPS: usize = 60;
-const QUICK_SEEDS: Range<u64> = 0..100;
+const QUICK_SEEDS: Range<u64> = 0..200;
 
 /// Adds a line to `story` for each command.
 fn play(seed: u64, story: &mut String) {
     let (mut dice, mut network) = (Dice::new(seed), Network::new(seed));
     let (mut model, mut mailboxes) = (Model::new(), Mailboxes::default());
     for step in 1..=STEPS {
-        let (operator, command) = (dice.operator(), dice.command(step));
+        let (operator, command) = dice.draw(step);
         let expected = model.obey(operator, &command, step);
         *story += &format!("\n{step:3} {operator:5} {command:?}: {expected:?}");
         match (network.obey(operator, &command), expected) {

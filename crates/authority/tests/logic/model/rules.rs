@@ -120,7 +120,7 @@ impl Model {
     }
 
     fn carry_out(&mut self, command: &Command, issue: Issue) -> Result<(), Refusal> {
-        self.require_role(issue, command_role(command))?;
+        self.require_role(issue, command.role())?;
         match command {
             Command::AddDevices(rows) => {
                 for &(name, mission) in rows {
@@ -266,16 +266,5 @@ impl Model {
 
     fn phone_mut(&mut self, (name, turn): PhoneId) -> &mut Phone {
         &mut self.people.get_mut(name).unwrap().phones[turn]
-    }
-}
-
-fn command_role(command: &Command) -> Role {
-    match command {
-        Command::Mishap(_) => Role::Viewer,
-        Command::AddDevices(_) | Command::Grant { edges: Edges::Import(_) | Edges::Mission(_), .. } => {
-            Role::Issuer
-        }
-        Command::Restrict(..) | Command::Release { .. } => Role::Revoker,
-        _ => Role::Admin,
     }
 }
