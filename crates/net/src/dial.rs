@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -18,6 +19,22 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// From an advertised address to the one to dial in its place, for NAT and tunnels.
 pub type Routes = BTreeMap<String, String>;
 
+/// Reads a link's socket in its place, and says when each frame's last byte arrived.
+pub trait Arrivals: Send {
+    fn read(&mut self, socket: BorrowedFd<'_>, into: &mut [u8]) -> io::Result<usize>;
+
+    /// Of the `left` bytes that the last read still has, takes those that share a date.
+    fn next_stretch(&mut self, left: usize) -> (usize, BootTime);
+
+    /// With a stretch of that date decrypted, `waiting` bytes wait to be handed up.
+    fn decrypted(&mut self, waiting: usize, at: BootTime);
+
+    /// Dates the last of the next `bytes` decrypted bytes.
+    fn hand_up(&mut self, bytes: usize) -> Option<BootTime>;
+}
+
+pub(crate) type BeginArrivals = fn(BorrowedFd<'_>) -> io::Result<Box<dyn Arrivals>>;
+
 #[derive(Clone, Copy)]
 pub struct Dial<'a> {
     pub identity: &'a Identity,
@@ -28,8 +45,8 @@ pub struct Dial<'a> {
     pub key: Option<PublicKey>,
     /// `SO_RCVBUF`, for playing a device on a poor link.
     pub receive_buffer_bytes: Option<usize>,
-    /// Dates frames by their arrival, so that a busy reader does not make them look late.
-    pub timestamps: bool,
+    /// Dates frames by their arrival, so that a busy reader does not make them look late. Called after the handshake.
+    pub arrivals: Option<BeginArrivals>,
     /// Lowers what is read in one turn, for a thread on which one link's frames hold up many others.
     pub read_bytes_max: usize,
 }
@@ -42,7 +59,7 @@ impl<'a> Dial<'a> {
             address,
             key,
             receive_buffer_bytes: None,
-            timestamps: false,
+            arrivals: None,
             read_bytes_max: READ_BYTES_MAX,
         }
     }

@@ -3,7 +3,6 @@
 //! A [`Reactor`] owns every socket of one thread, and drives a [`postern_wire::Node`] or hands out
 //! [`Event`]s. A [`Client`] is one link with blocking calls.
 
-mod arrival;
 mod client;
 mod descriptors;
 mod dial;
@@ -16,11 +15,10 @@ mod schedule;
 mod secret;
 mod strangers;
 mod tls;
-mod watcher;
 
 pub use client::Client;
 pub use descriptors::grow_descriptor_table;
-pub use dial::{Dial, Routes};
+pub use dial::{Arrivals, Dial, Routes};
 pub use reactor::{Event, Reactor, Waker};
 pub use secret::{create_folder, read_key, write_key, write_secret};
 pub use tls::Identity;

@@ -12,8 +12,7 @@ use postern_wire::{BootTime, PublicKey, Service};
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
-use crate::arrival::Arrivals;
-use crate::dial::{Attempts, Dial};
+use crate::dial::{Arrivals, Attempts, BeginArrivals, Dial};
 use crate::tls;
 
 /// The most that one link may read in a turn, and write.
@@ -62,10 +61,10 @@ pub(crate) struct Link {
     /// What the reactor has on its books for this link's unfinished frame.
     pub(crate) unfinished_bytes: usize,
     pub(crate) bytes_read: u64,
-    timestamps: bool,
+    begin_arrivals: Option<BeginArrivals>,
     read_bytes_max: usize,
-    /// With `timestamps`, present from the end of the handshake.
-    arrivals: Option<Box<Arrivals>>,
+    /// With `begin_arrivals`, present from the end of the handshake.
+    arrivals: Option<Box<dyn Arrivals>>,
     pub(crate) paused: bool,
     /// Why the link is over. Frames that came before are still handed up.
     pub(crate) failure: Option<io::Error>,
@@ -91,7 +90,7 @@ impl Link {
             awaited_node: (dial.service != Service::Device).then(|| dial.address.into()),
             service: Some(dial.service),
             expected_key: dial.key,
-            timestamps: dial.timestamps,
+            begin_arrivals: dial.arrivals,
             read_bytes_max: dial.read_bytes_max.clamp(1, READ_BYTES_MAX),
             ..Self::new(dial.identity.client(dial.service)?)
         })
@@ -115,7 +114,7 @@ impl Link {
             sealed_bytes: 0,
             unfinished_bytes: 0,
             bytes_read: 0,
-            timestamps: false,
+            begin_arrivals: None,
             read_bytes_max: READ_BYTES_MAX,
             arrivals: None,
             paused: false,
@@ -159,7 +158,7 @@ impl Link {
         let mut opened = None;
         let mut socket = self.socket.as_ref()?;
         let outcome = match &mut self.arrivals {
-            Some(arrivals) => arrivals.read(socket, scratch),
+            Some(arrivals) => arrivals.read(socket.as_fd(), scratch),
             None => socket.read(scratch),
         };
         match outcome {
@@ -244,8 +243,8 @@ impl Link {
                 socket.set_tcp_notsent_lowat(64 << 10)?;
             }
         }
-        if let Some(socket) = self.socket.as_ref().filter(|_| self.timestamps) {
-            self.arrivals = Some(Box::new(Arrivals::begin(socket)?));
+        if let (Some(socket), Some(begin)) = (&self.socket, self.begin_arrivals) {
+            self.arrivals = Some(begin(socket.as_fd())?);
         }
         self.open = true;
         Ok((service, peer))

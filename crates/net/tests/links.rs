@@ -291,35 +291,6 @@ fn a_device_that_does_not_read_is_not_heard_until_it_does() {
 }
 
 #[test]
-fn frames_that_are_read_late_and_together_keep_their_own_times_of_arrival() {
-    let (mut reactor, address) = listening();
-    let identity = Identity::new(&key(2));
-    let device =
-        reactor.dial_as(Dial { timestamps: true, ..Dial::new(&identity, Service::Device, &address, None) });
-    next_event(&mut reactor);
-    let served = next_event(&mut reactor).link();
-    // The kernel turns its timestamps on in the background.
-    run_for(&mut reactor, Duration::from_millis(300));
-    reactor.pause(device);
-    let gap = Duration::from_secs(1);
-    let spans = [5, 20_000, 5].map(|bytes| {
-        let (before, arrived) = (BootTime::now(), reactor.arrived(device));
-        reactor.send(served, &vec![0; bytes]);
-        while reactor.arrived(device) == arrived {
-            run_for(&mut reactor, Duration::from_millis(10));
-        }
-        run_for(&mut reactor, gap);
-        before..BootTime::now()
-    });
-    reactor.resume(device);
-    for span in spans {
-        let Event::Frame { at, .. } = next_event(&mut reactor) else { panic!("no frame came") };
-        // The kernel's stamps are whole microseconds on another clock.
-        assert!(span.contains(&(at + Duration::from_millis(1))), "{at:?} is outside {span:?}");
-    }
-}
-
-#[test]
 fn a_key_file_is_private_and_damage_is_reported() {
     use std::os::unix::fs::PermissionsExt;
 

@@ -11,6 +11,7 @@ use postern_proxy::{Exchange, Line, Speed};
 use postern_wire::limits::DEVICE_SILENCE_MAX;
 use postern_wire::{BootTime, IdMap, LinkId, Network, PublicKey, Service};
 
+use super::arrivals;
 use crate::clock::{self, Micros};
 use crate::order::Slot;
 
@@ -133,8 +134,11 @@ impl Network for Air<'_> {
         let record =
             Link { slot: self.radio.slot, relay: self.links.relay_name(address), asked_at: clock::now() };
         let dial = Dial::new(&self.radio.identity, service, detour.as_deref().unwrap_or(address), key);
-        let link =
-            self.links.reactor.dial_as(Dial { timestamps: true, read_bytes_max: READ_BYTES_MAX, ..dial });
+        let link = self.links.reactor.dial_as(Dial {
+            arrivals: Some(arrivals::begin),
+            read_bytes_max: READ_BYTES_MAX,
+            ..dial
+        });
         self.links.open.insert(link, record);
         self.radio.links.push(link);
         link

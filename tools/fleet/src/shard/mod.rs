@@ -1,5 +1,6 @@
 //! One thread that plays many devices over one reactor.
 
+mod arrivals;
 mod links;
 mod observer;
 mod outbox;

@@ -3,19 +3,23 @@
 //! The kernel (`SO_TIMESTAMP`) dates only the newest bytes of a read, and the watcher's marks date
 //! those before. Both are upper bounds, so the earlier one holds.
 
+#[cfg(test)]
+mod tests;
+mod watcher;
+
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::{Duration, UNIX_EPOCH};
 
-use mio::net::TcpStream;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
+use postern_net::Arrivals;
 use postern_wire::BootTime;
 
-use crate::watcher::{Mark, Watch};
+use self::watcher::{Mark, Watch};
 
-pub(crate) struct Arrivals {
+struct Dates {
     watch: Watch,
     /// Of the socket's bytes that are not decrypted yet.
     sealed: VecDeque<Mark>,
@@ -26,21 +30,14 @@ pub(crate) struct Arrivals {
     newest_at: BootTime,
 }
 
-impl Arrivals {
-    pub(crate) fn begin(socket: &TcpStream) -> io::Result<Self> {
-        setsockopt(socket, sockopt::ReceiveTimestamp, &true)?;
-        let (sealed, plain) = Default::default();
-        Ok(Self {
-            watch: Watch::begin(socket)?,
-            sealed,
-            sealed_taken: 0,
-            plain,
-            plain_taken: 0,
-            newest_at: BootTime::now(),
-        })
-    }
+pub(super) fn begin(socket: BorrowedFd<'_>) -> io::Result<Box<dyn Arrivals>> {
+    setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+    let (watch, (sealed, plain)) = (Watch::begin(socket)?, Default::default());
+    Ok(Box::new(Dates { watch, sealed, sealed_taken: 0, plain, plain_taken: 0, newest_at: BootTime::now() }))
+}
 
-    pub(crate) fn read(&mut self, socket: &TcpStream, into: &mut [u8]) -> io::Result<usize> {
+impl Arrivals for Dates {
+    fn read(&mut self, socket: BorrowedFd<'_>, into: &mut [u8]) -> io::Result<usize> {
         let (mut into, mut control) = ([IoSliceMut::new(into)], nix::cmsg_space!(TimeVal));
         let message = recvmsg::<()>(socket.as_raw_fd(), &mut into, Some(&mut control), MsgFlags::empty())?;
         self.watch.count_read(message.bytes);
@@ -49,8 +46,7 @@ impl Arrivals {
         Ok(message.bytes)
     }
 
-    /// Of the `left` bytes that the last read still has, takes those that share a date.
-    pub(crate) fn next_stretch(&mut self, left: usize) -> (usize, BootTime) {
+    fn next_stretch(&mut self, left: usize) -> (usize, BootTime) {
         while self.sealed.pop_front_if(|mark| mark.end <= self.sealed_taken).is_some() {}
         let (bytes, at) = match self.sealed.front().filter(|mark| mark.at < self.newest_at) {
             Some(mark) => (left.min((mark.end - self.sealed_taken) as usize), mark.at),
@@ -60,16 +56,14 @@ impl Arrivals {
         (bytes, at)
     }
 
-    /// With a stretch of that date decrypted, `waiting` bytes wait to be handed up.
-    pub(crate) fn decrypted(&mut self, waiting: usize, at: BootTime) {
+    fn decrypted(&mut self, waiting: usize, at: BootTime) {
         let end = self.plain_taken + waiting as u64;
         if self.plain.back().is_none_or(|last| last.end < end) {
             self.plain.push_back(Mark { end, at });
         }
     }
 
-    /// Dates the last of the next `bytes` decrypted bytes.
-    pub(crate) fn hand_up(&mut self, bytes: usize) -> Option<BootTime> {
+    fn hand_up(&mut self, bytes: usize) -> Option<BootTime> {
         self.plain_taken += bytes as u64;
         while self.plain.pop_front_if(|mark| mark.end < self.plain_taken).is_some() {}
         self.plain.front().map(|mark| mark.at)

@@ -42,7 +42,7 @@ pub enum Event {
     Frame {
         link: LinkId,
         frame: Bytes,
-        /// When its last byte was read. With [`crate::Dial::timestamps`], when that byte had arrived: never earlier.
+        /// When its last byte was read. With [`crate::Dial::arrivals`], when that byte had arrived: never earlier.
         at: BootTime,
     },
     Drained {

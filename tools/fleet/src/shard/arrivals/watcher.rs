@@ -3,14 +3,13 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::Duration;
 
-use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use postern_wire::BootTime;
@@ -23,13 +22,13 @@ static WATCHER: LazyLock<io::Result<Watcher>> = LazyLock::new(Watcher::start);
 
 /// By `at`, a stream's first `end` bytes had arrived.
 #[derive(Clone, Copy)]
-pub(crate) struct Mark {
+pub(super) struct Mark {
     pub end: u64,
     pub at: BootTime,
 }
 
 /// The owner's side of a watched socket. It must not be asked once the socket is closed.
-pub(crate) struct Watch {
+pub(super) struct Watch {
     token: Token,
     bytes_read: Arc<AtomicU64>,
     marks: Receiver<Mark>,
@@ -53,7 +52,7 @@ struct Watched {
 }
 
 impl Watch {
-    pub(crate) fn begin(socket: &TcpStream) -> io::Result<Self> {
+    pub(super) fn begin(socket: BorrowedFd<'_>) -> io::Result<Self> {
         let watcher = WATCHER.as_ref().map_err(io::Error::other)?;
         let token = Token(watcher.tokens.fetch_add(1, Ordering::Relaxed));
         let (socket, bytes_read) = (socket.as_raw_fd(), Arc::new(AtomicU64::new(0)));
@@ -67,12 +66,12 @@ impl Watch {
     }
 
     /// Call it after the read.
-    pub(crate) fn count_read(&self, bytes: usize) {
+    pub(super) fn count_read(&self, bytes: usize) {
         self.bytes_read.fetch_add(bytes as u64, Ordering::SeqCst);
     }
 
     /// Those made since the last call, oldest first.
-    pub(crate) fn marks(&self) -> impl Iterator<Item = Mark> {
+    pub(super) fn marks(&self) -> impl Iterator<Item = Mark> {
         self.marks.try_iter()
     }
 }
