@@ -185,6 +185,38 @@ fn a_quarantine_is_listed_and_released_by_time() {
 }
 
 #[test]
+fn a_discard_takes_a_revoker_outlives_a_restore_and_leaves_a_new_phone_its_edges() {
+    let mut rig = network();
+    let issuer = add_operator(&mut rig, "i", Role::Issuer, DAY_MS);
+    rig.revoke(device("b"));
+    rig.relays[1].edge.bundles = 4;
+    let (backup, request) = (rig.backup(), RequestId([1; 16]));
+    let discard = Request::DiscardQuarantine(DiscardQuarantine {
+        request,
+        devices: vec!["b".into()],
+        ..Default::default()
+    });
+    assert_eq!(rig.ask_as(issuer, discard.clone()).unwrap_err().kind, ErrorKind::Forbidden);
+    for _ in 0..2 {
+        assert_eq!(ask!(rig, discard.clone() => Restricted).revocation.unwrap().number, 2);
+    }
+    rig.await_commit(2);
+    assert_eq!(rig.relays[0].revocation(2).measures[0].kind(), pb::MeasureKind::DiscardQuarantine);
+
+    // First from the relays, and then from a snapshot.
+    for backup in [Some(backup), None] {
+        let backup = backup.unwrap_or_else(|| rig.backup());
+        rig.take_over(Some(&backup));
+        let list = Request::ListQuarantine { device: None, paging: Paging::default() };
+        assert!(ask!(rig, list => Quarantine).items.is_empty());
+    }
+    let (request, name) = (RequestId([2; 16]), "b".into());
+    let replaced =
+        ask!(rig, Request::ReplaceDevice { request, name, reason: String::new() } => DeviceReplaced);
+    assert_eq!(replaced.grants, 2);
+}
+
+#[test]
 fn why_names_what_holds_an_edge() {
     let mut rig = network();
     let suspend = rig.restriction(Action::Suspend, vec![edge("a", "b")]);

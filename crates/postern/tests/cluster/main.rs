@@ -1,6 +1,7 @@
 //! The promises and the known kinds of failure, on clusters of real processes.
 //! A sends; B and C receive. A failed test leaves its folder, with every node's log, in `target/tmp`.
 
+mod admission;
 mod client;
 mod custody;
 mod devices;

@@ -9,5 +9,6 @@ mod local;
 mod nodes;
 mod reports;
 mod revoking;
+mod shares;
 mod slow_upload;
 mod support;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use postern_admin::Action;
 use postern_cluster::Node;
-use postern_device::{Client, Event, Outgoing, State};
+use postern_device::{Client, Event, Outgoing, State, Wait};
+use postern_wire::pb::Reason;
 
 use crate::scene::{BUNDLES, HOUR, Scene, eventually, get};
 use crate::scratch_disk::ScratchDisk;
@@ -94,6 +95,33 @@ fn two_zones_out_of_space_accept_nothing_keep_a_revocation_and_recover() {
     });
     scene.cluster.start(&north.name).unwrap();
     relays.iter().for_each(crate::assert_returns_to_service);
+}
+
+#[test]
+#[ignore = "needs root, to mount a file system of its own"]
+fn a_senders_share_follows_the_smallest_real_disk() {
+    let disk = ScratchDisk::mount();
+    let folder = disk.mount_point.join("data").display().to_string();
+    let scene = Scene::empty(1, |cluster| {
+        cluster.configure(move |node, config| {
+            if node.name == "relay-west-0" {
+                config.insert("data".into(), folder.clone().into());
+            }
+        });
+    });
+    let (a, video) = (scene.open("a"), vec![7; 4 << 20]);
+    a.follow().unwrap();
+    let is_refused =
+        || a.outbox().unwrap().iter().any(|each| each.waits_for == Wait::Retry(Reason::QuotaExceeded));
+    let mut megabytes = 0;
+    while !is_refused() {
+        a.send(Outgoing { to: &["c".into()], payload: &video, valid_for: HOUR, idempotency_key: None })
+            .unwrap();
+        eventually("it is accepted or refused", || queued(&a) == 0 || is_refused());
+        megabytes += 4;
+        assert!(megabytes < 512, "one edge has half of a disk of 1 GiB");
+    }
+    assert!(megabytes > 150, "{megabytes}");
 }
 
 fn is_full(relay: &Node) -> bool {
