@@ -1,12 +1,16 @@
-//! The system calls that the fence and the transport need and the standard library lacks.
+//! The system calls that the fence, the transport and a device's store need, and the standard library lacks.
 //!
 //! Relays run on Linux alone. Elsewhere the crate builds, for the device library, and the calls fail.
 
+#[cfg(feature = "sqlite")]
+mod erasing_vfs;
 #[cfg(target_os = "linux")]
 mod kill_timer;
 #[cfg(target_os = "linux")]
 mod raw;
 
+#[cfg(feature = "sqlite")]
+pub use erasing_vfs::erasing_vfs;
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;
 #[cfg(target_os = "linux")]

@@ -1,4 +1,4 @@
-//! All of Postern's `unsafe` code: a few calls for which no library has a safe wrapper.
+//! A few calls for which no library has a safe wrapper.
 #![allow(unsafe_code)]
 
 use std::io;
