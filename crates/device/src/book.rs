@@ -14,7 +14,7 @@ use postern_wire::{
 
 use crate::clock::Clock;
 use crate::inbox::Unsaved;
-use crate::outbox::Unplaced;
+use crate::outbox::{Unplaced, Untold};
 use crate::records::{self, Counters, Edge, Identity, Known, Peer, Records};
 use crate::{Clocks, Config, Error, Event, Result};
 
@@ -34,6 +34,7 @@ pub(crate) struct Book {
     /// This process's last write on each edge. Any other tip calls for a new run.
     pub own_tips: BTreeMap<GrantId, Place>,
     pub unplaced: Unplaced,
+    pub untold: Untold,
     pub unsaved: BTreeMap<(GrantId, BundleId), Unsaved>,
     /// Each event comes after the inbox item with that number.
     pub events: VecDeque<(u64, Event)>,
@@ -51,6 +52,8 @@ pub(crate) struct Cache {
     pub bulletin: pb::Bulletin,
     pub counters: Counters,
     saved_counters: Counters,
+    /// The number of the latest outcome.
+    pub outcomes: u64,
     pub peers: BTreeMap<DeviceId, Peer>,
     edges: BTreeMap<GrantId, Box<Edge>>,
     changed_edges: BTreeSet<GrantId>,
@@ -64,7 +67,7 @@ impl Book {
     pub(crate) fn open(
         mut records: Records,
         config: Config,
-        entropy: Entropy,
+        mut entropy: Entropy,
         clocks: Clocks,
     ) -> Result<Self> {
         let identity = records.find(&records::identity())?.ok_or(Error::NotJoined)?;
@@ -72,8 +75,8 @@ impl Book {
         let mut book = Self {
             records,
             config,
+            clock: Clock::new(clocks, anchor, &mut entropy),
             entropy,
-            clock: Clock::new(clocks, anchor),
             now: clocks.now,
             signing: SigningKey::from_seed(identity.signing_seed),
             sealing: SealingKey::from_bytes(identity.sealing_key),
@@ -83,13 +86,14 @@ impl Book {
             cache: Cache::default(),
             own_tips: BTreeMap::new(),
             unplaced: Unplaced::default(),
+            untold: Untold::default(),
             unsaved: BTreeMap::new(),
             events: VecDeque::new(),
             inbox_shown: 0,
             needs_scrub: true,
             stale: true,
         };
-        book.transact(clocks.now, |_| Ok(()))?;
+        book.transact(clocks.now, records::migrate)?;
         Ok(book)
     }
 
@@ -101,10 +105,12 @@ impl Book {
     ) -> Result<T> {
         self.now = self.now.max(now);
         let (events, counters) = (self.events.len(), self.cache.counters);
+        let mut outcomes = self.cache.outcomes;
         let attempt = || {
             self.stale |= self.records.0.begin()?;
             if self.stale {
                 self.load()?;
+                outcomes = self.cache.outcomes;
             }
             let result = work(self)?;
             self.save()?;
@@ -115,7 +121,8 @@ impl Book {
             self.records.0.roll_back();
             self.events.truncate(events);
             self.unsaved.clear();
-            self.cache.counters = counters;
+            (self.cache.counters, self.cache.outcomes) = (counters, outcomes);
+            self.needs_scrub = true;
             self.stale = true;
         })
     }
@@ -130,7 +137,11 @@ impl Book {
         let card = card.map(|card| Signable::unverified(&card).map(|opened| (card, opened))).transpose();
         let counters = self.records.find(&records::counters())?.unwrap_or_default();
         let edges = self.records.all(&records::edges())?;
+        let (known_outcomes, outcomes) =
+            (self.cache.outcomes, self.records.find(&records::outcome_count())?.unwrap_or(0));
+        self.untold.catch_up(known_outcomes, outcomes);
         self.cache = Cache {
+            outcomes,
             card: card.map_err(Error::damaged)?,
             bulletin: pb::Bulletin::decode(known.bulletin.clone()).map_err(Error::damaged)?,
             known,

@@ -2,17 +2,24 @@
 
 use std::time::{Duration, SystemTime};
 
-use postern_wire::{BootId, BootTime, Time, TimeBounds};
+use postern_wire::{BootId, BootTime, Entropy, Time, TimeBounds};
 
 use crate::Clocks;
-use crate::records::Anchor;
+use crate::records::{Anchor, Moment};
 
 /// Bounds further apart than this are no guide to the time, and only one of them is used.
 const SPREAD_MAX: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(600);
+/// Bounds further apart than this date no bundle: one would shorten its validity, and the other lengthen it.
+const DOUBT_MAX: Duration = Duration::from_secs(300);
+/// A wall clock whose error has changed by less than this has not been set.
+const WALL_SLACK: Duration = Duration::from_secs(60);
 
 pub(crate) struct Clock {
     start: Clocks,
+    /// Names the monotonic clock: the boot, or this process where the system names none.
+    boot: BootId,
+    saved: Option<Anchor>,
     bounds: TimeBounds,
     at: BootTime,
     lag: Duration,
@@ -21,9 +28,12 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub(crate) fn new(start: Clocks, saved: Option<Anchor>) -> Self {
+    pub(crate) fn new(start: Clocks, saved: Option<Anchor>, entropy: &mut Entropy) -> Self {
+        let boot = start.boot.unwrap_or_else(|| BootId(entropy.bytes()));
         let guess = |time| Self {
             start,
+            boot,
+            saved,
             bounds: TimeBounds { early: time, late: time },
             at: start.now,
             lag: Duration::ZERO,
@@ -34,11 +44,11 @@ impl Clock {
                 if saved.boot.is_some() && saved.boot == start.boot && saved.since_boot <= start.now.0 =>
             {
                 Self {
-                    start,
                     bounds: saved.bounds,
                     at: BootTime(saved.since_boot),
                     lag: saved.lag,
                     anchored: true,
+                    ..guess(Time(0))
                 }
             }
             // A wall clock that is wrong but runs on still measures the gap.
@@ -49,6 +59,10 @@ impl Clock {
 
     pub(crate) fn is_anchored(&self) -> bool {
         self.anchored
+    }
+
+    pub(crate) fn can_date(&self) -> bool {
+        self.anchored && is_narrow(self.bounds)
     }
 
     /// A relay's bounds may have waited in the socket for up to `age_max`, as while the application was
@@ -71,7 +85,7 @@ impl Clock {
         saved: Option<Anchor>,
     ) -> Option<Anchor> {
         (self.bounds, self.at, self.lag, self.anchored) = (bounds, now, lag, true);
-        let wall = self.start.wall + (now - self.start.now);
+        let wall = self.wall(now);
         let still_good = saved.is_some_and(|saved| {
             let age = now - BootTime(saved.since_boot);
             let error = (likeliest(saved.bounds) + age).0.abs_diff(likeliest(bounds).0);
@@ -84,6 +98,45 @@ impl Clock {
             boot: self.start.boot,
             wall,
         })
+    }
+
+    /// The present, for [`date`](Self::date) to put a time to later.
+    pub(crate) fn moment(&self, now: BootTime) -> Moment {
+        let wall = self.wall(now);
+        let unturned = self.saved.filter(|saved| saved.wall <= wall && is_narrow(saved.bounds));
+        Moment {
+            boot: self.boot,
+            since_boot: now.0,
+            wall,
+            floor: self.saved.map_or(Time(0), |saved| saved.bounds.early).max(self.passed(now)),
+            by_wall: unturned.map(|saved| likeliest(saved.bounds) + (wall - saved.wall)),
+        }
+    }
+
+    /// When a moment certainly was, and when most likely. Only for a clock that [can date](Self::can_date).
+    pub(crate) fn date(&self, now: BootTime, moment: &Moment) -> (TimeBounds, Time) {
+        let present = self.estimate(now);
+        if moment.boot == self.boot && moment.since_boot <= now.0 {
+            let age = now.0 - moment.since_boot;
+            let span = TimeBounds::default().after(age, age);
+            let early = ago(self.passed(now), span.late - Time(0));
+            let late = ago(self.latest(now), span.early - Time(0));
+            return (TimeBounds { early: early.max(moment.floor).min(late), late }, ago(present, age));
+        }
+        // With a reboot on either side, only the wall clock connects it to the contacts before and after.
+        // If those two readings differ it was set in between, and the earlier possible one lengthens nothing.
+        let floor = moment.floor.min(present);
+        let ceiling = ago(present, if self.start.boot.is_some() { now.0 } else { now - self.start.now });
+        let counted_back =
+            (moment.wall <= self.wall(now)).then(|| ago(present, self.wall(now) - moment.wall));
+        let agree = moment.by_wall.zip(counted_back).is_some_and(|(a, b)| (a - b).max(b - a) <= WALL_SLACK);
+        let readings = moment.by_wall.into_iter().chain(counted_back);
+        let likeliest = readings.filter(|time| agree || (floor..=ceiling).contains(time)).min();
+        (TimeBounds { early: floor, late: self.latest(now) }, likeliest.unwrap_or(floor).max(floor))
+    }
+
+    fn wall(&self, now: BootTime) -> Time {
+        self.start.wall + (now - self.start.now)
     }
 
     /// For dating bundles.
@@ -106,6 +159,14 @@ impl Clock {
     pub(crate) fn has_expired(&self, now: BootTime, expires_at: Time) -> bool {
         expires_at <= self.passed(now) + (self.bounds.late - self.bounds.early).min(SPREAD_MAX)
     }
+}
+
+fn is_narrow(bounds: TimeBounds) -> bool {
+    bounds.late - bounds.early <= DOUBT_MAX
+}
+
+fn ago(time: Time, span: Duration) -> Time {
+    Time(0) + (time - (Time(0) + span))
 }
 
 /// The early bound is the close one, except after a gap in the authority's time, when it stays behind.

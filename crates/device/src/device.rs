@@ -134,14 +134,23 @@ impl Device {
     /// All or none, in one transaction.
     pub fn send_all(&mut self, now: BootTime, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
         bundles.iter().try_for_each(Outgoing::check)?;
-        self.book.transact(now, |book| bundles.iter().map(|outgoing| book.queue(outgoing)).collect())
+        let queue = |book: &mut Book| bundles.iter().map(|outgoing| book.queue(outgoing)).collect();
+        match self.book.transact(now, queue) {
+            // The store's log may be what takes the room.
+            Err(Error::DiskFull) if self.book.records.0.scrub() => self.book.transact(now, queue),
+            result => result,
+        }
     }
 
+    /// Outcomes from other processes come last, so that old ones never stand before news.
     pub fn next_event(&mut self) -> Result<Option<Event>> {
-        self.book.next_event(self.shows_inbox)
+        match self.book.next_event(self.shows_inbox)? {
+            None => Ok(self.book.next_untold()?.map(Event::Delivery)),
+            event => Ok(event),
+        }
     }
 
-    /// Bounds the memory of events that nobody reads, by dropping the oldest. The inbox loses nothing.
+    /// Bounds the memory of events that nobody reads, by dropping the oldest. The inbox and the outcomes lose nothing.
     pub fn keep_latest_events(&mut self, count: usize) {
         self.book.events.drain(..self.book.events.len().saturating_sub(count));
     }
@@ -150,6 +159,41 @@ impl Device {
     pub fn confirm(&mut self, number: u64) -> Result<()> {
         let through = number.min(self.book.inbox_shown);
         self.book.transact(self.book.now, |book| book.confirm(through))
+    }
+
+    /// The ends of sent bundles that are not confirmed, oldest first.
+    pub fn outcomes(&mut self) -> Result<Vec<Delivery>> {
+        self.book.outcomes()
+    }
+
+    /// Stops these outcomes from coming again. Any that is no outcome, or has changed since, is passed over.
+    pub fn confirm_outcomes(&mut self, seen: &[Delivery]) -> Result<()> {
+        self.book.transact(self.book.now, |book| seen.iter().try_for_each(|each| book.confirm_outcome(each)))
+    }
+
+    /// A sent bundle as it is dated now. `None` if it is unknown or forgotten.
+    pub fn sent(&mut self, id: BundleId) -> Result<Option<Sent>> {
+        self.book.sent(id)
+    }
+
+    /// If not, what it sends waits undated until a relay has told it.
+    pub fn knows_time(&self) -> bool {
+        self.book.clock.can_date()
+    }
+
+    /// Whether the device knows of a grant to that name that has not ended.
+    pub fn can_reach(&self, name: &str) -> bool {
+        self.book.live_grant_to(name).is_some()
+    }
+
+    /// Whether a recipient has yet to sign for a bundle that was accepted.
+    pub fn awaits_receipts(&self) -> bool {
+        self.book.edges().any(|edge| edge.sending.settled < edge.sending.accepted)
+    }
+
+    /// Erases what lingers of deleted data at once, where `poll` does so every second.
+    pub fn scrub(&mut self) {
+        self.book.needs_scrub = self.book.needs_scrub && !self.book.records.0.scrub();
     }
 
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.
@@ -199,7 +243,9 @@ impl Device {
     /// that can be at present and, if it collects, the device is caught up.
     pub fn unfinished(&self) -> Option<Delay> {
         let inbox = self.links.delay().filter(|_| self.mode == Mode::Collect);
-        self.delay_or(inbox.or_else(|| self.links.outbox_delay(&self.book)))
+        let outbox = || self.links.outbox_delay(&self.book);
+        // Only the application can end a full disk, so that is the last reason to give.
+        self.delay_or(if inbox == Some(Delay::DiskFull) { outbox().or(inbox) } else { inbox.or_else(outbox) })
     }
 
     /// Why the last poll could not use the store.
@@ -219,6 +265,7 @@ impl Device {
 
     fn delay_or(&self, delay: Option<Delay>) -> Option<Delay> {
         match self.store_failure {
+            Some((Error::DiskFull, _)) => Some(Delay::DiskFull),
             Some(_) => Some(Delay::Store),
             None if self.must_hang_up => Some(Delay::Unreachable),
             None => delay,
@@ -238,6 +285,9 @@ impl Device {
                 links.take(book, link, at, input)?;
             }
             book.place_waiting()?;
+            if book.clock.can_date() {
+                book.unblock_edges()?;
+            }
             if *sweep_at <= now && book.clock.is_anchored() {
                 *sweep_at = now + SWEEP_INTERVAL;
                 book.sweep_outbox()?;
@@ -320,7 +370,7 @@ impl Node for Device {
         }
         self.report();
         if self.book.needs_scrub && self.scrub_at <= now {
-            self.book.needs_scrub = !self.book.records.0.scrub();
+            self.scrub();
             self.scrub_at = now + SCRUB_INTERVAL;
         }
         earliest(due, self.book.needs_scrub.then_some(self.scrub_at)).unwrap_or(now + NOTHING_DUE)

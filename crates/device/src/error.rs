@@ -27,6 +27,9 @@ pub enum Error {
     AlreadyCollecting,
     #[error("not finished in time: {0}")]
     TimedOut(Delay),
+    /// Nothing was changed. Confirming the inbox and getting the outbox accepted make room.
+    #[error("the device's disk is too full")]
+    DiskFull,
     /// The disk or the operating system failed. Nothing was changed.
     #[error("{0}")]
     Io(String),
@@ -40,7 +43,7 @@ impl Error {
 
     /// Whether the same call can succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::AlreadyCollecting | Self::TimedOut(_) | Self::Io(_))
+        matches!(self, Self::AlreadyCollecting | Self::TimedOut(_) | Self::DiskFull | Self::Io(_))
     }
 
     /// A stable name for programs.
@@ -56,6 +59,7 @@ impl Error {
             Self::Damaged(_) => "damaged",
             Self::AlreadyCollecting => "already_collecting",
             Self::TimedOut(_) => "timed_out",
+            Self::DiskFull => "disk_full",
             Self::Io(_) => "io",
         })
     }

@@ -21,7 +21,7 @@ pub struct Clocks {
 pub struct Config {
     /// How long a quiet link waits before it checks that its relay is alive.
     pub idle_ping: Duration,
-    /// How long a finished bundle's states and idempotency key are kept.
+    /// How long a finished bundle's states and idempotency key are kept. With zero, no outcome is kept either.
     pub remember_sent: Duration,
     /// Whether to follow accepted bundles until their receipts come. If not, `Accepted` is the last state.
     pub track_delivery: bool,
@@ -55,7 +55,8 @@ pub struct Outgoing<'a> {
     pub to: &'a [String],
     pub payload: &'a [u8],
     pub valid_for: Duration,
-    /// Sending again with the same key queues nothing, and returns the first bundle.
+    /// Sending again with the same key queues nothing, and returns the first bundle. With other content,
+    /// recipients or validity it is refused.
     pub idempotency_key: Option<&'a str>,
 }
 
@@ -64,6 +65,7 @@ pub struct Sent {
     pub id: BundleId,
     /// Rises with each bundle that this store queues.
     pub number: u64,
+    /// Only a guess while the device does not know the time, as after a reboot. It is dated once that ends.
     pub expires_at: Time,
 }
 
@@ -133,7 +135,8 @@ pub enum Event {
     CaughtUp,
     /// The device keeps trying, and `CaughtUp` follows when the reason ends.
     Delayed(Delay),
-    /// A sent bundle has left `Queued`, or moved on.
+    /// A sent bundle has left `Queued`, or moved on. Any state but `Accepted` is an outcome, and comes
+    /// again after each start until it is confirmed.
     Delivery(Delivery),
     Joined,
     /// The invite is unknown, expired or used. The device has gone offline.
@@ -200,6 +203,8 @@ pub enum Delay {
     Relay(Reason),
     /// The device's own store cannot be written.
     Store,
+    /// The rest waits at the relays until there is room. Confirming the inbox makes some.
+    DiskFull,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -45,6 +45,7 @@ impl Delay {
             Self::Collecting => "collecting".into(),
             Self::Relay(reason) => reason.code(),
             Self::Store => "store".into(),
+            Self::DiskFull => "disk_full".into(),
         }
     }
 }
@@ -56,6 +57,7 @@ impl fmt::Display for Delay {
             Self::Collecting => f.write_str("the custodian has not finished"),
             Self::Relay(reason) => reason.fmt(f),
             Self::Store => f.write_str("the device's store cannot be written"),
+            Self::DiskFull => f.write_str("the device's disk is too full for what is waiting"),
         }
     }
 }

@@ -49,7 +49,7 @@ impl Device {
     }
 
     /// Returns once the bundle is on this device's disk. It needs no connection. Sending again with the
-    /// same key queues nothing, and returns the first bundle.
+    /// same key queues nothing, and returns the first bundle; with other content, recipients or validity it is refused.
     #[uniffi::method(default(idempotency_key = None))]
     pub fn send(
         &self,
@@ -96,6 +96,29 @@ impl Device {
     /// Erases the inbox up to and including this number. Until then, its items come again after a restart.
     pub fn confirm(&self, number: u64) -> Result<()> {
         Ok(self.0.confirm(number)?)
+    }
+
+    /// The ends of sent bundles that are not confirmed, oldest first.
+    pub fn outcomes(&self) -> Result<Vec<Delivery>> {
+        Ok(list(self.0.outcomes()?))
+    }
+
+    /// Stops a `StateChanged` event from coming again after a restart. It does nothing for `Accepted`.
+    pub fn confirm_outcome(&self, id: String, recipient: String, state: State) -> Result<()> {
+        self.confirm_outcomes(vec![Delivery { id, recipient, state }])
+    }
+
+    /// The same for many, with one write to the disk.
+    pub fn confirm_outcomes(&self, seen: Vec<Delivery>) -> Result<()> {
+        let convert = |Delivery { id, recipient, state }| {
+            Ok(device::Delivery { id: bundle_id(&id)?, to: recipient, state })
+        };
+        Ok(self.0.confirm_outcomes(&seen.into_iter().map(convert).collect::<Result<Vec<_>>>()?)?)
+    }
+
+    /// A sent bundle as it is dated now. Absent if it is unknown or forgotten.
+    pub fn sent(&self, id: String) -> Result<Option<Sent>> {
+        Ok(self.0.sent(bundle_id(&id)?)?.map(Sent::from))
     }
 
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.

@@ -99,7 +99,8 @@ pub enum Event {
     Delayed {
         reason: String,
     },
-    /// A sent bundle's state has changed for one recipient.
+    /// A sent bundle's state has changed for one recipient. Any but `Accepted` comes again after each
+    /// start, until it is confirmed.
     StateChanged {
         id: String,
         recipient: String,

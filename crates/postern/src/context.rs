@@ -25,6 +25,9 @@ pub(crate) struct Context {
     /// The device's folder, for join, send, recv and outbox
     #[arg(long, global = true, env = "POSTERN_HOME", value_name = "DIR")]
     home: Option<PathBuf>,
+    /// A file with the key that encrypts the device's store, from join on: 32 bytes, or 64 hexadecimal digits
+    #[arg(long, global = true, env = "POSTERN_STORE_KEY_FILE", value_name = "FILE")]
+    pub(crate) store_key_file: Option<PathBuf>,
     /// How long to wait before exiting with 3, such as 90s or 5m [default: 30s]
     #[arg(long = "timeout", global = true, value_name = "TIME", value_parser = seconds_or_duration)]
     pub(crate) chosen_timeout: Option<Duration>,

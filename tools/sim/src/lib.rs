@@ -4,6 +4,7 @@
 mod agenda;
 mod clock;
 mod consensus;
+mod dates;
 mod dice;
 mod faults;
 mod frames;

@@ -61,8 +61,10 @@ impl World {
                 self.observer.senders.insert(sent.id, host);
 
                 self.observer.record(Event::Sent { at, due_at: at, id, from, to, n, expires_at, digest });
+                self.note_date(host, sent.id, sent.expires_at, validity);
                 self.wake(host);
             }
+            Err(Error::DiskFull) if self.phone(host).is_some_and(|phone| phone.has_small_disk) => {}
             Err(Error::NotJoined) => {}
             Err(Error::Revoked) if self.roster.is_revoked(host) => {}
             Err(error) => self.fail("device", format!("{from} cannot send: {error}")),

@@ -7,6 +7,7 @@ use postern_wire::SigningKey;
 use crate::agenda::Agenda;
 use crate::clock::{Clock, Micros, NEVER};
 use crate::consensus::Consensus;
+use crate::dates::Undated;
 use crate::dice::Dice;
 use crate::faults::Trouble;
 use crate::hosts::{Host, HostId, Role};
@@ -35,6 +36,7 @@ pub(crate) struct World {
     pub(crate) roster: Roster,
     pub(crate) trouble: Trouble,
     pub(crate) observer: Observer,
+    pub(crate) undated: Undated,
     agenda: Agenda<Task>,
     steps: u64,
 }
@@ -50,6 +52,7 @@ impl World {
             roster: Roster::new(SigningKey::from_seed(dice.bytes())),
             trouble: Trouble::default(),
             observer: Observer::default(),
+            undated: Undated::default(),
             agenda: Agenda::default(),
             steps: 0,
             dice,

@@ -64,6 +64,7 @@ pub struct SyncLimits {
 pub enum Synced {
     /// All is accepted that can be at present and, if it collected, the device is caught up.
     Done,
+    /// With `DiskFull` it comes at once, so that the application can confirm its inbox and sync again.
     OutOfTime(Delay),
     OutOfBytes,
 }
@@ -91,10 +92,11 @@ impl Client {
             Entropy::from_os(),
             Clocks::read(),
         )?;
+        let had_joined = device.card().is_some();
         let client = Self::start(home, device, options)?;
         client.change(|state| state.device.set_mode(Mode::SendOnly));
         let joined = client.shared.wait_for(timeout, |state| {
-            while let Some(event) = state.device.next_event()? {
+            while !had_joined && let Some(event) = state.device.next_event()? {
                 if let Event::JoinRefused { detail } = event {
                     return Err(Error::InviteRefused(detail));
                 }
@@ -177,6 +179,7 @@ impl Client {
             _ if state.device.is_revoked() => Err(Error::Revoked),
             _ if state.device.mode() == Mode::Offline => Ok(Some(Synced::OutOfBytes)),
             None => Ok(Some(Synced::Done)),
+            Some(Delay::DiskFull) => Ok(Some(Synced::OutOfTime(Delay::DiskFull))),
             Some(reason) => {
                 delay = reason;
                 Ok(None)
@@ -235,6 +238,31 @@ impl Client {
     /// Erases the inbox up to and including this number. Until then, its items come again after a restart.
     pub fn confirm(&self, number: u64) -> Result<()> {
         self.change(|state| state.device.confirm(number))
+    }
+
+    /// The ends of sent bundles that are not confirmed, oldest first.
+    pub fn outcomes(&self) -> Result<Vec<Delivery>> {
+        self.shared.lock().device.outcomes()
+    }
+
+    /// Stops these outcomes from coming again. Any that is no outcome, or has changed since, is passed over.
+    pub fn confirm_outcomes(&self, seen: &[Delivery]) -> Result<()> {
+        self.change(|state| state.device.confirm_outcomes(seen))
+    }
+
+    /// A sent bundle as it is dated now. `None` if it is unknown or forgotten.
+    pub fn sent(&self, id: BundleId) -> Result<Option<Sent>> {
+        self.shared.lock().device.sent(id)
+    }
+
+    /// Whether the device knows of a grant to that name that has not ended.
+    pub fn can_reach(&self, name: &str) -> bool {
+        self.shared.lock().device.can_reach(name)
+    }
+
+    /// Whether a recipient has yet to sign for a bundle that was accepted.
+    pub fn awaits_receipts(&self) -> bool {
+        self.shared.lock().device.awaits_receipts()
     }
 
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.

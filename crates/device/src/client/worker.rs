@@ -78,6 +78,7 @@ impl Shared {
             state.device.keep_latest_events(UNREAD_EVENTS_MAX);
             state.failure = state.device.store_failure().filter(|error| !error.is_retryable()).cloned();
             if state.stop {
+                state.device.scrub();
                 let until = BootTime::now() + LINGER_MAX;
                 while reactor.link_count() > 0 && BootTime::now() < until {
                     gather(reactor, until, 0)?;

@@ -4,14 +4,17 @@ mod acknowledge;
 mod collect;
 mod download;
 mod gaps;
+mod intake;
 mod open;
 mod order;
 mod runs;
+mod seen;
 
 use postern_wire::{BundleId, GrantId};
 
 pub(crate) use collect::Collector;
 pub(crate) use download::Unsaved;
+pub(crate) use intake::Intake;
 pub(crate) use open::{Parcel, open_ahead};
 
 use crate::book::Book;

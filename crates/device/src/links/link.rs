@@ -12,7 +12,7 @@ use super::line::{Line, PATIENCE_MAX, PATIENCE_MIN};
 use super::route::Target;
 use super::{backoff, earliest};
 use crate::book::Book;
-use crate::inbox::{Collector, Parcel};
+use crate::inbox::{Collector, Intake, Parcel};
 use crate::outbox::{Submitter, Watcher};
 use crate::welcome::Standing;
 use crate::{Delay, Result};
@@ -39,6 +39,7 @@ pub(super) struct Link {
     pub submitter: Submitter,
     watcher: Watcher,
     pub collector: Option<Collector>,
+    intake: Intake,
     greeted_at: Option<BootTime>,
     refresh_at: Option<BootTime>,
     refreshes: u32,
@@ -65,6 +66,7 @@ impl Link {
             submitter: Submitter::default(),
             watcher: Watcher::default(),
             collector: None,
+            intake: Intake::default(),
             greeted_at: None,
             refresh_at: None,
             refreshes: 0,
@@ -108,6 +110,11 @@ impl Link {
         }
         let mut due = self.greet(book);
         if collect {
+            if self.intake.resume(book, &mut self.line)? {
+                self.collector.iter_mut().for_each(Collector::ask_again);
+            }
+            due = earliest(due, self.intake.due(now));
+            let budget_bytes = if self.intake.is_paused() { 0 } else { budget_bytes };
             let remembered = || book.handshake_with(self.target.key).unwrap_or_default();
             let handshake = if self.peer.is_some() { self.line.link_handshake() } else { remembered() };
             if let Some(limit) = self.credit.renew(now, handshake, budget_bytes) {
@@ -128,7 +135,7 @@ impl Link {
         }
         let awaits = self.submitter.awaits_answer()
             || !self.synced
-            || self.collector.as_ref().and_then(Collector::delay) == Some(Delay::Collecting);
+            || self.collector.is_some() && self.delay() == Some(Delay::Collecting);
         self.awaiting_since = awaits.then(|| self.awaiting_since.unwrap_or(now));
         if self.line.silent_since().is_none() {
             let ping_at = match self.awaiting_since {
@@ -180,7 +187,12 @@ impl Link {
 
     pub(super) fn take_parcel(&mut self, book: &mut Book, parcel: Parcel) -> Result<()> {
         self.progress(book.now);
-        self.collector.as_mut().map_or(Ok(()), |collector| collector.take_parcel(book, parcel))
+        match &mut self.collector {
+            Some(collector) if self.intake.admits(book, &parcel.envelope)? => {
+                collector.take_parcel(book, parcel)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Takes a frame from a custodian. Returns false if it shows that the link is of no use.
@@ -205,8 +217,14 @@ impl Link {
                 self.watcher.start_over(book.now);
             }
             (Frame::Reminders(reminders), _) => book.take_reminders(&reminders.receipts)?,
-            (Frame::Download(download), Some(collector)) => collector.take_download(book, download)?,
-            (Frame::Verdict(verdict), Some(collector)) => collector.take_verdict(book, verdict)?,
+            (Frame::Download(download), Some(collector)) => {
+                self.intake.take_download(&download);
+                collector.take_download(book, download)?
+            }
+            (Frame::Verdict(verdict), Some(collector)) => {
+                self.intake.take_verdict(&verdict);
+                collector.take_verdict(book, verdict)?
+            }
             (Frame::Pong(pong), _) => {
                 let arrived = self.line.take_pong(pong.token);
                 self.synced = true;
@@ -231,6 +249,9 @@ impl Link {
     /// `None` when caught up. A verdict counts only from a relay whose lease was fresh.
     pub(super) fn delay(&self) -> Option<Delay> {
         let delay = self.collector.as_ref().map_or(Some(Delay::Collecting), Collector::delay);
+        if self.intake.is_paused() || self.intake.is_short() && delay.is_none() {
+            return Some(Delay::DiskFull);
+        }
         delay.or(self.is_stale().then_some(Delay::Relay(Reason::CheckpointStale)))
     }
 

@@ -2,7 +2,7 @@ use postern_wire::{BundleId, GrantId};
 
 use crate::book::Book;
 use crate::records::{self, CopyId};
-use crate::{Delivery, Pending, Result, Wait};
+use crate::{Delivery, Pending, Reason, Result, Sent, Wait};
 
 impl Book {
     pub(crate) fn deliveries(&mut self, id: BundleId) -> Result<Vec<Delivery>> {
@@ -11,6 +11,10 @@ impl Book {
             .into_iter()
             .map(|addressee| Delivery { id, to: addressee.name, state: addressee.state })
             .collect())
+    }
+
+    pub(crate) fn sent(&mut self, id: BundleId) -> Result<Option<Sent>> {
+        Ok(self.records.find(&records::originals().id(&id.0))?.map(|original| original.sent()))
     }
 
     /// `on_link` says what an edge's unaccepted positions wait for.
@@ -26,8 +30,14 @@ impl Book {
             }
         }
         for waiting in self.records.all(&records::waiting())? {
-            let has_grant = self.live_grant_to(&waiting.name).is_some();
-            copies.push((waiting.copy, if has_grant { Wait::RecipientToJoin } else { Wait::Grant }));
+            let recipient = self.live_grant_to(&waiting.name).map(|grant| self.edge(grant).recipient);
+            let waits_for = match recipient.map(|id| self.cache.peers[&id].keys) {
+                None => Wait::Grant,
+                Some(Some(_)) if !self.clock.is_anchored() => Wait::Connection,
+                Some(Some(_)) if !self.clock.can_date() => Wait::Retry(Reason::TimeUncertain),
+                Some(_) => Wait::RecipientToJoin,
+            };
+            copies.push((waiting.copy, waits_for));
         }
         let describe = |(copy, waits_for): (CopyId, Wait)| {
             let addressee = self.records.get(&copy.key())?;

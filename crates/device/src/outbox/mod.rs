@@ -1,7 +1,10 @@
 //! Sending. A bundle is queued, gets a position on each edge, is submitted, accepted and at last settled.
 
+mod dating;
 mod listing;
+mod outcomes;
 mod place;
+mod repeats;
 mod settle;
 mod submit;
 mod watch;
@@ -12,6 +15,7 @@ use postern_seal::PayloadKey;
 use postern_wire::limits::{CHUNK_BYTES, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
 use postern_wire::{Hash, pb::Reason};
 
+pub(crate) use outcomes::Untold;
 pub(crate) use place::Unplaced;
 pub(crate) use submit::Submitter;
 pub(crate) use watch::Watcher;
@@ -19,6 +23,9 @@ pub(crate) use watch::Watcher;
 use crate::book::Book;
 use crate::records::{self, Addressee, CopyId, Original};
 use crate::{Error, Outgoing, Result, Sent, State};
+
+/// The records that each recipient's copy takes.
+const COPY_BYTES: usize = 512;
 
 impl Outgoing<'_> {
     pub(crate) fn check(&self) -> Result<()> {
@@ -52,14 +59,17 @@ impl Book {
             return Err(Error::Revoked);
         }
         let idempotency = outgoing.idempotency_key.map(|key| self.blind(key));
+        let (key, body) = PayloadKey::seal(outgoing.payload, &mut self.entropy);
         if let Some(hash) = idempotency
             && let Some(bundle) = self.records.find(&records::idempotency().id(&hash.0))?
         {
-            return Ok(self.original(bundle)?.sent());
+            return self.repeat(bundle, outgoing, body.len());
+        }
+        let names = outgoing.names();
+        if self.records.0.room()? < (body.len() + names.len() * COPY_BYTES) as u64 {
+            return Err(Error::DiskFull);
         }
 
-        let (key, body) = PayloadKey::seal(outgoing.payload, &mut self.entropy);
-        let names = outgoing.names();
         self.cache.counters.sent += 1;
         let original = Original {
             number: self.cache.counters.sent,
@@ -81,6 +91,11 @@ impl Book {
         }
         if let Some(hash) = idempotency {
             self.records.put(&records::idempotency().id(&hash.0), &bundle)?;
+            self.records.put(&records::intents().id(&bundle.0), &outgoing.intent())?;
+        }
+        if !self.clock.can_date() {
+            let undated = (self.clock.moment(self.now), outgoing.valid_for);
+            self.records.put(&records::undated().id(&bundle.0), &undated)?;
         }
         for (index, name) in (0..).zip(names) {
             let copy = CopyId { bundle, index };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use postern_seal::{PayloadKey, SealingPublicKey};
-use postern_wire::{BundleId, Envelope, GrantId, Header, Place, SUITE, Time};
+use postern_wire::{Envelope, GrantId, Header, Place, SUITE, Time};
 
 use super::{entry_key, expired};
 use crate::book::Book;
@@ -64,12 +64,13 @@ enum Route {
 impl Book {
     pub(super) fn place_or_wait(&mut self, original: &Original, copy: CopyId, name: &str) -> Result<()> {
         let meant_for = self.live_grant_to(name);
-        if let Some(grant) = meant_for.filter(|_| !self.unplaced.names.contains(name))
+        if let Some(grant) =
+            meant_for.filter(|_| self.clock.can_date() && !self.unplaced.names.contains(name))
             && self.place(original, copy, grant)?
         {
             return Ok(());
         }
-        self.unplaced.needs_checkpoint |= meant_for.is_none();
+        self.unplaced.needs_checkpoint |= meant_for.is_none() || !self.clock.can_date();
         let known_dead = self.cache.grant_to.get(name).copied().filter(|_| meant_for.is_none());
         self.wait(original, Waiting { copy, name: name.into(), meant_for, known_dead, was_submitted: false })
     }
@@ -92,7 +93,16 @@ impl Book {
         (self.unplaced.needs_checkpoint, self.unplaced.next_expiry) = (false, None);
         for name in std::mem::take(&mut self.unplaced.names) {
             for waiting in self.records.all(&self.waiting_key(&name))? {
-                let original = self.redated(waiting.copy.bundle)?;
+                // An expiry is signed for good, so it waits for authority time.
+                let original = match self.dated(waiting.copy.bundle)? {
+                    Some(original) => original,
+                    None if self.is_revoked() => self.original(waiting.copy.bundle)?,
+                    None => {
+                        self.unplaced.needs_checkpoint = true;
+                        self.unplaced.names.insert(name.clone());
+                        continue;
+                    }
+                };
                 let is_first = !self.unplaced.names.contains(&name);
                 match self.route(&original, &waiting) {
                     Route::GiveUp(state) => self.settle(waiting.copy, state)?,
@@ -111,16 +121,6 @@ impl Book {
             }
         }
         Ok(())
-    }
-
-    /// A clock that was ahead can have dated a bundle in the future, where no checkpoint follows it.
-    fn redated(&mut self, bundle: BundleId) -> Result<Original> {
-        let (mut original, latest) = (self.original(bundle)?, self.clock.latest(self.now));
-        if self.clock.is_anchored() && original.queued_by > latest {
-            original.queued_by = latest;
-            self.records.put(&records::originals().id(&bundle.0), &original)?;
-        }
-        Ok(original)
     }
 
     fn route(&self, original: &Original, waiting: &Waiting) -> Route {
@@ -166,7 +166,7 @@ impl Book {
         self.cache.known.directory < self.unplaced.checkpoint.1
     }
 
-    pub(super) fn live_grant_to(&self, name: &str) -> Option<GrantId> {
+    pub(crate) fn live_grant_to(&self, name: &str) -> Option<GrantId> {
         self.cache.grant_to.get(name).copied().filter(|grant| self.can_send_on(self.edge(*grant)))
     }
 
@@ -179,7 +179,9 @@ impl Book {
     fn place(&mut self, original: &Original, copy: CopyId, grant: GrantId) -> Result<bool> {
         let edge = self.edge(grant);
         let recipient = &self.cache.peers[&edge.recipient];
-        let Some((_, sealing_key)) = recipient.keys else { return Ok(false) };
+        if recipient.keys.is_none() {
+            return Ok(false);
+        }
         let (tip, horizon, recipient_epoch) = (edge.sending.tip, edge.sending.horizon, recipient.key_epoch);
         let place = if self.own_tips.get(&grant) == Some(&tip) {
             Place { seq: tip.seq + 1, ..tip }
@@ -196,13 +198,10 @@ impl Book {
             horizon,
             body_bytes: original.body_bytes,
             body_hash: original.body_hash,
-            queued_after: Some(original.queued_after),
+            queued_after: Some(Header::queued_between(original.queued_after, original.queued_by)),
         };
-        let key = original.key.ok_or_else(|| Error::Damaged("a queued bundle has no key".into()))?;
-        let wrapped =
-            SealingPublicKey(sealing_key).wrap_key(&PayloadKey::from_bytes(key), self.network(), &header);
-        let Ok(wrapped) = wrapped else { return Ok(false) };
-        let envelope = Envelope::sign(header, &wrapped, self.network(), &self.signing).bytes().clone();
+        let Some(envelope) = self.envelop(header, original)? else { return Ok(false) };
+        let envelope = envelope.bytes().clone();
         self.records
             .put(&entry_key(grant, place.seq), &Entry { copy, run: place.run, seq: place.seq, envelope })?;
         let sending = &mut self.edge_mut(grant).sending;
@@ -210,6 +209,16 @@ impl Book {
         self.own_tips.insert(grant, place);
         self.cache.unaccepted.insert(grant);
         Ok(true)
+    }
+
+    /// `None` if the recipient has no usable key.
+    pub(super) fn envelop(&self, header: Header, original: &Original) -> Result<Option<Envelope>> {
+        let key = original.key.ok_or_else(|| Error::Damaged("a queued bundle has no key".into()))?;
+        let recipient = &self.cache.peers[&self.edge(header.grant).recipient];
+        let wrapped = recipient.keys.and_then(|(_, sealing_key)| {
+            SealingPublicKey(sealing_key).wrap_key(&PayloadKey::from_bytes(key), self.network(), &header).ok()
+        });
+        Ok(wrapped.map(|wrapped| Envelope::sign(header, &wrapped, self.network(), &self.signing)))
     }
 
     fn waiting_key(&self, name: &str) -> Key<Waiting> {

@@ -146,6 +146,7 @@ impl Book {
             self.forget(bundle, &original)?;
         }
         self.records.delete_between(&records::finished(), &due)?;
+        self.sweep_outcomes()?;
 
         let wait = self.config.remember_sent.max(RECEIPT_WAIT_MIN);
         let overdue = self.edges().filter(|edge| {
@@ -187,7 +188,11 @@ impl Book {
         if state != before {
             addressee.state = state;
             self.records.put(&copy.key(), &addressee)?;
-            self.emit(Event::Delivery(Delivery { id: bundle, to: addressee.name, state }));
+            let delivery = Delivery { id: bundle, to: addressee.name, state };
+            if state != State::Accepted {
+                self.keep_outcome(&delivery)?;
+            }
+            self.emit(Event::Delivery(delivery));
         }
         original.queued -= u16::from(before == State::Queued);
         original.unsettled -= u16::from(is_last);
@@ -208,7 +213,10 @@ impl Book {
     fn forget(&mut self, bundle: BundleId, original: &Original) -> Result<()> {
         if let Some(hash) = original.idempotency {
             self.records.delete(&records::idempotency().id(&hash.0))?;
+            self.records.delete(&records::intents().id(&bundle.0))?;
         }
+        self.needs_scrub = true;
+        self.records.delete(&records::undated().id(&bundle.0))?;
         self.records.delete(&records::addressees().id(&bundle.0))?;
         self.records.delete(&records::originals().id(&bundle.0))
     }

@@ -1,5 +1,6 @@
 //! Every stored record. Changing a layout here needs a new store version.
 
+mod migrate;
 mod tables;
 
 use std::time::Duration;
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use postern_wire::{self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Place, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use migrate::migrate;
 pub(crate) use tables::*;
 
 use crate::{Bundle, Sent, Skipped, State};
@@ -145,6 +147,35 @@ pub(crate) struct Original {
     pub queued: u16,
     pub unsettled: u16,
     pub idempotency: Option<Hash>,
+}
+
+/// What the clocks said of a moment at which authority time was unknown.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub boot: BootId,
+    pub since_boot: Duration,
+    pub wall: Time,
+    /// The last authority time before it.
+    pub floor: Time,
+    /// That, and what the wall clock had counted since, unless it had gone back.
+    pub by_wall: Option<Time>,
+}
+
+/// What a send with an idempotency key asked for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub payload: Hash,
+    pub valid_for: Duration,
+}
+
+/// The end of a sent copy, which the application has not confirmed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub number: u64,
+    pub at: Time,
+    pub id: BundleId,
+    pub to: String,
+    pub state: State,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Where each kind of record is kept, and typed access to it.
 
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::{BundleId, GrantId};
@@ -8,7 +9,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{
-    Addressee, Counters, Edge, Entry, Identity, InboxItem, Known, Original, Partial, Peer, Run, Waiting,
+    Addressee, Counters, Edge, Entry, Identity, InboxItem, Intent, Known, Moment, Original, Outcome, Partial,
+    Peer, Run, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Error, Result, Store};
@@ -45,6 +47,7 @@ macro_rules! tables {
 }
 
 tables! {
+    format = b"v": u8;
     identity = b"i": Identity;
     known = b"k": Known;
     counters = b"c": Counters;
@@ -64,11 +67,20 @@ tables! {
     waiting = b"w": Waiting;
     /// By the key's hash.
     idempotency = b"y": BundleId;
+    /// By bundle.
+    intents = b"j": Intent;
+    /// When a bundle was queued and how long it is valid, by bundle, until it can be dated.
+    undated = b"u": (Moment, Duration);
+    /// By number.
+    outcomes = b"m": Outcome;
+    /// By bundle and the name's hash.
+    outcome_numbers = b"t": u64;
+    outcome_count = b"z": u64;
     /// By the time to forget it, and bundle.
     finished = b"f": BundleId;
     /// By grant and run.
     runs = b"r": Run;
-    /// By expiry, sender and bundle, so that old ones go in one sweep.
+    /// By the time to forget it, sender and bundle, so that old ones go in one sweep.
     seen = b"s": ();
     /// By number.
     inbox = b"x": InboxItem;

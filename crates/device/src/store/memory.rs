@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 
 use super::KeyBytes;
-use crate::{Result, Store};
+use crate::{Error, Result, Store};
 
 /// Room for a usual transaction.
 const UNDO_KEPT: usize = 16;
@@ -16,6 +16,8 @@ const UNDO_KEPT: usize = 16;
 pub struct MemoryStore {
     shared: Arc<Mutex<Contents>>,
     commits_seen: u64,
+    /// The size when the transaction began, if there is a capacity.
+    bytes_before: u64,
     undo: Vec<(KeyBytes, Option<Bytes>)>,
 }
 
@@ -23,6 +25,13 @@ pub struct MemoryStore {
 struct Contents {
     rows: BTreeMap<KeyBytes, Bytes>,
     commits: u64,
+    capacity: Option<u64>,
+}
+
+impl Contents {
+    fn bytes(&self) -> u64 {
+        self.rows.values().map(|value| value.len() as u64).sum()
+    }
 }
 
 impl MemoryStore {
@@ -30,9 +39,16 @@ impl MemoryStore {
         Self::default()
     }
 
+    /// Plays a disk with this many bytes free. A transaction that grows past that fails.
+    pub fn leave_free(&self, bytes: Option<u64>) {
+        let mut contents = lock(&self.shared);
+        contents.capacity = bytes.map(|bytes| contents.bytes() + bytes);
+    }
+
     /// An independent copy, as a backup would be.
     pub fn snapshot(&self) -> Self {
-        Self { shared: Arc::new(Mutex::new(lock(&self.shared).clone())), ..Self::default() }
+        let contents = Contents { capacity: None, ..lock(&self.shared).clone() };
+        Self { shared: Arc::new(Mutex::new(contents)), ..Self::default() }
     }
 }
 
@@ -44,12 +60,19 @@ impl Clone for MemoryStore {
 
 impl Store for MemoryStore {
     fn begin(&mut self) -> Result<bool> {
-        let commits = lock(&self.shared).commits;
+        let contents = lock(&self.shared);
+        let commits = contents.commits;
+        self.bytes_before = contents.capacity.map_or(0, |_| contents.bytes());
         Ok(std::mem::replace(&mut self.commits_seen, commits) != commits)
     }
 
     fn commit(&mut self) -> Result<()> {
         if !self.undo.is_empty() {
+            let contents = lock(&self.shared);
+            if contents.capacity.is_some_and(|capacity| contents.bytes() > capacity.max(self.bytes_before)) {
+                return Err(Error::DiskFull);
+            }
+            drop(contents);
             self.undo.clear();
             self.undo.shrink_to(UNDO_KEPT);
             self.commits_seen += 1;
@@ -90,6 +113,11 @@ impl Store for MemoryStore {
         let deleted = rows.extract_if(KeyBytes::from_slice(from)..KeyBytes::from_slice(to), |_, _| true);
         self.undo.extend(deleted.map(|(key, value)| (key, Some(value))));
         Ok(())
+    }
+
+    fn room(&mut self) -> Result<u64> {
+        let contents = lock(&self.shared);
+        Ok(contents.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(contents.bytes()) / 2))
     }
 }
 

@@ -1,3 +1,4 @@
+mod disk;
 mod memory;
 mod sqlite;
 
@@ -32,7 +33,12 @@ pub trait Store: Send {
     /// Deletes the keys in `from..to`.
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
 
-    /// Erases what still lingers of deleted values. Returns false if that has to be tried again.
+    /// How many bytes of values the open transaction can still add, and leave room to delete them again.
+    fn room(&mut self) -> Result<u64> {
+        Ok(u64::MAX)
+    }
+
+    /// Erases what still lingers of deleted values, and gives their space back. Returns false if that has to be tried again.
     fn scrub(&mut self) -> bool {
         true
     }

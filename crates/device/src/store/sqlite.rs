@@ -6,13 +6,18 @@ use std::time::{Duration, Instant};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, Nonce, RandomizedNonceKey};
 use bytes::Bytes;
-use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension};
 
+use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY};
 use crate::{Error, Result, Store};
 
-/// Covers the schema and the layout of every record.
-const VERSION: i64 = 1;
-const OWNER_ONLY: u32 = 0o600;
+/// Keeps earlier releases out. The records are brought up to date when a device opens them.
+const VERSION: i64 = 2;
+const PAGE_BYTES: u64 = 4_096;
+/// How many pages one step of shrinking moves.
+const SHRINK_PAGES: std::ops::RangeInclusive<u64> = 8..=4_096;
+/// Making a file able to shrink copies it through memory.
+const REWRITE_BYTES_MAX: u64 = 64 << 20;
 const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
 /// An empty value under this key shows whether the store is encrypted, and with which key.
@@ -23,13 +28,21 @@ pub struct SqliteStore {
     connection: Connection,
     cipher: Option<RandomizedNonceKey>,
     data_version: i64,
+    disk: Disk,
+    /// Zeroing a page takes a page of log, which the disk may not have. Then shrinking erases it instead.
+    is_tight: bool,
+    has_deleted: bool,
 }
 
 impl SqliteStore {
     /// Creates the file if need be. A `key` encrypts every value; row keys hold only opaque ids and counters.
     pub fn open(path: &Path, key: Option<&[u8; 32]>) -> Result<Self> {
         create_owner_only(path)?;
-        let mut connection = Connection::open(path)?;
+        let disk = Disk::under(path)?;
+        // Even opening writes, so a full disk needs the reserve now.
+        disk.free_bytes()?;
+        let flags = OpenFlags::default();
+        let mut connection = Connection::open_with_flags_and_vfs(path, flags, postern_sys::erasing_vfs())?;
         connection.busy_handler(Some(wait_while_busy))?;
         enter_wal_mode(&connection)?;
         connection.execute_batch(
@@ -38,9 +51,13 @@ impl SqliteStore {
         )?;
         // A process that died before its sync leaves a commit that SQLite recovers but does not sync. A receipt
         // must not rest on it, and a checkpoint syncs the log first.
-        connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
+        match connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").map_err(Error::from) {
+            Ok(()) | Err(Error::DiskFull) => {}
+            Err(error) => return Err(error),
+        }
         let cipher = key.map(|key| RandomizedNonceKey::new(&AES_256_GCM, key).expect("the key has 32 bytes"));
-        let mut store = Self { connection, cipher, data_version: -1 };
+        let mut store =
+            Self { connection, cipher, data_version: -1, disk, is_tight: false, has_deleted: false };
         store.prepare()?;
         Ok(store)
     }
@@ -55,6 +72,7 @@ impl SqliteStore {
                 ))?;
                 self.put(KEY_CHECK, Vec::new())?;
             }
+            1 => self.connection.execute_batch(&format!("PRAGMA user_version = {VERSION}"))?,
             VERSION => {}
             other => return Err(Error::Damaged(format!("its format is {other}, not {VERSION}"))),
         }
@@ -67,6 +85,42 @@ impl SqliteStore {
 
     fn run(&self, statement: &str, values: impl rusqlite::Params) -> Result<()> {
         self.connection.prepare_cached(statement)?.execute(values)?;
+        Ok(())
+    }
+
+    fn number(&self, pragma: &str) -> Result<u64> {
+        Ok(self.connection.prepare_cached(pragma)?.query_row([], |row| row.get::<_, i64>(0))? as u64)
+    }
+
+    fn total_bytes(&self) -> Result<u64> {
+        Ok(self.number("PRAGMA page_count")? * PAGE_BYTES)
+    }
+
+    fn unused_bytes(&self) -> Result<u64> {
+        Ok(self.number("PRAGMA freelist_count")? * PAGE_BYTES)
+    }
+
+    /// Returns false if a reader is in the way.
+    fn empty_log(&self) -> Result<bool> {
+        Ok(self.number("PRAGMA wal_checkpoint(TRUNCATE)")? == 0)
+    }
+
+    /// Cuts the unused pages off the file, in steps that the disk has room for.
+    fn shrink(&self) -> Result<()> {
+        if self.number("PRAGMA auto_vacuum")? == 0 {
+            let used = self.total_bytes()? - self.unused_bytes()?;
+            if used <= REWRITE_BYTES_MAX && 2 * used < self.disk.free_bytes()? {
+                self.connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM")?;
+            }
+            return Ok(());
+        }
+        while self.unused_bytes()? > 0 {
+            let pages = self.disk.free_bytes()? / PAGE_BYTES / 4;
+            let pages = pages.clamp(*SHRINK_PAGES.start(), *SHRINK_PAGES.end());
+            self.connection.pragma(None, "incremental_vacuum", pages as i64, |_| Ok(()))?;
+            // If the file still has to grow for this, a later step will have made that unnecessary.
+            self.empty_log().ok();
+        }
         Ok(())
     }
 
@@ -84,13 +138,23 @@ impl SqliteStore {
 impl Store for SqliteStore {
     fn begin(&mut self) -> Result<bool> {
         self.run("BEGIN IMMEDIATE", [])?;
+        let is_tight = self.disk.free_bytes()? < self.total_bytes()? + 2 * MARGIN_BYTES;
+        if is_tight != self.is_tight {
+            self.connection.pragma_update(None, "secure_delete", if is_tight { "FAST" } else { "ON" })?;
+        }
+        (self.is_tight, self.has_deleted) = (is_tight, false);
         let version =
             self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
         Ok(std::mem::replace(&mut self.data_version, version) != version)
     }
 
     fn commit(&mut self) -> Result<()> {
-        self.run("COMMIT", [])
+        self.run("COMMIT", [])?;
+        // Before a new value takes over a page that was not zeroed.
+        if self.is_tight && self.has_deleted && self.unused_bytes().is_ok_and(|bytes| bytes > 0) {
+            self.scrub();
+        }
+        Ok(())
     }
 
     fn roll_back(&mut self) {
@@ -126,12 +190,25 @@ impl Store for SqliteStore {
     }
 
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
+        self.has_deleted = true;
         self.run("DELETE FROM records WHERE key >= ? AND key < ?", [from, to])
+    }
+
+    /// A value is in the log and in the file for a while. So is all that the file has yet to grow by.
+    fn room(&mut self) -> Result<u64> {
+        let growth = self.total_bytes()?.saturating_sub(self.disk.store_bytes()?);
+        let free = self.disk.free_bytes()?.saturating_sub(MARGIN_BYTES + 2 * growth);
+        let pages = free.min(free.midpoint(self.unused_bytes()?));
+        Ok(pages - pages / 16)
     }
 
     /// `secure_delete` zeroes the pages, but their earlier versions stay in the log until it is emptied.
     fn scrub(&mut self) -> bool {
-        self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0)) == Ok(0)
+        if self.is_tight {
+            self.empty_log().ok();
+        }
+        let is_clean = self.shrink().is_ok() & (self.empty_log() == Ok(true));
+        is_clean && self.disk.renew_reserve().is_ok()
     }
 }
 
@@ -171,6 +248,7 @@ impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::damaged(error),
+            Some(ErrorCode::DiskFull) => Self::DiskFull,
             _ => Self::Io(format!("the device's store failed: {error}")),
         }
     }

@@ -1,5 +1,6 @@
 //! The device's rules, with the test playing the relays by hand.
 
+mod bad_days;
 mod branches;
 mod failover;
 mod histories;

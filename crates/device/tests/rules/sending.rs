@@ -199,13 +199,20 @@ fn a_backup_does_not_revive_what_was_queued_just_before_a_revocation() {
 
 #[test]
 fn a_wall_clock_does_not_prove_that_a_send_followed_a_revocation() {
-    let (mut authority, mut alice, _, grant) = pair();
-    alice.restart_on(alice.store.clone(), Clocks { wall: EPOCH + HOUR, boot: None, ..clocks(alice.now) });
-    let sent = alice.send("1");
-    alice.wait(millis(5000));
-    authority.regrant(grant, EPOCH + millis(1000), alice.time());
-    alice.post(&authority);
-    assert_eq!(alice.state(sent), State::InDoubt);
+    // Without a second reboot, the monotonic clock proves that it came first.
+    for (reboots_again, state) in [(true, State::InDoubt), (false, State::Withheld)] {
+        let (mut authority, mut alice, _, grant) = pair();
+        let ahead = |now: BootTime| Clocks { wall: EPOCH + HOUR + now.0, boot: None, now };
+        alice.restart_on(alice.store.clone(), ahead(alice.now));
+        let sent = alice.send("1");
+        alice.wait(millis(5000));
+        if reboots_again {
+            alice.restart_on(alice.store.clone(), ahead(alice.now));
+        }
+        authority.regrant(grant, EPOCH + millis(1000), alice.time());
+        alice.post(&authority);
+        assert_eq!(alice.state(sent), state);
+    }
 }
 
 #[test]

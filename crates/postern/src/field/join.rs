@@ -15,7 +15,8 @@ pub(crate) fn run(Options { mut invite }: Options, context: &Context) -> Result<
     if invite == "-" {
         invite = String::from_utf8_lossy(&read_file(invite.as_ref())?).into_owned();
     }
-    let status = Client::join(context.home()?, &invite, &Default::default(), context.timeout())?.status();
+    let status =
+        Client::join(context.home()?, &invite, &super::options(context)?, context.timeout())?.status();
     let name = status.name.unwrap_or_default();
     context
         .out

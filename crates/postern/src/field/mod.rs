@@ -2,15 +2,47 @@
 
 pub(crate) mod join;
 pub(crate) mod outbox;
+mod reader;
 pub(crate) mod recv;
 pub(crate) mod send;
+mod words;
 
 use anyhow::{Context as _, Result};
-use postern_device::{Client, Options};
+use postern_device::{Client, Options, State};
 
 use crate::context::Context;
+use crate::exit::bad_input;
+use crate::files::read_some;
+
+/// Far more than a key with white space around it.
+const KEY_FILE_BYTES_MAX: usize = 1 << 10;
 
 fn open(context: &Context) -> Result<Client> {
     let home = context.home()?;
-    Client::open(home, &Options::default()).with_context(|| home.display().to_string())
+    Client::open(home, &options(context)?).with_context(|| home.display().to_string())
+}
+
+fn options(context: &Context) -> Result<Options> {
+    let Some(path) = &context.store_key_file else { return Ok(Options::default()) };
+    if path == "-" {
+        return Err(bad_input("standard input is for invites and payloads; name a file for the store key"));
+    }
+    let bytes = read_some(path, KEY_FILE_BYTES_MAX)?;
+    let key = bytes[..].try_into().ok().or_else(|| hex::FromHex::from_hex(bytes.trim_ascii()).ok());
+    let unreadable = || bad_input(format!("{} must hold 32 bytes, or 64 hexadecimal digits", path.display()));
+    Ok(Options { store_key: Some(key.ok_or_else(unreadable)?), ..Options::default() })
+}
+
+/// Why a copy in this state does not reach its recipient.
+fn failure(state: State) -> Option<&'static str> {
+    match state {
+        State::Queued | State::Accepted | State::Delivered => None,
+        State::Expired => Some("it has expired"),
+        State::Withheld => Some("the edge or one of its devices is revoked"),
+        State::RecipientReplaced => Some("the name now belongs to another phone"),
+        State::Unopenable => Some("the recipient could not open it"),
+        State::Unknown => Some("it can no longer be delivered, though it may have been"),
+        State::NoGrant => Some("no grant leads to that name"),
+        State::InDoubt => Some("it may be from before the edge was revoked and granted again; send it anew"),
+    }
 }

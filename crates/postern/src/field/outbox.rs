@@ -1,7 +1,8 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use postern_device::{Client, Pending, SyncLimits, Synced};
+use postern_device::{Client, Delivery, Pending, SyncLimits, Synced};
 use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
@@ -23,10 +24,13 @@ struct Row {
     id: BundleId,
     to: String,
     state: &'static str,
-    expires_at: Time,
+    /// Unknown once the bundle is forgotten.
+    expires_at: Option<Time>,
     waits_for: String,
     #[serde(skip)]
     why: String,
+    #[serde(skip)]
+    number: u64,
 }
 
 pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
@@ -36,13 +40,39 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         id: sent.id,
         to,
         state: state.code(),
-        expires_at: sent.expires_at,
+        expires_at: Some(sent.expires_at),
         waits_for: waits_for.code(),
         why: waits_for.to_string(),
+        number: sent.number,
     };
-    let rows: Vec<_> = device.outbox()?.into_iter().map(row).collect();
+    let mut rows = Vec::new();
+    // A failure must not leave the list as a delivery does, so it stays until `recv` has told it.
+    for Delivery { id, to, state } in device.outcomes()? {
+        let Some(why) = super::failure(state) else { continue };
+        let sent = device.sent(id)?;
+        let (expires_at, number) = (sent.map(|sent| sent.expires_at), sent.map_or(0, |sent| sent.number));
+        rows.push(Row {
+            id,
+            to,
+            state: state.code(),
+            expires_at,
+            waits_for: "recv".into(),
+            why: why.into(),
+            number,
+        });
+    }
+    let ended = BTreeSet::from_iter(rows.iter().map(|row| (row.id, row.to.clone())));
+    let pending = device.outbox()?.into_iter().map(row);
+    rows.extend(pending.filter(|row| !ended.contains(&(row.id, row.to.clone()))));
+    rows.sort_by_key(|row| row.number);
     context.out.list(&rows, ["bundle", "to", "state", "expires", "why"], |row| {
-        [row.id.to_string(), row.to.clone(), row.state.into(), human::time(row.expires_at), row.why.clone()]
+        [
+            row.id.to_string(),
+            row.to.clone(),
+            row.state.into(),
+            human::or_dash(row.expires_at.map(human::time)),
+            row.why.clone(),
+        ]
     })?;
     match synced {
         Synced::OutOfTime(delay) => Err(postern_device::Error::TimedOut(delay).into()),

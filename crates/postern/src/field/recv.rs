@@ -3,10 +3,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use postern_device::{Bundle, Client, Delay, Error, Event, Skipped, SyncLimits};
+use postern_device::{Bundle, Client, Delay, Delivery, Error, Event, Skipped, State, SyncLimits};
 use postern_wire::BundleId;
 use serde::Serialize;
 
+use super::reader::Reader;
 use crate::context::Context;
 use crate::exit::unfinished;
 use crate::human::count;
@@ -17,6 +18,10 @@ const BATCH: usize = 256;
 /// More than pings and repeated requests account for in one timeout.
 const FLOWING_BYTES: u64 = 32 << 10;
 const FOLLOW_WAIT: Duration = Duration::from_secs(3600);
+/// Receipts come unannounced. Those that miss this `recv` are told by the next.
+const RECEIPTS_SILENCE: Duration = Duration::from_millis(250);
+/// Even with `--timeout 0`, a reader gets this long for a line.
+const READER_TIME_MIN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -34,6 +39,7 @@ enum Line<'a> {
     Bundle { id: BundleId, from: &'a str, seq: u64, payload_base64: String },
     Skipped { from: &'a str, count: u64, reason: &'static str },
     Held { from: &'a str, count: u64, reason: String },
+    Outcome { id: BundleId, to: &'a str, state: &'static str },
     CaughtUp,
     Delayed { reason: String },
     Revoked,
@@ -53,57 +59,101 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
     options.save.iter().try_for_each(|dir| postern_net::create_folder(dir))?;
     device.follow()?;
     let endless = options.follow && context.chosen_timeout.is_none();
+    let reader = Reader::of_stdout((!endless).then(|| context.timeout().max(READER_TIME_MIN)))?;
+    let teller = Teller { device: &device, reader, options, out };
     let mut deadline = Instant::now() + context.timeout();
     let (mut traffic, mut caught_up) = (0, false);
     loop {
         let wait = if endless { FOLLOW_WAIT } else { deadline.saturating_duration_since(Instant::now()) };
-        let events = device.next_events(BATCH, wait)?;
-        let mut printed = None;
-        for event in &events {
-            printed = print(event, options, out)?.or(printed);
-            caught_up = match event {
-                Event::CaughtUp => true,
-                Event::Delayed(_) => false,
-                _ => caught_up,
-            };
-            if caught_up && !options.follow {
-                break;
-            }
-        }
-        // Only what has been written out is confirmed, so a kill repeats bundles and loses none.
-        printed.map(|number| device.confirm(number)).transpose()?;
-        if events.contains(&Event::Revoked) {
+        let mut events = device.next_events(BATCH, wait)?;
+        let is_revoked = events.contains(&Event::Revoked);
+        let end = events.iter().position(|event| *event == Event::CaughtUp).filter(|_| !options.follow);
+        events.truncate(end.unwrap_or(usize::MAX));
+        teller.tell(&events)?;
+        if is_revoked {
+            teller.tell_outcomes()?;
             bail!(Error::Revoked);
+        } else if end.is_some() {
+            finish_sending(&device, deadline)?;
+            teller.tell_outcomes()?;
+            return out.result(&Line::CaughtUp, "Caught up.");
         }
-        if caught_up && !options.follow {
-            return finish_sending(&device, deadline);
-        }
+        caught_up = events.iter().fold(caught_up, |caught_up, event| match event {
+            Event::CaughtUp => true,
+            Event::Delayed(_) => false,
+            _ => caught_up,
+        });
         if endless || Instant::now() < deadline {
             continue;
         }
         // The default timeout does not cut off a long backlog that is still coming in.
         let status = device.status();
-        let flowing =
-            status.delay == Some(Delay::Collecting) && status.traffic_bytes > traffic + FLOWING_BYTES;
+        let flowing = matches!(status.delay, None | Some(Delay::Collecting | Delay::DiskFull))
+            && !caught_up
+            && status.traffic_bytes > traffic + FLOWING_BYTES;
         if flowing && context.chosen_timeout.is_none() {
             (deadline, traffic) = (Instant::now() + context.timeout(), status.traffic_bytes);
         } else if caught_up {
             return Ok(());
         } else {
             let delay = status.delay.unwrap_or(Delay::Collecting);
+            teller.tell_outcomes()?;
             print_delay(delay, out)?;
             return Err(unfinished("not caught up: there may be more"));
         }
     }
 }
 
-/// What `send` left queued goes with this connection.
+/// What `send` left queued goes with this connection, and receipts get a moment to come.
 fn finish_sending(device: &Client, deadline: Instant) -> Result<()> {
+    let left = || deadline.saturating_duration_since(Instant::now());
+    let is_owed = device.awaits_receipts();
     if device.status().queued {
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
+        device.sync(SyncLimits { timeout: left(), bytes: None, collect: false })?;
+    }
+    let mut is_news = is_owed;
+    while is_news && device.awaits_receipts() {
+        let events = device.next_events(BATCH, RECEIPTS_SILENCE.min(left()))?;
+        is_news = !left().is_zero() && events.iter().any(|event| matches!(event, Event::Delivery(_)));
     }
     Ok(())
+}
+
+/// Prints events, and confirms those that the reader has taken. So a kill repeats some, and loses none.
+struct Teller<'a> {
+    device: &'a Client,
+    reader: Reader,
+    options: &'a Options,
+    out: Output,
+}
+
+impl Teller<'_> {
+    fn tell(&self, events: &[Event]) -> Result<()> {
+        let (mut number, mut outcomes) = (None, Vec::new());
+        let printed = events.iter().try_for_each(|event| {
+            let printed = print(event, self.options, self.out)?;
+            self.reader.await_taken()?;
+            number = printed.or(number);
+            if let Event::Delivery(delivery) = event
+                && delivery.state != State::Accepted
+            {
+                outcomes.push(delivery.clone());
+            }
+            Ok(())
+        });
+        if number.is_some() || !outcomes.is_empty() {
+            self.reader.save()?;
+            number.map(|number| self.device.confirm(number)).transpose()?;
+            self.device.confirm_outcomes(&outcomes)?;
+        }
+        printed
+    }
+
+    /// Those that have not come as events yet.
+    fn tell_outcomes(&self) -> Result<()> {
+        let events = Vec::from_iter(self.device.outcomes()?.into_iter().map(Event::Delivery));
+        events.chunks(BATCH).try_for_each(|events| self.tell(events))
+    }
 }
 
 /// Returns the number to confirm the event by, if it has one.
@@ -135,6 +185,11 @@ fn print(event: &Event, options: &Options, out: Output) -> Result<Option<u64>> {
         Event::Held { from, count: held, reason } => {
             let line = Line::Held { from, count: *held, reason: reason.code() };
             out.result(&line, format!("({from}: {} held: {reason})", count(*held, "bundle")))?;
+        }
+        Event::Delivery(Delivery { id, to, state }) if *state != State::Accepted => {
+            let why = super::failure(*state).map(|why| format!(": {why}")).unwrap_or_default();
+            let line = Line::Outcome { id: *id, to, state: state.code() };
+            out.result(&line, format!("(to {to}: {id} {}{why})", state.code()))?;
         }
         Event::CaughtUp => out.result(&Line::CaughtUp, "Caught up.")?,
         Event::Delayed(delay) if options.follow => print_delay(*delay, out)?,

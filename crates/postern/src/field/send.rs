@@ -2,45 +2,52 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use postern_device::{Client, Delivery, Outgoing, State};
+use postern_device::{Client, Delivery, Outgoing, State, SyncLimits};
 use postern_operator::{normal_name, parse_duration};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
+use super::failure;
+use super::words::{Text, Words};
 use crate::context::Context;
 use crate::exit::{bad_input, unfinished};
 use crate::files::read_some;
 
+const GRANTS_TIME_MAX: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 #[command(override_usage = "postern send --to <NAME>... [OPTIONS] <TEXT | --file <FILE>>")]
 pub(crate) struct Options {
-    /// A recipient. More names may follow it, or it may be repeated
-    #[arg(long, value_name = "NAME", required = true)]
-    to: Vec<String>,
+    #[command(flatten)]
+    words: Words,
     /// How long the bundle may wait for its recipients
     #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_duration)]
     valid_for: Duration,
     /// Send this file's bytes, or standard input's for -
     #[arg(long)]
     file: Option<PathBuf>,
-    /// Sending again with the same key queues nothing new, and waits for the first bundle
+    /// Sending again with the same key queues nothing new, and waits for the first bundle. Other content is refused
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
-    /// What to send, as one argument
-    #[arg(value_name = "TEXT")]
-    names_then_text: Vec<String>,
 }
 
 pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
-    let Options { to, valid_for, file, idempotency_key, mut names_then_text } = options;
-    let payload = match file {
-        Some(file) => read_some(&file, PAYLOAD_BYTES_MAX)?,
-        None => {
-            names_then_text.pop().ok_or_else(|| bad_input("give the text to send, or --file FILE"))?.into()
-        }
+    let Options { words, valid_for, file, idempotency_key } = options;
+    let (names, text) = words.read(file.is_some())?;
+    let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
+    let payload = match &file {
+        Some(file) => read_some(file, PAYLOAD_BYTES_MAX)?,
+        None => text.iter().flat_map(|text| text.text.bytes()).collect(),
     };
-    let to: Vec<_> = to.iter().chain(&names_then_text).map(|name| normal_name(name)).collect();
     let device = super::open(context)?;
+    if let Some(Text { text, may_be_name: true }) = &text
+        && !to.contains(&normal_name(text))
+        && is_contact(&device, &to[0], &normal_name(text), context.timeout())?
+    {
+        bail!(bad_input(format!(
+            "{text:?} is a device's name: add the text, or put -- before it if it is the text"
+        )));
+    }
     let sent = device.send(Outgoing {
         to: &to,
         payload: &payload,
@@ -48,16 +55,19 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         idempotency_key: idempotency_key.as_deref(),
     })?;
     let deliveries = device.wait_accepted(sent.id, context.timeout())?;
+    let sent = device.sent(sent.id)?.unwrap_or(sent);
 
-    let failed: Vec<_> = deliveries.iter().filter(|delivery| failure(delivery.state).is_some()).collect();
+    let failed: Vec<_> = deliveries.iter().filter(|each| failure(each.state).is_some()).cloned().collect();
     let queued = deliveries.iter().find(|delivery| delivery.state == State::Queued);
-    let state = failed.first().copied().or(queued).map_or(State::Accepted, |delivery| delivery.state).code();
+    let state = failed.first().or(queued).map_or(State::Accepted, |delivery| delivery.state).code();
     let recipients: Vec<_> =
         deliveries.iter().map(|each| json!({"to": each.to, "state": each.state.code()})).collect();
     let outcome =
         json!({"id": sent.id, "state": state, "expires_at": sent.expires_at, "recipients": recipients});
     context.out.result(&outcome, format!("{} {state}", sent.id))?;
     if !failed.is_empty() {
+        // The exit code tells these ends. If that cannot be noted, `recv` tells them again.
+        device.confirm_outcomes(&failed).ok();
         let causes =
             failed.iter().filter_map(|each| Some(format!("\n  {}: {}", each.to, failure(each.state)?)));
         bail!(
@@ -73,17 +83,12 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     }
 }
 
-fn failure(state: State) -> Option<&'static str> {
-    match state {
-        State::Queued | State::Accepted | State::Delivered => None,
-        State::Expired => Some("it has expired"),
-        State::Withheld => Some("the edge or one of its devices is revoked"),
-        State::RecipientReplaced => Some("the name now belongs to another phone"),
-        State::Unopenable => Some("the recipient could not open it"),
-        State::Unknown => Some("it can no longer be delivered, though it may have been"),
-        State::NoGrant => Some("no grant leads to that name"),
-        State::InDoubt => Some("it may be from before the edge was revoked and granted again; send it anew"),
+/// A device that does not even know the recipient has yet to fetch its grants.
+fn is_contact(device: &Client, recipient: &str, word: &str, timeout: Duration) -> Result<bool> {
+    if !device.can_reach(recipient) && !word.contains(char::is_whitespace) {
+        device.sync(SyncLimits { timeout: timeout.min(GRANTS_TIME_MAX), bytes: None, collect: false })?;
     }
+    Ok(device.can_reach(word))
 }
 
 fn why_queued(device: &Client, delivery: &Delivery) -> Result<String> {

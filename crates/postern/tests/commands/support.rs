@@ -145,6 +145,13 @@ impl Running {
         line
     }
 
+    /// Closes its output, and returns its exit code.
+    pub(crate) fn stop_reading(mut self) -> i32 {
+        let nothing = std::fs::File::open("/dev/null").unwrap();
+        self.stdout = BufReader::new(std::os::fd::OwnedFd::from(nothing).into());
+        self.child.wait().unwrap().code().unwrap()
+    }
+
     pub(crate) fn next_object(&mut self) -> Value {
         serde_json::from_str(&self.next_line()).unwrap()
     }

@@ -2,6 +2,7 @@
 //! reaches the device, whatever it had left waiting in the relay.
 
 mod full_disk;
+mod phone_disk;
 mod power_loss;
 mod scene;
 mod scratch_disk;

@@ -79,7 +79,7 @@ impl Scene {
         Self { recipients, ..scene }
     }
 
-    fn home(&self, name: &str) -> PathBuf {
+    pub(crate) fn home(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
 

@@ -19,11 +19,20 @@ pub(crate) struct Frozen<'a>(&'a Path);
 
 impl ScratchDisk {
     pub(crate) fn mount() -> Self {
+        Self::format(1 << 30, &[])
+    }
+
+    /// Small, and with no blocks kept for root.
+    pub(crate) fn of_a_phone() -> Self {
+        Self::format(64 << 20, &["-m0".as_ref(), "-b4096".as_ref()])
+    }
+
+    fn format(bytes: u64, options: &[&OsStr]) -> Self {
         let dir = TempDir::new().unwrap();
         let (image, mount_point) = (dir.path().join("image"), dir.path().join("mounted"));
-        File::create(&image).unwrap().set_len(1 << 30).unwrap();
+        File::create(&image).unwrap().set_len(bytes).unwrap();
         fs::create_dir(&mount_point).unwrap();
-        assert!(run("mkfs.ext4", &["-q".as_ref(), image.as_ref()]));
+        assert!(run("mkfs.ext4", &[options, &["-q".as_ref(), image.as_ref()]].concat()));
         assert!(run("mount", &["-oloop".as_ref(), image.as_ref(), mount_point.as_ref()]));
         Self { mount_point, dir }
     }
@@ -41,6 +50,18 @@ impl ScratchDisk {
                 end += step;
             }
         }
+    }
+
+    pub(crate) fn leave_free(&self, bytes: u64) {
+        let room = rustix::fs::statvfs(&self.mount_point).unwrap();
+        let ballast = File::create(self.mount_point.join(BALLAST)).unwrap();
+        fallocate(&ballast, FallocateFlags::empty(), 0, room.f_bavail * room.f_frsize - bytes).unwrap();
+    }
+
+    /// Whether the text is anywhere on the device, in use or not.
+    pub(crate) fn holds(&self, text: &str) -> bool {
+        rustix::fs::syncfs(File::open(&self.mount_point).unwrap()).unwrap();
+        memchr::memmem::find(&fs::read(self.dir.path().join("image")).unwrap(), text.as_bytes()).is_some()
     }
 
     pub(crate) fn free(&self) {

@@ -30,6 +30,41 @@ pub(super) fn kill(world: &mut World) -> bool {
     true
 }
 
+/// In 1970, or from seconds to decades off. It sends before a relay can tell it the time.
+pub(super) fn boot_with_wrong_clock(world: &mut World) -> bool {
+    let Some(host) = world.dice.pick(&world.phones()) else { return false };
+    let error_ms = world.dice.spread(1_000..1_000_000_000_000) as i64;
+    let error_ms = world.dice.one_of([error_ms, -error_ms, i64::MIN]);
+    world.power_off(host);
+    world.undo_later(move |world| {
+        world.hosts[host].clock.wall_error_ms = error_ms;
+        world.start(host);
+        if !world.trouble.is_over() {
+            let edges = world.roster.edges.iter().filter(|edge| edge.from == host && edge.until > 0);
+            for to in Vec::from_iter(edges.map(|edge| edge.to)) {
+                let brief = world.dice.spread(SECOND..30 * SECOND);
+                let validity = world.dice.one_of([brief, LONG]);
+                world.send(host, &[to], validity);
+            }
+        }
+        world.undo_later(move |world| world.hosts[host].clock.wall_error_ms = 0);
+    });
+    true
+}
+
+/// From no room at all to room for a few bundles.
+pub(super) fn fill_disk(world: &mut World) -> bool {
+    let Some(host) = world.dice.pick(&world.phones()) else { return false };
+    let free = world.dice.spread(1..100_000);
+    let Some(phone) = world.phone(host).filter(|phone| phone.joined && !phone.has_small_disk) else {
+        return false;
+    };
+    phone.leave_free(Some(free));
+    tracing::info!("SMALL DISK at {} with {free} B free", world.name(host));
+    world.undo_later(move |world| world.phone(host).into_iter().for_each(|phone| phone.leave_free(None)));
+    true
+}
+
 /// Takes a backup now, and restores the newest one later.
 pub(super) fn restore(world: &mut World) -> bool {
     let Some(host) = world.dice.pick(&world.phones()) else { return false };

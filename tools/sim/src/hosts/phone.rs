@@ -1,6 +1,6 @@
 //! The application on a phone. It records what the device library tells it.
 
-use postern_device::{Clocks, Config, Delivery, Device, Event, MemoryStore, Mode, Skipped, State};
+use postern_device::{Clocks, Config, Delay, Delivery, Device, Event, MemoryStore, Mode, Skipped, State};
 use postern_history::Event as Line;
 use postern_wire::{BundleId, Hash, SigningKey, pb};
 
@@ -15,9 +15,17 @@ pub(crate) struct Phone {
     pub(crate) backup: Option<MemoryStore>,
     pub(crate) mode: Mode,
     pub(crate) joined: bool,
+    pub(crate) has_small_disk: bool,
     pub(crate) caught_up_at: Option<Micros>,
     /// Until the first start.
     invite: Option<pb::Invite>,
+}
+
+impl Phone {
+    pub(crate) fn leave_free(&mut self, bytes: Option<u64>) {
+        self.has_small_disk = bytes.is_some();
+        self.store.leave_free(bytes);
+    }
 }
 
 impl World {
@@ -28,6 +36,7 @@ impl World {
             backup: None,
             mode: Mode::Offline,
             joined: false,
+            has_small_disk: false,
             caught_up_at: None,
             invite: Some(pb::Invite::from_text(invite).expect("the authority gave a readable invite")),
         };
@@ -69,13 +78,14 @@ impl World {
         self.review_outbox(host);
     }
 
-    /// A change of state that the last process did not live to show is not shown again.
+    /// An acceptance that the last process did not live to show is not shown again. Every outcome is.
     fn review_outbox(&mut self, host: HostId) {
         let sent = self.observer.senders.iter().filter(|(_, sender)| **sender == host);
         for id in Vec::from_iter(sent.map(|(id, _)| *id)) {
             let deliveries =
                 self.device(host).map(|device| device.deliveries(id).expect("memory can be read"));
-            deliveries.into_iter().flatten().for_each(|delivery| self.record_state(delivery));
+            let accepted = deliveries.into_iter().flatten().filter(|each| each.state == State::Accepted);
+            accepted.for_each(|delivery| self.record_state(delivery));
         }
     }
 
@@ -94,6 +104,7 @@ impl World {
     }
 
     pub(crate) fn take_phone_events(&mut self, host: HostId) {
+        self.review_dates(host);
         while let Some(device) = self.device(host) {
             let handled = match device.next_event() {
                 Ok(None) => return,
@@ -112,6 +123,7 @@ impl World {
         let mut confirmed = None;
         match event {
             Event::Bundle(bundle) => {
+                self.note_delivery(bundle.id, bundle.expires_at);
                 let (id, digest) = (bundle.id.to_string(), Hash::of(&[&bundle.payload]).to_string());
                 self.observer.record(Line::Delivered { at, id, device, from: bundle.from, digest });
                 confirmed = Some(bundle.number);
@@ -134,7 +146,11 @@ impl World {
                 let asked_at = self.observer.verdict_asked_at(host).map(unix);
                 self.observer.record(Line::CaughtUp { at, device, asked_at });
             }
-            Event::Delivery(delivery) => self.record_state(delivery),
+            Event::Delivery(delivery) => {
+                self.record_state(delivery.clone());
+                self.device(host).map(|device| device.confirm_outcomes(&[delivery])).transpose()?;
+            }
+            Event::Delayed(Delay::DiskFull) => trace::count("phone told that its disk is full"),
             Event::Joined => {
                 self.phone(host).into_iter().for_each(|phone| phone.joined = true);
                 self.roster.changed_at = now;

@@ -1,0 +1,113 @@
+//! Lets in only the parcels that the disk has room for. The others stay with the relay, unacknowledged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use postern_wire::pb::{self, from_device::Kind};
+use postern_wire::{BootTime, Envelope, GrantId, Header, chunk_count};
+
+use super::order::Turn;
+use crate::book::Book;
+use crate::links::Line;
+use crate::{Result, records};
+
+/// An inbox that is not empty leaves this much room for sending.
+const SENDING_BYTES: u64 = 2 << 20;
+/// The records that come with any parcel.
+const RECORDS_BYTES: u64 = 512;
+const LOOK_AGAIN: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    /// The first parcel of each edge that did not fit. All that follow it are dropped too.
+    refused: BTreeMap<GrantId, Header>,
+    /// The sizes of the bodies whose chunks are coming.
+    promised: BTreeMap<GrantId, u32>,
+    /// What is left of the room that was measured at that time.
+    measured: Option<(BootTime, u64)>,
+    paused: bool,
+}
+
+impl Intake {
+    pub(crate) fn admits(&mut self, book: &mut Book, envelope: &Envelope) -> Result<bool> {
+        let header = *envelope.header();
+        let Header { grant, .. } = header;
+        self.promised.remove(&grant);
+        if self.refused.contains_key(&grant) {
+            return Ok(false);
+        }
+        let body_bytes = if envelope.wrapped_key().is_some() { header.body_bytes } else { 0 };
+        if self.take_room(book, body_bytes, SENDING_BYTES)? {
+            self.promised.extend((chunk_count(body_bytes) > 1).then_some((grant, body_bytes)));
+        } else if book.sender_key(grant).is_some() && book.turn(&header)? != Turn::Duplicate {
+            book.drop_partial(grant, header.bundle())?;
+            book.needs_scrub = true;
+            self.refused.insert(grant, Header { body_bytes, ..header });
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn take_download(&mut self, download: &pb::Download) {
+        let is_last = |bytes: &u32| download.index.saturating_add(1) >= chunk_count(*bytes);
+        if let Ok(grant) = GrantId::parse(&download.grant)
+            && self.promised.get(&grant).is_some_and(is_last)
+        {
+            self.promised.remove(&grant);
+        }
+    }
+
+    /// A relay that has sent all that it may has no chunks left to send.
+    pub(crate) fn take_verdict(&mut self, verdict: &pb::Verdict) {
+        self.promised.retain(|_, _| verdict.delayed != 0);
+    }
+
+    /// Rewinds the edges that fit by now, and returns whether there were any.
+    pub(crate) fn resume(&mut self, book: &mut Book, line: &mut Line) -> Result<bool> {
+        let before = self.refused.len();
+        for (grant, header) in std::mem::take(&mut self.refused) {
+            let has_expired = header.body_bytes > 0 && book.clock.has_expired(book.now, header.expires_at);
+            // Each rewind wastes what is on the way, so it waits for room for more than one.
+            if has_expired
+                || book.edge(grant).revoked
+                || self.take_room(book, header.body_bytes, 4 * SENDING_BYTES)?
+            {
+                line.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));
+            } else {
+                self.refused.insert(grant, header);
+            }
+        }
+        // If confirming can make no room, the other edges' parcels must get past.
+        self.paused = self.is_short() && !is_inbox_empty(book)?;
+        Ok(self.refused.len() < before)
+    }
+
+    pub(crate) fn is_short(&self) -> bool {
+        !self.refused.is_empty()
+    }
+
+    /// Whether the relay is to send nothing until the application has confirmed what it has.
+    pub(crate) fn is_paused(&self) -> bool {
+        self.paused
+    }
+
+    pub(crate) fn due(&self, now: BootTime) -> Option<BootTime> {
+        self.is_short().then(|| now + LOOK_AGAIN)
+    }
+
+    fn take_room(&mut self, book: &mut Book, body_bytes: u32, spare: u64) -> Result<bool> {
+        let bytes = u64::from(body_bytes) + RECORDS_BYTES;
+        let needed = bytes + self.promised.values().copied().map(u64::from).sum::<u64>();
+        let room = match self.measured.take() {
+            Some((at, room)) if at == book.now && room >= needed + spare => room,
+            _ => book.records.0.room()?,
+        };
+        let fits = room >= needed + spare || room >= needed && is_inbox_empty(book)?;
+        self.measured = fits.then(|| (book.now, room - bytes));
+        Ok(fits)
+    }
+}
+
+fn is_inbox_empty(book: &mut Book) -> Result<bool> {
+    Ok(book.records.between(&records::inbox(), &records::inbox(), 1)?.is_empty())
+}

@@ -1,0 +1,49 @@
+//! The file system under a store: how much of it is free, and a reserve for when none is.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+/// What is never filled with bundles, so that the transactions that free space can still be written.
+pub(super) const MARGIN_BYTES: u64 = 256 << 10;
+const RESERVE_BYTES: u64 = 2 * MARGIN_BYTES;
+pub(super) const OWNER_ONLY: u32 = 0o600;
+
+pub(super) struct Disk {
+    store: PathBuf,
+    /// A file that holds the margin against other programs.
+    reserve: PathBuf,
+}
+
+impl Disk {
+    pub(super) fn under(store: &Path) -> io::Result<Self> {
+        let store = std::path::absolute(store)?;
+        Ok(Self { reserve: store.with_added_extension("reserve"), store })
+    }
+
+    pub(super) fn store_bytes(&self) -> io::Result<u64> {
+        Ok(self.store.metadata()?.len())
+    }
+
+    /// Gives up the reserve if the disk is full.
+    pub(super) fn free_bytes(&self) -> io::Result<u64> {
+        let free =
+            || rustix::fs::statvfs(&self.store).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        match free()? {
+            ..MARGIN_BYTES if fs::remove_file(&self.reserve).is_ok() => Ok(free()?),
+            bytes => Ok(bytes),
+        }
+    }
+
+    pub(super) fn renew_reserve(&self) -> io::Result<()> {
+        let is_whole = self.reserve.metadata().is_ok_and(|file| file.len() == RESERVE_BYTES);
+        if is_whole || self.free_bytes()? < 4 * RESERVE_BYTES {
+            return Ok(());
+        }
+        let mut options = OpenOptions::new();
+        let mut file =
+            options.write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&self.reserve)?;
+        file.write_all(&vec![0; RESERVE_BYTES as usize])
+    }
+}

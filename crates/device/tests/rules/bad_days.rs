@@ -1,0 +1,194 @@
+//! Wrong clocks, small disks, and applications that end before they have heard.
+
+use std::time::Duration;
+
+use postern_device::{Clocks, Config, Delivery, Device, Error, Event, Mode, Outgoing, Reason, State, Wait};
+use postern_wire::{BootId, BootTime, Entropy, Time, pb};
+
+use crate::stage::*;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// The stage's boots all count from its epoch, so a later one names no boot at all.
+fn reboot(phone: &mut Phone, at: Duration, wall: Time) {
+    phone.restart_on(phone.store.clone(), Clocks { now: BootTime(at), wall, boot: None });
+}
+
+#[track_caller]
+fn assert_near(time: Time, expected: Time) {
+    assert!(time.0.abs_diff(expected.0) < 100, "{time:?} is not {expected:?}");
+}
+
+fn expiry(parcel: &Down) -> Time {
+    let Down::Parcel(parcel) = parcel else { panic!("not a parcel") };
+    postern_wire::Header::parse(&parcel.envelope).unwrap().expires_at
+}
+
+#[test]
+fn a_validity_counts_from_the_send_whatever_the_wall_clock_says() {
+    for wall in [Time(0), EPOCH + DAY, EPOCH + 4 * DAY, EPOCH + 4000 * DAY] {
+        let (authority, mut alice, mut bob, _) = pair();
+        reboot(&mut alice, 3 * DAY, wall);
+        let sent = alice.send("1");
+        assert_eq!(alice.device.outbox().unwrap()[0].waits_for, Wait::Connection);
+        alice.wait(10 * MINUTE);
+        let parcels = alice.post(&authority);
+        assert_near(expiry(&parcels[0]), EPOCH + 3 * DAY + HOUR);
+        assert_eq!(alice.device.sent(sent.id).unwrap().unwrap().expires_at, expiry(&parcels[0]));
+        bob.wait(alice.now.0);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels);
+        assert_eq!(bob.story(), ["1"]);
+    }
+}
+
+#[test]
+fn across_two_reboots_only_a_possible_wall_clock_is_believed() {
+    let (sent_at, later) = (EPOCH + 3 * DAY, 2 * HOUR);
+    for (wall_then, wall_now, counts_from) in [
+        (sent_at, sent_at + later, sent_at),
+        (Time(0), Time(0) + later, sent_at),
+        (sent_at, Time(0), sent_at),
+        (sent_at + 400 * DAY, sent_at + 400 * DAY + later, sent_at),
+        // Nothing says when it was, so it counts from the last contact.
+        (Time(5000), Time(0), EPOCH),
+        (sent_at + 400 * DAY, sent_at + later, EPOCH),
+    ] {
+        let (authority, mut alice, _, _) = pair();
+        reboot(&mut alice, 3 * DAY, wall_then);
+        alice.send_for(&["bob"], b"1", 10 * DAY);
+        reboot(&mut alice, 3 * DAY + later, wall_now);
+        assert_near(expiry(&alice.post(&authority)[0]), counts_from + 10 * DAY);
+    }
+}
+
+#[test]
+fn a_bundle_waits_while_the_authority_doubts_its_time() {
+    let (authority, mut alice, _, _) = pair();
+    reboot(&mut alice, Duration::ZERO, EPOCH);
+    alice.set_mode(Mode::SendOnly);
+    let doubting = pb::Welcome { time_late: (EPOCH + 5 * HOUR).0, ..authority.welcome("north", EPOCH) };
+    alice.answer(Down::Welcome(doubting));
+    alice.send("1");
+    assert!(alice.submits().is_empty());
+    assert_eq!(alice.device.outbox().unwrap()[0].waits_for, Wait::Retry(Reason::TimeUncertain));
+    alice.set_mode(Mode::Offline);
+    assert_near(expiry(&alice.post(&authority)[0]), EPOCH + HOUR);
+}
+
+#[test]
+fn a_bundle_that_two_branches_date_differently_comes_once() {
+    let (authority, mut alice, mut bob, _) = pair();
+    reboot(&mut alice, 5 * DAY, Time(5000));
+    alice.send_for(&["bob"], b"1", 10 * DAY);
+    let backup = alice.store.snapshot();
+    let mut parcels = alice.post(&authority);
+    alice.restart_on(backup, Clocks { now: alice.now, wall: Time(0), boot: Some(BootId([2; 16])) });
+    parcels.extend(alice.post(&authority));
+    assert!(expiry(&parcels[0]) - expiry(&parcels[1]) > 4 * DAY);
+    bob.wait(alice.now.0);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    assert_eq!(bob.story(), ["1", "0 branched"]);
+}
+
+#[test]
+fn an_outcome_comes_after_each_start_until_it_is_confirmed() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let [brief, _] = [millis(10), HOUR].map(|valid_for| alice.send_for(&["bob"], b"", valid_for));
+    alice.wait(millis(5000));
+    bob.wait(millis(5000));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(alice.post(&authority));
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert_eq!(alice.story(), ["expired", "accepted", "delivered"]);
+    for _ in 0..2 {
+        alice.restart();
+        assert_eq!(alice.story(), ["expired", "delivered"]);
+    }
+
+    let seen = |state| [Delivery { id: brief.id, to: "bob".into(), state }];
+    alice.device.confirm_outcomes(&seen(State::Unknown)).unwrap();
+    assert_eq!(alice.device.outcomes().unwrap().len(), 2);
+    alice.device.confirm_outcomes(&seen(State::Expired)).unwrap();
+    // It outlasts the bundle's own records.
+    alice.wait(40 * DAY);
+    alice.post(&authority);
+    alice.restart();
+    assert_eq!((alice.story(), alice.device.sent(brief.id)), (vec!["delivered".into()], Ok(None)));
+}
+
+#[test]
+fn an_application_that_confirms_no_outcome_hears_news_first_and_keeps_a_bounded_store() {
+    let (mut authority, mut alice, mut bob, _) = pair();
+    authority.grant(bob.device.id(), alice.device.id(), EPOCH);
+    let nobody = Vec::from_iter((0..1000).map(|index| index.to_string()));
+    let outgoing = Outgoing { to: &nobody, payload: b"", valid_for: millis(1), idempotency_key: None };
+    alice.device.send_all(alice.now, &[outgoing; 101]).unwrap();
+    alice.wait(millis(1));
+    alice.post(&authority);
+    alice.wait(HOUR);
+    alice.post(&authority);
+    assert_eq!(alice.device.outcomes().unwrap().len(), 101_000);
+
+    alice.restart();
+    bob.wait(HOUR);
+    bob.send_for(&["alice"], b"news", HOUR);
+    alice.connect(&authority, Mode::Collect);
+    alice.hear_all(bob.post(&authority));
+    assert!(matches!(alice.device.next_event(), Ok(Some(Event::Bundle(_)))));
+    alice.set_mode(Mode::Offline);
+    alice.now = alice.now + 31 * DAY;
+    alice.post(&authority);
+    assert_eq!(alice.device.outcomes().unwrap().len(), 100_000);
+}
+
+#[test]
+fn a_process_hears_the_outcomes_that_another_has_learnt() {
+    let (authority, mut alice, _, _) = pair();
+    let store = Box::new(alice.store.clone());
+    let mut follower =
+        Device::open(store, Config::default(), Entropy::from_seed(1), clocks(alice.now)).unwrap();
+    alice.send_for(&["bob"], b"", millis(10));
+    alice.wait(millis(5000));
+    alice.post(&authority);
+    follower.outbox().unwrap();
+    assert!(matches!(
+        follower.next_event(),
+        Ok(Some(Event::Delivery(Delivery { state: State::Expired, .. })))
+    ));
+    assert_eq!(follower.next_event(), Ok(None));
+}
+
+#[test]
+fn what_does_not_fit_holds_up_only_its_own_edge() {
+    let (mut authority, mut alice, mut bob, _) = pair();
+    let mut carol = Phone::join(&mut authority, "carol");
+    authority.grant(carol.device.id(), bob.device.id(), EPOCH);
+    let long = "x".repeat(15_000);
+    alice.send(&long);
+    alice.send("behind it");
+    carol.send("beside it");
+    let parcels = alice.post(&authority);
+    bob.store.leave_free(Some(20_000));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels.iter().cloned().chain(carol.post(&authority)));
+    assert_eq!(bob.story(), ["beside it", "disk_full"]);
+    bob.device.confirm(1).unwrap();
+    bob.poll();
+    let is_rewind = |frame: &Up| matches!(frame, Up::Rewind(_));
+    assert!(!bob.verdict(CAUGHT_UP).iter().any(is_rewind));
+    assert_eq!(bob.story(), [""; 0]);
+    let to = ["alice".into()];
+    let outgoing = Outgoing { to: &to, payload: long.as_bytes(), valid_for: HOUR, idempotency_key: None };
+    assert_eq!(bob.device.send(bob.now, outgoing), Err(Error::DiskFull));
+
+    bob.store.leave_free(None);
+    bob.wait(millis(500));
+    assert!(bob.drain().iter().any(is_rewind));
+    bob.hear_all(parcels);
+    bob.verdict(CAUGHT_UP);
+    assert_eq!(bob.story(), [&long, "behind it", "CaughtUp"]);
+}
