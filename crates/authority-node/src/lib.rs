@@ -13,6 +13,7 @@ mod leadership;
 mod node;
 mod operations;
 mod raft_links;
+mod retirement;
 mod roster;
 mod rpc;
 mod run;

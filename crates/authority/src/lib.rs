@@ -39,6 +39,7 @@ pub struct Authority {
     clocks: Readings,
     members: Option<Vec<Contact>>,
     was_in_use: bool,
+    oldest_signer: u32,
     leader: Option<Box<Leader>>,
     leader_elsewhere: Option<Contact>,
     links: BTreeMap<LinkId, (Service, PublicKey)>,
@@ -74,6 +75,7 @@ impl Authority {
             clocks: Readings::default(),
             members: None,
             was_in_use: false,
+            oldest_signer: 0,
             leader: None,
             leader_elsewhere: None,
             links: BTreeMap::new(),
@@ -92,7 +94,9 @@ impl Authority {
         if let Some(leader) = &mut self.leader
             && !leader.note_applied(&self.state, &entry, counted)
         {
-            tracing::warn!("the leader starts afresh, after a lost proposal or a recovered placement");
+            tracing::warn!(
+                "the leader starts afresh, after a lost proposal, or a recovered placement or retirement"
+            );
             let term = leader.term();
             self.leading(now, term);
         }
@@ -135,6 +139,16 @@ impl Authority {
     /// The network has had relays. A log without a placement is then a lost one, and not a new network's.
     pub fn note_use(&mut self) {
         self.was_in_use = true;
+    }
+
+    /// Signing keys with a lower epoch are retired. A shell keeps this apart from the log.
+    pub fn oldest_signer(&self) -> u32 {
+        self.state.roster.oldest_signer.max(self.oldest_signer)
+    }
+
+    /// What [`Self::oldest_signer`] once was. An old or empty log then brings no retired key back.
+    pub fn note_retirement(&mut self, oldest_signer: u32) {
+        self.oldest_signer = self.oldest_signer.max(oldest_signer);
     }
 
     /// The voting nodes. The leader passes them on to relays and devices.
@@ -207,6 +221,7 @@ impl Authority {
             own_key: self.own_key,
             members: self.members.as_deref(),
             was_in_use: self.was_in_use,
+            oldest_signer: self.oldest_signer,
             due: now + IDLE_POLL,
             ended: Vec::new(),
         };
@@ -238,8 +253,13 @@ impl Node for Authority {
         service: Service,
         peer: PublicKey,
     ) {
-        if service == Service::Admin && self.state.operators.by_key(peer).is_some() {
+        let operators = &self.state.operators;
+        let is_valid = |operator| operators.all[operator].is_valid(self.state.lead.time.early);
+        if service == Service::Admin && operators.by_key(peer).is_some_and(is_valid) {
             net.trust(link);
+            if let Some(leader) = &mut self.leader {
+                leader.operator_connected(&self.state, link, peer);
+            }
         }
         self.links.insert(link, (service, peer));
     }

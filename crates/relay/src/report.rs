@@ -24,7 +24,10 @@ impl Relay {
                 || shelves.get(partition).is_some_and(|shelf| shelf.bundles > 0)
         };
         let Counters { stored, handed, repaired, damaged } = self.counters;
+        let [signer_saved, oldest_signer_saved] = self.uplink.trust.saved(&self.custody.store);
         pb::RelayReport {
+            signer_saved,
+            oldest_signer_saved,
             boot: self.boot.to_bytes(),
             placement_epoch: self.layout.epoch,
             checkpoint_age_ms: self.gate.lease().map(|lease| lease.age(now).as_millis() as u64),

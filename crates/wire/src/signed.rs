@@ -19,9 +19,13 @@ pub trait Signable: Message + Default {
     const KIND: &'static str;
 
     fn sign(&self, network: NetworkId, signer: u32, key: &SigningKey) -> pb::Signed {
-        let payload = self.encode_to_vec();
+        Self::sign_payload(self.encode_to_vec().into(), network, signer, key)
+    }
+
+    /// For a message that is encoded already, and whose bytes must not change.
+    fn sign_payload(payload: Bytes, network: NetworkId, signer: u32, key: &SigningKey) -> pb::Signed {
         let signature = key.sign(&signing_input(Self::KIND, network, &[&payload]));
-        pb::Signed { payload: payload.into(), signature: Bytes::copy_from_slice(&signature), signer }
+        pb::Signed { payload, signature: Bytes::copy_from_slice(&signature), signer }
     }
 
     fn verify(signed: &pb::Signed, network: NetworkId, key: &PublicKey) -> Result<Self, WireError> {

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::pb::lease_reply::Kind as ReplyKind;
 use postern_wire::pb::lease_request::Kind;
-use postern_wire::{BootId, BootTime, KeyRing, LinkId, Message, Nonce, PublicKey, RelayId, Service, pb};
+use postern_wire::{BootId, BootTime, LinkId, Message, Nonce, PublicKey, RelayId, Service, pb};
 
+use super::evidence::audit;
 use super::hearing::{recall_for, recall_for_stranger};
 use super::leases::{LeaseLink, send};
 use super::proposer::Ticket;
@@ -27,11 +28,10 @@ pub(super) struct Applicant {
 
 enum Stage {
     Enrolling(Ticket),
-    /// With the signing keys that its answer has brought so far.
-    Recalling {
-        ring: KeyRing,
-        is_stranger: bool,
-    },
+    /// With the revocations that its answer has brought so far, since later ones vouch for earlier ones.
+    Recalling(Vec<pb::Signed>),
+    /// Not known. It may send one frame, about the signing keys and a placement that names it.
+    Stranger,
     /// Not known, but it has told of a placement. It is looked up again once that is adopted.
     Introduced,
     Heard,
@@ -39,7 +39,7 @@ enum Stage {
 
 impl Applicant {
     pub(super) fn is_recalling(&self) -> bool {
-        matches!(self.stage, Stage::Recalling { is_stranger: false, .. })
+        matches!(self.stage, Stage::Recalling(_))
     }
 }
 
@@ -63,10 +63,11 @@ impl Reign {
     /// Moves applicants on whose turn has come.
     pub(super) fn admit(&mut self, turn: &mut Turn) {
         let (log, adopted) = (&self.log, self.hearing.is_adopted(&self.log));
-        let is_open = self.is_open;
+        // Relays would refuse all that a retired key signs.
+        let is_open = self.is_open && !turn.state.keys.is_retired();
         let due = self.applicants.extract_if(.., |_, applicant| match applicant.stage {
             Stage::Enrolling(ticket) => log.is_applied(ticket),
-            Stage::Recalling { .. } => false,
+            Stage::Recalling(_) | Stage::Stranger => false,
             Stage::Introduced => adopted,
             Stage::Heard => adopted && is_open,
         });
@@ -91,11 +92,12 @@ impl Reign {
             return Some(());
         }
         if self.has_valid_invite(turn, &applicant) {
+            let audit = audit(turn, "invite", "relay join", turn.state.roster.name(relay), None);
             applicant.stage =
-                Stage::Enrolling(self.log.propose(turn.now, vec![Change::EnrolRelay(relay, key)]));
+                Stage::Enrolling(self.log.propose(turn.now, vec![Change::EnrolRelay(relay, key), audit]));
         } else if let Some(recall) = recall_for_stranger(turn.state, &applicant.hello) {
             send(turn.net, link, ReplyKind::Recall(recall));
-            applicant.stage = Stage::Recalling { ring: turn.state.keys.ring().clone(), is_stranger: true };
+            applicant.stage = Stage::Stranger;
         } else {
             self.refuse_stranger(turn, link);
             return Some(());
@@ -111,7 +113,9 @@ impl Reign {
             return false;
         };
         let is_open = relay.key.is_none() && !relay.is_gone() && self.time(turn).late < relay.invite_expiry;
+        // The hearing may yet show that the invite is void.
         is_open
+            && self.is_open
             && turn.state.keys.enrolled_key(enrolment, applicant.relay.0, relay.invite_expiry)
                 == Some(applicant.key)
     }
@@ -129,14 +133,15 @@ impl Reign {
         turn.net.trust(link);
         if let Some(recall) = recall_for(turn.state, &applicant.hello) {
             send(turn.net, link, ReplyKind::Recall(recall));
-            applicant.stage = Stage::Recalling { ring: turn.state.keys.ring().clone(), is_stranger: false };
+            applicant.stage = Stage::Recalling(Vec::new());
         } else {
-            self.hear(turn, &mut applicant, turn.state.keys.ring());
+            self.hear(turn, &mut applicant);
         }
         self.applicants.insert(link, applicant);
     }
 
-    fn hear(&mut self, turn: &Turn, applicant: &mut Applicant, ring: &KeyRing) {
+    fn hear(&mut self, turn: &Turn, applicant: &mut Applicant) {
+        let ring = turn.state.keys.ring();
         applicant.stage = Stage::Heard;
         let is_witness =
             self.hearing.hear(applicant.relay, &applicant.hello, (self.began, applicant.said_at), ring);
@@ -158,24 +163,40 @@ impl Reign {
             Kind::Hello(_) => return None,
             Kind::Renew(renew) => applicant.nonce = Some((Nonce::parse(&renew.nonce).ok()?, turn.now)),
             Kind::Confirm(confirm) => applicant.confirm = Some(confirm),
-            Kind::Recalled(mut recalled) => {
-                let Stage::Recalling { ring, is_stranger } = &mut applicant.stage else { return None };
-                if *is_stranger {
-                    (recalled.revocations, recalled.directory) = (Vec::new(), None);
-                } else if turn.state.roster.refusal(applicant.relay).is_some() {
-                    return None;
-                }
-                let is_last = !recalled.more;
-                self.hearing.take(turn, &mut self.log, &applicant.hello, recalled, ring);
-                if is_last && *is_stranger {
-                    applicant.stage = Stage::Introduced;
-                } else if is_last {
-                    let ring = ring.clone();
-                    self.hear(turn, &mut applicant, &ring);
-                }
-            }
+            Kind::Recalled(recalled) => self.take_recalled(turn, &mut applicant, recalled)?,
         }
         self.applicants.insert(link, applicant);
+        Some(())
+    }
+
+    fn take_recalled(
+        &mut self,
+        turn: &Turn,
+        applicant: &mut Applicant,
+        mut recalled: pb::Recalled,
+    ) -> Option<()> {
+        let (roster, key) = (&turn.state.roster, applicant.key);
+        let (by, stranger) = match applicant.stage {
+            Stage::Recalling(_) if roster.refusal(applicant.relay).is_none() => {
+                (format!("relay {}", roster.name(applicant.relay)), None)
+            }
+            Stage::Stranger => (format!("key {key}"), Some(key)),
+            _ => return None,
+        };
+        self.hearing.take_keys(turn, &mut self.log, &by, &recalled).then_some(())?;
+        if let Some(placement) = recalled.placement.take() {
+            self.hearing.take_placement(turn.state, &by, placement, stranger);
+        }
+        let Stage::Recalling(revocations) = &mut applicant.stage else {
+            applicant.stage = Stage::Introduced;
+            return Some(());
+        };
+        revocations.append(&mut recalled.revocations);
+        if !recalled.more {
+            self.hearing.take_revocations(turn.state, by, &applicant.hello, std::mem::take(revocations));
+            self.hear(turn, applicant);
+        }
+        self.hearing.take(turn, &mut self.log, &applicant.hello, recalled);
         Some(())
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use postern_seal::SealingPublicKey;
+use postern_wire::limits::ENROLMENT_BYTES_MAX;
 use postern_wire::pb::Reason;
 use postern_wire::pb::feed_reply::Kind;
 use postern_wire::{BootTime, DeviceId, LinkId, SUITE, Signable, Time, pb};
@@ -15,7 +16,6 @@ use crate::state::{Change, DeviceIndex, DeviceKeys, State};
 /// Each takes about 100 µs of key derivation and checking.
 const CHECKS_A_POLL: usize = 64;
 const QUEUE_MAX: usize = 100_000;
-const ENROLMENT_BYTES_MAX: usize = 1_024;
 
 struct Joining {
     link: LinkId,
@@ -100,6 +100,12 @@ impl Enrolments {
                 }
                 Err(reason) => self.refusals.push_back((log.next_ticket(), link, enrol.request, reason)),
             }
+        }
+        let joining = batch.iter().map(|joining| &turn.state.directory.devices()[joining.device]);
+        let names: Vec<_> =
+            joining.filter(|device| device.keys.is_none()).map(|device| &*device.name).collect();
+        if !names.is_empty() {
+            changes.push(super::evidence::audit(turn, "invite", "device join", names.join(", "), None));
         }
         if !batch.is_empty() {
             self.logging.push_back((log.propose(turn.now, changes), batch));

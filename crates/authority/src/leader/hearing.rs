@@ -3,10 +3,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use postern_wire::{BootTime, KeyRing, RelayId, RequestId, Signable, Time, TimeBounds, pb};
+use postern_wire::{
+    BootTime, KeyRing, PublicKey, RelayId, RequestId, Signable, Time, TimeBounds, WireError, pb,
+};
 
 use super::Turn;
+use super::evidence::{self, audit, checkpoint_in};
 use super::proposer::{Proposer, Ticket};
 use super::recovery::Recovery;
 use crate::clock::{Reading, RelayWalls};
@@ -17,6 +21,9 @@ use crate::state::{Change, State};
 const ITEMS_A_POLL: usize = 128;
 /// Directory numbers that a leader may use for each millisecond of its reign without meeting a later leader's.
 const DIRECTORY_NUMBERS_A_MILLISECOND: u64 = 1024;
+
+/// How long a placement from a relay waits for others, who may know that its key is retired.
+const PLACEMENT_DOUBT: Duration = Duration::from_secs(2);
 
 /// A Recall that asks for nothing, to be narrowed.
 const NOTHING: pb::Recall =
@@ -30,8 +37,12 @@ pub(super) struct Hearing {
     pub walls: RelayWalls,
     /// The highest that any witness has seen.
     newest: pb::Checkpoint,
-    /// Revocations that the log lacks, by the checkpoint number of the witness that had them.
-    lists: Vec<(u64, Vec<(RequestId, pb::Signed)>)>,
+    /// The newest placement that the log lacks, with its epoch and who had it.
+    offered: Option<(u64, String, pb::Signed)>,
+    doubt_ends: Option<BootTime>,
+    /// The proposal of signing keys or a retirement. Until it is applied, no paper can be judged.
+    learning: Option<Ticket>,
+    lists: Vec<Lacked>,
     proposed: BTreeSet<RequestId>,
     cards: VecDeque<pb::Signed>,
     grants: VecDeque<pb::Signed>,
@@ -42,8 +53,16 @@ pub(super) struct Hearing {
     /// Whether a relay has shown a directory number from a lost log.
     has_lost_numbers: bool,
     pub recovery: Recovery,
-    /// A newer placement that came after the conclusion. Its relays have not been heard.
+    /// A newer placement that came after the conclusion, whose relays have not been heard; or a retirement,
+    /// which may void what has been heard.
     reopening: Option<Ticket>,
+}
+
+/// Revocations that one relay has and the log lacks.
+struct Lacked {
+    checkpoint: u64,
+    by: String,
+    revocations: Vec<(RequestId, pb::Signed)>,
 }
 
 /// What to ask a relay whose Hello shows that it knows more than the log.
@@ -53,7 +72,8 @@ pub(super) fn recall_for(state: &State, hello: &pb::RelayHello) -> Option<pb::Re
     let knows_more = has_more_revocations
         || has_lost_items
         || hello.placement_epoch > state.roster.epoch()
-        || hello.signer > state.keys.ring().complete_through();
+        || hello.signer > state.keys.ring().complete_through()
+        || hello.oldest_signer > state.roster.oldest_signer;
     knows_more.then(|| pb::Recall {
         // Its list may have forked anywhere.
         revocations_after: if has_more_revocations { 0 } else { hello.revocation },
@@ -74,49 +94,92 @@ pub(super) fn recall_for_stranger(state: &State, hello: &pb::RelayHello) -> Opti
 }
 
 impl Hearing {
-    /// Takes one frame of an answer. Only what the authority once signed is believed.
+    /// Logs a retirement that this node remembers and its log has lost.
+    pub(super) fn keep_retired(&mut self, turn: &Turn, log: &mut Proposer) {
+        if turn.oldest_signer > turn.state.roster.oldest_signer && self.reopening.is_none() {
+            let audit = evidence::audit_retirement(turn, "authority", turn.oldest_signer);
+            self.adopted = log.propose(turn.now, vec![Change::RetireBefore(turn.oldest_signer), audit]);
+            (self.learning, self.reopening) = (Some(self.adopted), Some(self.adopted));
+        }
+    }
+
+    /// Returns whether the log knows all that the frame says about signing keys. If not, the relay must come again.
+    pub(super) fn take_keys(
+        &mut self,
+        turn: &Turn,
+        log: &mut Proposer,
+        by: &str,
+        recalled: &pb::Recalled,
+    ) -> bool {
+        self.keep_retired(turn, log);
+        if self.learning.is_some_and(|ticket| !log.is_applied(ticket)) {
+            return false;
+        }
+        let changes = evidence::news_of_keys(turn, by, recalled);
+        if changes.is_empty() {
+            return true;
+        }
+        let retires = changes.iter().any(|change| matches!(change, Change::AdoptBulletin(_)));
+        self.adopted = log.propose(turn.now, changes);
+        self.learning = Some(self.adopted);
+        self.reopening = self.reopening.or(retires.then_some(self.adopted));
+        false
+    }
+
+    /// A stranger is believed only about a placement that `names` its key.
+    pub(super) fn take_placement(
+        &mut self,
+        state: &State,
+        by: &str,
+        signed: pb::Signed,
+        names: Option<PublicKey>,
+    ) {
+        let Ok(placement) = state.keys.ring().open::<pb::Placement>(&signed) else { return };
+        let known = self.offered.as_ref().map_or(0, |(epoch, ..)| *epoch).max(state.roster.epoch());
+        let is_named = |key: PublicKey| placement.relays.iter().any(|card| card.key == key.0[..]);
+        if placement.epoch > known && names.is_none_or(is_named) {
+            self.offered = Some((placement.epoch, by.to_owned(), signed));
+        }
+    }
+
+    /// Takes the bulletin, cards and grants in one frame of a known relay's answer.
     pub(super) fn take(
         &mut self,
         turn: &Turn,
         log: &mut Proposer,
         hello: &pb::RelayHello,
         recalled: pb::Recalled,
-        ring: &mut KeyRing,
     ) {
         let state = turn.state;
         self.has_lost_numbers |= has_lost_numbers(state, hello);
-        // Stopping at the first bad one bounds the signature checks that a stranger can cause.
-        let signers =
-            recalled.signers.into_iter().map_while(|card| Some((ring.add_signer(&card).ok()?, card)));
-        let new_signers = signers.filter(|(is_new, _)| *is_new);
-        let mut changes: Vec<_> = new_signers.map(|(_, card)| Change::AdoptSigner(Proto(card))).collect();
-        let is_newer = |signed: &pb::Signed| {
-            ring.open::<pb::Placement>(signed).is_ok_and(|placement| placement.epoch > state.roster.epoch())
-        };
-        let placement = recalled.placement.filter(is_newer);
-        let reopens = self.concluded && placement.is_some();
-        changes.extend(placement.map(|signed| Change::Place(Proto(signed))));
-        let bulletin = recalled.bulletin.and_then(|signed| ring.open::<pb::Bulletin>(&signed).ok());
-        let bulletin = bulletin.filter(|bulletin| bulletin.number > state.roster.bulletin_number);
-        changes.extend(bulletin.map(|bulletin| Change::AdoptBulletin(Proto(bulletin))));
-        if !changes.is_empty() {
-            self.adopted = log.propose(turn.now, changes);
-            self.reopening = self.reopening.or(reopens.then_some(self.adopted));
-        }
-
-        let lacked = recalled.revocations.into_iter().filter_map(|signed| {
-            let request = RequestId::parse(&pb::Revocation::unverified(&signed).ok()?.request).ok()?;
-            let is_lacked =
-                state.revocations.number_of(request).is_none() && !self.proposed.contains(&request);
-            (is_lacked && ring.open::<pb::Revocation>(&signed).is_ok()).then_some((request, signed))
-        });
-        let lacked: Vec<_> = lacked.collect();
-        if !lacked.is_empty() {
-            self.lists.push((checkpoint_in(hello, ring).unwrap_or_default().number, lacked));
+        if let Some(Ok(bulletin)) =
+            recalled.bulletin.map(|signed| state.keys.ring().open::<pb::Bulletin>(&signed))
+            && bulletin.number > state.roster.bulletin_number
+            && bulletin.oldest_signer == state.roster.oldest_signer
+        {
+            self.adopted = log.propose(turn.now, vec![Change::AdoptBulletin(Proto(bulletin))]);
         }
         let directory = recalled.directory.unwrap_or_default();
         self.cards.extend(directory.cards);
         self.grants.extend(directory.grants);
+    }
+
+    /// Takes all the revocations of a known relay's answer.
+    pub(super) fn take_revocations(
+        &mut self,
+        state: &State,
+        by: String,
+        hello: &pb::RelayHello,
+        list: Vec<pb::Signed>,
+    ) {
+        let checkpoint = checkpoint_in(hello, state.keys.ring()).unwrap_or_default();
+        let mut revocations = evidence::proven_revocations(state.keys.ring(), &checkpoint, list);
+        revocations.retain(|(request, _)| {
+            state.revocations.number_of(*request).is_none() && !self.proposed.contains(request)
+        });
+        if !revocations.is_empty() {
+            self.lists.push(Lacked { checkpoint: checkpoint.number, by, revocations });
+        }
     }
 
     /// The relay has told all that it knows. Returns whether it is a witness.
@@ -129,8 +192,10 @@ impl Hearing {
     ) -> bool {
         self.walls.record(relay, Time(hello.wall_clock), said_at);
         let checkpoint = checkpoint_in(hello, ring);
-        *self.heard.entry(relay).or_default() |= checkpoint.is_some();
-        let Some(checkpoint) = checkpoint else { return false };
+        // A relay that missed a retirement has kept its disk, though its checkpoint proves nothing more.
+        let is_witness = matches!(checkpoint, Ok(_) | Err(WireError::RetiredSigner(_)));
+        *self.heard.entry(relay).or_default() |= is_witness;
+        let Ok(checkpoint) = checkpoint else { return is_witness };
         if hello.time_early != 0 && hello.time_early <= hello.time_late {
             let bounds = TimeBounds { early: Time(hello.time_early), late: Time(hello.time_late) };
             self.clocks.insert(relay, Reading::from_relay(bounds, listening, said_at));
@@ -186,7 +251,7 @@ impl Hearing {
 
     /// Whether the log has all that was heard, but for cards and grants.
     pub(super) fn is_adopted(&self, log: &Proposer) -> bool {
-        log.is_applied(self.adopted) && (!self.concluded || self.lists.is_empty())
+        log.is_applied(self.adopted) && self.offered.is_none() && (!self.concluded || self.lists.is_empty())
     }
 
     pub(super) fn is_directory_adopted(&self, log: &Proposer) -> bool {
@@ -215,30 +280,55 @@ impl Hearing {
     }
 
     pub(super) fn adopt(&mut self, turn: &mut Turn, log: &mut Proposer) {
+        if self.reopening.is_some() {
+            return;
+        }
         let (state, newest) = (turn.state, &self.newest);
         if log.is_applied(self.adopted) {
             // This may release the leader from hearing relays that have long been replaced.
-            if newest.effective_epoch.min(state.roster.epoch()) > state.roster.effective_epoch {
-                self.adopted =
-                    log.propose(turn.now, vec![Change::AdoptEffectiveEpoch(newest.effective_epoch)]);
+            let takes_effect =
+                newest.effective_epoch.min(state.roster.epoch()) > state.roster.effective_epoch;
+            if self.offered.is_some() || takes_effect {
+                self.adopt_placement(turn, log);
             } else if self.concluded && newest.number > state.lead.checkpoint {
                 let skip = Change::SkipNumbers { checkpoint: newest.number, directory: newest.directory };
                 self.adopted = log.propose(turn.now, vec![skip]);
             }
         }
-        if self.concluded {
+        if self.concluded && self.reopening.is_none() {
             self.adopt_revocations(turn, log);
             self.adopt_directory(turn, log);
         }
     }
 
+    /// Both changes decide who is a witness. So those that the log knows have their say first.
+    fn adopt_placement(&mut self, turn: &mut Turn, log: &mut Proposer) {
+        let doubt_ends = *self.doubt_ends.get_or_insert(turn.now + PLACEMENT_DOUBT);
+        let is_heard = turn.state.roster.placed.is_some() && self.witnesses_missing(turn.state) == 0;
+        if !is_heard && turn.now < doubt_ends {
+            return turn.wake_at(doubt_ends);
+        }
+        let Some((epoch, by, signed)) = self.offered.take() else {
+            let effect = Change::AdoptEffectiveEpoch(self.newest.effective_epoch);
+            return self.adopted = log.propose(turn.now, vec![effect]);
+        };
+        let audit = audit(turn, &by, "adopt placement", format!("epoch {epoch}"), None);
+        self.adopted = log.propose(turn.now, vec![Change::Place(Proto(signed)), audit]);
+        self.reopening = self.concluded.then_some(self.adopted);
+    }
+
     /// If lists have forked, the one under the newest checkpoint keeps its numbers.
     fn adopt_revocations(&mut self, turn: &Turn, log: &mut Proposer) {
-        self.lists.sort_by_key(|(checkpoint, _)| Reverse(*checkpoint));
-        for (request, signed) in self.lists.drain(..).flat_map(|(_, list)| list) {
-            if self.proposed.insert(request) {
+        self.lists.sort_by_key(|list| Reverse(list.checkpoint));
+        for Lacked { by, revocations, .. } in self.lists.drain(..) {
+            for (request, signed) in
+                revocations.into_iter().filter(|(request, _)| self.proposed.insert(*request))
+            {
                 tracing::warn!(%request, "adopting a revocation that a relay has and the log lacks");
-                self.adopted = log.propose(turn.now, vec![Change::AdoptRevocation(Proto(signed))]);
+                let audit = audit(turn, &by, "adopt revocation", evidence::describe(&signed), Some(request));
+                // The hash chain may be all that has proven it.
+                let signed = turn.state.keys.sign_again::<pb::Revocation>(&signed);
+                self.adopted = log.propose(turn.now, vec![Change::AdoptRevocation(Proto(signed)), audit]);
             }
         }
     }
@@ -252,16 +342,14 @@ impl Hearing {
         let grants = self.grants.drain(..self.grants.len().min(ITEMS_A_POLL - cards.len()));
         let cards = cards.filter_map(|signed| open_if(ring, &signed, |card| directory.lacks_card(card)));
         let grants = grants.filter_map(|signed| open_if(ring, &signed, |grant| directory.lacks_grant(grant)));
-        let changes: Vec<_> = cards.map(Change::AdoptCard).chain(grants.map(Change::AdoptGrant)).collect();
+        let mut changes: Vec<_> =
+            cards.map(Change::AdoptCard).chain(grants.map(Change::AdoptGrant)).collect();
         if !changes.is_empty() {
+            changes.push(evidence::audit_papers(turn, &changes));
             self.directory_adopted = log.propose(turn.now, changes);
         }
         turn.wake_at(turn.now);
     }
-}
-
-fn checkpoint_in(hello: &pb::RelayHello, ring: &KeyRing) -> Option<pb::Checkpoint> {
-    ring.open(hello.checkpoint.as_ref()?).ok()
 }
 
 /// Spends a signature check only on what is wanted.

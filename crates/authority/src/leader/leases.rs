@@ -109,11 +109,11 @@ impl LeaseLink {
         while self.sent_revocation < revocation
             && let Some(next) = state.revocations.get(self.sent_revocation + 1)
         {
-            send(net, link, Kind::Revocation(next.signed.0.clone()));
+            send(net, link, Kind::Revocation(state.keys.renewed::<pb::Revocation>(&next.signed.0)));
             self.sent_revocation += 1;
         }
         if let Some(placed) = &state.roster.placed {
-            placements.update(net, link, &mut self.placement, &placed.signed.0);
+            placements.update(net, link, &mut self.placement, &placed.signed.0, &state.keys);
         }
         if self.sent_bulletin != state.roster.bulletin_number {
             send(net, link, Kind::Bulletin(bulletin.clone()));

@@ -3,6 +3,7 @@
 mod admin;
 mod admission;
 mod enrolments;
+mod evidence;
 mod feeds;
 mod follower;
 mod hearing;
@@ -55,6 +56,8 @@ pub(crate) struct Turn<'a> {
     pub own_key: PublicKey,
     pub members: Option<&'a [Contact]>,
     pub was_in_use: bool,
+    /// As this node has noted it outside the log.
+    pub oldest_signer: u32,
     pub due: BootTime,
     /// Links that the leader has closed.
     pub ended: Vec<LinkId>,
@@ -191,9 +194,13 @@ impl Leader {
         match service {
             Service::Lease => self.reign.lease_frame(turn, link, peer, frame),
             Service::Feed => self.reign.feed_frame(turn, link, peer, frame),
-            Service::Admin => self.sessions.frame(turn, link, peer, frame),
+            Service::Admin => self.sessions.frame(turn, &self.reign, link, peer, frame),
             Service::Device | Service::Peer | Service::Raft => turn.end(link),
         }
+    }
+
+    pub(crate) fn operator_connected(&mut self, state: &State, link: LinkId, key: PublicKey) {
+        self.sessions.open(state, link, key);
     }
 
     pub(crate) fn forget(&mut self, link: LinkId) {
@@ -204,6 +211,7 @@ impl Leader {
     }
 
     pub(crate) fn poll(&mut self, turn: &mut Turn) {
+        self.reign.hearing.keep_retired(turn, &mut self.reign.log);
         self.reign.poll(turn);
         self.sessions.poll(turn, &mut self.reign);
     }
@@ -311,7 +319,11 @@ impl Reign {
         if let Some(members) = turn.members.filter(|members| *members != turn.state.roster.authorities)
             && self.log.is_applied(self.announcing)
         {
-            self.announcing = self.log.propose(turn.now, vec![Change::SetAuthorities(members.to_vec())]);
+            let nodes: Vec<_> =
+                members.iter().map(|node| format!("{} at {}", node.zone, node.address)).collect();
+            let audit = evidence::audit(turn, "authority", "authority members", nodes.join(", "), None);
+            self.announcing =
+                self.log.propose(turn.now, vec![Change::SetAuthorities(members.to_vec()), audit]);
         }
     }
 

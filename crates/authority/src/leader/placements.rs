@@ -5,6 +5,7 @@ use postern_wire::pb::lease_reply::Kind;
 use postern_wire::{LinkId, Message, Network, pb};
 
 use super::leases::frame;
+use crate::state::Keys;
 
 /// The placement that one link's relay has.
 pub(super) struct Held {
@@ -22,6 +23,8 @@ impl Held {
 /// The frames for the present placement, encoded once for all relays.
 #[derive(Default)]
 pub(super) struct Placements {
+    /// The signature that it has in the log, which may be an earlier key's.
+    logged: Bytes,
     present: pb::Signed,
     whole: Vec<u8>,
     /// With the signature of the placement that it applies to.
@@ -34,15 +37,19 @@ impl Placements {
         net: &mut dyn Network,
         link: LinkId,
         held: &mut Held,
-        present: &pb::Signed,
+        logged: &pb::Signed,
+        keys: &Keys,
     ) {
-        if self.present.signature != present.signature {
+        if self.logged != logged.signature || self.present.signer != keys.epoch() {
+            self.logged = logged.signature.clone();
+            let present = &keys.renewed::<pb::Placement>(logged);
             let before = std::mem::replace(&mut self.present, present.clone());
             self.whole = frame(Kind::Placement(present.clone()));
             self.patch = pb::PlacementPatch::between(&before, present)
                 .filter(|patch| patch.encoded_len() < self.whole.len())
                 .map(|patch| (before.signature, frame(Kind::PlacementPatch(patch))));
         }
+        let present = &self.present;
         if held.signature != present.signature {
             let patch =
                 self.patch.as_ref().filter(|(base, _)| *base == held.signature && !held.is_from_hello);

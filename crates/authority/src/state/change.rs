@@ -91,6 +91,7 @@ pub(crate) enum Change {
     SetOperator(Operator),
     RotateSigner {
         signer: NewSigner,
+        /// Set only in logs of format 1, which retired a key before its papers were signed again.
         retire_older: bool,
     },
     Audit(AuditEntry, Option<RequestId>),
@@ -107,4 +108,8 @@ pub(crate) enum Change {
     Upgrade,
     /// Whether relays may hold confirmed cards or grants that the log has yet to take back.
     SetRecovering(bool),
+
+    VoidInvites,
+    /// Retires the signing keys with a lower epoch.
+    RetireBefore(u32),
 }

@@ -66,6 +66,21 @@ impl Keys {
         message.sign(self.ring.network(), self.epoch, &self.key)
     }
 
+    /// The same payload under the key in use. Only for what is known to be the authority's own.
+    pub(crate) fn sign_again<T: Signable>(&self, signed: &pb::Signed) -> pb::Signed {
+        T::sign_payload(signed.payload.clone(), self.ring.network(), self.epoch, &self.key)
+    }
+
+    /// A paper from the log, as relays will take it.
+    pub(crate) fn renewed<T: Signable>(&self, logged: &pb::Signed) -> pb::Signed {
+        if logged.signer == self.epoch { logged.clone() } else { self.sign_again::<T>(logged) }
+    }
+
+    /// A restore can bring a retired key back into use.
+    pub(crate) fn is_retired(&self) -> bool {
+        self.ring.is_retired(self.epoch)
+    }
+
     pub(crate) fn attest<T: Attestable>(&self, document: &T) -> Attested<T> {
         Attested::by_signer(
             document,
@@ -90,7 +105,8 @@ impl Keys {
         }
     }
 
-    /// The enrolment's key, if the subject's invite signed for it and it is safe to use.
+    /// The enrolment's key, if the subject's invite signed for it and it is safe to use. Whoever has a retired
+    /// key also has the invite key that went with it.
     pub(crate) fn enrolled_key(
         &self,
         signed: &pb::Signed,
@@ -101,18 +117,30 @@ impl Keys {
         let enrolment = pb::Enrolment::verify(signed, self.ring.network(), &invite).ok()?;
         PublicKey::parse(&enrolment.signing_key)
             .ok()
-            .filter(|key| enrolment.subject == subject[..] && key.is_strong())
+            .filter(|key| enrolment.subject == subject[..] && key.is_strong() && !self.is_retired())
     }
 
-    /// Returns whether the key was the next one.
+    /// Whether the key is the next one, or the newest one where a restore has left only its card.
+    pub(crate) fn may_rotate_to(&self, signer: &NewSigner) -> bool {
+        let (mut ring, newest) = (self.ring.clone(), self.ring.complete_through());
+        signer.open(&mut ring).is_ok_and(|(epoch, _)| {
+            let is_known = ring.signers_after(0) == self.ring.signers_after(0);
+            epoch == newest + 1 || (epoch == newest && is_known && epoch > self.epoch)
+        })
+    }
+
+    /// Returns whether it could.
     pub(super) fn rotate(&mut self, signer: &NewSigner) -> bool {
-        let mut ring = self.ring.clone();
-        let Ok((epoch, key)) = signer.open(&mut ring) else { return false };
-        let is_next = epoch == self.ring.complete_through() + 1;
-        if is_next {
-            (self.ring, self.epoch, self.key, self.records.signer) = (ring, epoch, key, signer.clone());
+        if !self.may_rotate_to(signer) {
+            return false;
         }
-        is_next
+        let Ok((epoch, key)) = signer.open(&mut self.ring) else { return false };
+        (self.epoch, self.key, self.records.signer) = (epoch, key, signer.clone());
+        true
+    }
+
+    pub(super) fn retire_before(&mut self, epoch: u32) {
+        self.ring.retire_before(epoch);
     }
 
     /// Whoever had the old signing key could derive invites too. This voids all that are open.

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use change::{Change, Entry};
 pub(crate) use directory::*;
-use keys::{KeyRecords, Keys};
+use keys::KeyRecords;
+pub(crate) use keys::Keys;
 pub(crate) use operators::{Operator, OperatorIndex, Operators, ROOT_OPERATOR};
 pub(crate) use revocations::{Order, Revocation, measure, subjects};
 use revocations::{RevocationRecords, Revocations};
@@ -93,9 +94,11 @@ impl State {
 
     pub(crate) fn from_image(image: Image, additions: Additions) -> Result<Self, FormatError> {
         image.directory.check()?;
+        let mut keys = Keys::open(image.keys)?;
+        keys.retire_before(image.roster.oldest_signer);
         Ok(Self {
             lead: image.lead,
-            keys: Keys::open(image.keys)?,
+            keys,
             operators: image.operators,
             roster: image.roster,
             revocations: Revocations::open(image.revocations),
@@ -206,12 +209,19 @@ impl State {
                 if keys.rotate(signer) {
                     if *retire_older {
                         roster.oldest_signer = keys.epoch();
+                        keys.retire_before(roster.oldest_signer);
                     }
                     if *retire_older || was_retired {
                         keys.renew_invite_key();
                     }
                     roster.new_bulletin(lead.time.late);
                 }
+            }
+            Change::VoidInvites => keys.renew_invite_key(),
+            Change::RetireBefore(epoch) => {
+                roster.oldest_signer = roster.oldest_signer.max(*epoch);
+                keys.retire_before(*epoch);
+                roster.new_bulletin(lead.time.late);
             }
             Change::Audit(entry, request) => {
                 let revocation = request.and_then(|request| revocations.number_of(request));
@@ -220,6 +230,7 @@ impl State {
             Change::AdoptSigner(card) => keys.adopt(&card.0),
             Change::AdoptBulletin(bulletin) => {
                 roster.oldest_signer = roster.oldest_signer.max(bulletin.0.oldest_signer);
+                keys.retire_before(roster.oldest_signer);
                 roster.bulletin_number = roster.bulletin_number.max(bulletin.0.number);
                 // The retirement that the log has lost voided the invites that were open.
                 if keys.epoch() < roster.oldest_signer && directory.is_upgraded() {

@@ -1,5 +1,6 @@
 //! The authority's logic, through its public interface. Spans of time here are virtual.
 
+mod callers;
 mod commit;
 mod directory;
 mod model;
@@ -12,3 +13,4 @@ mod restrictions;
 mod rig;
 mod samples;
 mod scale;
+mod trust;

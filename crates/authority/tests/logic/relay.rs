@@ -35,6 +35,11 @@ pub(crate) struct Relay {
     pub placement: Option<(pb::Signed, pb::Placement)>,
     pub whole_placements: usize,
     pub bulletin: pb::Bulletin,
+    signed_bulletin: Option<pb::Signed>,
+    /// The signing key under which it has the whole directory.
+    directory_signer: u32,
+    /// Keeps its cards and grants as they are when the signing key changes.
+    pub ignores_rotation: bool,
     pub cards: BTreeMap<DeviceId, (pb::Signed, pb::DeviceCard)>,
     pub grants: BTreeMap<GrantId, (pb::Signed, pb::Grant)>,
     pub enrolled: Vec<pb::Enrolled>,
@@ -81,6 +86,9 @@ impl Relay {
             placement: None,
             whole_placements: 0,
             bulletin: Default::default(),
+            signed_bulletin: None,
+            directory_signer: 0,
+            ignores_rotation: false,
             cards: BTreeMap::new(),
             grants: BTreeMap::new(),
             enrolled: Vec::new(),
@@ -113,7 +121,7 @@ impl Relay {
     }
 
     pub(crate) fn revocation(&self, number: usize) -> pb::Revocation {
-        self.ring.open(&self.revocations[number - 1]).unwrap()
+        Signable::unverified(&self.revocations[number - 1]).unwrap()
     }
 
     /// The real gate, given what this relay has been told.
@@ -175,6 +183,7 @@ impl Relay {
             directory: numbers.max().unwrap_or(0),
             followed: self.cursors.values().copied().max().unwrap_or(0),
             signer: self.ring.complete_through(),
+            oldest_signer: self.ring.oldest_signer(),
             time_early: time.early.0,
             time_late: time.late.0,
             wall_clock: (crate::rig::EPOCH + now.0).0.saturating_add_signed(self.wall_skew_ms),
@@ -222,6 +231,8 @@ impl Relay {
             self.ask_feed(feed_request::Kind::Report(pb::RelayReport {
                 boot: self.boot.to_bytes(),
                 placement_epoch,
+                signer_saved: self.directory_signer,
+                oldest_signer_saved: self.ring.oldest_signer(),
                 checkpoint_age_ms: self.leased_at.map(|at| (now - at).as_millis() as u64),
                 partitions: self.partitions().into_iter().map(whole).collect(),
                 ..Default::default()
@@ -248,6 +259,12 @@ impl Relay {
                 );
                 assert!(checkpoint.placement_epoch <= self.epoch());
                 self.lease = Some((lease.clone(), self.nonces));
+                let signer = lease.checkpoint.as_ref().unwrap().signer;
+                if self.checkpoint.as_ref().is_some_and(|(last, _)| last.signer != signer)
+                    && !self.ignores_rotation
+                {
+                    (self.feed_link, self.cursors) = Default::default();
+                }
                 (self.checkpoint, self.leased_at) =
                     (Some((lease.checkpoint.unwrap(), checkpoint)), Some(now));
                 self.lease_drawn_at = self.drawn_at;
@@ -267,7 +284,11 @@ impl Relay {
             lease_reply::Kind::PlacementPatch(patch) => {
                 self.place(patch.apply(&self.placement.as_ref().unwrap().0).unwrap());
             }
-            lease_reply::Kind::Bulletin(signed) => self.bulletin = self.ring.open(&signed).unwrap(),
+            lease_reply::Kind::Bulletin(signed) => {
+                if let Some(bulletin) = self.ring.take_bulletin(&signed, &self.bulletin).unwrap() {
+                    (self.bulletin, self.signed_bulletin) = (bulletin, Some(signed));
+                }
+            }
             lease_reply::Kind::Recall(recall) => self.recall(recall),
             lease_reply::Kind::Elsewhere(elsewhere) => self.refusal = elsewhere.refusal,
         }
@@ -297,6 +318,7 @@ impl Relay {
         };
         self.ask_lease(lease_request::Kind::Recalled(pb::Recalled {
             signers: self.ring.signers_after(0),
+            bulletin: self.signed_bulletin.clone(),
             revocations: self.revocations.iter().skip(recall.revocations_after as usize).cloned().collect(),
             placement: self
                 .placement
@@ -325,6 +347,9 @@ impl Relay {
                         );
                     }
                     self.grants.insert(GrantId::parse(&grant.grant).unwrap(), (signed, grant));
+                }
+                if directory.through != 0 && !self.ignores_rotation {
+                    self.directory_signer = self.checkpoint.as_ref().map_or(0, |(signed, _)| signed.signer);
                 }
                 if directory.through != 0 {
                     self.cursors

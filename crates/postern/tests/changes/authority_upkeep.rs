@@ -1,5 +1,7 @@
 //! Replacing authority nodes, backups and key rotation, by the commands that an operator runs.
 
+mod retirement;
+
 use std::fs::{self, File};
 use std::process::{Child, Command};
 

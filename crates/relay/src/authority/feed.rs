@@ -21,6 +21,8 @@ pub(super) struct Feed {
     dial_at: BootTime,
     report_at: BootTime,
     heard_at: BootTime,
+    /// The leader's signing key when the link was dialled.
+    signer: u32,
     followed: Followed,
 }
 
@@ -54,18 +56,24 @@ impl Relay {
             return;
         }
         let link = net.dial(Service::Feed, &lease.leader.address, PublicKey::parse(&lease.leader.key).ok());
-        self.uplink.feed = Feed { link: Some(link), heard_at: self.now, ..Feed::default() };
+        let signer = self.ledger.checkpoint.as_ref().map_or(0, |(_, signed)| signed.signer);
+        self.uplink.feed = Feed { link: Some(link), signer, heard_at: self.now, ..Feed::default() };
         self.follow(net);
         for testimony in &self.ledger.testimonies {
             self.tell_feed(net, Request::Testimony(testimony.clone()));
         }
     }
 
+    /// Under a new signing key it asks for everything again, so that the old key can be retired.
     pub(super) fn follow(&mut self, net: &mut dyn Network) {
+        let has_all = self.uplink.trust.has_directory_under(self.uplink.feed.signer);
         // Those numbers spoke for other partitions.
         self.uplink.feed.followed = Followed::default();
-        let (partitions, after) =
-            self.shares.iter().map(|(partition, share)| (partition, share.directory_through)).unzip();
+        let (partitions, after) = self
+            .shares
+            .iter()
+            .map(|(partition, share)| (partition, if has_all { share.directory_through } else { 0 }))
+            .unzip();
         self.tell_feed(net, Request::Follow(pb::Follow { partitions, after }));
     }
 
@@ -98,6 +106,7 @@ impl Relay {
                 if directory.through > 0
                     && self.shares.iter().all(|(_, share)| share.directory_through >= directory.through)
                 {
+                    self.uplink.trust.note_directory_under(self.uplink.feed.signer, &mut self.custody.store);
                     self.uplink.feed.followed.reach(&mut self.custody, directory.through);
                 }
             }

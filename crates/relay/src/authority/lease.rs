@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use postern_gate::Renewal;
+use postern_gate::{LeaseError, Renewal};
 use postern_wire::pb::lease_reply::Kind as Reply;
 use postern_wire::pb::lease_request::Kind as Request;
 use postern_wire::{BootTime, LinkId, Network, PublicKey, Service, Time, WireError, pb};
 
 use super::feed::Feed;
 use super::followed::Followed;
+use super::trust::Trust;
 use crate::Relay;
 use crate::custody::PaperKind;
 use crate::relay::send;
@@ -26,6 +27,7 @@ const CHECKPOINT_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct Uplink {
     pub(super) lease: Option<LeaseLink>,
     pub(super) feed: Feed,
+    pub(crate) trust: Trust,
     dial_at: BootTime,
     attempts: usize,
     leader_hint: Option<pb::Contact>,
@@ -37,7 +39,7 @@ pub(crate) struct Uplink {
 }
 
 pub(super) struct LeaseLink {
-    link: LinkId,
+    pub(super) link: LinkId,
     pub(super) leader: pb::Contact,
     renewal: Renewal,
     give_up_at: BootTime,
@@ -131,15 +133,11 @@ impl Relay {
     }
 
     fn dial_authority(&mut self, net: &mut dyn Network) {
-        let present = &self.layout.authorities;
-        let invited = self
-            .identity
-            .authorities
-            .iter()
-            .filter(|contact| present.iter().all(|other| other.key != contact.key));
-        // The invite's nodes may all be gone, but a placement from an old disk may be older still.
-        let known: Vec<_> = present.iter().chain(present).chain(invited).collect();
-        let leader = self.uplink.leader_hint.take().unwrap_or_else(|| {
+        // The invite's nodes serve only until a placement names the present ones.
+        let placed = &self.layout.authorities;
+        let known = if placed.is_empty() { &self.identity.authorities } else { placed };
+        let hint = self.uplink.leader_hint.take().filter(|node| !self.uplink.trust.is_replaced(node));
+        let leader = hint.unwrap_or_else(|| {
             self.uplink.attempts += 1;
             known[self.uplink.attempts % known.len()].clone()
         });
@@ -172,6 +170,7 @@ impl Relay {
             directory: self.custody.directory.highest_number,
             followed: Followed::highest(&self.custody),
             signer: self.keys.complete_through(),
+            oldest_signer: self.keys.oldest_signer(),
             time_early: time.early.0,
             time_late: time.late.0,
             wall_clock: self.uplink.wall_clock.map_or(0, |(reading, at)| (reading + (self.now - at)).0),
@@ -243,21 +242,34 @@ impl Relay {
     /// What the checkpoint names has been applied before. The fence and the timer follow before any write.
     fn take_lease(&mut self, net: &mut dyn Network, proof: pb::Lease) -> Result<(), WireError> {
         let Some(link) = &mut self.uplink.lease else { return Ok(()) };
-        let newest = self.ledger.checkpoint.as_ref().map_or(0, |(number, _)| *number);
+        let last =
+            self.ledger.checkpoint.as_ref().map_or((0, 0), |(number, signed)| (*number, signed.signer));
+        let newest = if self.keys.is_retired(last.1) { 0 } else { last.0 };
         let answered = link.renewal.answer(proof, (self.identity.key, self.boot), &self.keys, self.now);
-        let lease = answered
-            .and_then(|lease| self.gate.vet(&lease, newest, self.layout.epoch).map(|()| lease))
-            .map_err(|error| {
+        let vetted =
+            answered.and_then(|lease| self.gate.vet(&lease, newest, self.layout.epoch).map(|()| lease));
+        let lease = match vetted {
+            Ok(lease) => lease,
+            Err(error) => {
                 tracing::warn!(%error, "refusing a checkpoint");
-                WireError::Malformed("lease")
-            })?;
+                if matches!(error, LeaseError::GoesBack | LeaseError::Forks) {
+                    self.forget_unproven_revocations(net);
+                }
+                return Err(WireError::Malformed("lease"));
+            }
+        };
         link.has_given_lease = true;
         link.renewal = Renewal::draw(&mut self.entropy, self.now);
         let nonce = link.renewal.nonce().to_bytes();
         self.uplink.tell(net, Request::Renew(pb::Renew { nonce }));
 
         let signed = lease.proof().checkpoint.clone().unwrap_or_default();
-        if self.now >= self.uplink.save_checkpoint_at {
+        // The saved checkpoint is what vouches for revocations under earlier keys.
+        let is_new_signer = signed.signer != last.1;
+        if let Some(feed) = self.uplink.feed.link.filter(|_| is_new_signer) {
+            self.drop_link(net, feed);
+        }
+        if is_new_signer || self.now >= self.uplink.save_checkpoint_at {
             self.uplink.save_checkpoint_at = self.now + CHECKPOINT_SAVE_INTERVAL;
             self.custody.papers.save(&mut self.custody.store, PaperKind::Checkpoint, 0, &signed);
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use postern_gate::subjects;
 use postern_store::Mark;
 use postern_wire::pb::{self, MeasureKind};
-use postern_wire::{DeviceId, GrantId, Network, Signable, WireError};
+use postern_wire::{DeviceId, GrantId, Hash, Network, Signable, WireError};
 
 use crate::Relay;
 use crate::custody::{Custody, PaperKind};
@@ -43,6 +43,8 @@ impl Relay {
         }
         if let Some(signed) = papers.newest(PaperKind::Bulletin) {
             self.ledger.bulletin = pb::Bulletin::unverified(&signed)?;
+            self.keys.retire_before(self.ledger.bulletin.oldest_signer);
+            self.uplink.trust.note_retirement(self.keys.oldest_signer(), &mut self.custody.store);
         }
         if let Some(signed) = papers.newest(PaperKind::Checkpoint) {
             self.ledger.checkpoint = Some((pb::Checkpoint::unverified(&signed)?.number, signed));
@@ -73,13 +75,78 @@ impl Relay {
         net: &mut dyn Network,
         signed: &pb::Signed,
     ) -> Result<(), WireError> {
-        let bulletin: pb::Bulletin = self.keys.open(signed)?;
-        if bulletin.number > self.ledger.bulletin.number {
-            self.ledger.bulletin = bulletin;
-            self.custody.papers.save(&mut self.custody.store, PaperKind::Bulletin, 0, signed);
-            self.welcome_again(net, &|_| true);
+        let oldest_signer = self.keys.oldest_signer();
+        let Some(bulletin) = self.keys.take_bulletin(signed, &self.ledger.bulletin)? else { return Ok(()) };
+        self.ledger.bulletin = bulletin;
+        self.custody.papers.save(&mut self.custody.store, PaperKind::Bulletin, 0, signed);
+        if self.keys.oldest_signer() > oldest_signer {
+            tracing::info!(before = self.keys.oldest_signer(), "signing keys retired");
+            self.uplink.trust.note_retirement(self.keys.oldest_signer(), &mut self.custody.store);
+            let checkpoint = self.gate.lease().and_then(|lease| lease.proof().checkpoint.as_ref());
+            if checkpoint.is_some_and(|signed| self.keys.is_retired(signed.signer)) {
+                self.void_lease(net);
+            }
         }
+        self.welcome_again(net, &|_| true);
         Ok(())
+    }
+
+    /// What a peer is told, which may be cut off from the authority and talking to whoever has a retired key.
+    pub(crate) fn retirement(&self) -> pb::Retirement {
+        let bulletin = self.custody.papers.newest(PaperKind::Bulletin);
+        pb::Retirement { signers: self.keys.signers_after(0), bulletin }
+    }
+
+    pub(crate) fn take_retirement(
+        &mut self,
+        net: &mut dyn Network,
+        told: &pb::Retirement,
+    ) -> Result<(), WireError> {
+        told.signers.iter().try_for_each(|signed| self.take_signer(signed))?;
+        match told.bulletin.as_ref().map(|signed| self.take_bulletin(net, signed)) {
+            // The peer has yet to hear of a later retirement.
+            None | Some(Err(WireError::RetiredSigner(_))) => Ok(()),
+            Some(taken) => taken,
+        }
+    }
+
+    /// Stops releasing, and leaves the node that gave the lease.
+    fn void_lease(&mut self, net: &mut dyn Network) {
+        if let Some(void) = self.gate.lease().map(|lease| lease.voided()) {
+            self.gate.extend(void);
+            self.watch_lease(net);
+        }
+        if let Some(lease) = self.uplink.lease.as_ref().filter(|lease| lease.has_given_lease) {
+            self.drop_link(net, lease.link);
+        }
+    }
+
+    /// A list that a retired key has ended, and that no later key has vouched for, cannot be handed to the
+    /// authority. If the authority's differs, the relay starts from nothing, like one with a new disk.
+    pub(super) fn forget_unproven_revocations(&mut self, net: &mut dyn Network) {
+        let list = &self.gate.revocations;
+        let checkpoint = self.ledger.checkpoint.as_ref();
+        let checkpoint = checkpoint.and_then(|(_, signed)| self.keys.open::<pb::Checkpoint>(signed).ok());
+        let pinned = |checkpoint: pb::Checkpoint| {
+            let last = list.after(checkpoint.revocation.saturating_sub(1)).next();
+            let is_same = last
+                .is_some_and(|(signed, _)| checkpoint.revocation_hash == Hash::of(&[&signed.payload]).0[..]);
+            if is_same { checkpoint.revocation } else { 0 }
+        };
+        let last = list.after(checkpoint.map_or(0, pinned)).last();
+        if last.is_none_or(|(signed, _)| !self.keys.is_retired(signed.signer)) {
+            return;
+        }
+        tracing::warn!("dropping revocations under a retired key that the authority does not have");
+        self.void_lease(net);
+        self.gate.revocations = Default::default();
+        for kind in [PaperKind::Revocation, PaperKind::Checkpoint] {
+            self.custody.papers.forget(&mut self.custody.store, kind);
+        }
+        let ledger = &mut self.ledger;
+        (ledger.checkpoint, ledger.saved.0) = (None, 0);
+        ledger.saving.iter_mut().for_each(|(_, saving)| saving.0 = 0);
+        ledger.testimonies.clear();
     }
 
     /// A placement of the same epoch replaces this one only if it comes `from_authority`.
@@ -89,11 +156,14 @@ impl Relay {
         signed: &pb::Signed,
         from_authority: bool,
     ) -> Result<(), WireError> {
-        if self.custody.papers.newest(PaperKind::Placement).as_ref() == Some(signed) {
+        let held = self.custody.papers.newest(PaperKind::Placement);
+        if held.as_ref() == Some(signed) {
             return Ok(());
         }
+        // A retired key's epoch may be forged, and must not keep the authority's placement out.
+        let is_void = from_authority && held.is_some_and(|held| self.keys.is_retired(held.signer));
         let placement: pb::Placement = self.keys.open(signed)?;
-        if placement.epoch < self.layout.epoch + u64::from(!from_authority) {
+        if placement.epoch < self.layout.epoch + u64::from(!from_authority) && !is_void {
             return Ok(());
         }
         tracing::info!(epoch = placement.epoch, "new placement");
@@ -109,6 +179,12 @@ impl Relay {
             .collect();
         self.welcome_again(net, &|partition| moved.get(partition as usize) == Some(&true));
         self.follow(net);
+        self.uplink.trust.note_nodes(&old.authorities, &self.layout.authorities);
+        if let Some(lease) =
+            self.uplink.lease.as_ref().filter(|lease| self.uplink.trust.is_replaced(&lease.leader))
+        {
+            self.drop_link(net, lease.link);
+        }
         Ok(())
     }
 

@@ -5,6 +5,7 @@ pub(crate) mod followed;
 mod lease;
 mod ledger;
 mod testimony;
+mod trust;
 
 pub(crate) use lease::Uplink;
 pub(crate) use ledger::Ledger;

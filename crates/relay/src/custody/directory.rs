@@ -124,7 +124,7 @@ impl Directory {
         };
         self.highest_number = self.highest_number.max(grant.number);
         match self.edges.get_mut(&terms.grant) {
-            Some(edge) if edge.number >= grant.number => return Ok(None),
+            Some(edge) if !supersedes((grant.number, signed), (edge.number, &edge.paper)) => return Ok(None),
             Some(edge) => {
                 let old = std::mem::replace(&mut edge.paper, paper(store));
                 store.free(old.at);
@@ -161,7 +161,8 @@ impl Directory {
         let id = DeviceId::parse(&card.device)?;
         self.highest_number = self.highest_number.max(card.number);
         let slot = &mut self.devices.entry(id).or_default().card;
-        if slot.as_ref().is_some_and(|known| known.number >= card.number) {
+        if slot.as_ref().is_some_and(|known| !supersedes((card.number, signed), (known.number, &known.paper)))
+        {
             return Ok(None);
         }
         let card = Card {
@@ -244,6 +245,11 @@ impl Directory {
             store.free(card.paper.at);
         }
     }
+}
+
+/// Under one number the later key's signature is kept, since the earlier key may be retired.
+fn supersedes((number, signed): (u64, &pb::Signed), (held_number, held): (u64, &Paper)) -> bool {
+    number > held_number || (number == held_number && signed.signer > held.signed().signer)
 }
 
 /// `is_wanted` goes first, since a signature costs a hundred times as much.

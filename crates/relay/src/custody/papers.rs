@@ -23,6 +23,12 @@ impl Papers {
         }
     }
 
+    pub(crate) fn forget(&mut self, store: &mut Store, kind: PaperKind) {
+        self.0
+            .extract_if((kind, 0)..=(kind, u64::MAX), |_, _| true)
+            .for_each(|(_, paper)| store.free(paper.at));
+    }
+
     pub(crate) fn all(&self, kind: PaperKind) -> impl Iterator<Item = pb::Signed> {
         self.0.range((kind, 0)..=(kind, u64::MAX)).map(|(_, paper)| paper.signed())
     }

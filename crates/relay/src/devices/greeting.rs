@@ -62,12 +62,9 @@ impl Relay {
         }
         match self.keys.open::<pb::DeviceCard>(signed) {
             Ok(_) if card.signing_key != key.0[..] => Err(Reason::Malformed),
-            // A retired signing key may be in the wrong hands, so its cards only show the way.
-            Ok(_)
-                if signed.signer < self.ledger.bulletin.oldest_signer
-                    && self.shares.get(card.partition).is_some() =>
-            {
-                Err(Reason::DirectoryBehind)
+            Err(WireError::RetiredSigner(_)) => {
+                let elsewhere = self.keys.way_for(signed, key).filter(|way| self.shares.get(*way).is_none());
+                elsewhere.map(|partition| (device, partition)).ok_or(Reason::DirectoryBehind)
             }
             Ok(_) => Ok((device, card.partition)),
             Err(WireError::UnknownSigner(_)) => Err(Reason::DirectoryBehind),
@@ -93,7 +90,7 @@ impl Relay {
         let welcome = pb::Welcome {
             lease: self.gate.lease().map(|lease| lease.proof().clone()),
             signers: self.keys.signers_after(signer),
-            bulletin: (bulletin < self.ledger.bulletin.number)
+            bulletin: (bulletin != self.ledger.bulletin.number)
                 .then(|| self.custody.papers.newest(PaperKind::Bulletin))
                 .flatten(),
             custodians: self.layout.contacts(partition.unwrap_or_else(any_partition)),

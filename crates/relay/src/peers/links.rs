@@ -85,6 +85,8 @@ pub(super) struct Inbound {
     pub(super) relay: RelayId,
     pub(super) signals: Signals,
     pub(super) serving: Serving,
+    /// The retirement that it has been told of.
+    oldest_signer: u32,
 }
 
 #[derive(Default)]
@@ -204,9 +206,10 @@ impl Relay {
             self.drop_link(net, earlier);
         }
         net.trust(link);
-        self.peers
-            .inbound
-            .insert(link, Inbound { relay, signals: Signals::default(), serving: Serving::default() });
+        self.peers.inbound.insert(
+            link,
+            Inbound { relay, signals: Signals::default(), serving: Serving::default(), oldest_signer: 1 },
+        );
         if let Some(peer) = self.peers.all.get_mut(&relay) {
             peer.dial_at = self.now;
             self.reach(net, relay);
@@ -273,6 +276,12 @@ impl Relay {
         let asker = self.peers.inbound[&link].relay;
         match request.kind {
             Some(Request::Ping(ping)) => {
+                let (oldest_signer, inbound) = (self.keys.oldest_signer(), self.peers.inbound.get_mut(&link));
+                if inbound.is_some_and(|inbound| {
+                    std::mem::replace(&mut inbound.oldest_signer, oldest_signer) < oldest_signer
+                }) {
+                    reply(net, link, Reply::Retirement(self.retirement()));
+                }
                 let refusing = self.accepting().err().unwrap_or(Reason::Unspecified).into();
                 let usage = Some(self.custody.usage.by_sender(&self.custody.bodies));
                 reply(
@@ -327,6 +336,7 @@ impl Relay {
                     self.merges.wake();
                 }
             }
+            Some(Reply::Retirement(told)) => self.take_retirement(net, &told)?,
             Some(Reply::Signal(signal)) => self.take_signal(relay, &signal)?,
             Some(Reply::Merged(merged)) => self.take_merged(net, relay, merged)?,
             Some(Reply::Forwarded(forwarded)) => self.pass_to_device(net, forwarded),

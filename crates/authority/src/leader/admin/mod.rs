@@ -16,6 +16,7 @@ mod operators;
 mod pages;
 mod problems;
 mod quarantine;
+mod queue;
 mod relays;
 mod replace;
 mod report;
@@ -27,7 +28,7 @@ mod survey;
 mod upkeep;
 mod write_off;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Role};
@@ -36,13 +37,11 @@ use postern_wire::{LinkId, PublicKey, Service};
 use super::proposer::Ticket;
 use super::{Reign, Turn};
 use crate::guide;
-use crate::state::{Change, OperatorIndex};
-use desk::{Desk, Outcome, Step, Task, Trail};
+use crate::state::{Change, OperatorIndex, State};
+use desk::{BACKLOG_MAX, Desk, Outcome, Step, Task, Trail};
 use dispatch::{RowsAhead, dispatch};
+use queue::Queue;
 pub(super) use survey::survey;
-
-/// Frames of one link that wait to be read. The largest import fits.
-const QUEUED_BYTES_MAX: usize = 2 << 30;
 
 #[derive(Default)]
 pub(super) struct Sessions {
@@ -53,9 +52,8 @@ pub(super) struct Sessions {
 }
 
 struct Session {
-    key: PublicKey,
-    frames: VecDeque<Bytes>,
-    queued_bytes: usize,
+    operator: Option<OperatorIndex>,
+    frames: Queue,
     phase: Phase,
     trail: Trail,
     /// An error if some were refused: the rest must not pass for the whole.
@@ -69,24 +67,42 @@ enum Phase {
     Working(OperatorIndex, Task),
     /// An answer from local state waits for proof that this node still led when it looked.
     Proving(Ticket, Vec<u8>),
+    /// The key is no valid operator's. Its frames are dropped, and the link ends with this error after the next
+    /// checkpoint, so that it costs no memory and no log entry.
+    Refusing(Ticket, Error),
 }
 
 impl Sessions {
-    pub(super) fn frame(&mut self, turn: &mut Turn, link: LinkId, key: PublicKey, frame: Bytes) {
-        let session = self.sessions.entry(link).or_insert_with(|| Session {
-            key,
-            frames: VecDeque::new(),
-            queued_bytes: 0,
+    /// From here on the link ends when its key stops being valid.
+    pub(super) fn open(&mut self, state: &State, link: LinkId, key: PublicKey) {
+        self.sessions.entry(link).or_insert_with(|| Session {
+            operator: state.operators.by_key(key),
+            frames: Queue::default(),
             phase: Phase::Idle,
             trail: Trail { role: Role::Admin, staging: None, is_proven: false },
             rows: Ok(RowsAhead::default()),
         });
-        session.queued_bytes += frame.len();
-        session.frames.push_back(frame);
-        if session.queued_bytes > QUEUED_BYTES_MAX {
-            fail(turn, link, check::bad_input("the request is over the limit of 2 GiB"));
-        } else if session.frames.len() > 1 && turn.state.operators.by_key(key).is_none() {
-            fail(turn, link, unknown_key());
+    }
+
+    pub(super) fn frame(
+        &mut self,
+        turn: &mut Turn,
+        reign: &Reign,
+        link: LinkId,
+        key: PublicKey,
+        frame: Bytes,
+    ) {
+        self.open(turn.state, link, key);
+        let Some(session) = self.sessions.get_mut(&link) else { return };
+        let Some(operator) = session.vet(turn, reign) else { return };
+        turn.net.trust(link);
+        match queue::role_for_rows(&frame).map(|role| authorize(turn, reign, operator, role)) {
+            Some(Err(error)) => session.rows = Err(error),
+            _ => session.frames.push(frame),
+        }
+        let own = self.sessions.values().filter(|session| session.operator == Some(operator));
+        if let Err(error) = queue::check_share(own.map(|session| &session.frames)) {
+            fail(turn, link, error);
         }
     }
 
@@ -109,13 +125,11 @@ impl Sessions {
                 turn.ended.push(link);
                 continue;
             }
+            session.vet(turn, reign);
             session.work(turn, reign, link, &mut self.node_requests);
             match session.phase {
-                Phase::Idle if !session.frames.is_empty() => turn.wake_at(turn.now),
-                // A stranger waits for the next checkpoint, and so cannot fill the log.
-                Phase::Proving(ticket, _) if turn.state.operators.by_key(session.key).is_some() => {
-                    wanted_proof = wanted_proof.max(Some(ticket));
-                }
+                Phase::Idle if session.can_start(turn, link) => turn.wake_at(turn.now),
+                Phase::Proving(ticket, _) => wanted_proof = wanted_proof.max(Some(ticket)),
                 _ => {}
             }
         }
@@ -126,6 +140,28 @@ impl Sessions {
 }
 
 impl Session {
+    /// The one check of who is calling. Returns the operator for as long as the key is valid.
+    fn vet(&mut self, turn: &Turn, reign: &Reign) -> Option<OperatorIndex> {
+        if matches!(self.phase, Phase::Refusing(..)) {
+            return None;
+        }
+        let known = self.operator.ok_or_else(unknown_key);
+        let Err(error) = known.and_then(|operator| authorize(turn, reign, operator, Role::Viewer)) else {
+            return self.operator;
+        };
+        (self.frames, self.rows) = (Queue::default(), Ok(RowsAhead::default()));
+        // A change that was logged while the key was valid is still answered.
+        if !(matches!(self.phase, Phase::Working(..)) && self.trail.is_proven) {
+            self.phase = Phase::Refusing(reign.log.next_ticket(), error);
+        }
+        None
+    }
+
+    /// A caller that reads no answers gets no more.
+    fn can_start(&self, turn: &Turn, link: LinkId) -> bool {
+        !self.frames.is_empty() && turn.net.backlog(link) <= BACKLOG_MAX
+    }
+
     /// Takes one step.
     fn work(
         &mut self,
@@ -135,9 +171,9 @@ impl Session {
         node_requests: &mut Vec<(LinkId, NodeRequest)>,
     ) {
         let request = match std::mem::replace(&mut self.phase, Phase::Idle) {
+            Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
-                let Some(frame) = self.frames.pop_front() else { return };
-                self.queued_bytes -= frame.len();
+                let Some(frame) = self.frames.pop() else { return };
                 match Request::decode(&frame) {
                     Ok(request) => request,
                     // It may have held rows, so nothing that follows it can be trusted to be whole.
@@ -153,7 +189,10 @@ impl Session {
             Phase::Proving(ticket, answer) if reign.log.is_applied(ticket) => {
                 return turn.net.send(link, &answer);
             }
-            proving @ Phase::Proving(..) => return self.phase = proving,
+            Phase::Refusing(ticket, error) if !reign.is_open || reign.log.is_applied(ticket) => {
+                return fail(turn, link, error);
+            }
+            waiting @ (Phase::Proving(..) | Phase::Refusing(..)) => return self.phase = waiting,
         };
         if must_wait(&request, turn, reign) {
             self.phase = Phase::Parked(request);
@@ -173,7 +212,7 @@ impl Session {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.is_open || matches!(request, Request::Status | Request::ListRelays);
         self.trail = Trail { role: request.role(), staging: None, is_proven };
-        let operator = turn.state.operators.by_key(self.key).ok_or_else(unknown_key);
+        let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.trail.role).map(|()| operator));
         let rows = std::mem::replace(&mut self.rows, Ok(RowsAhead::default()));

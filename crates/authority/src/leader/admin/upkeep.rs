@@ -1,40 +1,20 @@
 //! The authority's own signing key and clock.
 
+mod rotation;
+
 use std::time::Duration;
 
-use postern_admin::{Error, ErrorKind, NewSigner, Response};
+use postern_admin::{Error, ErrorKind, Response};
 use postern_wire::{Time, TimeBounds};
 
 use super::check;
 use super::desk::{Desk, Outcome, done};
 use crate::clock::{Clock, WALLS_APART_MAX};
-use crate::state::{Change, ROOT_OPERATOR};
+use crate::state::ROOT_OPERATOR;
+pub(super) use rotation::rotate_signer;
 
 /// Between the nodes' clocks and the operator's, whose request may have been retried for a while.
 const OPERATOR_APART_MAX: Duration = Duration::from_secs(60);
-
-pub(super) fn rotate_signer(desk: &mut Desk, signer: NewSigner, retire_older: bool) -> Outcome {
-    let keys = &desk.state().keys;
-    let unproven =
-        |error| Error::new(ErrorKind::Forbidden, format!("the root key has not certified this key: {error}"));
-    let (epoch, key) = signer.open(&mut keys.ring().clone()).map_err(unproven)?;
-    let (public, next) = (key.public(), keys.ring().complete_through() + 1);
-    let mut changes = Vec::new();
-    if epoch == next {
-        changes = vec![
-            Change::RotateSigner { signer, retire_older },
-            desk.audit("authority rotate-key", format!("epoch {epoch}")),
-        ];
-    }
-    desk.log(changes, move |desk| {
-        if desk.state().keys.public() != public {
-            return Err(check::refused(format!(
-                "the next signing key must have epoch {next}, and this one has {epoch}"
-            )));
-        }
-        done(Response::Done)
-    })
-}
 
 pub(super) fn confirm_time(desk: &mut Desk, own: Time) -> Outcome {
     if desk.reign.hearing.has_unadopted_revocations() && desk.operator != ROOT_OPERATOR {

@@ -1,0 +1,93 @@
+//! A new signing key, and the retirement of the old ones.
+//!
+//! Relays are all that is left of the directory if the authority is lost, and nothing under a retired key is
+//! taken back from them. So they first save everything under the new key, and only then is the old one retired.
+
+use std::time::Duration;
+
+use postern_admin::{Error, ErrorKind, NewSigner, Reply, Response};
+use postern_wire::pb::RelayReport;
+
+use crate::leader::admin::check;
+use crate::leader::admin::desk::{Desk, Outcome, Step, done, repeat};
+use crate::state::Change;
+
+/// How long a slow relay is waited for. A seized one must not put a retirement off for good.
+const PATIENCE: Duration = Duration::from_secs(15);
+const PATIENCE_A_PAPER: Duration = Duration::from_micros(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(in crate::leader::admin) fn rotate_signer(
+    desk: &mut Desk,
+    signer: NewSigner,
+    retire_older: bool,
+) -> Outcome {
+    let keys = &desk.state().keys;
+    let unproven =
+        |error| Error::new(ErrorKind::Forbidden, format!("the root key has not certified this key: {error}"));
+    let (epoch, key) = signer.open(&mut keys.ring().clone()).map_err(unproven)?;
+    let (public, next) = (key.public(), keys.ring().complete_through() + 1);
+    let mut changes = Vec::new();
+    if keys.may_rotate_to(&signer) {
+        changes.push(Change::RotateSigner { signer, retire_older: false });
+        changes.extend(retire_older.then_some(Change::VoidInvites));
+        changes.push(desk.audit("authority rotate-key", format!("epoch {epoch}")));
+    }
+    desk.log(changes, move |desk| {
+        if desk.state().keys.public() != public {
+            return Err(check::refused(format!(
+                "the next signing key must have epoch {next}, and this one has {epoch}"
+            )));
+        }
+        if !retire_older {
+            return done(Response::Done);
+        }
+        let directory = &desk.state().directory;
+        let papers = (directory.devices().len() + directory.grants().len()) as u32;
+        let is_signed_again = move |report: &RelayReport| report.signer_saved >= epoch;
+        await_relays(desk, PATIENCE + PATIENCE_A_PAPER * papers, is_signed_again, move |desk| {
+            retire(desk, epoch)
+        })
+    })
+}
+
+fn retire(desk: &mut Desk, epoch: u32) -> Outcome {
+    let mut changes = Vec::new();
+    if desk.state().roster.oldest_signer < epoch {
+        changes.push(Change::RetireBefore(epoch));
+        changes.push(desk.audit("authority retire-keys", format!("epochs before {epoch}")));
+    }
+    let knows = move |report: &RelayReport| report.oldest_signer_saved >= epoch;
+    desk.log(changes, move |desk| await_relays(desk, PATIENCE, knows, |_| done(Response::Done)))
+}
+
+/// Goes on once every relay in reach is ready, or after `patience`; but never without a majority.
+fn await_relays(
+    desk: &Desk,
+    patience: Duration,
+    is_ready: impl Fn(&RelayReport) -> bool + Send + 'static,
+    then: impl Fn(&mut Desk) -> Outcome + Send + 'static,
+) -> Outcome {
+    let (deadline, mut report_at) = (desk.turn.now + patience, desk.turn.now + PROGRESS_INTERVAL);
+    repeat(move |desk| {
+        let is_late = desk.has_reached(deadline);
+        let (roster, watch, now) = (&desk.state().roster, &desk.reign.watch, desk.turn.now);
+        let has_saved = |relay| watch.report(relay, now).is_some_and(|(report, _)| is_ready(report));
+        let in_reach =
+            roster.relays.keys().filter(|id| watch.is_up(**id, now) && roster.refusal(**id).is_none());
+        let total = in_reach.clone().count() as u64;
+        let saved = in_reach.filter(|relay| has_saved(**relay)).count() as u64;
+        if roster.short_of_majority(has_saved) == 0 && (saved == total || is_late) {
+            return then(desk);
+        }
+        if is_late {
+            let message = "the new key is in use, but too few relays are in reach to retire the old ones; repeat this once they are back";
+            return Err(Error::new(ErrorKind::Unavailable, message));
+        }
+        if desk.has_reached(report_at) {
+            desk.send(&Reply::Progress { done: saved, total });
+            report_at = now + PROGRESS_INTERVAL;
+        }
+        Ok(Step::Wait)
+    })
+}

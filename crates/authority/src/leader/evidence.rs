@@ -1,0 +1,110 @@
+//! What a relay's papers prove to a leader, and how the audit trail records what is taken from them.
+
+use std::collections::BTreeSet;
+
+use postern_admin::AuditEntry;
+use postern_wire::{DeviceId, Hash, KeyRing, RequestId, Signable, WireError, pb};
+
+use super::Turn;
+use crate::format::Proto;
+use crate::state::{Change, subjects};
+
+/// An entry for a change that no operator asked for. `by` says who brought it about.
+pub(super) fn audit(
+    turn: &Turn,
+    by: &str,
+    action: &str,
+    subject: String,
+    request: Option<RequestId>,
+) -> Change {
+    let logged = turn.state.lead.time.late;
+    let entry = AuditEntry {
+        at: turn.agreed_wall().map_or(logged, |wall| wall.late.max(logged)),
+        operator: format!("({by})"),
+        action: action.to_owned(),
+        subject,
+        reason: String::new(),
+        revocation: None,
+    };
+    Change::Audit(entry, request)
+}
+
+/// The signing keys and the retirement that a relay knows of and the log does not.
+pub(super) fn news_of_keys(turn: &Turn, by: &str, recalled: &pb::Recalled) -> Vec<Change> {
+    let (known, mut changes) = (turn.state.keys.ring(), Vec::new());
+    let mut ring = known.clone();
+    for signed in &recalled.signers {
+        let epoch = pb::SignerCard::unverified(signed).map_or(0, |card| card.epoch);
+        if epoch != ring.complete_through() + 1 {
+            continue;
+        }
+        // Stopping at the first bad one bounds the signature checks that a stranger can cause.
+        if ring.add_signer(signed) != Ok(true) {
+            break;
+        }
+        changes.push(Change::AdoptSigner(Proto(signed.clone())));
+        changes.push(audit(turn, by, "adopt key", format!("epoch {epoch}"), None));
+    }
+    if let Some(signed) = &recalled.bulletin
+        && let Ok(Some(bulletin)) = ring.take_bulletin(signed, &turn.state.roster.bulletin())
+        && ring.oldest_signer() > known.oldest_signer()
+    {
+        changes.push(Change::AdoptBulletin(Proto(bulletin)));
+        changes.push(audit_retirement(turn, by, ring.oldest_signer()));
+    }
+    changes
+}
+
+pub(super) fn audit_retirement(turn: &Turn, by: &str, oldest_signer: u32) -> Change {
+    audit(turn, by, "adopt retirement", format!("epochs before {oldest_signer}"), None)
+}
+
+pub(super) fn checkpoint_in(hello: &pb::RelayHello, ring: &KeyRing) -> Result<pb::Checkpoint, WireError> {
+    ring.open(hello.checkpoint.as_ref().ok_or(WireError::Malformed("hello"))?)
+}
+
+/// The revocations that a key in force has signed, or that the hash chain ties to a checkpoint or a later
+/// revocation under such a key. So a list from before a retirement stands, and cannot be added to.
+pub(super) fn proven_revocations(
+    ring: &KeyRing,
+    checkpoint: &pb::Checkpoint,
+    list: Vec<pb::Signed>,
+) -> Vec<(RequestId, pb::Signed)> {
+    let mut pinned: BTreeSet<_> = Hash::parse(&checkpoint.revocation_hash).into_iter().collect();
+    let prove = |signed: pb::Signed| {
+        let revocation = if pinned.remove(&Hash::of(&[&signed.payload])) {
+            pb::Revocation::unverified(&signed).ok()?
+        } else {
+            ring.open(&signed).ok()?
+        };
+        pinned.extend(Hash::parse(&revocation.previous_hash));
+        Some((RequestId::parse(&revocation.request).ok()?, signed))
+    };
+    let mut proven: Vec<_> = list.into_iter().rev().filter_map(prove).collect();
+    proven.reverse();
+    proven
+}
+
+/// What a revocation does, such as "suspend device: 2".
+pub(super) fn describe(signed: &pb::Signed) -> String {
+    let measures = pb::Revocation::unverified(signed).unwrap_or_default().measures;
+    let describe = |measure: &pb::Measure| {
+        let kind = measure.kind().as_str_name().trim_start_matches("MEASURE_KIND_").replace('_', " ");
+        format!("{}: {}", kind.to_lowercase(), subjects(measure).len())
+    };
+    measures.iter().map(describe).collect::<Vec<_>>().join(", ")
+}
+
+/// One entry for a batch of adopted cards and grants, with the devices' names.
+pub(super) fn audit_papers(turn: &Turn, changes: &[Change]) -> Change {
+    let name = |change: &Change| match change {
+        Change::AdoptCard(Proto(card)) => {
+            turn.state.keys.names.open(DeviceId::parse(&card.device).ok()?, &card.sealed_name).ok()
+        }
+        _ => None,
+    };
+    let mut parts: Vec<_> = changes.iter().filter_map(name).collect();
+    let grants = changes.iter().filter(|change| matches!(change, Change::AdoptGrant(_))).count();
+    parts.extend((grants > 0).then(|| format!("grants: {grants}")));
+    audit(turn, "relays", "adopt directory", parts.join(", "), None)
+}

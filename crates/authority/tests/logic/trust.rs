@@ -1,0 +1,183 @@
+//! A retired key is believed about nothing new, and all that it had signed stays.
+
+use postern_admin::*;
+use postern_wire::*;
+
+use crate::relay::Relay;
+use crate::requests::{ask, device};
+use crate::rig::{Rig, seconds};
+
+/// A network whose second signing key has leaked: the rig does not give the first one out.
+struct Leak {
+    rig: Rig,
+    key: SigningKey,
+    backup: Vec<u8>,
+}
+
+fn rotate(rig: &mut Rig, retire_older: bool) -> SigningKey {
+    let key = SigningKey::generate(&mut rig.entropy);
+    let epoch = rig.status().signer + 1;
+    let signer = NewSigner::certify(&rig.root, epoch, &key);
+    assert_eq!(rig.ask(Request::RotateSigner { signer, retire_older }), Ok(Response::Done));
+    key
+}
+
+fn audited(rig: &mut Rig) -> Vec<String> {
+    let entries = ask!(rig, Request::Audit(AuditQuery::default()) => Audit).items;
+    entries.into_iter().map(|entry| entry.action).collect()
+}
+
+impl Leak {
+    /// `b` is suspended and `c` revoked after the backup, and before the retirement.
+    fn new() -> Self {
+        let mut rig = Rig::new(1);
+        let key = rotate(&mut rig, false);
+        let backup = rig.backup();
+        rig.add_devices("m", &["a", "b", "c"]);
+        rig.grant(&[("a", "b"), ("a", "c")]);
+        let suspend = rig.restriction(Action::Suspend, vec![device("b")]);
+        ask!(rig, Request::Restrict(suspend) => Restricted);
+        let number = rig.revoke(device("c"));
+        rig.await_commit(number);
+        Self { rig, key, backup }
+    }
+
+    fn forge(&self, paper: &impl Signable) -> pb::Signed {
+        paper.sign(self.rig.root.public().network(), 2, &self.key)
+    }
+
+    /// Gives the relay a newer placement that names it, a resumption of `b`, and a grant from `b`.
+    fn plant(&mut self, mut relay: Relay) -> Relay {
+        let (a, b) = (self.rig.show("a").device.id, self.rig.show("b").device.id);
+        let mut placement = relay.placement.clone().unwrap().1;
+        placement.epoch += 1 << 40;
+        (placement.relays[0].relay, placement.relays[0].key) =
+            (relay.id.to_bytes(), relay.key.public().to_bytes());
+        relay.placement = Some((self.forge(&placement), placement));
+        let resume =
+            pb::Measure { kind: pb::MeasureKind::ResumeDevice.into(), subjects: b.to_bytes(), before: 0 };
+        relay.revocations.push(self.forge(&pb::Revocation {
+            number: 3,
+            previous_hash: Hash::of(&[&relay.revocations[1].payload]).to_bytes(),
+            request: vec![9; 16].into(),
+            measures: vec![resume],
+            ..Default::default()
+        }));
+        let model = relay.grants.values().next().unwrap().1.clone();
+        let (sender, recipient) = (b.to_bytes(), a.to_bytes());
+        let grant = pb::Grant { number: 1 << 62, grant: vec![9; 16].into(), sender, recipient, ..model };
+        relay.grants.insert(GrantId([9; 16]), (self.forge(&grant), grant));
+        relay.restart();
+        relay
+    }
+
+    fn stranger(&mut self) -> Relay {
+        let mut stranger = self.rig.relays[0].clone();
+        (stranger.id, stranger.key) = (RelayId([9; 16]), SigningKey::generate(&mut self.rig.entropy));
+        self.plant(stranger)
+    }
+
+    /// Lets the relay tell all that it has. It reads nothing but the leader's questions.
+    fn hear(&mut self, mut relay: Relay) {
+        let rig = &mut self.rig;
+        let link = rig.open(Service::Lease, relay.key.public());
+        relay.outbox.clear();
+        relay.greet(rig.now);
+        for _ in 0..20 {
+            std::mem::take(&mut relay.outbox).into_iter().for_each(|(_, frame)| rig.deliver(link, frame));
+            rig.step();
+            for frame in rig.wires.frames.remove(&link).unwrap_or_default() {
+                if let Some(pb::lease_reply::Kind::Recall(_)) =
+                    pb::LeaseReply::decode(&frame[..]).unwrap().kind
+                {
+                    relay.lease_reply(rig.now, &frame);
+                }
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_as_it_was(&mut self) {
+        let rig = &mut self.rig;
+        rig.await_ready();
+        let states = ["b", "c"].map(|name| rig.show(name).device.state);
+        assert_eq!(states, [DeviceState::Suspended, DeviceState::Revoked]);
+        let status = rig.status();
+        assert_eq!((status.relays.len(), status.revocation, rig.show("a").grant_count), (3, 2, 2));
+        assert!(status.placement_epoch < rig.true_time().0 + 60_000);
+    }
+}
+
+#[test]
+fn neither_a_stranger_nor_a_seized_relay_is_believed_under_a_retired_key() {
+    let mut leak = Leak::new();
+    rotate(&mut leak.rig, true);
+    let seized = leak.rig.relays[0].clone();
+    for relay in [leak.stranger(), leak.plant(seized)] {
+        leak.hear(relay);
+        leak.rig.run(seconds(3));
+        leak.assert_as_it_was();
+    }
+    assert!(audited(&mut leak.rig).iter().all(|action| !action.starts_with("adopt")));
+}
+
+#[test]
+fn a_restore_or_a_wipe_keeps_what_a_retired_key_had_signed_and_takes_no_forgery() {
+    for (is_wiped, is_noted) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut leak = Leak::new();
+        let stranger = leak.stranger();
+        rotate(&mut leak.rig, true);
+        let (rig, oldest_signer) = (&mut leak.rig, 3);
+        assert_eq!(rig.authority.oldest_signer(), oldest_signer);
+        rig.take_over((!is_wiped).then_some(&leak.backup));
+        rig.authority.note_use();
+        if is_noted {
+            rig.authority.note_retirement(oldest_signer);
+        }
+        // The stranger comes first, and tells nothing of the retirement.
+        rig.relays.iter_mut().for_each(|relay| relay.silent = true);
+        rig.run(seconds(1));
+        (0..2).for_each(|_| leak.hear(stranger.clone()));
+        let rig = &mut leak.rig;
+        rig.run(seconds(if is_noted { 30 } else { 1 }));
+        rig.relays.iter_mut().for_each(|relay| relay.silent = false);
+        rig.run(seconds(5));
+        assert!(rig.has_problem("signer_retired"));
+        rotate(rig, false);
+        leak.assert_as_it_was();
+        let audit = audited(&mut leak.rig);
+        for action in ["adopt key", "adopt retirement", "adopt revocation", "adopt directory"] {
+            assert!(audit.iter().any(|entry| entry == action), "no {action} in {audit:?}");
+        }
+        leak.rig.relays[0].verify_directory();
+    }
+}
+
+#[test]
+fn a_relay_that_missed_a_retirement_is_a_witness_and_catches_up() {
+    let mut leak = Leak::new();
+    let rig = &mut leak.rig;
+    rig.relays[2].silent = true;
+    rotate(rig, true);
+    rig.relays[2].revocations.clear();
+    rig.relays[2].restart();
+    (rig.relays[0].silent, rig.relays[2].silent) = (true, false);
+    rig.take_over(Some(&rig.backup()));
+    rig.run(seconds(2));
+    assert_eq!((rig.relays[2].bulletin.oldest_signer, rig.relays[2].revocations.len()), (3, 2));
+    rig.relays[2].verify_directory();
+}
+
+#[test]
+fn a_key_retires_only_once_most_relays_have_its_papers_anew_and_one_relay_cannot_prevent_it() {
+    let mut rig = Leak::new().rig;
+    let signer = NewSigner::certify(&rig.root, 3, &SigningKey::generate(&mut rig.entropy));
+    let retire = Request::RotateSigner { signer, retire_older: true };
+    rig.relays[..2].iter_mut().for_each(|relay| relay.ignores_rotation = true);
+    assert_eq!(rig.ask(retire.clone()).unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(rig.authority.oldest_signer(), 1);
+    rig.relays[1].ignores_rotation = false;
+    rig.relays[1].wipe();
+    assert_eq!(rig.ask(retire), Ok(Response::Done));
+    assert!(rig.relays.iter().all(|relay| relay.bulletin.oldest_signer == 3));
+}

@@ -1,0 +1,134 @@
+//! What a replaced node, a retired key and a revoked operator can still do to a running cluster.
+
+use std::io::ErrorKind;
+use std::net::TcpListener;
+
+use postern_admin::{Reply, Request};
+use postern_cluster::{Cluster, Role, ZONES, toml};
+use postern_net::Client;
+use postern_operator::Profile;
+use postern_wire::pb::lease_reply::Kind as Told;
+use postern_wire::pb::lease_request::Kind as Said;
+use postern_wire::{Entropy, Message, PublicKey, Service, Signable, SigningKey, pb};
+
+use super::Spare;
+use crate::PATIENCE;
+use crate::scene::{await_status, is_at_rest};
+use crate::support::*;
+
+const RETIRE: &str = "authority rotate-key --root-key root.key --retire-older";
+
+#[test]
+fn relays_stop_dialling_a_replaced_node() {
+    let (cluster, _dir) = idle_cluster();
+    let before = await_status(&cluster, "service", is_at_rest).placement_epoch;
+    let [leader, old, other] = authorities(&cluster);
+    let mut spare = Spare::prepare(&cluster, &old.zone);
+    spare.start(&cluster);
+    postern(&cluster, &spare.replace);
+    await_status(&cluster, "a placement", |status| status.placement_epoch > before && is_at_rest(status));
+    postern(&cluster, RETIRE);
+
+    cluster.kill(&old.name).unwrap();
+    let old_address = TcpListener::bind(old.address).unwrap();
+    old_address.set_nonblocking(true).unwrap();
+    // While no node leads, restarted relays try all that they know.
+    let relays = cluster.nodes().into_iter().filter(|node| node.role == Role::Relay);
+    let restarted: Vec<_> = relays.chain([leader, other]).collect();
+    restarted.iter().for_each(|node| cluster.kill(&node.name).unwrap());
+    restarted.iter().for_each(|node| cluster.start(&node.name).unwrap());
+    restarted.iter().for_each(await_ready);
+    assert_eq!(old_address.accept().err().map(|error| error.kind()), Some(ErrorKind::WouldBlock));
+}
+
+/// Says Hello under a key that was never invited, and answers each Recall with a placement under the first
+/// signing key. Returns whether the leader gave it a lease.
+fn is_taken_for_a_relay(cluster: &Cluster) -> bool {
+    let genesis = std::fs::read_to_string(cluster.dir().join("authority-north/genesis.toml")).unwrap();
+    let genesis: toml::Table = genesis.parse().unwrap();
+    let seed = hex::decode(genesis["signer"]["seed"].as_str().unwrap()).unwrap();
+    let first_key = SigningKey::from_seed(seed.try_into().unwrap());
+    let network = genesis["root"].as_str().unwrap().parse::<PublicKey>().unwrap().network();
+    let (key, id, epoch) = (SigningKey::generate(&mut Entropy::from_os()), vec![7; 16], 1 << 60);
+    let card = pb::RelayCard { relay: id.clone().into(), key: key.public().to_bytes(), ..Default::default() };
+    let placement = pb::Placement { epoch, relays: vec![card], ..Default::default() };
+    let recalled =
+        pb::Recalled { placement: Some(placement.sign(network, 1, &first_key)), ..Default::default() };
+    let hello = pb::RelayHello {
+        relay: id.clone().into(),
+        boot: id.clone().into(),
+        placement_epoch: epoch,
+        ..Default::default()
+    };
+    let mut verdict = None;
+    eventually("the leader's verdict", || {
+        let Ok(leader) = cluster.leader() else { return false };
+        let mut link =
+            Client::connect(Service::Lease, &leader.address.to_string(), &key, None, PATIENCE).unwrap();
+        let mut say = vec![Said::Hello(hello.clone()), Said::Renew(pb::Renew { nonce: id.clone().into() })];
+        loop {
+            say.drain(..).for_each(|kind| _ = link.send_message(&pb::LeaseRequest { kind: Some(kind) }));
+            match link.receive().map(|frame| pb::LeaseReply::decode(frame).unwrap().kind.unwrap()) {
+                Ok(Told::Recall(_)) => say.push(Said::Recalled(recalled.clone())),
+                Ok(Told::Elsewhere(elsewhere)) if !elsewhere.refusal.is_empty() => verdict = Some(false),
+                Ok(Told::Elsewhere(_)) | Err(_) => return verdict.is_some(),
+                Ok(_) => return verdict.replace(true).is_none(),
+            }
+        }
+    });
+    verdict.unwrap()
+}
+
+#[test]
+fn a_retired_key_makes_no_relay_and_what_it_signed_outlives_the_authority() {
+    let (cluster, _dir) = idle_cluster();
+    for words in [
+        "device add a --mission m",
+        "device add b --mission m",
+        "grant add a b --for 1d",
+        "suspend --device b --yes",
+    ] {
+        postern(&cluster, words);
+    }
+    postern(&cluster, RETIRE);
+    assert!(!is_taken_for_a_relay(&cluster));
+
+    // The stranger comes first to a wiped authority, whose only key is the retired one.
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| cluster.kill(&node.name).unwrap());
+    let names = ZONES.map(|zone| format!("authority-{zone}"));
+    names.iter().for_each(|name| cluster.wipe(name).unwrap());
+    names.iter().for_each(|name| cluster.start(name).unwrap());
+    std::thread::scope(|scope| {
+        let stranger = scope.spawn(|| is_taken_for_a_relay(&cluster));
+        await_status(&cluster, "the retirement", |status| {
+            status.problems.iter().any(|problem| problem.code == "signer_retired")
+        });
+        let relays = nodes.iter().filter(|node| node.role == Role::Relay);
+        relays.for_each(|relay| cluster.start(&relay.name).unwrap());
+        assert!(!stranger.join().unwrap());
+    });
+    postern(&cluster, "authority rotate-key --root-key root.key");
+    let status = await_status(&cluster, "service", is_at_rest);
+    assert_eq!((status.relays.len(), status.grants), (3, 1));
+    assert_eq!(postern(&cluster, "device show b")[0]["device"]["state"], "suspended");
+    let audit = postern(&cluster, "audit");
+    for action in ["adopt retirement", "adopt placement", "adopt revocation", "adopt directory"] {
+        assert!(audit.iter().any(|entry| entry["action"] == action), "no {action} in {audit:?}");
+    }
+}
+
+#[test]
+fn a_revoked_operators_requests_get_one_refusal() {
+    let (cluster, _dir) = idle_cluster();
+    postern(&cluster, "operator add kim --role viewer --out kim.toml");
+    postern(&cluster, "operator revoke kim --yes");
+    let key = Profile::load(&cluster.dir().join("kim.toml")).unwrap().key();
+    let address = cluster.leader().unwrap().address.to_string();
+    let mut link = Client::connect(Service::Admin, &address, &key, None, PATIENCE).unwrap();
+    let request = Request::WhoAmI.into_frames().remove(0);
+    (0..100).for_each(|_| _ = link.send(&request));
+    let refusal = serde_json::from_slice::<Reply>(&link.receive().unwrap()).unwrap();
+    assert!(matches!(refusal, Reply::Failed(error) if error.message.contains("revoked")));
+    assert!(link.receive().is_err(), "a second request was read");
+}
