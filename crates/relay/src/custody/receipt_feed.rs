@@ -11,18 +11,30 @@ use super::{Custody, ReadAhead, Reader, record};
 /// With the most skips, this many still fit one frame.
 const BATCH_MAX: usize = 256;
 
-/// Those of an edge's receipts that pass three bounds. The default is all.
-#[derive(Clone, Copy, Default)]
+/// Those of an edge's receipts that pass these bounds. The default is all.
+#[derive(Clone, Copy)]
 pub(crate) struct Wanted {
     pub(crate) from: RunKey,
+    pub(crate) through: RunKey,
     pub(crate) above_seq: u64,
     pub(crate) above_serial: Option<u64>,
+}
+
+impl Default for Wanted {
+    fn default() -> Self {
+        Self { from: (0, 0), through: (u64::MAX, u64::MAX), above_seq: 0, above_serial: None }
+    }
 }
 
 impl Wanted {
     pub(crate) fn only(receipt: &Receipt) -> Self {
         let Receipt { place, serial, .. } = *receipt;
-        Self { from: run_key(&place), above_seq: place.seq - 1, above_serial: serial.checked_sub(1) }
+        Self {
+            from: run_key(&place),
+            through: run_key(&place),
+            above_seq: place.seq - 1,
+            above_serial: serial.checked_sub(1),
+        }
     }
 }
 
@@ -41,6 +53,7 @@ impl ReceiptFeed {
     pub(crate) fn want(&mut self, grant: GrantId, more: Wanted) {
         let wanted = self.edges.entry(grant).or_insert(more);
         wanted.from = wanted.from.min(more.from);
+        wanted.through = wanted.through.max(more.through);
         wanted.above_seq = wanted.above_seq.min(more.above_seq);
         wanted.above_serial = wanted.above_serial.min(more.above_serial);
     }
@@ -75,6 +88,7 @@ impl ReceiptFeed {
             let later =
                 queue.receipts.iter_from(wanted.from.max(queue.receipts.first_run_above(wanted.above_seq)));
             let mut runs = later
+                .take_while(|(run, _)| *run <= wanted.through)
                 .filter(|(_, held)| held.seq > wanted.above_seq && Some(held.serial) > wanted.above_serial)
                 .map(|(run, _)| (grant, run));
             picked.extend(runs.by_ref().take(BATCH_MAX - picked.len()));

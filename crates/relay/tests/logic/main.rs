@@ -4,6 +4,7 @@ mod admission;
 mod authority;
 mod floods;
 mod merges;
+mod receipts;
 mod restores;
 mod rig;
 mod sample;

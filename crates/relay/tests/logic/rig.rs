@@ -124,6 +124,8 @@ pub(crate) struct Rig {
     pub start: Time,
     /// The summaries that relays have sent.
     pub summaries: usize,
+    /// The bytes of those, and of their answers.
+    pub merge_bytes: usize,
     store: Config,
     steps: u64,
     told: BTreeMap<LinkId, Vec<ToDevice>>,
@@ -149,6 +151,7 @@ impl Rig {
             directory: directory(),
             start: START,
             summaries: 0,
+            merge_bytes: 0,
             store,
             steps: 0,
             told: BTreeMap::new(),
@@ -306,7 +309,12 @@ impl Rig {
         match member.ends.get(&link).copied() {
             Some(End::Peer(to)) => {
                 let request = pb::PeerRequest::decode(frame.clone()).ok().and_then(|request| request.kind);
-                self.summaries += usize::from(matches!(request, Some(pb::peer_request::Kind::Summary(_))));
+                let reply = pb::PeerReply::decode(frame.clone()).ok().and_then(|reply| reply.kind);
+                let is_summary = matches!(request, Some(pb::peer_request::Kind::Summary(_)));
+                self.summaries += usize::from(is_summary);
+                if is_summary || matches!(reply, Some(pb::peer_reply::Kind::Merged(_))) {
+                    self.merge_bytes += frame.len();
+                }
                 let Member { relay, links, .. } = &mut self.members[usize::from(to)];
                 relay.frame(links, now, link, frame);
             }

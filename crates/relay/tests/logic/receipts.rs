@@ -1,0 +1,224 @@
+//! How long receipts stay, what they cost, and what is streamed beside them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use postern_wire::limits::{EDGE_RECEIPTS_ASSURED, VALIDITY_MAX};
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{Envelope, GrantId, Header, Place, Receipt, Time};
+
+use crate::authority::{RECIPIENTS, SENDER};
+use crate::rig::{NEXT_DAY, Rig, START, collect, envelope, is_caught_up, receipt, signed, signed_receipt};
+
+const EDGE: u8 = RECIPIENTS[0];
+const BODY: &[u8] = b"orders";
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// On an edge whose sender starts a run for each bundle.
+fn alone(seq: u64) -> Place {
+    Place { first: seq, run: seq, seq, parent: seq - 1 }
+}
+
+fn header(place: Place, expires_at: Time) -> Header {
+    Header { horizon: expires_at, ..*envelope(EDGE, place, BODY, expires_at).header() }
+}
+
+fn submit(rig: &mut Rig, headers: impl IntoIterator<Item = Header>) {
+    let sender = rig.connect(0, SENDER);
+    headers.into_iter().for_each(|header| rig.submit(sender, &[signed(header)], BODY));
+    rig.run(20);
+}
+
+fn sign_for(rig: &mut Rig, relay: usize, seqs: Range<u64>, expires_at: Time) {
+    let sign = |seq| {
+        let plain = Receipt::parse(&receipt(EDGE, alone(seq))).unwrap();
+        signed_receipt(EDGE, &Receipt { expires_at: Some(expires_at), ..plain })
+    };
+    let recipient = rig.connect(relay, EDGE);
+    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts: seqs.map(sign).collect() }));
+    rig.run(20);
+}
+
+fn exchange(rig: &mut Rig, seqs: Range<u64>, expires_at: Time) {
+    for start in seqs.clone().step_by(20) {
+        let part = start..seqs.end.min(start + 20);
+        submit(rig, part.clone().map(|seq| header(alone(seq), expires_at)));
+        sign_for(rig, 0, part, expires_at);
+    }
+}
+
+fn reminded(told: &[ToDevice]) -> Vec<u64> {
+    let lists =
+        told.iter().filter_map(|it| if let ToDevice::Reminders(list) = it { Some(list) } else { None });
+    lists.flat_map(|list| &list.receipts).map(|bytes| Receipt::parse(bytes).unwrap().place.seq).collect()
+}
+
+fn kept(rig: &mut Rig, relay: usize) -> Vec<u64> {
+    let recipient = rig.connect(relay, EDGE);
+    rig.run(50);
+    reminded(&rig.told(recipient))
+}
+
+fn streamed(told: &[ToDevice]) -> Vec<Place> {
+    let parcels = told.iter().filter_map(|it| if let ToDevice::Parcel(it) = it { Some(it) } else { None });
+    parcels.map(|parcel| Envelope::parse(parcel.envelope.clone()).unwrap().header().place).collect()
+}
+
+fn collected(rig: &mut Rig, request: FromDevice) -> Vec<ToDevice> {
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, request);
+    rig.run(30);
+    rig.told(recipient)
+}
+
+fn queued(rig: &Rig) -> [u64; 3] {
+    [0, 1, 2].map(|relay| rig.report(relay).bundles)
+}
+
+#[test]
+fn a_receipt_goes_only_after_all_that_it_covers_has_expired() {
+    let mut rig = Rig::new();
+    exchange(&mut rig, 1..21, START + HOUR);
+    exchange(&mut rig, 21..41, NEXT_DAY);
+    rig.start = START + HOUR;
+    rig.run(300);
+    assert_eq!(kept(&mut rig, 1), Vec::from_iter(1..41));
+    rig.start = START + 3 * HOUR;
+    rig.run(300);
+    assert_eq!(kept(&mut rig, 1), Vec::from_iter(21..41));
+    rig.start = NEXT_DAY + 2 * HOUR;
+    rig.run(300);
+    assert_eq!(kept(&mut rig, 1), Vec::from_iter(33..41));
+}
+
+#[test]
+fn a_reconnect_costs_the_custodians_no_more_for_old_receipts() {
+    let [few, many] = [20, 1_000].map(|runs| {
+        let mut rig = Rig::new();
+        exchange(&mut rig, 1..runs + 1, NEXT_DAY);
+        let before = rig.merge_bytes;
+        assert!(is_caught_up(&collected(&mut rig, collect(1)), 1));
+        rig.merge_bytes - before
+    });
+    assert!(0 < few && many < few + 16, "{few} bytes with few, and {many} with many");
+}
+
+#[test]
+fn an_emptied_or_old_disk_gets_every_receipt_back() {
+    let mut rig = Rig::new();
+    let empty = rig.members[2].disk.snapshot();
+    exchange(&mut rig, 1..101, NEXT_DAY);
+    let old = rig.members[2].disk.snapshot();
+    // More than one answer holds, and more than any edge is assured of.
+    exchange(&mut rig, 101..4_500, NEXT_DAY);
+    for disk in [old, empty] {
+        rig.members[2].disk.roll_back(&disk);
+        rig.restart(2);
+        rig.run(300);
+        assert!(rig.is_whole(2));
+        assert_eq!(kept(&mut rig, 2), Vec::from_iter(1..4_500));
+    }
+}
+
+#[test]
+fn a_receipt_that_only_a_peer_has_is_shown_before_the_verdict() {
+    let mut rig = Rig::new();
+    exchange(&mut rig, 2..40, NEXT_DAY);
+    let recipient = rig.connect(0, EDGE);
+    rig.run(10);
+    rig.told(recipient);
+    // Its copy leaves with the next tick, and so after the comparison has begun.
+    let elsewhere = rig.connect(1, EDGE);
+    rig.send(elsewhere, crate::rig::acknowledge(EDGE, alone(1)));
+    rig.send(recipient, collect(1));
+    rig.run(30);
+    let told = rig.told(recipient);
+    assert_eq!(reminded(&told), [1]);
+    assert!(is_caught_up(&told, 1));
+}
+
+#[test]
+fn receipts_that_a_device_makes_up_are_few_and_do_not_stay_for_ever() {
+    let mut rig = Rig::new();
+    sign_for(&mut rig, 0, 1..2, START + 2 * VALIDITY_MAX);
+    assert_eq!(kept(&mut rig, 0), [0; 0]);
+    let last = 2 * EDGE_RECEIPTS_ASSURED as u64;
+    (1..last - 100).step_by(100).for_each(|seq| sign_for(&mut rig, 0, seq..seq + 100, NEXT_DAY));
+    assert_eq!(kept(&mut rig, 0).len(), EDGE_RECEIPTS_ASSURED);
+    exchange(&mut rig, last..last + 1, NEXT_DAY);
+    assert_eq!(queued(&rig), [0; 3]);
+}
+
+#[test]
+fn collected_copies_from_an_old_disk_do_not_count_even_once_their_receipts_have_gone() {
+    let mut rig = Rig::new();
+    submit(&mut rig, (1..11).map(|seq| header(alone(seq), START + HOUR)));
+    let old = rig.members[2].disk.snapshot();
+    sign_for(&mut rig, 0, 1..11, START + HOUR);
+    exchange(&mut rig, 11..31, START + HOUR);
+    for start in [START, START + 4 * HOUR] {
+        rig.start = start;
+        rig.run(300);
+        rig.members[2].disk.roll_back(&old);
+        rig.restart(2);
+        rig.run(300);
+        rig.restart(0);
+        rig.run(600);
+        assert_eq!(queued(&rig), [0; 3]);
+    }
+}
+
+#[test]
+fn branches_are_streamed_by_the_time_of_sending() {
+    let mut rig = Rig::new();
+    let at = |run, first, seq| Place { first, run, seq, parent: if first == 1 { 0 } else { 9 } };
+    let sent = [at(9, 1, 1), at(9, 1, 2), at(3, 2, 2), at(9, 1, 3), at(3, 2, 3), at(5, 1, 1), at(5, 1, 2)];
+    let timed = |index: usize| {
+        let time = Time(START.0 + 10 * index as u64);
+        Header { queued_after: Some(Header::queued_between(time, time)), ..header(sent[index], NEXT_DAY) }
+    };
+    submit(&mut rig, [2, 4, 0, 1, 3].map(timed));
+    // A new phone that was restored without a connection does not know the time, and then has it wrong.
+    submit(&mut rig, [header(sent[5], NEXT_DAY), Header { queued_after: timed(0).queued_after, ..timed(6) }]);
+    rig.restart(0);
+    rig.run(100);
+    let told = collected(&mut rig, collect(1));
+    assert_eq!(streamed(&told), sent);
+    assert!(is_caught_up(&told, 1));
+}
+
+#[test]
+fn a_phone_that_reads_only_version_1_gets_that_and_the_rest_waits_for_its_update() {
+    let mut rig = Rig::new();
+    submit(
+        &mut rig,
+        [Header { queued_after: None, ..header(alone(1), NEXT_DAY) }, header(alone(2), NEXT_DAY)],
+    );
+    let told = collected(&mut rig, FromDevice::Collect(pb::Collect { request: 1, ..Default::default() }));
+    assert_eq!(streamed(&told), [alone(1)]);
+    assert!(matches!(told.last(), Some(ToDevice::Verdict(it)) if it.delayed() == Reason::UpdateNeeded));
+    let told = collected(&mut rig, collect(1));
+    assert_eq!(streamed(&told), [alone(1), alone(2)]);
+    assert!(is_caught_up(&told, 1));
+}
+
+#[test]
+fn a_sender_reads_receipts_that_are_only_on_disk() {
+    let mut rig = Rig::new();
+    exchange(&mut rig, 1..600, NEXT_DAY);
+    rig.restart(0);
+    rig.run(100);
+    let sender = rig.connect(0, SENDER);
+    rig.send(
+        sender,
+        FromDevice::Watch(pb::Watch { grants: vec![GrantId([EDGE; 16]).to_bytes()], after: vec![50] }),
+    );
+    rig.run(50);
+    let lists = rig
+        .told(sender)
+        .into_iter()
+        .filter_map(|it| if let ToDevice::Receipts(it) = it { Some(it) } else { None });
+    assert_eq!(reminded(&lists.map(ToDevice::Reminders).collect::<Vec<_>>()), Vec::from_iter(51..600));
+}
