@@ -5,6 +5,7 @@
 //! takes the highest of their votes, and acts as a voter whose log is as long as the longest of theirs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -165,6 +166,7 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
     // By the newest roster, which may name nodes that this round did not ask.
     let mut silent = node.roster().voters;
     silent.retain(|voter| voter.key != node.key && !keys.contains(&voter.key));
+    node.probe_rounds.fetch_add(1, Ordering::Relaxed);
     Ok(Round { answers, answered: keys, silent })
 }
 

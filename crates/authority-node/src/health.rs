@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::Instant;
@@ -89,6 +90,11 @@ fn describe_raft(snapshot: &mut Snapshot, node: &Node) {
         .gauge("raft_applied", "The index of the last log entry applied", applied as f64)
         .gauge("snapshot_bytes", "The size of the snapshot file", node.snapshots.bytes() as f64)
         .counter("damaged_files", "Files found missing, damaged or cut short", node.damage.files())
+        .counter(
+            "probe_rounds",
+            "Times that it has asked the other nodes how far they are",
+            node.probe_rounds.load(Ordering::Relaxed),
+        )
         .check("voting", voting)
         .check("quorum", if in_touch { Ok(()) } else { Err("no leader with a majority is in reach".into()) });
 }

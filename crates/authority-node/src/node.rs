@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use openraft::async_runtime::WatchReceiver;
 use postern_wire::PublicKey;
@@ -34,6 +34,7 @@ pub(crate) struct Node {
     /// Rung when the leader's log contradicts what this node has applied.
     pub forked: Notify,
     pub damage: Damage,
+    pub probe_rounds: AtomicU64,
     was_in_use: AtomicBool,
     pub dir: PathBuf,
     stage: watch::Sender<Stage>,
@@ -56,6 +57,7 @@ impl Node {
             raft: OnceLock::new(),
             forked: Notify::new(),
             damage,
+            probe_rounds: 0.into(),
             was_in_use: false.into(),
             dir: folder.dir.clone(),
             stage: watch::Sender::new(Stage::Asking { silent_zones: Vec::new() }),

@@ -254,13 +254,18 @@ fn stalled_pair() -> (Reactor, LinkId, LinkId) {
     (reactor, served, device)
 }
 
-fn run_for(reactor: &mut Reactor, span: Duration) -> Vec<Event> {
-    let (deadline, mut events) = (BootTime::now() + span, Vec::new());
-    while BootTime::now() < deadline {
-        reactor.wait(deadline).unwrap();
+fn run_until(reactor: &mut Reactor, done: impl Fn(&Reactor) -> bool) -> Vec<Event> {
+    let (deadline, mut events) = (BootTime::now() + PATIENCE, Vec::new());
+    loop {
+        // One more turn follows, to hand up whatever the condition has brought.
+        let is_done = done(reactor);
+        reactor.wait(BootTime::now() + Duration::from_millis(1)).unwrap();
         events.extend(std::iter::from_fn(|| reactor.next_event()));
+        if is_done {
+            return events;
+        }
+        assert!(BootTime::now() < deadline, "it never came true");
     }
-    events
 }
 
 #[test]
@@ -268,8 +273,7 @@ fn a_reset_lets_no_further_byte_out_even_after_a_close() {
     let (mut reactor, served, device) = stalled_pair();
     (0..300).for_each(|_| reactor.send(served, &[0; 100]));
     reactor.close(served);
-    run_for(&mut reactor, Duration::from_millis(300));
-    assert_eq!(reactor.backlog(served), 0);
+    run_until(&mut reactor, |reactor| reactor.backlog(served) == 0);
     assert!(reactor.unconfirmed(served) >= 300 * 104, "the kernel's queue counts");
 
     reactor.reset(served);
@@ -283,8 +287,9 @@ fn a_reset_lets_no_further_byte_out_even_after_a_close() {
 fn a_device_that_does_not_read_is_not_heard_until_it_does() {
     let (mut reactor, served, device) = stalled_pair();
     (0..6).for_each(|_| reactor.send(served, &vec![0; DEVICE_FRAME_BYTES_MAX]));
+    let arrived = reactor.arrived(served);
     reactor.send(device, b"more, please");
-    let events = run_for(&mut reactor, Duration::from_millis(300));
+    let events = run_until(&mut reactor, |reactor| reactor.arrived(served) > arrived);
     assert!(events.iter().all(|event| event.link() == device), "{events:?}");
     reactor.resume(device);
     while next_event(&mut reactor).link() != served {}

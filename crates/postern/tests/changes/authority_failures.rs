@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::slice::from_ref;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use crate::support::*;
 
 /// Several times as long as an election.
 const WATCH: Duration = Duration::from_secs(6);
+const PROBE_ROUNDS: &str = "authority_probe_rounds_total";
 
 /// Those whose adding is in the audit trail.
 fn operators(cluster: &Cluster) -> Vec<String> {
@@ -37,7 +39,9 @@ fn a_forgetful_voter_elects_nobody(forget: impl Fn(&Cluster, &Node)) {
     let (cluster, _dir) = idle_cluster();
     let [leader, forgetful, absent] = authorities(&cluster);
     cluster.snapshot(&forgetful.name).unwrap();
-    sleep(WATCH);
+    // The third node must learn that it has come further since.
+    await_rise(from_ref(&forgetful), "authority_raft_applied", 2);
+    await_rise(from_ref(&absent), PROBE_ROUNDS, 3);
     cluster.kill(&absent.name).unwrap();
     add_operator(&cluster, "probe");
     cluster.kill(&leader.name).unwrap();
@@ -74,7 +78,8 @@ fn two_wiped_nodes_found_no_second_network() {
     cluster.pause(&survivor.name).unwrap();
     wiped.iter().for_each(|node| cluster.wipe(&node.name).unwrap());
     wiped.iter().for_each(|node| cluster.start(&node.name).unwrap());
-    sleep(WATCH);
+    // Each round waits for the survivor for longer than an election takes.
+    wiped.iter().for_each(|node| await_rise(from_ref(node), PROBE_ROUNDS, 3));
     assert!(wiped.iter().all(|node| get(node, "/readyz").1.contains(&survivor.zone)));
 
     cluster.resume(&survivor.name).unwrap();

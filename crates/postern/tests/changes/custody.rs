@@ -117,10 +117,11 @@ fn new_relays_take_their_share_and_the_old_are_drained_and_removed() {
 
 #[test]
 fn a_revoked_relay_that_runs_on_is_shut_out() {
+    const HANDED: &str = "relay_handed_total";
     let scene = Scene::new(2, 24);
     let mut run = scene.start();
     let seized = run.cluster().relay("north", 0).unwrap();
-    scene.under_load(&mut run, "before", RATE, |_| sleep(Duration::from_secs(3)));
+    scene.under_load(&mut run, "before", RATE, |_| await_rise(std::slice::from_ref(&seized), HANDED, 20));
     scene.under_load(&mut run, "revoke", RATE, |cluster| {
         postern(cluster, &format!("relay revoke {} --yes", seized.name));
         let status = await_status(cluster, "repair", |status| {
@@ -129,7 +130,8 @@ fn a_revoked_relay_that_runs_on_is_shut_out() {
         assert_eq!(relay(&status, &seized.name).state, RelayState::Revoked);
         eventually("the end of its lease", || get(&seized, "/readyz/releasing").1.contains("503"));
     });
-    scene.under_load(&mut run, "after", RATE, |_| sleep(Duration::from_secs(3)));
+    scene
+        .under_load(&mut run, "after", RATE, |cluster| await_rise(&cluster.nodes(), HANDED, 5 * RATE as u32));
     let outcome = run.finish().unwrap();
     outcome.assert_passed();
     let history = outcome.history().unwrap();

@@ -60,6 +60,18 @@ pub(crate) fn get(node: &Node, path: &str) -> (bool, String) {
     (outcome.is_ok() && response.split(' ').nth(1) == Some("200"), response)
 }
 
+/// The sum of a metric over the nodes. One that does not answer yet counts as 0.
+fn metric(nodes: &[Node], name: &str) -> f64 {
+    let value = |line: &str| line.strip_prefix("postern_")?.strip_prefix(name)?.trim().parse::<f64>().ok();
+    nodes.iter().filter_map(|node| get(node, "/metrics").1.lines().find_map(value)).sum()
+}
+
+#[track_caller]
+pub(crate) fn await_rise(nodes: &[Node], name: &str, by: u32) {
+    let wanted = metric(nodes, name) + f64::from(by);
+    eventually(&format!("a rise of {name}"), || metric(nodes, name) >= wanted);
+}
+
 #[track_caller]
 pub(crate) fn await_ready(node: &Node) {
     eventually(&format!("{} being ready", node.name), || get(node, "/readyz").0);

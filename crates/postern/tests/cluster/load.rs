@@ -4,16 +4,18 @@
 //! peak load, and print the waits:
 //! `cargo test --release -p postern --test cluster at_peak -- --ignored --nocapture --test-threads 1`
 
-use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
-use postern_cluster::{Cluster, ZONES};
+use postern_admin::Status;
+use postern_cluster::{Cluster, Node, ZONES};
 use postern_fleet::Report;
 use postern_history::Event;
 use postern_seal::PayloadKey;
 use postern_wire::limits::{BODY_BYTES_MAX, EDGE_QUEUE_BYTES_MAX, PAYLOAD_BYTES_MAX};
 use postern_wire::pb::Reason;
+use postern_wire::pb::from_device::Kind as Request;
 use postern_wire::{Entropy, Hash};
 use postern_workload::{Builder, FaultAction::*, HostileMode};
 
@@ -72,16 +74,19 @@ fn print_waits(report: &Report, phases: &[&str]) {
     }
 }
 
-/// Sends one longest body again and again, which costs a relay one copy but counts in full. It keeps trying
-/// past its quota until `stop` closes, and returns how many were stored.
-fn flood(cluster: &Cluster, [flooder, victim]: &[Phone; 2], stop: Receiver<()>) -> u64 {
+/// Sends one longest body again and again, which costs a relay one copy but counts in full. Past its quota
+/// it sends as fast as the relay reads, until `stop` closes. Returns how many were stored.
+fn flood(cluster: &Cluster, [flooder, victim]: &[Phone; 2], began: &Sender<()>, stop: Receiver<()>) -> u64 {
     let mut sender = Raw::connect(flooder, &relays(cluster)[0]);
     let mut chain = sender.chain(cluster.admin().status().unwrap().network, victim);
     let (key, body) = PayloadKey::seal(&vec![0; PAYLOAD_BYTES_MAX], &mut Entropy::from_seed(1));
     (chain.header.body_bytes, chain.header.body_hash) = (body.len() as u32, Hash::of(&[&body]));
+    sender.submit(&mut chain, &key, &body).unwrap();
+    began.send(()).unwrap();
     let refusal = (0..1_000).find_map(|_| sender.submit(&mut chain, &key, &body).err());
     assert_eq!(refusal, Some(Reason::QuotaExceeded));
     while stop.try_recv() == Err(TryRecvError::Empty) {
+        (0..1_000).for_each(|_| sender.send(Request::Ping(Default::default())));
         assert_eq!(sender.submit(&mut chain, &key, &body), Err(Reason::QuotaExceeded));
     }
     chain.header.place.seq - 1
@@ -89,6 +94,7 @@ fn flood(cluster: &Cluster, [flooder, victim]: &[Phone; 2], stop: Receiver<()>) 
 
 fn stall_and_flood(traffic: &Traffic) -> Report {
     const SECONDS: u64 = 8;
+    const WAITING: u32 = 50;
     let names: Vec<_> = (0..200).map(|number| format!("stalled-{number}")).collect();
     let stalled: Vec<_> = names.iter().map(String::as_str).collect();
     let story = Story::new(|work| {
@@ -99,7 +105,7 @@ fn stall_and_flood(traffic: &Traffic) -> Report {
         for (name, zone) in stalled.iter().zip(ZONES.iter().cycle()) {
             work.device(name, "relief", zone).initial_grant("a", name, MONTH);
         }
-        work.untimed_phase("fill").send("a", &stalled, 1_000_000, 50);
+        work.untimed_phase("fill").send("a", &stalled, 1_000_000, WAITING);
         traffic.connect(work);
         talk(work, "quiet");
         work.phase("stall").hostile(&stalled, HostileMode::Stall).online(&stalled);
@@ -111,22 +117,46 @@ fn stall_and_flood(traffic: &Traffic) -> Report {
         let phones = ["flooder", "victim"].map(|name| Phone::join(&cluster, name));
         Phone::grant(&cluster, "flooder", "victim");
         run.play_until("flood").unwrap();
-        await_status(&cluster, "the stalled are connected", |status| {
+        let are_stalled = |status: &Status| {
             let connected: u64 = status.relays.iter().map(|relay| relay.devices_connected).sum();
             connected as usize >= stalled.len() + 2 * traffic.pairs.len()
-        });
+                && status
+                    .relays
+                    .iter()
+                    .all(|relay| relay.bundles as usize >= stalled.len() * WAITING as usize)
+        };
+        await_status(&cluster, "the stalled are connected", are_stalled);
+        let relays = relays(&cluster);
+        let lapses = |relay: &Node| std::fs::read_to_string(&relay.log).unwrap().matches("is stale").count();
+        let health = || (processes(&relays), relays.iter().map(lapses).sum::<usize>());
+        let before = health();
         let stored = thread::scope(|scope| {
-            let (going, stop) = mpsc::channel();
-            let flooder = scope.spawn(|| flood(&cluster, &phones, stop));
+            let ((going, stop), (began, has_begun)) = (mpsc::channel(), mpsc::channel());
+            let (cluster, phones) = (&cluster, &phones);
+            let flooder = scope.spawn(move || flood(cluster, phones, &began, stop));
+            // The flood starts before the others' first bundle, and ends only after their last has arrived.
+            has_begun.recv().unwrap();
             run.play_until("early").unwrap();
             drop(going);
             flooder.join().unwrap()
         });
         assert!(stored.abs_diff(EDGE_QUEUE_BYTES_MAX / BODY_BYTES_MAX as u64) <= 1, "{stored} were stored");
+        run.play_until("end").unwrap();
+        await_status(&cluster, "the stalled have stayed, and taken nothing", are_stalled);
+        assert_eq!(health(), before, "a relay was killed, or lost its lease");
     });
-    // Nothing of the others' waits for the flood to end, or for the stalled to read.
+    // Each of the others' bundles arrives meanwhile, at the first try, and is handed over once.
     for (phase, next) in [("flood", "early"), ("early", "late"), ("late", "end")] {
-        assert_eq!(deliveries(&history.between(phase, next)), SECONDS * traffic.per_second, "{phase}");
+        let (events, figures) = (history.between(phase, next), report.phase(phase).unwrap());
+        let handed =
+            events.count(|event| matches!(event, Event::Handed { device, .. } if device.starts_with("to-")));
+        assert_eq!([deliveries(&events), handed as u64], [SECONDS * traffic.per_second; 2], "{phase}");
+        assert!(
+            figures.refused.is_empty() && figures.setbacks.is_empty(),
+            "{phase}: {:?}, {:?}",
+            figures.refused,
+            figures.setbacks
+        );
     }
     // 10 GB wait for the stalled.
     let [early, late] = ["early", "late"].map(|phase| report.phase(phase).unwrap().relay_rss_bytes_max);
