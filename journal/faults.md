@@ -8,6 +8,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | row | fault | test | fix |
 | --- | --- | --- | --- |
 | A7 | A lapsed grant took headers of any validity and chunks, and let notices out | `a_lapsed_grant_takes_no_header_and_no_chunk_and_leaves_no_gap`, `admission::` | One admission check for every write, and notices need the grant. Sibling: a suspended edge took bundles. See [disk-shares.md](disk-shares.md) |
+| A8 | Confirmed plaintext stayed in freed blocks, and no command took a store key | `confirmed_plaintext_is_nowhere_on_the_disk` (needs root), `a_key_file_encrypts_the_store` | SQLite [zeroes what it frees](a-phones-bad-days.md#erasing); `--store-key-file` |
 
 ## B. One party takes everybody's share
 
@@ -23,7 +24,14 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| C5 | A sender was not told of a failure by the commands, nor after a restart | `a_sender_hears_each_end_once`, `an_outcome_comes_after_each_start_until_it_is_confirmed` | [Outcomes](a-phones-bad-days.md#outcomes) are stored until confirmed |
+| C6 | A wrong clock expired a fresh bundle, or blocked its edge | `what_is_sent_after_booting_with_a_wrong_clock_arrives_with_its_own_validity` (needs root), `an_edge_that_the_first_format_blocked_flows_again`. Both came after the fix; 0.1.0 itself wrote the blocked store | A bundle is [dated](a-phones-bad-days.md#dating-a-bundle) once authority time is known |
+| C7 | An idempotency key swallowed another bundle | `an_idempotency_key_stands_for_one_bundle` | Content, recipients and validity are compared |
+| C8 | `recv` erased what was still in the pipe | `what_a_reader_leaves_in_the_pipe_comes_again` | Each line is confirmed once it is [read](a-phones-bad-days.md#readers) |
+| C9 | A backlog filled a phone's disk for good | `a_backlog_drains_through_a_disk_a_third_its_size`, `a_phone_whose_disk_others_have_filled_empties_its_outbox_and_goes_on` (need root) | A parcel comes in only if it [fits](a-phones-bad-days.md#a-small-disk) |
+| C10 | A phone's store never shrank | `a_delivered_outbox_gives_its_space_back` | Unused pages are cut off within a second |
 | C11 | Authority nodes confirmed changes into a deleted log | `vanishing_data::` | The writer checks its files around each write, and writes them again from memory. See [vanishing data](vanishing-data.md) |
+| C16 | `send` took the text for a name, and a name for the text | `words_that_can_be_read_two_ways_are_not_guessed_at` | Names are the words after `--to`; what is still unclear is refused |
 
 ## D. Overload and failures that cost minutes
 
