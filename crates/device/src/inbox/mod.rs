@@ -9,6 +9,7 @@ mod open;
 mod order;
 mod runs;
 mod seen;
+mod version1;
 
 use postern_wire::{BundleId, GrantId};
 

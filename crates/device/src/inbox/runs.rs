@@ -7,9 +7,9 @@ use bytes::Bytes;
 use postern_wire::limits::{RECEIPT_SKIPS_MAX, RECEIPT_VALIDITY_MAX};
 use postern_wire::{self as wire, GrantId, Header, Place, Receipt, SkipReason};
 
-use crate::Result;
 use crate::book::Book;
 use crate::records::{self, Run, SkipRange};
+use crate::{Result, Skip};
 
 impl Book {
     /// The sequence number up to which a run has been received.
@@ -20,11 +20,6 @@ impl Book {
         } else {
             Ok(self.run(grant, run)?.map_or(0, |run| run.tip.seq))
         }
-    }
-
-    pub(super) fn has_predecessor(&mut self, grant: GrantId, place: Place) -> Result<bool> {
-        let (run, seq) = place.predecessor().unwrap_or_default();
-        Ok(seq <= self.through(grant, run)?)
     }
 
     /// Takes a position whose predecessor is on record.
@@ -46,6 +41,15 @@ impl Book {
             self.make_current(grant, Run { tip: Place { seq, ..place }, ..run })?;
         }
         Ok(known)
+    }
+
+    /// Lets the run of `place` go on without its predecessor, and says nothing of any other run.
+    pub(super) fn move_past_unknown(&mut self, grant: GrantId, place: Place) -> Result<()> {
+        let (mut run, seq) = (self.ancestry(grant, place)?, place.seq - 1);
+        let count = seq - run.tip.seq;
+        run.skip_to(seq, SkipReason::Unknown);
+        self.make_current(grant, Run { tip: Place { seq, ..place }, ..run })?;
+        self.notice(grant, count.max(1), Skip::Restored, None)
     }
 
     /// Goes by a receipt that this device signed before it was restored. Returns how many positions that passes.

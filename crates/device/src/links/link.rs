@@ -216,7 +216,10 @@ impl Link {
                 self.submitter.start_over();
                 self.watcher.start_over(book.now);
             }
-            (Frame::Reminders(reminders), _) => book.take_reminders(&reminders.receipts)?,
+            (Frame::Reminders(reminders), Some(collector)) => {
+                collector.take_reminders(book, &reminders.receipts)?
+            }
+            (Frame::Reminders(reminders), None) => _ = book.take_reminders(&reminders.receipts)?,
             (Frame::Download(download), Some(collector)) => {
                 self.intake.take_download(&download);
                 collector.take_download(book, download)?

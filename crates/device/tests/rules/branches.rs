@@ -1,7 +1,7 @@
 //! Edges on which the sender, the recipient or both are restored from a backup.
 
 use postern_device::{Mode, Sent, State};
-use postern_wire::pb;
+use postern_wire::{Envelope, Header, NetworkId, PublicKey, Receipt, pb};
 
 use crate::stage::*;
 
@@ -304,4 +304,74 @@ fn a_short_branch_goes_on_beside_many_longer_runs() {
     alice.send("2");
     serve(&mut bob, &alice.post(&authority));
     assert_eq!(bob.story(), ["5 restored", "1", "2", "CaughtUp"]);
+}
+
+fn network() -> NetworkId {
+    PublicKey::parse(&Authority::default().invite("anyone").root_key).unwrap().network()
+}
+
+/// Bob has collected `forgotten` and then 9 runs of another branch. He is restored, and reminded of those 9 only.
+fn with_a_dropped_receipt(
+    authority: &Authority,
+    alice: &mut Phone,
+    bob: &mut Phone,
+    is_version_1: bool,
+) -> Vec<Down> {
+    let (empty, backup) = (alice.store.snapshot(), bob.store.snapshot());
+    alice.send("forgotten");
+    alice.send("same run");
+    send_in_new_run(alice, "next run");
+    let mut waiting = alice.post(authority);
+    alice.restore(empty);
+    (0..9).for_each(|_| _ = send_in_new_run(alice, "other"));
+    bob.connect(authority, Mode::Collect);
+    bob.hear(waiting.remove(0));
+    bob.receipts();
+    bob.hear_all(alice.post(authority));
+    let (network, key) = (network(), bob.device.signing_key().clone());
+    let sign_again = |signed: &bytes::Bytes| {
+        let receipt = Receipt::parse(signed).unwrap();
+        Receipt { expires_at: receipt.expires_at.filter(|_| !is_version_1), ..receipt }.sign(network, &key)
+    };
+    let receipts = bob.receipts().receipts.iter().map(sign_again).collect();
+    bob.restore(backup);
+    bob.connect(authority, Mode::Collect);
+    bob.hear(Down::Reminders(pb::Receipts { receipts }));
+    waiting
+}
+
+/// As release 0.1.0 submitted it. It keeps only its header, since its key was wrapped for another.
+fn marked(sender: &Phone, parcel: &Down) -> Down {
+    let Down::Parcel(parcel) = parcel else { panic!("not a parcel") };
+    let header = Header { queued_after: None, ..Header::parse(&parcel.envelope).unwrap() };
+    let old = Envelope::sign(header, &[0; 80], network(), sender.device.signing_key()).shrunk();
+    Down::Parcel(pb::Parcel { envelope: [&old.bytes()[..], &[1]].concat().into(), ..Default::default() })
+}
+
+#[test]
+fn a_mark_still_stands_in_for_a_receipt_that_the_first_release_dropped() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let waiting = with_a_dropped_receipt(&authority, &mut alice, &mut bob, true);
+    serve(&mut bob, &waiting);
+    assert_eq!(bob.story(), ["9 restored", "CaughtUp"], "without the mark it may never have been accepted");
+    let (authority, mut alice, mut bob, _) = pair();
+    let waiting = with_a_dropped_receipt(&authority, &mut alice, &mut bob, true);
+    serve(&mut bob, &[marked(&alice, &waiting[0]), waiting[1].clone()]);
+    assert_eq!(
+        bob.story(),
+        ["9 restored", "1 restored", "1 abandoned", "0 branched", "next run", "CaughtUp"]
+    );
+}
+
+#[test]
+fn a_run_goes_on_without_proof_only_after_version_1_receipts() {
+    for (is_version_1, story) in [
+        (true, &["9 restored", "1 restored", "next run", "CaughtUp"][..]),
+        (false, &["9 restored", "CaughtUp"]),
+    ] {
+        let (authority, mut alice, mut bob, _) = pair();
+        let waiting = with_a_dropped_receipt(&authority, &mut alice, &mut bob, is_version_1);
+        serve(&mut bob, &waiting[1..]);
+        assert_eq!(bob.story(), story);
+    }
 }
