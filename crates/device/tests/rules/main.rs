@@ -1,10 +1,16 @@
 //! The device's rules, with the test playing the relays by hand.
 
+#[allow(dead_code)]
+#[path = "../../../relay/tests/logic/authority.rs"]
+mod authority;
 mod bad_days;
 mod branches;
 mod failover;
 mod histories;
 mod receiving;
+#[allow(dead_code)]
+#[path = "../../../relay/tests/logic/rig.rs"]
+mod rig;
 mod sample;
 mod sending;
 mod stage;
