@@ -1,5 +1,7 @@
 //! Revocations, suspensions, reports, quarantine and operators.
 
+mod restrictions;
+
 use serde_json::{Value, json};
 
 use crate::support::{Desk, column, text};
