@@ -31,6 +31,11 @@ while base.deliveries(order.id)[0].state != State.DELIVERED:
     assert base.next_events(patience), "no receipt came"
 print("delivered")
 
+# How a bundle ended is told again after each start, until that is confirmed.
+assert [outcome.state for outcome in base.outcomes()] == [State.DELIVERED]
+base.confirm_outcome(order.id, "scout", State.DELIVERED)
+assert base.outcomes() == []
+
 try:
     base.send(["scout"], b"", timedelta(days=31))
     sys.exit("a validity over the limit was taken")

@@ -149,12 +149,18 @@ impl Book {
         self.sweep_outcomes()?;
 
         let wait = self.config.remember_sent.max(RECEIPT_WAIT_MIN);
-        let overdue = self.edges().filter(|edge| {
-            edge.sending.settled < edge.sending.accepted && edge.sending.horizon + wait <= passed
-        });
-        for (grant, accepted) in overdue.map(|edge| (edge.grant, edge.sending.accepted)).collect::<Vec<_>>() {
-            let entries =
-                self.records.between(&entry_key(grant, 0), &entry_key(grant, accepted), usize::MAX)?;
+        let owed = self.edges().filter(|edge| edge.sending.settled < edge.sending.accepted);
+        for (grant, first, last) in
+            Vec::from_iter(owed.map(|edge| (edge.grant, edge.sending.settled + 1, edge.sending.accepted)))
+        {
+            let mut entries = Vec::new();
+            for seq in first..=last {
+                let entry = self.records.get(&entry_key(grant, seq))?;
+                if self.original(entry.copy.bundle)?.expires_at + wait > passed {
+                    break;
+                }
+                entries.push(entry);
+            }
             self.settle_entries(grant, &entries, |_, before| {
                 if before == State::Accepted { State::Unknown } else { before }
             })?;

@@ -192,3 +192,16 @@ fn what_does_not_fit_holds_up_only_its_own_edge() {
     bob.verdict(CAUGHT_UP);
     assert_eq!(bob.story(), [&long, "behind it", "CaughtUp"]);
 }
+
+#[test]
+fn a_bundle_ends_without_a_receipt_however_busy_its_edge() {
+    let (authority, mut alice, _, _) = pair();
+    let old = alice.send("1");
+    alice.post(&authority);
+    alice.now = alice.now + 31 * DAY;
+    let new = alice.send("2");
+    alice.post(&authority);
+    alice.wait(HOUR / 2);
+    alice.post(&authority);
+    assert_eq!((alice.state(old), alice.state(new)), (State::Unknown, State::Accepted));
+}

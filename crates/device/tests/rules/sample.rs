@@ -1,9 +1,10 @@
 //! A store of each released format must go on opening.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use postern_device::{Config, Device, Mode, SqliteStore, State, Store, Wait};
-use postern_wire::{BootTime, Entropy};
+use postern_device::{Clocks, Config, Device, Mode, SqliteStore, State, Store, Wait};
+use postern_wire::{BootTime, Entropy, Time};
 
 use crate::stage::*;
 
@@ -55,4 +56,30 @@ fn the_first_format_opens() {
         outbox,
         [(State::Accepted, Wait::RecipientToCollect), (queued, Wait::Connection), (queued, Wait::Grant)]
     );
+}
+
+/// Release 0.1.0 wrote it. It has sent to `b`, then to a mistyped name, then to `b` after a reboot with its
+/// clock 400 days ahead, and once more with the right time. Each was valid for a day.
+#[test]
+fn an_edge_that_the_first_format_blocked_flows_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let copy = folder.path().join("device.db");
+    std::fs::copy(sample().with_file_name("device-1-blocked.db"), &copy).unwrap();
+    let boot = "f0b8cbc63a5441c19dd6969ba0670bca".parse().ok();
+    let clocks = Clocks { now: BootTime(Duration::from_secs(2536)), wall: Time(1_799_180_734_000), boot };
+    let store = Box::new(SqliteStore::open(&copy, None).unwrap());
+    let mut phone = Phone::join(&mut Authority::default(), "stand-in");
+    phone.device = Device::open(store, Config::default(), Entropy::from_seed(1), clocks).unwrap();
+    phone.now = clocks.now;
+    assert_eq!(phone.story(), ["no_grant"]);
+
+    phone.set_mode(Mode::SendOnly);
+    let submits = phone.submits();
+    let [first, second] = [0, 1].map(|index| *envelope(&submits[index]).header());
+    assert_eq!(
+        (first.place.seq, second.place.seq, second.horizon),
+        (2, 3, first.expires_at.max(first.horizon))
+    );
+    assert!((clocks.wall + 23 * HOUR..clocks.wall + 24 * HOUR).contains(&first.expires_at));
+    assert!(submits.iter().all(|submit| !submit.body.is_empty()));
 }

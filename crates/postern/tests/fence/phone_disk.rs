@@ -1,4 +1,4 @@
-//! A phone whose folder is on a small ext4 disk.
+//! A phone whose folder is on a small ext4 disk, or that reboots.
 
 use std::fs;
 use std::path::PathBuf;
@@ -137,4 +137,32 @@ fn a_phone_whose_disk_others_have_filled_empties_its_outbox_and_goes_on() {
     assert_eq!(phone.drain(), 3);
     assert!(phone.run(&["send", "--to", PEER, "still here"]).status.success());
     assert_eq!(phone.scene.collect(PEER).len(), 4);
+}
+
+#[test]
+#[ignore = "needs root, to give a process another boot id"]
+fn what_is_sent_after_booting_with_a_wrong_clock_arrives_with_its_own_validity() {
+    const DAY_MS: i64 = 86_400_000;
+    let (scene, folder) = (Scene::empty(0, |_| {}), tempfile::tempdir().unwrap());
+    let (clock, boot_id) =
+        (postern_skew::WallClock::create(folder.path(), "a").unwrap(), folder.path().join("id"));
+    let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    // Right, far ahead, three days further, and in 1970.
+    for (boot, shift_ms) in [0, 400 * DAY_MS, 403 * DAY_MS, DAY_MS - now_ms()].into_iter().enumerate() {
+        fs::write(&boot_id, format!("{boot:032}")).unwrap();
+        clock.set_shift_ms(shift_ms).unwrap();
+        let script = r#"mount --bind "$1" /proc/sys/kernel/random/boot_id && "$2" --home "$3" send --to c --valid-for 1h order"#;
+        let mut send = Command::new("unshare");
+        send.args(["--mount", "sh", "-c", script, "sh"]).arg(&boot_id).arg(env!("CARGO_BIN_EXE_postern"));
+        assert!(send.arg(scene.home("a")).envs(clock.environment()).status().unwrap().success());
+
+        let recipient = scene.open("c");
+        recipient.sync(SyncLimits { timeout: HOUR, bytes: None, collect: true }).unwrap();
+        let Ok(Some(Event::Bundle(bundle))) = recipient.next_event(Duration::ZERO) else {
+            panic!("boot {boot}")
+        };
+        recipient.confirm(bundle.number).unwrap();
+        let left_ms = bundle.expires_at.0 as i64 - now_ms();
+        assert!((3_500_000..3_602_000).contains(&left_ms), "{left_ms} ms are left after boot {boot}");
+    }
 }

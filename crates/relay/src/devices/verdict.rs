@@ -318,13 +318,14 @@ impl Relay {
             let flow = stream.flows.get(&grant);
             let queue = edge.and_then(|edge| edge.queue.as_deref());
             let mut hold = |count: u64, reason: Reason| {
-                held.push(pb::Held { grant: grant.to_bytes(), count, reason: reason.into() })
+                held.extend((count > 0).then(|| pb::Held {
+                    grant: grant.to_bytes(),
+                    count,
+                    reason: reason.into(),
+                }))
             };
             match queue.filter(|queue| flow.is_some_and(|flow| flow.owes(queue))) {
-                None => flow
-                    .filter(|flow| flow.quarantined > 0)
-                    .into_iter()
-                    .for_each(|flow| hold(flow.quarantined, Reason::Quarantined)),
+                None => flow.into_iter().for_each(|flow| hold(flow.quarantined, Reason::Quarantined)),
                 Some(queue) => match flow.and_then(|flow| flow.blocked) {
                     None => return Ok(false),
                     Some(Reason::GrantLapsed) if !self.has_current_directory(partition) => {
@@ -333,7 +334,14 @@ impl Relay {
                     Some(reason) if reason.concerns_relay() || reason == Reason::UpdateNeeded => {
                         return Err(reason);
                     }
-                    Some(reason) => hold(queue.bundles, reason),
+                    Some(reason) => {
+                        // One expired header can stand for many, and none of them is a bundle that may still come.
+                        let passed = self.gate.time(self.now).unwrap_or_default().early;
+                        let valid = queue
+                            .iter()
+                            .filter(|(_, entry)| !entry.is_shrunk() && entry.expires_by() > passed);
+                        hold(valid.count() as u64, reason)
+                    }
                 },
             }
             owed.pop();

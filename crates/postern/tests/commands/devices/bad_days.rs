@@ -118,3 +118,34 @@ fn a_key_file_encrypts_the_store() {
     desk.run("--home b --store-key-file other recv").exits(1).says("key is missing or wrong");
     desk.run("--home b --store-key-file short recv").exits(2).says("32 bytes");
 }
+
+#[test]
+fn a_count_of_held_bundles_leaves_out_the_expired() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    for valid_for in ["1s", "1s", "1s", "1h", "1s", "1h"] {
+        desk.run(&format!("--home a send --to b --valid-for {valid_for} order"));
+    }
+    desk.json("suspend --edge a:b --yes");
+    eventually("two are held", || desk.list("--home b recv")[0]["count"] == 2);
+}
+
+#[test]
+fn a_store_of_the_first_format_survives_kills_while_it_is_upgraded() {
+    let desk = Desk::bare();
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../device/tests/samples/device-1-blocked.db");
+    // Each kill comes a little later, until one comes too late.
+    for step in 0.. {
+        let home = format!("phone-{step}");
+        std::fs::create_dir(desk.path(&home)).unwrap();
+        std::fs::copy(sample, desk.path(&home).join("device.db")).unwrap();
+        let list = format!("--home {home} outbox");
+        let mut upgrade = Running::start(desk.command(&list));
+        std::thread::sleep(Duration::from_micros(300).mul_f64(1.1f64.powi(step)));
+        let was_done = upgrade.child.try_wait().unwrap().is_some();
+        drop(upgrade);
+        assert_eq!(column(&desk.list(&list), "state"), ["accepted", "no_grant", "queued", "queued"]);
+        if was_done {
+            break;
+        }
+    }
+}
