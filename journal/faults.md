@@ -24,6 +24,9 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| C1 | A restored recipient lost a bundle when nine branches waited at once | `nine_waiting_branches_each_keep_their_proof`, `a_restored_recipient_gets_the_rest_of_each_of_many_branches` | [No receipt is evicted](keeping-receipts.md) |
+| C2 | A restored sender's bundle overtook an earlier one | `what_copies_of_a_sender_send_arrives_in_the_order_of_sending`, `branches_are_streamed_by_the_time_of_sending` | Branches are [streamed by time](keeping-receipts.md#the-order-of-branches) |
+| C15 | Collected copies counted as queued after two relays returned | `collected_copies_do_not_count_as_queued_after_relays_return`, `collected_copies_from_an_old_disk_do_not_count_even_once_their_receipts_have_gone` | Every run [has its receipt](keeping-receipts.md#collected-copies) |
 | C5 | A sender was not told of a failure by the commands, nor after a restart | `a_sender_hears_each_end_once`, `an_outcome_comes_after_each_start_until_it_is_confirmed` | [Outcomes](a-phones-bad-days.md#outcomes) are stored until confirmed |
 | C6 | A wrong clock expired a fresh bundle, or blocked its edge | `what_is_sent_after_booting_with_a_wrong_clock_arrives_with_its_own_validity` (needs root), `an_edge_that_the_first_format_blocked_flows_again`. Both came after the fix; 0.1.0 itself wrote the blocked store | A bundle is [dated](a-phones-bad-days.md#dating-a-bundle) once authority time is known |
 | C7 | An idempotency key swallowed another bundle | `an_idempotency_key_stands_for_one_bundle` | Content, recipients and validity are compared |

@@ -4,6 +4,7 @@ A position names its own run and that run's parent, and nothing older. That keep
 115, however many processes have sent on an edge. It also means that once two runs in a row are out of sight, because they
 expired behind one header or because a restored recipient forgot them, nobody can tell by looking whether the edge branched
 there. The first version guessed that it had not. [The protocol](../docs/protocol.md#receiving) has the present rules.
+The marks, held-back runs and limit of 8 receipts below are those of 0.1.0: [keeping receipts](keeping-receipts.md) replaced them.
 
 ## What the guess broke
 

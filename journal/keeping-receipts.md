@@ -1,0 +1,69 @@
+# Keeping receipts
+
+Relays of 0.1.0 kept 8 receipts of an edge. A restored recipient therefore had to infer whether a missing predecessor had been
+collected or was still to come. [Three rounds](runs-and-branches.md) narrowed that inference, and two ways to lose a bundle were left.
+Both had one cause, the eviction, so we removed that.
+
+If a bundle is accepted, its predecessor was stored in two zones. Each of those now holds it, or its run's receipt, until it and all before
+it have expired, and every *caught up* asks one of them. Marks, "adrift" copies, pinned receipts and a round trip for each run all went.
+
+## What a receipt frees
+
+| option | verdict |
+| --- | --- |
+| All the ancestors that a relay can trace | What 0.1.0 did. It frees a bundle and leaves nothing that names it |
+| Its own run and the parent | Built first, and sound. But "is this acknowledged?" then needs a second index, by parent, and a summary has to name parents |
+| Its own run | **Chosen.** One lookup. The recipient signs for every run that it touches anyway |
+
+## What receipts cost
+
+A phone that restarts after every three bundles leaves a receipt for every three, for as long as they are valid. So the index holds a position,
+a serial, a time and a place on disk, and only an edge's highest receipt has its bytes in memory.
+
+A summary that lists them all would grow with a month of restarts, on every reconnect.
+
+| option | verdict |
+| --- | --- |
+| Only receipts above a serial | A restored recipient uses serials twice, and a custodian can miss one in the middle |
+| One digest, and the whole list if it differs | The newest receipt is often still on its way to a peer, so it would often differ |
+| The last 8 and a digest of the others, then 32 times as many in each further round | **Chosen**, and the only one built. `a_reconnect_costs_the_custodians_no_more_for_old_receipts` finds the same bytes, within 16, for 20 and 1,000 runs |
+
+Digests differ while one custodian has dropped a receipt and another has not. So receipts go on the hour, and that lasts seconds.
+
+The quota holds one run a second for 30 days. A device can make receipts up, so beyond 1,024 on an edge a new one must free a bundle.
+
+Receipts that are read from disk come late, which turned up two races on paper. A bundle can be acknowledged between the plan of a merge and its
+read: its receipt then goes in its place. And a reminder can come after the parcel that needed it: reminders now hold up parcels and
+verdicts, and a device that has had one doubts its gaps. That replaced the relay's memory of which edge had had a gap.
+
+## The order of branches
+
+A relay streamed by position, so of two branches the run with the lower random id went first. Now an edge whose runs do not form one line
+is sorted by time, bundle by bundle, and never ahead of a predecessor. Other edges pay nothing but 4 bytes a bundle.
+
+| which time | verdict |
+| --- | --- |
+| The signed lower bound | A phone that was restored and has been offline may know only the time of its backup, and would go first |
+| The arrival at a relay | Right whenever the original is gone. Wrong if both copies live and the earlier one was offline |
+| The bound if its sender says that it is close, else the arrival | **Chosen.** The flag is the bound's lowest bit |
+
+SIMULATOR
+
+## Collected copies
+
+Freed records come back when a relay starts, and from a peer's old disk. With 30 runs and 8 receipts, nothing named them any more. Now each
+has its receipt while it is valid. After that an expired header can still come back. It cannot be told from the notice of a short branch that
+was never collected, so it stays until the recipient's next visit, but it does not count as queued.
+
+## What 0.1.0 left behind
+
+Its stores may lack receipts already, and its phones do not sign for every run. So a version 1 receipt still frees what can be traced, and
+one rule of inference is left (`inbox/version1.rs`), which only 8 version 1 reminders can set off.
+
+Its library cannot read a version 2 envelope, and shows no text from a relay once it has joined. Sealing version 1 for such a recipient
+would keep the old cryptography in every sender. We let its mail wait instead. The phone says *delayed*, and only the operator is told why.
+
+## Wrong guesses
+
+- **That the signed bound would be enough to order branches.** The most ordinary restore, to a new phone, has the loosest bound.
+- **That a relay's time of arrival was fit for ordering.** It was the late bound, which is seconds ahead after an outage of the authority.
