@@ -156,6 +156,7 @@ impl Book {
             edges: edges.into_iter().map(|edge| (edge.grant, Box::new(edge))).collect(),
             ..Cache::default()
         };
+        self.keys.retire_before(self.cache.bulletin.oldest_signer);
         self.index_names();
         self.unplaced.reload(self.records.all(&records::waiting())?);
         self.stale = false;

@@ -14,6 +14,7 @@ const LEASE_LAG_MAX: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy)]
 pub(crate) struct Standing {
     pub checkpoint: u64,
+    pub signer: u32,
     pub stale: bool,
 }
 
@@ -33,17 +34,13 @@ impl Book {
             }
         }
         if let Some(signed) = &welcome.bulletin
-            && let Ok(bulletin) = self.keys.open::<pb::Bulletin>(signed)
-            && bulletin.number > self.cache.bulletin.number
-            && signed.signer >= self.cache.bulletin.oldest_signer
+            && let Ok(Some(bulletin)) = self.keys.take_bulletin(signed, &self.cache.bulletin)
         {
             self.known_mut().bulletin = bulletin.encode_to_vec().into();
             self.cache.bulletin = pb::Bulletin::decode(self.cache.known.bulletin.clone()).ok()?;
         }
         let lease = welcome.lease.as_ref()?;
-        if self.is_revoked_relay(relay)
-            || lease.checkpoint.as_ref()?.signer < self.cache.bulletin.oldest_signer
-        {
+        if self.is_revoked_relay(relay) {
             return None;
         }
         let checkpoint = merkle::open_lease(lease, relay, &self.keys).ok()?;
@@ -62,7 +59,7 @@ impl Book {
             self.known_mut().anchor = Some(anchor);
         }
         self.unplaced.saw_checkpoint(signed_at.early, checkpoint.directory);
-        Some(Standing { checkpoint: checkpoint.number, stale })
+        Some(Standing { checkpoint: checkpoint.number, signer: lease.checkpoint.as_ref()?.signer, stale })
     }
 
     pub(crate) fn is_revoked_relay(&self, key: PublicKey) -> bool {

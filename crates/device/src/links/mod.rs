@@ -221,7 +221,9 @@ impl Links {
         let Some(link) = &self.serving else { return (true, None) };
         let dead_at =
             link.line.silent_since().map(|since| since + SILENCE_MIN.max(2 * link.patience(at_least)));
-        if dead_at.is_some_and(|at| at <= now) || link.peer.is_some_and(|key| book.is_revoked_relay(key)) {
+        let is_distrusted = link.peer.is_some_and(|key| book.is_revoked_relay(key))
+            || link.standing.is_some_and(|standing| book.keys.is_retired(standing.signer));
+        if dead_at.is_some_and(|at| at <= now) || is_distrusted {
             self.silences += 1;
             self.end(book, link.id, Fault::Failed);
             return (true, None);

@@ -164,6 +164,33 @@ fn a_relay_without_its_own_lease_or_on_the_bulletin_is_refused() {
 }
 
 #[test]
+fn nothing_new_is_taken_under_a_retired_key_and_old_grants_stay() {
+    use postern_wire::Signable;
+    let (mut authority, mut alice, _, _) = pair();
+    let (root, next) = (key("root"), key("next signer"));
+    let network = root.public().network();
+    let mut welcome = authority.welcome("north", EPOCH);
+    welcome.signers.push(pb::SignerCard { epoch: 2, key: next.public().to_bytes() }.sign(network, 0, &root));
+    welcome.bulletin =
+        Some(pb::Bulletin { number: 1, oldest_signer: 2, ..Default::default() }.sign(network, 2, &next));
+    let checkpoint = welcome.lease.as_mut().and_then(|lease| lease.checkpoint.as_mut()).unwrap();
+    *checkpoint = pb::Checkpoint::sign_payload(checkpoint.payload.clone(), network, 2, &next);
+    let forged =
+        authority.change_card(alice.device.id(), |card| card.standing = pb::Standing::Revoked.into());
+    let directory = pb::Directory { cards: vec![forged.clone()], ..Default::default() };
+
+    alice.set_mode(Mode::Collect);
+    alice.answer(Down::Welcome(welcome));
+    alice.hear(Down::Directory(directory));
+    alice.restart();
+    alice.set_mode(Mode::Collect);
+    alice.answer(Down::Dismissal(pb::Dismissal { card: Some(forged), ..Default::default() }));
+    assert!(!alice.events().contains(&Event::Revoked));
+    let sent = alice.send("on the grant from before");
+    assert_eq!(alice.state(sent), postern_device::State::Queued);
+}
+
+#[test]
 fn a_verdict_under_an_old_lease_does_not_count() {
     let (authority, _, mut bob, _) = pair();
     bob.wait(HOUR);

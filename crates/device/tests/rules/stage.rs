@@ -22,7 +22,7 @@ pub(crate) fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-fn key(label: &str) -> SigningKey {
+pub(crate) fn key(label: &str) -> SigningKey {
     SigningKey::from_seed(Hash::of(&[label.as_bytes()]).0)
 }
 
