@@ -7,6 +7,8 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| A1 | A replaced node gave leases under a retired key | `relays_stop_dialling_a_replaced_node`, the relay's `retirement::` | Relays dial only the placement's nodes; `KeyRing::open` refuses a [retired key](retired-keys.md); peers tell each other |
+| A2 | A stranger with a retired key became a relay and resumed a phone, unaudited | `a_retired_key_makes_no_relay_and_what_it_signed_outlives_the_authority`, the authority's `trust::` | The same check in the hearing; live papers are signed again or pinned; adoptions are audited |
 | A7 | A lapsed grant took headers of any validity and chunks, and let notices out | `a_lapsed_grant_takes_no_header_and_no_chunk_and_leaves_no_gap`, `admission::` | One admission check for every write, and notices need the grant. Sibling: a suspended edge took bundles. See [disk-shares.md](disk-shares.md) |
 | A8 | Confirmed plaintext stayed in freed blocks, and no command took a store key | `confirmed_plaintext_is_nowhere_on_the_disk` (needs root), `a_key_file_encrypts_the_store` | SQLite [zeroes what it frees](a-phones-bad-days.md#erasing); `--store-key-file` |
 
@@ -15,10 +17,12 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | row | fault | test | fix |
 | --- | --- | --- | --- |
 | B1 | Strangers kept their links, and the leader their greetings, for ever | `strangers_that_greet_and_fall_silent_are_few_and_soon_gone`; `net`'s `links` tests | Only `Network::trust` lifts the deadline, and all strangers share one budget. See [strangers](strangers.md) |
+| B2 | A revoked operator's pipelined requests filled the leader's memory and log | `a_revoked_operators_requests_get_one_refusal`, `callers::` | One check for each frame and poll; a bounded queue for each valid operator |
 | B3 | One phone's videos filled the disks; nothing named it, or freed the space | `one_phones_videos_stop_no_order_and_their_quarantine_can_be_discarded`, `a_senders_share_follows_the_smallest_real_disk` | A share for each sender on each custodian, a reserve, the largest in `status`, and `quarantine discard`. See [disk-shares.md](disk-shares.md) |
 | B4 | An endless header grew a node, and an unfinished POST blocked scrapes | `an_endless_header_or_an_unfinished_post_holds_up_no_scrape` | One bounded server, `crates/http`, for metrics and the console |
 | B5 | A silent IPv6 address hid a working IPv4 one, with nothing in the log | `a_name_with_a_silent_ipv6_address_is_reached` (root), `a_relay_says_when_its_dials_keep_failing` | Addresses race as in RFC 8305; named nodes listen on `[::]`; failing dials are logged |
 | B6 | The unit hid the boot id, silently; one user for both units; an invite on a `sudo` line | `hosts::` | No `ProcSubset` for the authority, and an error without a boot id; a user for each unit; `--invite -` |
+| B6 | Sealing keys were not checked at enrolment | `a_sealing_key_of_small_order_is_refused_and_leaves_the_invite_open` | A trial key agreement |
 
 ## C. Losses and wrong answers
 
