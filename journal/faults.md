@@ -9,6 +9,9 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | --- | --- | --- | --- |
 | A1 | A replaced node gave leases under a retired key | `relays_stop_dialling_a_replaced_node`, the relay's `retirement::` | Relays dial only the placement's nodes; `KeyRing::open` refuses a [retired key](retired-keys.md); peers tell each other |
 | A2 | A stranger with a retired key became a relay and resumed a phone, unaudited | `a_retired_key_makes_no_relay_and_what_it_signed_outlives_the_authority`, the authority's `trust::` | The same check in the hearing; live papers are signed again or pinned; adoptions are audited |
+| A3 | A release freed every phone that had ever had the name | `a_release_frees_one_phone_of_a_name_and_not_an_earlier_thief`; the model | It frees one phone, chosen by its time. See [restrictions](restrictions.md) |
+| A5 | A replacement and an import reopened a suspended edge | `a_suspended_edge_outlives_a_new_phone_and_an_import`, `an_edge_is_closed_to_what_an_earlier_phone_sent_too`, `a_new_phone_does_not_bring_back_an_edge_that_a_sync_left_out`; the model | An edge runs between names, and gets no new grant while suspended |
+| A6 | An issuer could undo a revocation | `only_an_admin_grants_a_revoked_edge_again`; the model | A regrant takes an admin |
 | A7 | A lapsed grant took headers of any validity and chunks, and let notices out | `a_lapsed_grant_takes_no_header_and_no_chunk_and_leaves_no_gap`, `admission::` | One admission check for every write, and notices need the grant. Sibling: a suspended edge took bundles. See [disk-shares.md](disk-shares.md) |
 | A8 | Confirmed plaintext stayed in freed blocks, and no command took a store key | `confirmed_plaintext_is_nowhere_on_the_disk` (needs root), `a_key_file_encrypts_the_store` | SQLite [zeroes what it frees](a-phones-bad-days.md#erasing); `--store-key-file` |
 
@@ -30,6 +33,9 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | --- | --- | --- | --- |
 | C1 | A restored recipient lost a bundle when nine branches waited at once | `nine_waiting_branches_each_keep_their_proof`, `a_restored_recipient_gets_the_rest_of_each_of_many_branches` | [No receipt is evicted](keeping-receipts.md) |
 | C2 | A restored sender's bundle overtook an earlier one | `what_copies_of_a_sender_send_arrives_in_the_order_of_sending`, `branches_are_streamed_by_the_time_of_sending` | Branches are [streamed by time](keeping-receipts.md#the-order-of-branches) |
+| C12 | A revoked phone was "resumed" | `what_is_revoked_is_neither_resumed_nor_suspended`; the model | It is refused, or left out of a larger selection and counted |
+| C13 | More was revoked than the preview showed | `a_selection_that_grows_after_its_preview_is_shown_again`, `a_sync_withdraws_no_edge_that_its_preview_did_not_show` | A confirmation carries its preview's fingerprint, in the console too |
+| C14 | An unknown zone was taken, and never corrected | `an_import_refuses_an_unknown_zone_and_corrects_a_wrong_one` | Zones are checked, and an import corrects them |
 | C15 | Collected copies counted as queued after two relays returned | `collected_copies_do_not_count_as_queued_after_relays_return`, `collected_copies_from_an_old_disk_do_not_count_even_once_their_receipts_have_gone` | Every run [has its receipt](keeping-receipts.md#collected-copies) |
 | C5 | A sender was not told of a failure by the commands, nor after a restart | `a_sender_hears_each_end_once`, `an_outcome_comes_after_each_start_until_it_is_confirmed` | [Outcomes](a-phones-bad-days.md#outcomes) are stored until confirmed |
 | C6 | A wrong clock expired a fresh bundle, or blocked its edge | `what_is_sent_after_booting_with_a_wrong_clock_arrives_with_its_own_validity` (needs root), `an_edge_that_the_first_format_blocked_flows_again`. Both came after the fix; 0.1.0 itself wrote the blocked store | A bundle is [dated](a-phones-bad-days.md#dating-a-bundle) once authority time is known |
