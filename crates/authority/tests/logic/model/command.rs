@@ -32,6 +32,7 @@ pub(super) enum Command {
         name: Name,
         before: Step,
     },
+    Discard(Name),
     SetRole(Name, Role),
     RotateKey {
         retire_older: bool,
@@ -50,7 +51,7 @@ impl Command {
             Self::AddDevices(_) | Self::Grant { edges: Edges::Import(_) | Edges::Mission(_), .. } => {
                 Role::Issuer
             }
-            Self::Restrict(..) | Self::Release { .. } => Role::Revoker,
+            Self::Restrict(..) | Self::Release { .. } | Self::Discard(_) => Role::Revoker,
             _ => Role::Admin,
         }
     }
@@ -82,7 +83,7 @@ pub(super) enum Mishap {
 type Draw = fn(&mut Dice, Step) -> Command;
 
 /// Each kind of command, and how often it comes on average.
-const KINDS: [(usize, Draw); 14] = [
+const KINDS: [(usize, Draw); 15] = [
     (3, |dice, _| Command::AddDevices(dice.some(3, Dice::device_row))),
     (12, |dice, _| Command::Replace(dice.name())),
     (5, |dice, _| Command::ReplaceRevoked(dice.some(3, Dice::name))),
@@ -91,6 +92,7 @@ const KINDS: [(usize, Draw); 14] = [
     (10, |dice, step| dice.restrict(Action::Suspend, step)),
     (10, |dice, step| dice.restrict(Action::Resume, step)),
     (10, |dice, step| Command::Release { name: dice.name(), before: dice.moment(step) }),
+    (2, |dice, _| Command::Discard(dice.name())),
     (2, |dice, _| Command::SetRole(dice.pick(&OPERATORS[1..]).0, dice.pick(&ROLES))),
     (2, |dice, _| Command::RotateKey { retire_older: dice.one_in(2) }),
     (1, |_, _| Command::ReplaceNode),

@@ -31,8 +31,8 @@ fn play(seed: u64, story: &mut String) {
         match (network.obey(operator, &command), expected) {
             (Ok(()), Ok(())) => {}
             (Err(error), Err(_)) if error.kind != ErrorKind::Unavailable => {}
-            // A release with nothing to free is refused. The gates show whether there was nothing.
-            (Err(error), Ok(())) if matches!(command, Command::Release { .. }) => {
+            // With nothing to free or drop these are refused. The gates show whether there was nothing.
+            (Err(error), Ok(())) if matches!(command, Command::Release { .. } | Command::Discard(_)) => {
                 assert_eq!(error.kind, ErrorKind::Refused)
             }
             (answer, _) => panic!("the authority answered {answer:?}"),

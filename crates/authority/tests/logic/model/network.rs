@@ -108,6 +108,12 @@ impl Network {
                     ..Default::default()
                 })
             }
+            Command::Discard(name) => Request::DiscardQuarantine(DiscardQuarantine {
+                request,
+                devices: vec![name.into()],
+                released_too: true,
+                ..Default::default()
+            }),
             Command::SetRole(name, role) => Request::AddOperator(AddOperator {
                 name: name.into(),
                 key: self.keys[name],

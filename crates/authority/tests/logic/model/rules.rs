@@ -142,6 +142,7 @@ impl Model {
             Command::Grant { edges, until_day, regrant } => self.grant(edges, *until_day, *regrant, issue)?,
             Command::Restrict(action, selectors) => self.restrict(*action, selectors, issue.step)?,
             Command::Release { name, before } => self.release(name, *before)?,
+            Command::Discard(name) => self.discard(name)?,
             Command::SetRole(operator, role) => _ = self.roles.insert(operator, *role),
             Command::RotateKey { .. } | Command::ReplaceNode | Command::BackUp | Command::Mishap(_) => {}
         }
@@ -238,6 +239,15 @@ impl Model {
         require(self.standing(phone).is_revoked())?;
         for bundle in &mut self.bundles {
             bundle.is_released |= bundle.from == phone && bundle.sent < before;
+        }
+        Ok(())
+    }
+
+    fn discard(&mut self, name: Name) -> Result<(), Refusal> {
+        let present = self.phone_of(name)?;
+        let is_present_revoked = self.standing(present).is_revoked();
+        for bundle in self.bundles.iter_mut().filter(|bundle| bundle.from.0 == name) {
+            bundle.is_purged |= bundle.from != present || is_present_revoked;
         }
         Ok(())
     }
