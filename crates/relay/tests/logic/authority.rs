@@ -9,6 +9,7 @@ pub(crate) const RECIPIENTS: [u8; 2] = [11, 12];
 pub(crate) const RELAYS: u8 = 3;
 const ROOT: u8 = 20;
 const SIGNER: u8 = 21;
+const NEXT_SIGNER: u8 = 22;
 
 pub(crate) fn key(of: u8) -> SigningKey {
     SigningKey::from_seed([of; 32])
@@ -49,6 +50,29 @@ pub(crate) fn directory() -> pb::Directory {
 #[derive(Default)]
 pub(crate) struct Authority {
     revocations: Vec<pb::Signed>,
+    /// Signs with its second key, and has retired the first.
+    pub has_retired: bool,
+}
+
+/// The same paper under the second key.
+pub(crate) fn signed_again<T: Signable>(signed: &pb::Signed) -> pb::Signed {
+    T::sign_payload(signed.payload.clone(), root().public().network(), 2, &key(NEXT_SIGNER))
+}
+
+fn under_the_second_key(reply: Reply) -> Vec<Reply> {
+    let next = pb::SignerCard { epoch: 2, key: key(NEXT_SIGNER).public().to_bytes() };
+    let retiring = sign(pb::Bulletin { number: 2, oldest_signer: 2, ..Default::default() });
+    match reply {
+        Reply::Signer(_) => vec![reply, Reply::Signer(next.sign(root().public().network(), 0, &root()))],
+        Reply::Placement(signed) => vec![Reply::Placement(signed_again::<pb::Placement>(&signed))],
+        Reply::Bulletin(_) => vec![Reply::Bulletin(signed_again::<pb::Bulletin>(&retiring))],
+        Reply::Revocation(signed) => vec![Reply::Revocation(signed_again::<pb::Revocation>(&signed))],
+        Reply::Lease(lease) => {
+            let checkpoint = lease.checkpoint.as_ref().map(signed_again::<pb::Checkpoint>);
+            vec![Reply::Lease(pb::Lease { checkpoint, ..lease })]
+        }
+        other => vec![other],
+    }
 }
 
 impl Authority {
@@ -112,6 +136,7 @@ impl Authority {
             Reply::Bulletin(sign(pb::Bulletin { number: 1, ..Default::default() })),
         ];
         let revocations = self.revocations.iter().cloned().map(Reply::Revocation);
-        papers.into_iter().chain(revocations).chain([Reply::Lease(lease)]).collect()
+        let replies = papers.into_iter().chain(revocations).chain([Reply::Lease(lease)]);
+        if self.has_retired { replies.flat_map(under_the_second_key).collect() } else { replies.collect() }
     }
 }

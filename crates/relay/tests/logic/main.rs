@@ -6,6 +6,7 @@ mod floods;
 mod merges;
 mod receipts;
 mod restores;
+mod retirement;
 mod rig;
 mod sample;
 mod testimony;

@@ -71,6 +71,8 @@ pub(crate) struct Member {
     pub disk: MemoryDisk,
     pub hello: Option<pb::RelayHello>,
     pub is_cut_from_authority: bool,
+    /// Answers it in the authority's place.
+    pub impostor: Option<Authority>,
     pub testimony: Option<pb::Testimony>,
     ends: BTreeMap<LinkId, End>,
     links: Links,
@@ -99,6 +101,7 @@ impl Member {
             disk,
             hello: None,
             is_cut_from_authority: false,
+            impostor: None,
             testimony: None,
             ends: BTreeMap::new(),
             links,
@@ -275,7 +278,12 @@ impl Rig {
         {
             let (Some((link, nonce)), Some(hello)) = (member.waiting.take(), &member.hello) else { continue };
             let boot = BootId::parse(&hello.boot).unwrap();
-            for kind in self.authority.renew(relay, boot, nonce, (self.start + now.0).0) {
+            for kind in member.impostor.as_ref().unwrap_or(&self.authority).renew(
+                relay,
+                boot,
+                nonce,
+                (self.start + now.0).0,
+            ) {
                 member.deliver(now, link, &pb::LeaseReply { kind: Some(kind) });
             }
         }
