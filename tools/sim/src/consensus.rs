@@ -74,6 +74,9 @@ impl World {
         let logic = Authority::new(self.genesis(), self.hosts[host].key.public(), entropy);
         let mut logic = logic.expect("the genesis is sound");
         logic.set_members(self.genesis().authorities.clone());
+        if self.trouble.has_restored_authority {
+            logic.note_use();
+        }
         self.hosts[host].role = Role::Authority(Some(Box::new(logic)));
         let applied = std::mem::take(&mut self.consensus.members[host].applied);
         self.catch_up(host, applied);

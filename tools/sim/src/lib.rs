@@ -9,6 +9,7 @@ mod dice;
 mod faults;
 mod frames;
 mod hosts;
+mod marks;
 mod mix;
 mod net;
 mod observer;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use postern_history::{Event, Options, Report, check_events};
 
+pub use marks::{QUICK_SEEDS, unreached};
 pub use trace::Counters;
 
 /// What one seed led to.

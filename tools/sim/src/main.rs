@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::builder::PossibleValuesParser;
 use clap::{ArgGroup, Parser};
-use postern_sim::{Counters, Outcome, fault_names, faults_of, run};
+use postern_sim::{Counters, Outcome, fault_names, faults_of, run, unreached};
 use rayon::prelude::*;
 
 const PROGRESS_SEEDS: u64 = 1_000;
@@ -97,10 +97,14 @@ fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
     for (kind, seeds) in &totals.failures {
         println!("{kind}: {} seeds, the lowest {}", seeds.len(), seeds.iter().min().unwrap_or(&0));
     }
+    // A batch that presses on one corner, or was cut short, owes nothing elsewhere.
+    let is_whole = arguments.with.is_empty() && totals.failed < arguments.max_failures;
+    let unreached = if is_whole { unreached(&totals.counters, totals.seeds) } else { Vec::new() };
+    unreached.iter().for_each(|mark| println!("never ran: {mark}"));
     let (hours, seconds) = (totals.simulated.as_secs_f64() / 3600.0, started.elapsed().as_secs_f64());
     println!(
         "{} seeds, {} failed; {hours:.1} simulated hours in {seconds:.1} s",
         totals.seeds, totals.failed
     );
-    Ok(if totals.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if totals.failed == 0 && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -42,8 +42,6 @@ pub(crate) struct Observer {
     pub(crate) followed: IdMap<HostId, u64>,
     /// The edge and sequence number of each bundle that a relay has handed over.
     pub(crate) handed_places: IdSet<(GrantId, u64)>,
-    /// For each card and grant, what the feed last said of it in good standing, and anything since.
-    papers: IdMap<Bytes, Vec<Bytes>>,
     nonces: IdMap<Bytes, Micros>,
     /// For each relay, when it drew the newest nonce that it has read an answer to.
     lease_starts: IdMap<HostId, Micros>,
@@ -65,26 +63,6 @@ impl Observer {
 
     pub(crate) fn verdict_asked_at(&self, device: HostId) -> Option<Micros> {
         self.verdicts.get(&device).copied()
-    }
-
-    fn note_papers(&mut self, reply: pb::FeedReply) {
-        let Some(pb::feed_reply::Kind::Feed(feed)) = reply.kind else { return };
-        let pb::Directory { cards, grants, .. } = feed.directory.unwrap_or_default();
-        let cards = cards.into_iter().map(|pb::Signed { payload, .. }| {
-            let card: pb::DeviceCard = decode(&payload);
-            (card.standing(), card.device, payload)
-        });
-        let grants = grants.into_iter().map(|pb::Signed { payload, .. }| {
-            let grant: pb::Grant = decode(&payload);
-            (grant.standing(), grant.grant, payload)
-        });
-        for (standing, id, payload) in cards.chain(grants) {
-            let versions = self.papers.entry(id).or_default();
-            if standing == pb::Standing::Good {
-                versions.clear();
-            }
-            versions.push(payload);
-        }
     }
 
     /// A host's logic is about to get this frame.
@@ -143,7 +121,6 @@ impl World {
                         observer.followed.insert(from, number);
                     }
                 }
-                (Service::Feed, false) => observer.note_papers(decode(frame)),
                 (Service::Device, true) => match decode::<pb::FromDevice>(frame).kind {
                     Some(from_device::Kind::Submit(submit)) => {
                         for pb::Ticketed { ticket, envelope } in submit.envelopes {
@@ -241,16 +218,6 @@ impl World {
                 format!("{} was called stored, but is not durable in two zones", header.bundle()),
             );
         }
-    }
-
-    /// Whether each card and grant would outlast a power cut at some relay.
-    pub(crate) fn is_directory_saved(&self) -> bool {
-        let is_saved = |payload: &Bytes| {
-            self.hosts
-                .iter()
-                .any(|host| matches!(&host.role, Role::Relay(relay) if keeps(&relay.disk, payload)))
-        };
-        self.observer.papers.values().all(|versions| versions.iter().any(is_saved))
     }
 
     /// Tells the checker only that some relays may be behind. The observer judges freshness itself.

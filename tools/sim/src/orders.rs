@@ -40,8 +40,6 @@ pub(crate) struct Roster {
     /// These two hold from the asking on.
     pub(crate) revoked: BTreeSet<Subject>,
     pub(crate) suspended: BTreeSet<Subject>,
-    /// When a grant or an enrolment was last answered.
-    pub(crate) changed_at: Micros,
     busy: BTreeSet<Subject>,
     pub(crate) revocations: u64,
 }
@@ -49,7 +47,7 @@ pub(crate) struct Roster {
 impl Roster {
     pub(crate) fn new(root: SigningKey) -> Self {
         let (edges, revoked, suspended, busy) = Default::default();
-        Self { root, edges, revoked, suspended, busy, changed_at: 0, revocations: 0 }
+        Self { root, edges, revoked, suspended, busy, revocations: 0 }
     }
 
     pub(crate) fn is_revoked(&self, device: HostId) -> bool {
@@ -114,7 +112,6 @@ impl World {
                 world.roster.edges[index].until = expires_at.saturating_sub(unix(0)).max(1);
                 world.roster.revoked.remove(&subject);
                 world.roster.busy.remove(&subject);
-                world.roster.changed_at = world.now();
             },
         );
     }

@@ -79,7 +79,6 @@ fn enrol_phones(world: &mut World) -> Option<()> {
     let Response::DevicesAdded(added) = answer(world, request)? else {
         unreachable!("no devices were added")
     };
-    world.trouble.restore_floor = world.consensus.len();
     let invites = added.invites.into_iter().zip(zones);
     let phones: Vec<_> = invites.map(|(it, zone)| world.add_phone_host(it.name, zone, &it.invite)).collect();
 
@@ -187,10 +186,9 @@ fn unsettled_phone(world: &mut World) -> Option<String> {
 fn unsettled(world: &mut World, host: HostId) -> Option<String> {
     let revoked = world.roster.is_revoked(host);
     let lapsed = recipients(world, host, |_, edge| edge.until < world.now() + 3 * SECOND);
-    // A restored phone may wait in vain for the receipts of a branch that its recipient has forgotten.
     let signing = recipients(world, host, |index, edge| {
         let is_open = edge.until > LONG / 2 && !world.roster.revoked.contains(&Subject::Edge(index));
-        is_open && world.observer.last_backup_step == 0 && world.phones().contains(&edge.to)
+        is_open && world.phones().contains(&edge.to)
     });
     let phone = world.phone(host)?;
     let Some(device) = &mut phone.logic else { return Some("is not running".into()) };

@@ -1,14 +1,25 @@
+use postern_sim::{Counters, Outcome, QUICK_SEEDS, unreached};
 use rayon::prelude::*;
 
 #[test]
 fn a_quick_batch_of_seeds_keeps_every_promise() {
-    let failures: Vec<String> = (0..300u64)
-        .into_par_iter()
-        .flat_map_iter(|seed| {
-            postern_sim::run(seed, false).failures.into_iter().map(move |it| format!("seed {seed}: {it}"))
-        })
-        .collect();
+    let outcomes = (0..QUICK_SEEDS).into_par_iter().map(|seed| {
+        let Outcome { failures, counters, .. } = postern_sim::run(seed, false);
+        (failures.iter().map(|it| format!("seed {seed}: {it}")).collect::<Vec<_>>(), counters)
+    });
+    let (failures, counters): (Vec<_>, Vec<_>) = outcomes.unzip();
+    let failures = failures.concat();
     assert!(failures.is_empty(), "replay with `postern-sim --seed N`\n{}", failures.join("\n"));
+    let happened: Counters = counters.into_iter().flatten().filter(|(_, count)| *count > 0).collect();
+    assert_eq!(unreached(&happened, QUICK_SEEDS), [""; 0], "these paths never ran");
+}
+
+#[test]
+fn a_batch_owes_every_fault_and_a_longer_one_owes_more() {
+    let owed = |seeds| unreached(&Counters::new(), seeds);
+    assert!(owed(1).is_empty());
+    assert!(postern_sim::fault_names().all(|name| owed(QUICK_SEEDS).contains(&format!("sim: {name}"))));
+    assert!(owed(100 * QUICK_SEEDS).len() > owed(QUICK_SEEDS).len());
 }
 
 #[test]

@@ -1,4 +1,6 @@
-use postern_admin::{Action, NewSigner, Request, Response};
+mod aftermath;
+
+use postern_admin::{Action, NewSigner, Request, Response, Status};
 use postern_device::Mode;
 use postern_wire::SigningKey;
 
@@ -34,12 +36,20 @@ pub(super) fn snapshot(world: &mut World) -> bool {
 }
 
 pub(super) fn restore(world: &mut World) -> bool {
+    if world.dice.percent(30) && restore_behind_grant(world) {
+        return true;
+    }
     try_restoring(world, 20);
     true
 }
 
 fn try_restoring(world: &mut World, tries: u32) {
-    let entries = world.dice.within(world.trouble.restore_floor as u64..world.consensus.len() as u64 + 1);
+    let length = world.consensus.len() as u64;
+    let entries = match world.dice.within(0..10) {
+        0 => 0,
+        1..4 => length.saturating_sub(world.dice.spread(1..40)),
+        _ => world.dice.within(0..length + 1),
+    };
     if !restore_to(world, entries as usize) && tries > 0 {
         world.strike_after(700 * MS, move |world| try_restoring(world, tries - 1));
     }
@@ -85,31 +95,62 @@ pub(super) fn restore_behind_revocation(world: &mut World) -> bool {
     true
 }
 
-/// Revocations may be at any stage. But a grant or an enrolment that is on no relay's disk yet has no
-/// witness and is simply lost, which the history could not tell from a bug.
-fn restore_to(world: &mut World, entries: usize) -> bool {
-    let only_restrictions =
-        world.open_requests().all(|it| matches!(it, Request::Restrict(_) | Request::RevocationStatus { .. }));
-    let named = world.observer.checkpoints.iter().find(|(drawn_at, _)| *drawn_at > world.roster.changed_at);
-    let witnessed = named.is_some_and(|(_, checkpoint)| {
-        let followed =
-            |relay| world.observer.followed.get(relay).is_some_and(|&it| it >= checkpoint.directory);
-        world.relays().iter().all(followed)
+/// The same for a grant, which only its custodians hold. The authority forgets it as soon as it is
+/// confirmed, or while it is still pending, and then hears first the zone that has missed it.
+fn restore_behind_grant(world: &mut World) -> bool {
+    let Some(index) = world.dice.pick(&world.roster.free_edges()) else { return false };
+    let (edge, entries) = (world.roster.edges[index], world.consensus.len());
+    let near = permissions::near_relays(world, edge.to);
+    let far: Vec<_> = world.relays().into_iter().filter(|relay| !near.contains(relay)).collect();
+    let disks_stick = world.dice.percent(40);
+    if disks_stick {
+        world.relays().into_iter().for_each(|relay| disks::stick_for(world, relay, 3 * SECOND));
+    } else {
+        links::cut(world, links::both_ways(&near, &AUTHORITIES), 2 * SECOND);
+    }
+    world.grant(index, LONG);
+    let delay = world.dice.within(0..3 * SECOND);
+    world.strike_after(delay, move |world| {
+        world.send(edge.from, &[edge.to], LONG);
+        if !restore_to(world, entries.min(world.consensus.len())) {
+            return;
+        }
+        trace::count("authority restored to just before a grant");
+        if disks_stick {
+            world.relays().into_iter().for_each(|relay| processes::cut_power(world, relay));
+        } else {
+            let unheard: Vec<_> = far.into_iter().filter(|_| world.dice.percent(60)).collect();
+            links::cut(world, links::both_ways(&unheard, &AUTHORITIES), 25 * SECOND);
+        }
     });
-    let is_allowed =
-        only_restrictions && witnessed && have_all_joined(world) && entries >= world.trouble.restore_floor;
-    if !(is_allowed && world.is_directory_saved() && world.may_lose(Loss::Authority)) {
+    true
+}
+
+/// Any order may be at any stage.
+fn restore_to(world: &mut World, entries: usize) -> bool {
+    if !world.may_lose(Loss::Authority) {
         return false;
     }
     tracing::info!("RESTORE the authority to {entries} of {} entries", world.consensus.len());
     trace::count("whole authority restored, and did go back");
+    if entries == 0 {
+        trace::count("whole authority wiped");
+    }
+    if world.open_requests().any(|it| matches!(it, Request::AddGrants(_))) {
+        trace::count("authority restored while a grant was pending");
+    }
+    if !have_all_joined(world) {
+        trace::count("authority restored while an invite was open");
+    }
     for host in AUTHORITIES {
         world.kill(host);
         let span = world.dice.spread(100 * MS..15 * SECOND);
         world.undo_after(span, move |world| world.start(host));
     }
     world.consensus.roll_back(entries);
-    world.trouble.has_restored_authority = true;
+    if !std::mem::replace(&mut world.trouble.has_restored_authority, true) {
+        aftermath::keep_watch(world);
+    }
     true
 }
 
@@ -118,21 +159,27 @@ fn have_all_joined(world: &mut World) -> bool {
 }
 
 pub(super) fn rotate_signer(world: &mut World) -> bool {
-    if world.open_requests().any(|it| matches!(it, Request::Status | Request::RotateSigner { .. })) {
+    if is_rotating(world) || world.open_requests().any(|it| matches!(it, Request::Status)) {
         return false;
     }
     world.demand(Request::Status, |world, response| {
         let Response::Status(status) = response else { unreachable!("{response:?} answered a status") };
-        let key = SigningKey::from_seed(world.dice.bytes());
-        let signer = NewSigner::certify(&world.roster.root, status.signer + 1, &key);
         // Retiring a key voids the invites that are open.
-
         let retire_older = world.dice.percent(60)
             && have_all_joined(world)
             && world.relays().iter().all(|relay| world.observer.followed.contains_key(relay))
             && !world.open_requests().any(|it| matches!(it, Request::AddRelays(_)));
-        let request = Request::RotateSigner { signer, retire_older };
-        world.ask(request, |world, _| world.trouble.restore_floor = world.consensus.len());
+        rotate(world, &status, retire_older);
     });
     true
+}
+
+fn is_rotating(world: &mut World) -> bool {
+    world.open_requests().any(|it| matches!(it, Request::RotateSigner { .. }))
+}
+
+fn rotate(world: &mut World, status: &Status, retire_older: bool) {
+    let key = SigningKey::from_seed(world.dice.bytes());
+    let signer = NewSigner::certify(&world.roster.root, status.signer + 1, &key);
+    world.ask(Request::RotateSigner { signer, retire_older }, |_, _| {});
 }

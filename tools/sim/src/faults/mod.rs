@@ -85,8 +85,6 @@ enum Loss {
 
 #[derive(Default)]
 pub(crate) struct Trouble {
-    /// The authority's log is never restored to fewer entries: invites and secret keys have no witnesses.
-    pub(crate) restore_floor: usize,
     pub(crate) has_restored_authority: bool,
     over: bool,
     undos: Vec<Option<Call>>,

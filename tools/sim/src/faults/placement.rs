@@ -21,7 +21,6 @@ impl World {
             let Response::RelayInvites(invites) = response else {
                 unreachable!("{response:?} answered for relays")
             };
-            world.trouble.restore_floor = world.consensus.len();
             invites
                 .into_iter()
                 .zip(zones)
@@ -63,7 +62,6 @@ fn remove_when_drained(world: &mut World, relay: HostId) {
             world.ask(Request::ChangeRelay { name, change: RelayChange::Remove }, move |world, answer| {
                 if answer.is_ok() {
                     trace::count("drained relay removed");
-                    world.trouble.restore_floor = world.consensus.len();
                     retire(world, relay);
                 }
             });
@@ -98,15 +96,12 @@ fn write_off(world: &mut World, relay: HostId) {
         let root_order = preview.needs_root.then(|| Attested::by_root(&preview.order, &world.roster.root));
         world.ask(
             Request::WriteOff(WriteOff { root_order, preview: false, ..order }),
-            move |world, answer| {
-                world.trouble.restore_floor = world.consensus.len();
-                match answer {
-                    Ok(_) => {
-                        trace::count("relay written off");
-                        watch_witnesses(world, relay);
-                    }
-                    Err(_) => world.after(SECOND, move |world| write_off(world, relay)),
+            move |world, answer| match answer {
+                Ok(_) => {
+                    trace::count("relay written off");
+                    watch_witnesses(world, relay);
                 }
+                Err(_) => world.after(SECOND, move |world| write_off(world, relay)),
             },
         );
     });

@@ -8,7 +8,6 @@ use postern_authority::Contact;
 use postern_wire::{BootTime, LinkId, Network, Node, PublicKey, Service};
 
 use super::{HostId, OPERATOR, Role};
-use crate::clock::SECOND;
 use crate::world::World;
 
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -123,10 +122,6 @@ impl World {
     pub(crate) fn demand(&mut self, request: Request, then: impl FnOnce(&mut Self, Response) + 'static) {
         self.ask(request.clone(), move |world, answer| match answer {
             Ok(response) => then(world, response),
-            // A restored authority opens before the last witness has told it of every grant.
-            Err(Error { kind: ErrorKind::NotFound, .. }) if world.trouble.has_restored_authority => {
-                world.after(SECOND, |world| world.demand(request, then));
-            }
             Err(error) => world.fail("operator", format!("{request:?} was refused: {error:?}")),
         });
     }

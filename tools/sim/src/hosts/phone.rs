@@ -153,7 +153,6 @@ impl World {
             Event::Delayed(Delay::DiskFull) => trace::count("phone told that its disk is full"),
             Event::Joined => {
                 self.phone(host).into_iter().for_each(|phone| phone.joined = true);
-                self.roster.changed_at = now;
             }
             Event::JoinRefused { .. } | Event::Revoked if !self.roster.is_revoked(host) => {
                 self.fail("device", format!("{device} is in good standing, but was told {event:?}"));

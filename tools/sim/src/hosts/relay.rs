@@ -22,7 +22,7 @@ pub(crate) struct RelayHost {
     pub(crate) disk_stuck: bool,
     pub(crate) leaving: bool,
     pub(crate) retired: bool,
-    invite: pb::Invite,
+    pub(crate) invite: pb::Invite,
     timer: Timer,
     /// The deadline that the world is watching.
     watched: Option<BootTime>,
@@ -77,6 +77,14 @@ impl World {
         let key = SigningKey::from_seed(self.dice.bytes());
         let host = self.add_host(name, zone, key, Role::Relay(Box::new(relay)));
         self.start(host);
+    }
+
+    pub(crate) fn reinvite_relay(&mut self, host: HostId, invite: &str) {
+        let invite = pb::Invite::from_text(invite).expect("the authority gave a readable invite");
+        if std::mem::replace(&mut self.relay(host).invite, invite.clone()) != invite {
+            trace::count("relay invited again after a restore");
+            self.restart_worker(host);
+        }
     }
 
     pub(crate) fn relay(&mut self, host: HostId) -> &mut RelayHost {

@@ -1,0 +1,59 @@
+//! The rare paths that a batch of seeds must reach. Without them, a fault that can no longer strike
+//! would look like one that is survived.
+
+use crate::Counters;
+
+/// The batch that CI runs.
+pub const QUICK_SEEDS: u64 = 300;
+const LONG_SEEDS: u64 = 5_000;
+
+/// Names as `--counters` prints them. Each is expected in ten seeds or more of its batch, so that no
+/// change misses one by chance.
+const QUICK: &[&str] = &[
+    "authority: adopting a revocation that a relay has and the log lacks",
+    "authority: the custodians are heard, and the directory is whole again",
+    "relay: fenced",
+    "relay: the checkpoint is stale; releases wait",
+    "relay: the store is damaged; peers will supply what is lost",
+    "sim: authority restored from a snapshot",
+    "sim: authority restored to just before a committed revocation",
+    "sim: authority restored to just before a grant",
+    "sim: authority restored while a grant was pending",
+    "sim: branched",
+    "sim: dead-man timer fired",
+    "sim: drained relay removed",
+    "sim: expired",
+    "sim: order pending on a lease holder",
+    "sim: phone restored, and did go back",
+    "sim: phone told that its disk is full",
+    "sim: proposals lost in an election",
+    "sim: proposals of a deposed leader",
+    "sim: quarantined",
+    "sim: relay could not open its store",
+    "sim: relay exited after a disk failure",
+    "sim: relay written off",
+    "sim: reported as never handed",
+    "sim: restored",
+    "sim: stored answer checked against the disks",
+    "sim: whole authority wiped",
+    "store: the disk is full",
+];
+const LONG: &[&str] = &[
+    "authority: the leader starts afresh, after a lost proposal or a recovered placement",
+    "relay: a peer's placement cannot be verified yet",
+    "sim: authority restored while an invite was open",
+    "sim: handover from a paused relay's kernel",
+    "sim: loss after a repair",
+    "sim: loss after a restore",
+    "sim: restored authority waits for custodians",
+    "sim: restored to a retired signing key",
+    "store: a file is damaged: its end is cut off",
+];
+
+/// What a batch of that many seeds should have done, and did not. Every kind of fault counts too.
+pub fn unreached(counters: &Counters, seeds: u64) -> Vec<String> {
+    let faults = crate::fault_names().map(|name| format!("sim: {name}"));
+    let quick = faults.chain(QUICK.iter().map(|mark| mark.to_string())).filter(|_| seeds >= QUICK_SEEDS);
+    let long = LONG.iter().map(|mark| mark.to_string()).filter(|_| seeds >= LONG_SEEDS);
+    quick.chain(long).filter(|mark| counters.get(mark).is_none_or(|count| *count == 0)).collect()
+}
