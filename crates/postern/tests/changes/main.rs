@@ -3,6 +3,7 @@
 mod authority_failures;
 mod authority_upkeep;
 mod custody;
+mod restores;
 mod scene;
 mod support;
 mod vanishing_data;
