@@ -1,6 +1,6 @@
 """Receiving: the judge of order, duplicates and expiry, and the signer of receipts."""
 
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import device_pb2 as pb
@@ -193,7 +193,7 @@ class Inbox:
         for grant, edge in self.edges.items():
             for run, header in edge.to_acknowledge.items():
                 self.serial += 1
-                tip = replace(header.position, seq=edge.reached(run))
+                tip = header.position._replace(seq=edge.reached(run))
                 expires_at = min(max(header.expires_at, header.horizon), longest) if tip == header.position else longest
                 skips = (Skip(start, min(end, tip.seq), why) for start, end, why in edge.skips[run] if start <= tip.seq)
                 receipt = Receipt(grant, tip, self.serial, expires_at, tuple(skips))
