@@ -8,6 +8,9 @@
 //!
 //! A proposal that is dropped, or appended in a later term, does no harm: see `state::Entry`.
 
+// The rules are in `clippy.toml`.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod clock;
 mod format;
 mod genesis;

@@ -23,8 +23,13 @@
 //! # Ok(()) }
 //! ```
 
+// The rules are in `clippy.toml`.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod book;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod client;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod clock;
 mod device;
 mod directory;

@@ -1,5 +1,7 @@
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod disk;
 mod memory;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod sqlite;
 
 use bytes::Bytes;
