@@ -1,24 +1,17 @@
 //! Files that only their owner may read.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use postern_wire::SigningKey;
 
 const KEY_PREFIX: &str = "postern-secret-key-1 ";
 
-/// Makes the folder and any above it that are missing, with mode 0700. Syncing a file or its folder does not
-/// put that folder's own name on the disk, so this does.
+/// [`postern_sys::create_folder`], with the path in its error.
 pub fn create_folder(path: &Path) -> io::Result<()> {
-    let create = || {
-        let path = std::path::absolute(path)?;
-        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
-    };
-    create().map_err(|error| naming(path, error))
+    postern_sys::create_folder(path).map_err(|error| naming(path, error))
 }
 
 /// Replaces the file in one step, with mode 0600. It is on the disk when this returns.

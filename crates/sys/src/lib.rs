@@ -4,6 +4,7 @@
 
 #[cfg(feature = "sqlite")]
 mod erasing_vfs;
+mod folder;
 #[cfg(target_os = "linux")]
 mod kill_timer;
 #[cfg(target_os = "linux")]
@@ -11,6 +12,7 @@ mod raw;
 
 #[cfg(feature = "sqlite")]
 pub use erasing_vfs::erasing_vfs;
+pub use folder::create_folder;
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;
 #[cfg(target_os = "linux")]

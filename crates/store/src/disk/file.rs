@@ -1,8 +1,8 @@
 //! A real folder, served by threads that share no file descriptor: each opens its own.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
@@ -69,7 +69,7 @@ impl FileDisk {
     ) -> Result<Self, OpenError> {
         let folder = folder.as_ref();
         let unusable = |source| OpenError::Folder { path: folder.into(), source };
-        let (absolute, lock) = create_folder(folder).map_err(unusable)?;
+        let (absolute, lock) = open_folder(folder).map_err(unusable)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::InUse(folder.into()),
             TryLockError::Error(source) => unusable(source),
@@ -110,15 +110,9 @@ impl FileDisk {
     }
 }
 
-fn create_folder(folder: &Path) -> io::Result<(PathBuf, File)> {
-    let folder = std::path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    for parent in folder.ancestors().skip(1).take(missing) {
-        File::open(parent)?.sync_all()?;
-    }
-    let handle = File::open(&folder)?;
-    Ok((folder, handle))
+fn open_folder(folder: &Path) -> io::Result<(PathBuf, File)> {
+    postern_sys::create_folder(folder)?;
+    Ok((std::path::absolute(folder)?, File::open(folder)?))
 }
 
 impl Shared {
