@@ -123,7 +123,9 @@ impl Scene {
                 relays.iter().map(|relay| (pace, Thief::connect(&self.home(name), relay.address, buffer))),
             );
         }
-        thread::sleep(Duration::from_millis(200));
+        for (_, thief) in thieves.iter().filter(|(pace, _)| *pace != Pace::Greedy) {
+            eventually("a relay's socket is backed up", || thief.has_backed_up());
+        }
         thieves.iter().for_each(|(pace, thief)| thief.set_pace(*pace));
         Gang { names, thieves }
     }

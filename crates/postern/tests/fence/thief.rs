@@ -89,6 +89,17 @@ impl Thief {
         self.tap.lock().unwrap().pace = pace;
     }
 
+    /// Whether the relay's kernel holds bytes for which this side has no room, and so runs its probe timer.
+    pub(crate) fn has_backed_up(&self) -> bool {
+        let tap = self.tap.lock().unwrap();
+        let ports = [tap.socket.peer_addr(), tap.socket.local_addr()];
+        let [relay, own] = ports.map(|address| format!(":{:04X}", address.unwrap().port()));
+        std::fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+            let fields: Vec<_> = line.split_whitespace().collect();
+            fields[1].ends_with(&relay) && fields[2].ends_with(&own) && fields[5].starts_with("04:")
+        })
+    }
+
     /// Counts what has reached this side of the connection so far, read or not.
     pub(crate) fn mark(&self) -> usize {
         let tap = self.tap.lock().unwrap();
