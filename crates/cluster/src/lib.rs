@@ -12,29 +12,27 @@
 //!
 //! The nodes are killed when the [`Cluster`] is dropped, or this process ends in any way.
 
-mod faults;
 mod folder;
 mod node;
 mod ports;
 mod processes;
 mod startup;
-mod threads;
 mod tree;
 
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result};
 use postern_operator::{Client, Profile};
+use rustix::process::Signal;
 pub use toml;
 
 use crate::folder::Folder;
 pub use crate::node::{Node, Role};
 use crate::ports::Ports;
 pub use crate::ports::reserve_address;
-use crate::processes::Processes;
+use crate::processes::{Processes, lock_log};
 pub use crate::tree::files_under;
 
 pub const ZONES: [&str; 3] = ["north", "south", "west"];
@@ -76,7 +74,6 @@ struct State {
     processes: Processes,
     nodes: Vec<Node>,
     ports: Ports,
-    paused: HashSet<String>,
     hook: Option<Hook>,
 }
 
@@ -132,6 +129,19 @@ impl Cluster {
     pub fn start(&self, name: &str) -> Result<()> {
         self.spawn(name)?;
         self.folder.republish(&self.state().nodes)
+    }
+
+    /// SIGKILL. Returns once every process of the node has let go of its files and sockets.
+    pub fn kill(&self, name: &str) -> Result<()> {
+        let node = self.node(name)?;
+        self.state().processes.kill(name)?;
+        lock_log(&node).map(drop)
+    }
+
+    /// To all of the node's processes. Returns whether it was there to take it.
+    pub fn signal(&self, name: &str, signal: Signal) -> Result<bool> {
+        self.node(name)?;
+        Ok(self.state().processes.signal(name, signal))
     }
 
     /// The nodes that have ended since the last call, other than by [`Cluster::kill`].

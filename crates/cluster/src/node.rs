@@ -73,7 +73,7 @@ impl Node {
         self.data.parent().expect("the data folder is inside the node's folder")
     }
 
-    /// Where [`crate::Cluster::snapshot`] copies its data.
+    /// Where a test keeps an older copy of its data.
     pub fn snapshot_dir(&self) -> PathBuf {
         self.data.with_extension("snapshot")
     }

@@ -50,7 +50,7 @@ impl Cluster {
         }
         let zones: Vec<_> = nodes[..plan.zones.len()].iter().map(|node| node.zone.clone()).collect();
         let profile = Profile::load(&folder.founder_file())?;
-        let state = State { processes: Processes::new()?, nodes, ports, paused: HashSet::new(), hook: None };
+        let state = State { processes: Processes::new()?, nodes, ports, hook: None };
         let cluster = Self { state: Mutex::new(state), folder, program, profile };
         for zone in &zones {
             for _ in cluster.relays_in(zone)..plan.relays_per_zone {

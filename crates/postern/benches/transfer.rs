@@ -13,6 +13,7 @@ use postern_admin::{
     Status, WriteOff, WrittenOff,
 };
 use postern_cluster::{Cluster, ZONES};
+use postern_faults::Faults;
 use postern_fleet::{Report, Run};
 use postern_workload::{Event, FaultAction};
 use scene::{Scene, await_status, is_at_rest, phase, send};

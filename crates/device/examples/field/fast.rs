@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use postern_device::{Client, Delivery, Event, Options, State};
+use postern_faults::Faults;
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 
 use crate::site::{Site, queue, sync, take};

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use postern_admin::{RelayInfo, Status};
 use postern_cluster::toml::{Table, Value};
 use postern_cluster::{Cluster, Node, Plan, Role};
+pub(crate) use postern_faults::Faults;
 use postern_proxy::{Exchange, Line, Speed};
 use tempfile::TempDir;
 

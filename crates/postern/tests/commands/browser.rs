@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use postern_faults::Faults;
 use serde_json::{Value, json};
 
 use crate::console::agent;

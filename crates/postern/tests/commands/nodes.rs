@@ -1,6 +1,7 @@
 //! Managing relays and the authority.
 
 use postern_cluster::reserve_address;
+use postern_faults::Faults;
 
 use crate::support::{Desk, Running, column, eventually, text};
 

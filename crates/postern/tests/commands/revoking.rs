@@ -2,6 +2,7 @@
 
 mod restrictions;
 
+use postern_faults::Faults;
 use serde_json::{Value, json};
 
 use crate::support::{Desk, column, text};

@@ -7,6 +7,7 @@ use std::time::Duration;
 use postern_admin::Action;
 use postern_cluster::Node;
 use postern_device::{Client, Event, Outgoing, State, Wait};
+use postern_faults::Faults;
 use postern_wire::pb::Reason;
 
 use crate::scene::{BUNDLES, HOUR, Scene, eventually, get};

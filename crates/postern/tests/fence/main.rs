@@ -14,6 +14,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use postern_admin::Action;
 use postern_cluster::{Node, ZONES};
+use postern_faults::Faults;
 use postern_wire::Entropy;
 use postern_wire::limits::LEASE_AGE_MAX;
 

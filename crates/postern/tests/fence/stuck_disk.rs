@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use postern_admin::Action;
+use postern_faults::Faults;
 
 use crate::scene::{HOUR, Scene, eventually};
 use crate::scratch_disk::ScratchDisk;

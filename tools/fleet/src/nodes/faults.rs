@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use postern_faults::Faults as _;
 use postern_history::Event;
 use postern_wire::Entropy;
 use postern_workload::FaultAction::{self, *};

@@ -11,19 +11,31 @@ const STOP_TIME_MAX: Duration = Duration::from_secs(10);
 pub(crate) const AWAKE: &str = "RS";
 /// Those, and waiting for the disk in the middle of a system call.
 pub(crate) const AWAKE_OR_WRITING: &str = "RSD";
+pub(crate) const STOPPED: &str = "T";
 
 /// Waits until no thread is in one of these states. SIGSTOP needs that: the kernel gives it to one thread,
 /// and the others go on answering until that one has had a processor.
 pub(crate) fn await_none(group: u32, states: &str) {
     let deadline = Instant::now() + STOP_TIME_MAX;
-    let is_member = |process: &PathBuf| state_and_group(process).is_some_and(|(_, own)| own == group);
-    let is_busy = |thread: PathBuf| state_and_group(&thread).is_some_and(|(state, _)| states.contains(state));
-    let members: Vec<_> = entries("/proc".into()).filter(is_member).collect();
-    while members.iter().any(|process| entries(process.join("task")).any(is_busy))
-        && Instant::now() < deadline
-    {
+    let members = members(group);
+    while has_thread(&members, states) && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(1));
     }
+}
+
+pub(crate) fn any(group: u32, states: &str) -> bool {
+    has_thread(&members(group), states)
+}
+
+fn members(group: u32) -> Vec<PathBuf> {
+    let is_member = |process: &PathBuf| state_and_group(process).is_some_and(|(_, own)| own == group);
+    entries("/proc".into()).filter(is_member).collect()
+}
+
+fn has_thread(processes: &[PathBuf], states: &str) -> bool {
+    let is_wanted =
+        |thread: PathBuf| state_and_group(&thread).is_some_and(|(state, _)| states.contains(state));
+    processes.iter().any(|process| entries(process.join("task")).any(is_wanted))
 }
 
 fn entries(dir: PathBuf) -> impl Iterator<Item = PathBuf> {

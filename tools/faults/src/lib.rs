@@ -1,67 +1,66 @@
 //! What can befall a node, done from outside it.
 
+mod threads;
+mod tree;
+
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use postern_cluster::{Cluster, files_under};
 use postern_wire::Entropy;
 use rustix::process::Signal;
 
-use crate::Cluster;
-use crate::processes::lock_log;
-use crate::threads::{self, AWAKE, AWAKE_OR_WRITING};
-use crate::tree::{copy, files_under, remove};
+use crate::threads::{AWAKE, AWAKE_OR_WRITING, STOPPED};
+use crate::tree::{copy, remove};
 
 const FLIPPED_BITS: usize = 4;
 const PAGE: u64 = 4096;
 
-impl Cluster {
-    /// SIGKILL. Returns once every process of the node has let go of its files and sockets.
-    pub fn kill(&self, name: &str) -> Result<()> {
-        let node = self.node(name)?;
-        let mut state = self.state();
-        state.paused.remove(name);
-        state.processes.kill(name)?;
-        drop(state);
-        lock_log(&node).map(drop)
-    }
-
+pub trait Faults {
     /// SIGSTOP. Returns once the node runs no further instruction of its own.
-    pub fn pause(&self, name: &str) -> Result<()> {
-        let node = self.node(name)?;
-        let mut state = self.state();
-        if state.processes.signal(name, Signal::STOP) {
-            state.paused.insert(name.into());
-            drop(state);
-            threads::await_none(node.pid, AWAKE);
+    fn pause(&self, name: &str) -> Result<()>;
+
+    /// SIGCONT.
+    fn resume(&self, name: &str) -> Result<()>;
+
+    /// Kills the node and deletes its data. Its key and configuration stay.
+    fn wipe(&self, name: &str) -> Result<()>;
+
+    /// Copies the data aside as a crash would leave it. The node stands still meanwhile.
+    fn snapshot(&self, name: &str) -> Result<()>;
+
+    /// Kills the node and puts its latest snapshot back.
+    fn rollback(&self, name: &str) -> Result<()>;
+
+    /// Kills the node and flips a few bits in its data. Returns each file and offset that it hit.
+    fn corrupt(&self, name: &str, seed: u64) -> Result<Vec<(PathBuf, u64)>>;
+}
+
+impl Faults for Cluster {
+    fn pause(&self, name: &str) -> Result<()> {
+        if self.signal(name, Signal::STOP)? {
+            threads::await_none(self.node(name)?.pid, AWAKE);
         }
         Ok(())
     }
 
-    /// SIGCONT.
-    pub fn resume(&self, name: &str) -> Result<()> {
-        self.node(name)?;
-        let mut state = self.state();
-        state.paused.remove(name);
-        state.processes.signal(name, Signal::CONT);
-        Ok(())
+    fn resume(&self, name: &str) -> Result<()> {
+        self.signal(name, Signal::CONT).map(drop)
     }
 
-    /// Kills the node and deletes its data. Its key and configuration stay.
-    pub fn wipe(&self, name: &str) -> Result<()> {
+    fn wipe(&self, name: &str) -> Result<()> {
         self.kill(name)?;
         Ok(remove(&self.node(name)?.data)?)
     }
 
-    /// Copies the data aside as a crash would leave it. The node stands still meanwhile.
-    pub fn snapshot(&self, name: &str) -> Result<()> {
+    fn snapshot(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
         remove(&node.snapshot_dir())?;
-        let was_paused = self.state().paused.contains(name);
-        self.pause(name)?;
-        if self.state().paused.contains(name) {
+        let was_paused = threads::any(node.pid, STOPPED);
+        if self.signal(name, Signal::STOP)? {
             threads::await_none(node.pid, AWAKE_OR_WRITING);
         }
         let copied = copy(&node.data, &node.snapshot_dir());
@@ -71,16 +70,14 @@ impl Cluster {
         Ok(copied?)
     }
 
-    /// Kills the node and puts its latest snapshot back.
-    pub fn rollback(&self, name: &str) -> Result<()> {
+    fn rollback(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
         ensure!(node.snapshot_dir().exists(), "{name} has no snapshot");
         self.wipe(name)?;
         Ok(copy(&node.snapshot_dir(), &node.data)?)
     }
 
-    /// Kills the node and flips a few bits in its data. Returns each file and offset that it hit.
-    pub fn corrupt(&self, name: &str, seed: u64) -> Result<Vec<(PathBuf, u64)>> {
+    fn corrupt(&self, name: &str, seed: u64) -> Result<Vec<(PathBuf, u64)>> {
         self.kill(name)?;
         let mut written = Vec::new();
         for path in files_under(&self.node(name)?.data)? {
