@@ -157,7 +157,7 @@ def test_bad_envelopes_are_not_stored_and_the_edge_carries_on(cluster, add):
     assert submit(cluster, sender, changed(body_length=17 << 20), b"") == "REASON_PAYLOAD_TOO_LARGE"
     for bad, bad_body in [
         (envelope.encode()[:-1], body),
-        (b"\2" + envelope.encode()[1:], body),
+        (b"\3" + envelope.encode()[1:], body),
         (envelope.encode(), body + b"!"),
         (changed(grant=os.urandom(16)), body),
         (changed(position=Position(7, 0, 0, 0)), body),
