@@ -10,6 +10,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | A1 | A replaced node gave leases under a retired key | `relays_stop_dialling_a_replaced_node`, the relay's `retirement::` | Relays dial only the placement's nodes; `KeyRing::open` refuses a [retired key](retired-keys.md); peers tell each other |
 | A2 | A stranger with a retired key became a relay and resumed a phone, unaudited | `a_retired_key_makes_no_relay_and_what_it_signed_outlives_the_authority`, the authority's `trust::` | The same check in the hearing; live papers are signed again or pinned; adoptions are audited |
 | A3 | A release freed every phone that had ever had the name | `a_release_frees_one_phone_of_a_name_and_not_an_earlier_thief`; the model | It frees one phone, chosen by its time. See [restrictions](restrictions.md) |
+| A4 | After a restore, a selector missed a device, and voided invites came back | `revoking_a_mission_after_a_restore_misses_no_device`; `restore::dossiers::` | Cards carry a sealed dossier. See [restores](restores.md) |
 | A5 | A replacement and an import reopened a suspended edge | `a_suspended_edge_outlives_a_new_phone_and_an_import`, `an_edge_is_closed_to_what_an_earlier_phone_sent_too`, `a_new_phone_does_not_bring_back_an_edge_that_a_sync_left_out`; the model | An edge runs between names, and gets no new grant while suspended |
 | A6 | An issuer could undo a revocation | `only_an_admin_grants_a_revoked_edge_again`; the model | A regrant takes an admin |
 | A7 | A lapsed grant took headers of any validity and chunks, and let notices out | `a_lapsed_grant_takes_no_header_and_no_chunk_and_leaves_no_gap`, `admission::` | One admission check for every write, and notices need the grant. Sibling: a suspended edge took bundles. See [disk-shares.md](disk-shares.md) |
@@ -45,6 +46,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | C10 | A phone's store never shrank | `a_delivered_outbox_gives_its_space_back` | Unused pages are cut off within a second |
 | C11 | Authority nodes confirmed changes into a deleted log | `vanishing_data::` | The writer checks its files around each write, and writes them again from memory. See [vanishing data](vanishing-data.md) |
 | C16 | `send` took the text for a name, and a name for the text | `words_that_can_be_read_two_ways_are_not_guessed_at` | Names are the words after `--to`; what is still unclear is refused |
+| C17 | A restore lost a confirmed grant, or left an edge with two | `a_grant_that_one_relay_has_is_pending_and_granting_it_again_makes_no_second`; `restore::confirmed::` | Derived ids, and done only after two custodians' fsync. See [restores](restores.md) |
 
 ## D. Overload and failures that cost minutes
 

@@ -39,7 +39,6 @@ const QUICK: &[&str] = &[
     "store: the disk is full",
 ];
 const LONG: &[&str] = &[
-    "authority: the leader starts afresh, after a lost proposal or a recovered placement",
     "relay: a peer's placement cannot be verified yet",
     "sim: authority restored while an invite was open",
     "sim: handover from a paused relay's kernel",

@@ -9,6 +9,10 @@ use postern_wire::{Hash, OperatorId, Partition, RelayId, RequestId, Signable, Ti
 use super::{Issue, Order, Revocation, State, relay_id, subjects};
 use crate::format::Proto;
 
+fn is_resumption(measure: &pb::Measure) -> bool {
+    matches!(measure.kind(), MeasureKind::ResumeDevice | MeasureKind::ResumeGrant)
+}
+
 impl State {
     pub(super) fn restrict(&mut self, order: &Order) {
         if self.revocations.number_of(order.request).is_some() {
@@ -18,6 +22,8 @@ impl State {
         for Proto(measure) in order.measures.iter_mut().filter(|_| self.directory.is_upgraded()) {
             if matches!(measure.kind(), MeasureKind::RevokeGrant | MeasureKind::SuspendGrant) {
                 self.directory.add_successors(measure);
+            } else if is_resumption(measure) {
+                measure.before = self.suspensions_digest(measure);
             }
         }
         let signed = self.keys.sign(&pb::Revocation {
@@ -52,10 +58,22 @@ impl State {
             self.append(&order, signed.clone());
         } else {
             // Out of its place in the order, a resumption might lift a suspension that came after it.
-            let resumes = [MeasureKind::ResumeDevice, MeasureKind::ResumeGrant];
-            order.measures.retain(|measure| !resumes.contains(&measure.0.kind()));
+            let is_overtaken = |Proto(measure): &Proto<pb::Measure>| {
+                is_resumption(measure) && measure.before != self.suspensions_digest(measure)
+            };
+            if order.measures.iter().any(is_overtaken) {
+                order.measures.retain(|measure| !is_resumption(&measure.0));
+            }
             self.restrict(&order);
         }
+    }
+
+    /// Of the requests that hold the measure's subjects suspended. Unlike their numbers, those outlast a fork.
+    fn suspensions_digest(&self, measure: &pb::Measure) -> u64 {
+        let suspension = |subject| self.revocations.get(self.directory.suspension_of(subject));
+        let requests =
+            subjects(measure).flat_map(|subject| suspension(subject).map_or([0; 16], |it| it.request.0));
+        u128::from_be_bytes(Hash::of(&[&requests.collect::<Vec<_>>()]).first_half()) as u64
     }
 
     fn append(&mut self, order: &Order, signed: pb::Signed) {

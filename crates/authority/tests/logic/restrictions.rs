@@ -81,7 +81,7 @@ fn a_resumption_that_a_restore_has_emptied_is_done_when_it_is_repeated() {
     rig.take_over(Some(&backup));
     rig.relays[..2].iter_mut().for_each(|relay| relay.restart());
     [false, false, true].into_iter().zip(&mut rig.relays).for_each(|(silent, relay)| relay.silent = silent);
-    assert_eq!(rig.revoke(device("a")), 2);
+    restrict(&mut rig, Action::Suspend, device("b"));
     rig.relays[2].silent = false;
     rig.run(seconds(1));
     assert_eq!((rig.status().revocation, rig.show("b").device.state), (3, DeviceState::Suspended));

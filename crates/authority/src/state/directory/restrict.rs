@@ -18,11 +18,7 @@ impl Directory {
         number: u64,
     ) -> Option<Partition> {
         use MeasureKind::*;
-        let item = match measure.kind() {
-            RevokeDevice | SuspendDevice | ResumeDevice => {
-                self.device_by_id(DeviceId(subject)).map(Item::Card)
-            }
-            RevokeGrant | SuspendGrant | ResumeGrant => self.grant_by_id(GrantId(subject)).map(Item::Grant),
+        match measure.kind() {
             ReleaseQuarantine => {
                 let before =
                     Arc::make_mut(&mut self.records.released_before).entry(GrantId(subject)).or_default();
@@ -30,7 +26,9 @@ impl Directory {
                 return None;
             }
             DiscardQuarantine | RevokeRelay | RevokeOperator | Unspecified => return None,
-        };
+            _ => {}
+        }
+        let item = self.item_of(subject);
         let restriction = self.restriction_mut(item, subject);
         match measure.kind() {
             SuspendDevice | SuspendGrant => restriction.suspended = number,
@@ -42,6 +40,20 @@ impl Directory {
             }
         }
         None
+    }
+
+    /// The number of the suspension that holds a device or a grant, or 0.
+    pub(in crate::state) fn suspension_of(&self, subject: [u8; 16]) -> u64 {
+        match self.item_of(subject) {
+            Some(Item::Card(device)) => self.devices()[device].restriction.suspended,
+            Some(Item::Grant(grant)) => self.grants()[grant].restriction.suspended,
+            _ => self.records.unmatched.get(&subject).map_or(0, |restriction| restriction.suspended),
+        }
+    }
+
+    fn item_of(&self, subject: [u8; 16]) -> Option<Item> {
+        let device = self.device_by_id(DeviceId(subject)).map(Item::Card);
+        device.or_else(|| self.grant_by_id(GrantId(subject)).map(Item::Grant))
     }
 
     pub(super) fn reissue_outdated(&mut self) {

@@ -4,7 +4,7 @@ use postern_admin::*;
 use postern_wire::*;
 
 use super::network;
-use crate::requests::{DAY_MS, device, device_rows, enrolment, grant_rows};
+use crate::requests::{DAY_MS, ask, device, device_rows, enrolment, grant_rows};
 use crate::rig::{Rig, seconds};
 
 fn custodians(rig: &Rig, device: DeviceId) -> Vec<usize> {
@@ -82,4 +82,31 @@ fn a_leader_that_lost_nothing_waits_for_no_custodian() {
     let by_mission = rig.restriction(Action::Revoke, vec![Target::Mission { line: 0, name: "m".into() }]);
     let link = rig.send(rig.operator, Request::Restrict(by_mission));
     assert!(matches!(rig.answer(link, seconds(3)), Some(Step::Finished(Ok(_)))));
+}
+
+/// The backup is from a branch that was given up, so the relays' revocations need new numbers.
+#[test]
+fn a_renumbered_resumption_lifts_its_own_suspension_and_no_other() {
+    let order = |rig: &mut Rig, action, name| {
+        let restrict = rig.restriction(action, vec![device(name)]);
+        ask!(rig, Request::Restrict(restrict) => Restricted).revocation.unwrap().number
+    };
+    let mut rig = network();
+    order(&mut rig, Action::Suspend, "a");
+    let number = order(&mut rig, Action::Suspend, "b");
+    rig.await_commit(number);
+    let common = rig.backup();
+    silence(&mut rig, &[0, 1, 2]);
+    order(&mut rig, Action::Suspend, "b");
+    let branch = rig.backup();
+
+    rig.take_over(Some(&common));
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    silence(&mut rig, &[]);
+    order(&mut rig, Action::Resume, "a");
+    let number = order(&mut rig, Action::Resume, "b");
+    rig.await_commit(number);
+    rig.take_over(Some(&branch));
+    assert_ne!(rig.show("a").device.state, DeviceState::Suspended);
+    assert_eq!(rig.show("b").device.state, DeviceState::Suspended);
 }
