@@ -130,8 +130,12 @@ pub struct CustodianView {
     pub zone: String,
     /// If false, the other figures are unknown.
     pub answered: bool,
+    /// Those that wait and have not expired.
     pub bundles: u64,
     pub bundle_bytes: u64,
+    /// By the recipient's receipts.
+    pub collected: u64,
+    /// This and the next are the highest sequence numbers. They are positions, not counts.
     pub held_through: u64,
     pub acknowledged_through: u64,
     /// A reason's code, such as `checkpoint_stale`.

@@ -15,6 +15,7 @@ mod node;
 mod operator;
 mod page;
 mod relay;
+mod report;
 mod revocation;
 mod status;
 
@@ -28,5 +29,6 @@ pub use node::*;
 pub use operator::*;
 pub use page::{Page, Paging};
 pub use relay::*;
+pub use report::*;
 pub use revocation::*;
 pub use status::*;

@@ -61,9 +61,17 @@ pub enum Request {
     RevocationReport {
         number: u64,
     },
-    /// `Exposure`: each device's totals from that report, unsigned and without the edges.
+    /// `Exposure`: that report's totals, and a page of its devices.
     Exposure {
         number: u64,
+        #[serde(default)]
+        paging: Paging,
+    },
+    /// `ReportedBundles`: the bundles that it names, for one device or for all.
+    ReportedBundles {
+        number: u64,
+        device: Option<postern_wire::DeviceId>,
+        paging: Paging,
     },
     /// `Quarantine`: of one sender's name, or of all.
     ListQuarantine {
@@ -140,7 +148,8 @@ pub enum Response {
     Revocation(RevocationStatus),
     Revocations(Page<RevocationStatus>),
     Report(Attested<RevocationReport>),
-    Exposure(Vec<DeviceAccount>),
+    Exposure(Exposure),
+    ReportedBundles(Page<ReportedBundle>),
     Quarantine(Page<QuarantinedEdge>),
     Operator(OperatorInfo),
     Operators(Vec<OperatorInfo>),
@@ -187,6 +196,7 @@ impl Request {
             | Self::ListRevocations(_)
             | Self::RevocationReport { .. }
             | Self::Exposure { .. }
+            | Self::ReportedBundles { .. }
             | Self::ListQuarantine { .. }
             | Self::ListOperators
             | Self::Audit(_)

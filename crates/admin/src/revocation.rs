@@ -1,4 +1,4 @@
-use postern_wire::{DeviceId, GrantId, Hash, NetworkId, RequestId, Time};
+use postern_wire::{GrantId, Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,64 +102,6 @@ pub struct Awaited {
     pub zone: String,
     /// Until it is waited out.
     pub remaining_ms: u64,
-}
-
-/// What the revoked recipients got. The authority signs it.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct RevocationReport {
-    pub network: NetworkId,
-    pub number: u64,
-    /// The running hash of the list at this number.
-    pub hash: Hash,
-    pub issued_by: String,
-    pub issued_at: Time,
-    pub reason: String,
-    pub committed_at: Time,
-    pub reported_at: Time,
-    /// Each revoked device, and each recipient of a revoked edge.
-    pub devices: Vec<DeviceAccount>,
-}
-
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct DeviceAccount {
-    pub name: String,
-    pub id: DeviceId,
-    /// The sum over `edges`.
-    pub total: Tally,
-    /// Custodians that have not vouched. Unless it is empty nothing counts as never handed, and
-    /// there may have been bundles that are not counted at all.
-    pub silent_custodians: Vec<String>,
-    /// Only those on which a custodian knew of any bundle.
-    pub edges: Vec<EdgeAccount>,
-}
-
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct EdgeAccount {
-    pub from: String,
-    pub grant: GrantId,
-    pub tally: Tally,
-}
-
-/// Counts of bundles. On one edge they are consecutive ranges of sequence numbers, in this order.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    pub acknowledged: u64,
-    /// Sent to the device, which did not acknowledge them.
-    pub maybe_handed: u64,
-    /// Some custodian cannot say.
-    pub unknown: u64,
-    pub never_handed: u64,
-}
-
-impl Tally {
-    pub fn plus(self, other: Self) -> Self {
-        Self {
-            acknowledged: self.acknowledged.saturating_add(other.acknowledged),
-            maybe_handed: self.maybe_handed.saturating_add(other.maybe_handed),
-            unknown: self.unknown.saturating_add(other.unknown),
-            never_handed: self.never_handed.saturating_add(other.never_handed),
-        }
-    }
 }
 
 /// An edge on which bundles of a revoked sender wait.

@@ -108,30 +108,25 @@ const zone = ([name, relays]) =>
   );
 
 async function showReport(section, revocation) {
-  const devices = await ask({ exposure: { number: revocation } });
-  if (!devices.length) return "done";
-  const exposure = ({ total }) => total.acknowledged + total.maybe_handed + total.unknown;
+  const { total, awaited, devices } = await ask({ exposure: { number: revocation, paging: { limit: REPORT_ROWS } } });
+  if (!devices.total) return "done";
   const parts = {
     acknowledged: "Collected",
     maybe_handed: "Maybe collected",
     unknown: "Unknown",
     never_handed: "Never handed over",
   };
-  const sum = (part) => devices.reduce((sum, device) => sum + device.total[part], 0);
-  const rows = devices
-    .toSorted((a, b) => exposure(b) - exposure(a))
-    .slice(0, REPORT_ROWS)
-    .map((device) => [
-      link("devices", device.name),
-      ...Object.keys(parts).map((part) => number(device.total[part])),
-      device.silent_custodians.join(", ") || "–",
-    ]);
-  const extent = `${devices.length > REPORT_ROWS ? `the ${REPORT_ROWS} most exposed of ` : ""}${count(devices.length, "device")}`;
+  const rows = devices.items.map((device) => [
+    device.replaced ? `${device.name} (since replaced)` : link("devices", device.name),
+    ...Object.keys(parts).map((part) => number(device.total[part])),
+    device.silent_custodians.join(", ") || "–",
+  ]);
+  const extent = `${devices.total > REPORT_ROWS ? `the ${REPORT_ROWS} most exposed of ` : ""}${count(devices.total, "device")}`;
   fill(
     section,
     el(
       "section.tiles",
-      Object.entries(parts).map(([part, label]) => tile(label, number(sum(part)), "bundles")),
+      Object.entries(parts).map(([part, label]) => tile(label, number(total[part]), "bundles")),
     ),
     el(
       "div.card.flush.report",
@@ -139,5 +134,5 @@ async function showReport(section, revocation) {
       table(["Device", ...Object.values(parts), "No word from"], rows),
     ),
   );
-  if (devices.every((device) => !device.silent_custodians.length)) return "done";
+  if (!awaited) return "done";
 }

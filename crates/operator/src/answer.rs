@@ -41,6 +41,8 @@ answers!(
     Revocation(RevocationStatus),
     Revocations(Page<RevocationStatus>),
     Report(Attested<RevocationReport>),
+    Exposure(Exposure),
+    ReportedBundles(Page<ReportedBundle>),
     Quarantine(Page<QuarantinedEdge>),
     Operator(OperatorInfo),
     Operators(Vec<OperatorInfo>),

@@ -14,6 +14,7 @@ use crate::Identity;
 use crate::authority::{Ledger, Uplink};
 use crate::custody::{Custody, Expiry, Reader};
 use crate::devices::Sessions;
+use crate::evidence::Evidence;
 use crate::layout::Layout;
 use crate::peers::{Accepts, Merges, Peers, Shares};
 use crate::report::Counters;
@@ -52,6 +53,7 @@ pub struct Relay {
     pub(crate) shares: Shares,
     pub(crate) accepts: Accepts,
     pub(crate) merges: Merges,
+    pub(crate) evidence: Evidence,
 }
 
 /// Returns the bytes that the frame takes on the link.
@@ -98,6 +100,7 @@ impl Relay {
             shares: Shares::default(),
             accepts: Accepts::default(),
             merges: Merges::default(),
+            evidence: Evidence::default(),
         };
         if let Some(error) = recovered.unreadable.or_else(|| relay.recall_papers().err()) {
             relay.failure =
@@ -136,6 +139,9 @@ impl Relay {
                     Reader::Session(link) => self.sessions.record_arrived(link, token, &record),
                     Reader::Merges(link) => self.merge_record_arrived(net, link, token, &record),
                     Reader::Sender(route) => self.owed_receipt_arrived(net, route, token, &record),
+                    Reader::Testimony => {
+                        self.evidence.witness.record_arrived(&mut self.custody, token, &record)
+                    }
                     Reader::Expiry => self.expiry.arrived(&mut self.custody, token, &record),
                 }
             }
@@ -163,6 +169,7 @@ impl Relay {
         self.merges.wake();
         self.ask_for_receipts_if_full(net);
         self.hand_off(net);
+        self.tick_evidence(net);
         self.purge_step();
         self.custody.review_usage();
         self.custody.leave_thin_segments();
@@ -255,6 +262,7 @@ impl Node for Relay {
         self.count_own_copies();
         self.send_third_copies(net);
         self.send_signals(net);
+        self.answer_synced_clearances(net);
         self.run_merges(net);
         self.send_answers(net);
         self.serve_sessions(net);

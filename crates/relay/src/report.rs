@@ -78,16 +78,17 @@ impl Relay {
             _ if self.sessions.needs_update(edge.terms.recipient, grant) => Reason::UpdateNeeded,
             Verdict::Release(_) | Verdict::Notice(_) => Reason::Unspecified,
         };
+        let counts = crate::evidence::count(queue, self.gate.time(self.now).unwrap_or_default().early);
         Some(pb::EdgeReport {
             grant: grant.to_bytes(),
-            bundles: queue.bundles - queue.leftovers,
+            bundles: counts.waiting,
+            collected: counts.collected,
             bundle_bytes: queue.bytes,
             held_through: queue.held_through(),
             acknowledged_through: queue.receipts.highest_seq(),
-            handed_through: queue.handed_through,
-            unknown_through: queue.unknown_through,
             blocked: blocked.into(),
             recipient_connected: !self.sessions.links_of(edge.terms.recipient).is_empty(),
+            ..Default::default()
         })
     }
 }

@@ -53,6 +53,10 @@ pub const EDGE_RECEIPTS_ASSURED: usize = 1_024;
 pub const RECEIPT_VALIDITY_MAX: Duration = VALIDITY_MAX.saturating_add(VALIDITY_CLOCK_SLACK);
 pub const RECEIPT_SKIPS_MAX: usize = 64;
 
+/// Bundles that a custodian names for a revocation's report: for one device, and for all together.
+pub const REPORT_BUNDLES_A_DEVICE_MAX: usize = 1_000;
+pub const REPORT_BUNDLES_MAX: usize = 100_000;
+
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 /// At this checkpoint age a relay stops releasing and fences its connections.
 pub const LEASE_FENCE_AGE: Duration = Duration::from_secs(7);

@@ -103,6 +103,7 @@ impl Reign {
                 }
             }
             Ok(Some(Kind::Testimony(testimony))) => self.log_testimony(turn, relay, &testimony),
+            Ok(Some(Kind::Clear(clear))) => self.clearances.queue(link, clear),
             Ok(None) => {}
             Err(_) => turn.end(link),
         }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod admission;
+mod clearances;
 mod enrolments;
 mod evidence;
 mod feeds;
@@ -28,6 +29,7 @@ use crate::state::{Change, Entry, State};
 use crate::{Command, Contact, Metrics, guide};
 use admin::Sessions;
 use admission::Applicant;
+use clearances::Clearances;
 use enrolments::Enrolments;
 use feeds::Feeds;
 use hearing::Hearing;
@@ -44,7 +46,7 @@ const WALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const BULK_IN_FLIGHT_MAX: usize = 4;
 /// For about this long a pending revocation has the log and the relays to itself.
 const COMMIT_PRIORITY: Duration = Duration::from_millis(750);
-const TESTIMONY_AN_ENTRY: usize = 16;
+const TESTIMONY_AN_ENTRY: usize = 4;
 
 /// What the leader works with during one call.
 pub(crate) struct Turn<'a> {
@@ -117,6 +119,7 @@ struct Reign {
     holders: Holders,
     feeds: Feeds,
     enrolments: Enrolments,
+    clearances: Clearances,
     watch: Watch,
     testimony: VecDeque<Change>,
     /// This and the next two: the last proposal of its kind, which the next one waits for.
@@ -143,6 +146,7 @@ impl Leader {
             holders: Holders::new(if state.lead.has_leased { now + LEASE_WAIT_OUT } else { now }),
             feeds: Feeds::default(),
             enrolments: Enrolments::default(),
+            clearances: Clearances::default(),
             watch: Watch::new(now),
             testimony: VecDeque::new(),
             committing: Ticket::default(),
@@ -258,6 +262,7 @@ impl Reign {
         self.leases.publish(turn, &mut self.holders);
         self.commit(turn, time);
         self.leases.propose(turn, &mut self.log, &mut self.holders, time);
+        self.clearances.poll(turn, &mut self.log);
         self.announce_members(turn);
         self.watch.place(turn, &mut self.log, &self.leases, time.late);
         self.propose_bulk(turn);

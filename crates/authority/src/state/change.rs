@@ -7,7 +7,7 @@ use postern_admin::{AuditEntry, NewSigner};
 use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, DeviceIndex, DeviceKeys, Duty, Issue, Operator, Order, Relay};
+use super::{Batch, Clearance, DeviceIndex, DeviceKeys, Duty, Issue, Operator, Order, Relay};
 use crate::Contact;
 use crate::format::Proto;
 
@@ -112,4 +112,5 @@ pub(crate) enum Change {
     VoidInvites,
     /// Retires the signing keys with a lower epoch.
     RetireBefore(u32),
+    Clear(Vec<Clearance>),
 }

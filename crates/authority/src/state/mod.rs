@@ -1,6 +1,7 @@
 //! The replicated state. It depends on the log alone, so every node's is the same.
 
 mod change;
+mod clearances;
 mod directory;
 mod keys;
 mod operators;
@@ -15,6 +16,8 @@ use postern_wire::{Hash, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use change::{Change, Entry};
+pub(crate) use clearances::Clearance;
+use clearances::Clearances;
 pub(crate) use directory::*;
 use keys::KeyRecords;
 pub(crate) use keys::Keys;
@@ -46,6 +49,7 @@ pub(crate) struct State {
     pub revocations: Revocations,
     pub directory: Directory,
     pub audit: Table<AuditEntry>,
+    pub clearances: Clearances,
 }
 
 /// The state without its indexes. It shares nearly all of its memory with the state.
@@ -64,6 +68,7 @@ pub(crate) struct Image {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Additions {
     directory: DirectoryAdditions,
+    clearances: Clearances,
 }
 
 impl State {
@@ -104,6 +109,7 @@ impl State {
             revocations: Revocations::open(image.revocations),
             directory: Directory::open(image.directory, additions.directory),
             audit: image.audit,
+            clearances: additions.clearances,
         })
     }
 
@@ -117,7 +123,10 @@ impl State {
             directory: self.directory.records().clone(),
             audit: self.audit.clone(),
         };
-        (image, Additions { directory: self.directory.additions().clone() })
+        (
+            image,
+            Additions { directory: self.directory.additions().clone(), clearances: self.clearances.clone() },
+        )
     }
 
     /// Returns whether the entry counted.
@@ -149,7 +158,7 @@ impl State {
     }
 
     fn change(&mut self, change: &Change) {
-        let Self { lead, keys, operators, roster, revocations, directory, audit } = self;
+        let Self { lead, keys, operators, roster, revocations, directory, audit, clearances } = self;
         match change {
             Change::SkipNumbers { checkpoint, directory: number } => {
                 lead.checkpoint = lead.checkpoint.max(*checkpoint);
@@ -168,6 +177,7 @@ impl State {
             Change::Testimony { revocation, relay, testimony } => {
                 revocations.add_testimony(*revocation, *relay, testimony);
             }
+            Change::Clear(new) => clearances.add(new, revocations.committed()),
             Change::Issue(batch) => directory.issue(batch),
             Change::Stage { import, batch } => directory.stage(*import, batch.clone()),
             Change::Activate { import } => directory.activate(*import),

@@ -7,6 +7,7 @@ mod model;
 mod operators;
 mod reboot;
 mod relay;
+mod reports;
 mod requests;
 mod restore;
 mod restrictions;

@@ -1,7 +1,6 @@
 //! What operators do in an incident, and what they are allowed to.
 
 use postern_admin::*;
-use postern_wire::pb::feed_request;
 use postern_wire::{PublicKey, RequestId, SigningKey, pb};
 
 use crate::requests::{DAY_MS, ask, device, device_rows, edge, enrolment, grant_rows};
@@ -93,67 +92,6 @@ fn unknown_names_stop_a_revocation_and_repeats_take_no_number() {
     let numbers = [suspend.clone(), resume, suspend]
         .map(|step| ask!(rig, Request::Restrict(step) => Restricted).revocation.unwrap().number);
     assert_eq!((numbers, rig.show("b").device.state), ([2, 3, 2], DeviceState::Invited));
-}
-
-fn give_testimony(rig: &mut Rig, relay: usize, revocation: u64, edge: pb::EdgeReport, since: u64) {
-    let partitions = rig.relays[relay].partitions();
-    let watched_since = vec![since; partitions.len()];
-    let testimony = pb::Testimony { revocation, edges: vec![edge], partitions, watched_since };
-    rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
-}
-
-#[test]
-fn a_doubt_stands_unless_the_edge_is_younger_than_every_custodians_boot() {
-    for has_restarted in [false, true] {
-        let mut rig = network();
-        let (grant, now) = (rig.show("a").grants[0].id.to_bytes(), rig.status().time.late.0);
-        let number = rig.revoke(device("b"));
-        rig.await_commit(number);
-        let edge = pb::EdgeReport { grant, held_through: 10, unknown_through: 4, ..Default::default() };
-        for (relay, since) in [0, 0, if has_restarted { now } else { 0 }].into_iter().enumerate() {
-            give_testimony(&mut rig, relay, number, edge.clone(), since);
-        }
-        let signed = ask!(rig, Request::RevocationReport { number } => Report);
-        let total = signed.verify(rig.root.public()).unwrap().devices[0].total;
-        assert_eq!((total.unknown, total.never_handed), if has_restarted { (4, 6) } else { (0, 10) });
-    }
-}
-
-#[test]
-fn never_handed_needs_every_custodian_to_vouch() {
-    let mut rig = network();
-    let grant = rig.show("a").grants[0].id.to_bytes();
-    let number = rig.revoke(device("b"));
-    rig.await_commit(number);
-    let testify = |rig: &mut Rig, relay: usize, handed_through| {
-        let edge = pb::EdgeReport {
-            grant: grant.clone(),
-            held_through: 10,
-            acknowledged_through: 2,
-            handed_through,
-            ..Default::default()
-        };
-        give_testimony(rig, relay, number, edge, 0);
-    };
-    let account = |rig: &mut Rig| {
-        let signed = ask!(rig, Request::RevocationReport { number } => Report);
-        let mut altered = signed.clone();
-        altered.text = altered.text.replace("\"b\"", "\"c\"");
-        assert!(altered.verify(rig.root.public()).is_err());
-        signed.verify(rig.root.public()).unwrap().devices.remove(0)
-    };
-    testify(&mut rig, 0, 5);
-    testify(&mut rig, 1, 0);
-    let partial = account(&mut rig);
-    assert_eq!(partial.total, Tally { acknowledged: 2, maybe_handed: 3, unknown: 5, never_handed: 0 });
-    assert_eq!(partial.silent_custodians, ["r2"]);
-    testify(&mut rig, 2, 6);
-    rig.run(seconds(1));
-    rig.take_over(Some(&rig.backup()));
-    assert_eq!(
-        account(&mut rig).total,
-        Tally { acknowledged: 2, maybe_handed: 4, unknown: 0, never_handed: 4 }
-    );
 }
 
 #[test]

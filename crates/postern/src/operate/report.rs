@@ -1,10 +1,11 @@
 //! The signed record of what revoked devices got.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use postern_admin::{Attested, DeviceAccount, Request, RevocationReport, Tally};
+use postern_admin::{Attested, DeviceAccount, Exposed, Request, RevocationReport, Tally};
 use postern_operator::Client;
 use postern_wire::PublicKey;
 use serde::Serialize;
@@ -18,7 +19,7 @@ use crate::table::table;
 
 /// Custodians testify just after they confirm, so a report asked for at the commit waits a moment.
 const TESTIMONY_WAIT: Duration = Duration::from_secs(3);
-const DEVICES_SHOWN: usize = 40;
+const ROWS_SHOWN: usize = 40;
 
 #[derive(clap::Args)]
 pub(crate) struct Fetch {
@@ -26,7 +27,7 @@ pub(crate) struct Fetch {
     /// Also save the signed record, for `postern revocation verify`
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Show every device, not only the most exposed
+    /// Show every device and every named bundle, not only the first 40
     #[arg(long)]
     all: bool,
 }
@@ -37,7 +38,7 @@ pub(crate) struct Verify {
     /// The network's public root key [default: the one in your admin.toml]
     #[arg(long, value_name = "KEY")]
     root: Option<PublicKey>,
-    /// Show every device, not only the most exposed
+    /// Show every device and every named bundle, not only the first 40
     #[arg(long)]
     all: bool,
 }
@@ -92,12 +93,15 @@ fn describe(report: &RevocationReport, all: bool) -> String {
             report.number
         );
     }
-    let exposure =
-        |device: &DeviceAccount| device.total.acknowledged + device.total.maybe_handed + device.total.unknown;
+    let shown = if all { usize::MAX } else { ROWS_SHOWN };
+    let parts = [Some(devices(report, shown)), bundles(report, shown), Some(summary(report, shown))];
+    parts.into_iter().flatten().collect::<Vec<_>>().join("\n\n")
+}
+
+fn devices(report: &RevocationReport, shown: usize) -> String {
     let mut devices: Vec<_> = report.devices.iter().collect();
-    devices.sort_by_key(|device| (std::cmp::Reverse(exposure(device)), &device.name));
-    let shown = if all { devices.len() } else { devices.len().min(DEVICES_SHOWN) };
-    let rows = devices[..shown].iter().map(|DeviceAccount { name, total, silent_custodians, .. }| {
+    devices.sort_by_key(|device| (Reverse(device.total.exposed()), &device.name));
+    let rows = devices.iter().take(shown).map(|DeviceAccount { name, total, silent_custodians, .. }| {
         [
             name.clone(),
             number(total.acknowledged),
@@ -107,30 +111,73 @@ fn describe(report: &RevocationReport, all: bool) -> String {
             human::or_dash(Some(silent_custodians.join(", "))),
         ]
     });
-    let sum = |part: fn(&Tally) -> u64| number(devices.iter().map(|device| part(&device.total)).sum());
-    let mut text = format!(
-        "{}\n\nRevocation {} by {}, committed at {}. Reason: {}\n\
-         Bundles for {}: {} collected, {} maybe collected, {} unknown, {} never handed over.",
-        table(["device", "collected", "maybe collected", "unknown", "never handed", "no word from"], rows),
-        report.number,
-        report.issued_by,
-        human::time(report.committed_at),
-        inert(&human::or_dash(Some(&report.reason))),
-        count(devices.len(), "device"),
-        sum(|tally| tally.acknowledged),
-        sum(|tally| tally.maybe_handed),
-        sum(|tally| tally.unknown),
-        sum(|tally| tally.never_handed),
-    );
-    if shown < devices.len() {
-        text += &format!("\nThe table has the {shown} most exposed. For the rest, pass --all.");
+    table(["device", "collected", "maybe collected", "unknown", "never handed", "no word from"], rows)
+}
+
+/// The newest first, since a thief can have read only those.
+fn bundles(report: &RevocationReport, shown: usize) -> Option<String> {
+    let all =
+        report.devices.iter().flat_map(|device| device.bundles.iter().map(move |bundle| (device, bundle)));
+    let mut all: Vec<_> = all.collect();
+    all.sort_by_key(|(_, bundle)| Reverse(bundle.handed_at.unwrap_or(bundle.sent_at)));
+    let rows = all.iter().take(shown).map(|(device, bundle)| {
+        let fate = match bundle.fate {
+            Exposed::Acknowledged => "collected",
+            Exposed::MaybeHanded => "maybe collected",
+            Exposed::Unknown => "unknown",
+        };
+        let (sent, handed) = (human::time(bundle.sent_at), human::or_dash(bundle.handed_at.map(human::time)));
+        [bundle.id.to_string(), bundle.from.clone(), device.name.clone(), sent, handed, fate.to_owned()]
+    });
+    (!all.is_empty()).then(|| table(["bundle", "from", "to", "sent", "handed over", "fate"], rows))
+}
+
+fn summary(report: &RevocationReport, shown: usize) -> String {
+    let devices = || report.devices.iter();
+    let total = devices().map(|device| device.total).fold(Tally::default(), Tally::plus);
+    let mut lines = vec![
+        format!(
+            "Revocation {} by {}, committed at {}. Reason: {}",
+            report.number,
+            report.issued_by,
+            human::time(report.committed_at),
+            inert(&human::or_dash(Some(&report.reason))),
+        ),
+        format!(
+            "Bundles for {}: {} collected, {} maybe collected, {} unknown, {} never handed over.",
+            count(report.devices.len(), "device"),
+            number(total.acknowledged),
+            number(total.maybe_handed),
+            number(total.unknown),
+            number(total.never_handed),
+        ),
+    ];
+    if total.expired > 0 {
+        lines.push(format!(
+            "{} had expired unread, by the devices' own receipts.",
+            count(total.expired, "bundle")
+        ));
     }
-    let doubtful = devices.iter().filter(|device| !device.silent_custodians.is_empty()).count();
+    let named: usize = devices().map(|device| device.bundles.len()).sum();
+    if report.devices.len().max(named) > shown {
+        lines.push(format!("The tables stop at the {shown} most exposed devices and newest bundles. For the rest, pass --all."));
+    }
+    let unnamed = total.exposed().saturating_sub(named as u64);
+    if unnamed > 0 {
+        lines.push(format!("Relays could not name {} more. --json counts them by sender.", number(unnamed)));
+    }
+    if let Some(until) = devices().filter_map(|device| device.doubt_until).max() {
+        lines.push(format!(
+            "For {} a relay that served it has restarted or moved. A bundle that was queued before {} and never \
+             accepted may be missing here.",
+            count(devices().filter(|device| device.doubt_until.is_some()).count(), "device"),
+            human::time(until),
+        ));
+    }
+    let doubtful = devices().filter(|device| device.lacks_testimony()).count();
     if doubtful > 0 {
-        text += &format!(
-            "\nFor {} a custodian has not vouched, so there may have been more.",
-            count(doubtful, "device")
-        );
+        let devices = count(doubtful, "device");
+        lines.push(format!("For {devices} too few custodians have vouched, so there may have been more."));
     }
-    text
+    lines.join("\n")
 }

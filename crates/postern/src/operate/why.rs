@@ -24,26 +24,30 @@ pub(crate) fn run(Options { from, to }: Options, context: &Context) -> Result<()
     let mut parts: Vec<_> =
         grant.iter().map(|grant| table(GRANT_HEADINGS, [grant_cells(grant)].into_iter())).collect();
     if !custodians.is_empty() {
-        let headings = ["custodian", "waiting", "size", "held up to", "collected up to", "blocked by"];
+        let headings = ["custodian", "waiting", "size", "collected", "blocked by"];
         parts.push(table(headings, custodians.iter().map(cells)));
     }
     let waiting = custodians.iter().map(|custodian| custodian.bundles).max().unwrap_or(0);
     parts.push(match (&obstacles[..], waiting) {
-        ([], 0) => "No relay holds anything on this edge. What the sender has not handed in shows in its `postern outbox`.".into(),
-        ([], _) => format!("Nothing holds the {} back: {to} is connected and collecting.", count(waiting, "bundle")),
+        ([], 0) => {
+            "No bundle waits on this edge. What the sender has not handed in shows in its `postern outbox`."
+                .into()
+        }
+        ([], _) => {
+            format!("Nothing holds the {} back: {to} is connected and collecting.", count(waiting, "bundle"))
+        }
         _ => describe_problems(obstacles),
     });
     context.out.result(&explanation, parts.join("\n\n"))
 }
 
-fn cells(custodian: &CustodianView) -> [String; 6] {
+fn cells(custodian: &CustodianView) -> [String; 5] {
     let known = |figure: String| if custodian.answered { figure } else { "?".into() };
     [
         custodian.relay.clone(),
         known(number(custodian.bundles)),
         known(human::bytes(custodian.bundle_bytes)),
-        known(number(custodian.held_through)),
-        known(number(custodian.acknowledged_through)),
+        known(number(custodian.collected)),
         known(human::or_dash(custodian.blocked.as_ref())),
     ]
 }

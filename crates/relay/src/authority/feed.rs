@@ -59,7 +59,7 @@ impl Relay {
         let signer = self.ledger.checkpoint.as_ref().map_or(0, |(_, signed)| signed.signer);
         self.uplink.feed = Feed { link: Some(link), signer, heard_at: self.now, ..Feed::default() };
         self.follow(net);
-        for testimony in &self.ledger.testimonies {
+        for testimony in self.evidence.witness.given() {
             self.tell_feed(net, Request::Testimony(testimony.clone()));
         }
     }
@@ -116,6 +116,7 @@ impl Relay {
                     grants.iter().filter_map(|grant| self.edge_report(GrantId::parse(grant).ok()?)).collect();
                 self.tell_feed(net, Request::Inspection(pb::Inspection { request, edges }));
             }
+            Some(Reply::Cleared(clear)) => self.take_cleared(None, &clear)?,
             Some(Reply::Elsewhere(_)) => {
                 return Err(WireError::Malformed("feed from a node that does not lead"));
             }

@@ -24,7 +24,6 @@ pub(crate) struct Ledger {
     saving: VecDeque<(Mark, (u64, u64))>,
     /// Edges that have ended, and still hold bundles.
     purges: Vec<GrantId>,
-    pub(super) testimonies: VecDeque<pb::Testimony>,
 }
 
 impl Relay {
@@ -53,6 +52,7 @@ impl Relay {
             self.layout = Layout::parse(pb::Placement::unverified(&signed)?)?;
             self.take_up_shares();
         }
+        self.evidence.witness.summon_again(self.now, &self.gate);
         self.ledger.saved = (self.gate.revocations.number(), self.layout.epoch);
         let edges = self.custody.directory.edges.values().filter(|edge| edge.queue.is_some());
         self.ledger.purges = edges
@@ -146,7 +146,7 @@ impl Relay {
         let ledger = &mut self.ledger;
         (ledger.checkpoint, ledger.saved.0) = (None, 0);
         ledger.saving.iter_mut().for_each(|(_, saving)| saving.0 = 0);
-        ledger.testimonies.clear();
+        self.evidence.witness.forget_after(0);
     }
 
     /// A placement of the same epoch replaces this one only if it comes `from_authority`.
@@ -206,7 +206,7 @@ impl Relay {
         // After a fork, what was saved beyond the common part no longer counts.
         self.ledger.saved.0 = self.ledger.saved.0.min(kept);
         self.ledger.saving.iter_mut().for_each(|(_, saving)| saving.0 = saving.0.min(kept));
-        self.ledger.testimonies.retain(|testimony| testimony.revocation <= kept);
+        self.evidence.witness.forget_after(kept);
         let news: Vec<_> = self
             .gate
             .revocations
@@ -244,13 +244,7 @@ impl Relay {
                 }
             }
         }
-        if revocation
-            .measures
-            .iter()
-            .any(|measure| matches!(measure.kind(), MeasureKind::RevokeDevice | MeasureKind::RevokeGrant))
-        {
-            self.testify(net, revocation.number, &ended);
-        }
+        self.evidence.witness.summon(self.now, revocation);
         // No envelope can ever name what a revoked sender was uploading.
         let Custody { bodies, store, .. } = &mut self.custody;
         bodies.discard_loose(store, |body, _| self.gate.revocations.is_device_revoked(body.key.0));
@@ -262,6 +256,7 @@ impl Relay {
     pub(crate) fn purge_step(&mut self) {
         let mut freed = 0;
         while freed < PURGE_STEP_BUNDLES
+            && !self.evidence.witness.is_busy()
             && let Some(grant) = self.ledger.purges.pop()
         {
             freed += 1 + self.custody.purge(grant);

@@ -4,9 +4,7 @@ mod feed;
 pub(crate) mod followed;
 mod lease;
 mod ledger;
-mod testimony;
 mod trust;
 
 pub(crate) use lease::Uplink;
 pub(crate) use ledger::Ledger;
-pub(crate) use testimony::Watch;

@@ -17,6 +17,7 @@ pub(crate) enum Reader {
     /// For the receipts that a sender is owed.
     Sender(Route),
     Expiry,
+    Testimony,
 }
 
 /// Reads that the store has been asked for.
@@ -102,6 +103,11 @@ impl<T> ReadAhead<T> {
         if let Some(part) = parts.find(|part| matches!(part, Part::Waiting(awaited) if *awaited == token)) {
             *part = record.clone().map_or(Part::Failed, Part::Read);
         }
+    }
+
+    /// The oldest item's tag.
+    pub(crate) fn first(&self) -> Option<&T> {
+        self.items.front().map(|item| &item.tag)
     }
 
     /// The oldest item, once its reads have ended.

@@ -80,7 +80,6 @@ impl Receipts {
     }
 
     /// Those skips of a run's receipt that reach into the run.
-    #[allow(dead_code)]
     pub(crate) fn own_skips(&self, key: RunKey) -> &[Skip] {
         self.own_skips.get(&key).map_or(&[], |skips| skips)
     }

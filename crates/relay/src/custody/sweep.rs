@@ -22,6 +22,10 @@ impl Custody {
                     loose_papers.push(*at);
                     continue;
                 }
+                Ok(Label::Logbook(encoded)) => {
+                    self.logbooks.sweep(&mut self.store, *at, encoded);
+                    continue;
+                }
                 Ok(label) => self.pointer_to(&label).copied(),
                 Err(_) => None,
             };
@@ -59,7 +63,7 @@ impl Custody {
                 let device = self.directory.devices.get_mut(&DeviceId::parse(&card.device).ok()?)?;
                 Some(&mut device.card.as_mut()?.paper.at)
             }
-            Label::Paper(..) => None,
+            Label::Paper(..) | Label::Logbook(_) => None,
         }
     }
 
@@ -71,9 +75,10 @@ impl Custody {
         }
     }
 
-    /// Moves the `picked` ones among papers and each edge's highest receipt.
+    /// Moves the `picked` ones among papers, logbooks and each edge's highest receipt.
     fn rewrite_from_memory(&mut self, picked: &dyn Fn(Location) -> bool) {
         self.papers.rewrite_if(&mut self.store, picked);
+        self.logbooks.rewrite_if(&mut self.store, picked);
         let cards = self.directory.devices.values_mut().filter_map(|device| device.card.as_mut());
         cards
             .filter(|card| picked(card.paper.at))

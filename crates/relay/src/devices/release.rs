@@ -14,9 +14,11 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, BundleId, GrantId, Header, IdMap, LinkId, Network, Time, chunk_count};
 
 use super::fence::Outlet;
+use super::session::Session;
 use super::turns::{Turn, Turns};
 use crate::Relay;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
+use crate::evidence::Handed;
 
 /// What is read or queued ahead. On a slow link it is all that a new order has to wait behind.
 const WINDOW_BYTES_MIN: usize = CHUNK_BYTES;
@@ -54,6 +56,8 @@ struct Piece {
     /// `None` for the envelope.
     chunk: Option<(BundleId, u32)>,
     is_last: bool,
+    /// When the bundle was queued. A notice needs no clearance.
+    queued_after: Option<Time>,
 }
 
 pub(super) struct Stream {
@@ -81,6 +85,9 @@ struct Context<'a> {
     custody: &'a mut Custody,
     outlet: &'a mut Outlet,
     handed: &'a mut u64,
+    on_record: &'a mut Handed,
+    /// Only bundles that were queued before this may go.
+    cleared_until: Time,
 }
 
 impl Stream {
@@ -152,20 +159,30 @@ impl Stream {
         }
     }
 
+    /// When the next bundle was queued, if that is not cleared yet.
+    fn uncleared(&self, cleared_until: Time) -> Option<Time> {
+        self.reading.first()?.queued_after.filter(|queued| *queued >= cleared_until)
+    }
+
     fn pump(&mut self, context: &mut Context) {
         if let Some(filled_at) = self.filled_at.take_if(|_| context.net.backlog(context.link) == 0) {
             let is_quick = context.now - filled_at < QUICK_DRAIN;
             self.window = if is_quick { (self.window * 2).min(WINDOW_BYTES_MAX) } else { WINDOW_BYTES_MIN };
         }
         loop {
-            while let Some((piece, records)) = self.reading.pop() {
+            while self.uncleared(context.cleared_until).is_none()
+                && let Some((piece, records)) = self.reading.pop()
+            {
                 self.write(context, &piece, records);
             }
             if self.turns.is_empty() || self.reading.bytes() as u64 >= context.outlet.credit_left() {
                 return;
             }
             let backlog = context.net.backlog(context.link);
-            if self.reading.bytes() + backlog >= self.window {
+            // The wait for a clearance is spent reading.
+            let window =
+                if self.uncleared(context.cleared_until).is_some() { WINDOW_BYTES_MAX } else { self.window };
+            if self.reading.bytes() + backlog >= window {
                 self.filled_at = self.filled_at.or((backlog > 0).then_some(context.now));
                 return;
             }
@@ -216,6 +233,7 @@ impl Stream {
             rewinds: flow.rewinds,
             chunk: chunk.map(|(index, body)| (body.key.1, index)),
             is_last,
+            queued_after: (!entry.is_shrunk()).then(|| entry.queued_after()),
         };
         (flow.planned, flow.next_chunk) =
             if is_last { (turn.next(), None) } else { (turn, Some(next_chunk)) };
@@ -230,7 +248,7 @@ impl Stream {
         let Some(flow) = self.flows.get_mut(&piece.grant).filter(|flow| flow.rewinds == piece.rewinds) else {
             return;
         };
-        let Some(edge) = context.custody.directory.edges.get_mut(&piece.grant) else { return };
+        let Some(edge) = context.custody.directory.edges.get(&piece.grant) else { return };
         let Some((record, body)) = records else {
             flow.rewind(piece.turn);
             return self.include(piece.grant, piece.turn);
@@ -246,9 +264,8 @@ impl Stream {
         match (context.gate.check(context.now, &edge.terms, stamp), bundle, piece.chunk) {
             (Verdict::Release(permit), Some(StoredBundle { envelope, body, .. }), _) => {
                 *context.handed += 1;
-                edge.queue
-                    .iter_mut()
-                    .for_each(|queue| queue.handed_through = queue.handed_through.max(piece.turn.place.seq));
+                let time = context.gate.time(context.now).unwrap_or_default().late;
+                context.on_record.note(context.now, edge, envelope.header(), stamp.received_at, time);
                 let body = if chunk_count(envelope.header().body_bytes) == 1 { body } else { Bytes::new() };
                 let parcel = pb::Parcel { envelope: envelope.bytes().clone(), body };
                 context.outlet.hand_over(context.net, context.now, permit, ToDevice::Parcel(parcel));
@@ -348,18 +365,29 @@ impl Relay {
     }
 
     pub(super) fn release(&mut self, net: &mut dyn Network, link: LinkId) {
-        let Some(session) = self.sessions.all.get_mut(&link) else { return };
-        let Some(stream) = session.stream.as_mut().filter(|stream| !stream.is_paused) else { return };
-        stream.pump(&mut Context {
-            net,
-            now: self.now,
-            link,
-            gate: &self.gate,
-            custody: &mut self.custody,
-            outlet: &mut session.outlet,
-            handed: &mut self.counters.handed,
-        });
-        self.sessions.exposed_until =
-            self.sessions.exposed_until.into_iter().chain(session.outlet.deadline).min();
+        let Some(session) = self.sessions.all.get(&link) else { return };
+        let (Some(mailbox), heard_at) = (session.served(), session.heard_at) else { return };
+        let cleared_until = self.cleared_until(mailbox);
+        let Some(Session { stream: Some(stream), outlet, .. }) =
+            self.sessions.all.get_mut(&link).map(Box::as_mut)
+        else {
+            return;
+        };
+        if !stream.is_paused {
+            stream.pump(&mut Context {
+                net,
+                now: self.now,
+                link,
+                gate: &self.gate,
+                custody: &mut self.custody,
+                outlet,
+                handed: &mut self.counters.handed,
+                on_record: &mut self.evidence.handed,
+                cleared_until,
+            });
+        }
+        let waiting = stream.uncleared(cleared_until);
+        self.sessions.exposed_until = self.sessions.exposed_until.into_iter().chain(outlet.deadline).min();
+        self.seek_clearance(net, mailbox, heard_at, waiting);
     }
 }

@@ -34,7 +34,7 @@ pub(super) struct Session {
     pub(super) key: PublicKey,
     pub(super) stage: Stage,
     pub(super) outlet: Outlet,
-    heard_at: BootTime,
+    pub(super) heard_at: BootTime,
     /// The signing key epoch and the bulletin that the device has.
     pub(super) has_seen: (u32, u64),
     pub(super) directory_through: u64,
@@ -133,6 +133,10 @@ impl Sessions {
     pub(super) fn wake_collector(&mut self, device: DeviceId) -> Option<&mut Stream> {
         let link = *self.links_of(device).iter().find(|link| self.all[*link].stream.is_some())?;
         self.wake(link)?.stream.as_mut()
+    }
+
+    pub(crate) fn wake_device(&mut self, device: DeviceId) {
+        self.wake_collector(device);
     }
 
     pub(crate) fn directory_changed(&mut self, device: DeviceId) {

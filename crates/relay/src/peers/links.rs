@@ -117,6 +117,20 @@ impl Peers {
         self.link(relay).filter(|link| link.is_ready)
     }
 
+    /// Sends a request that may be lost.
+    pub(crate) fn tell(&mut self, net: &mut dyn Network, relay: RelayId, request: Request) {
+        if let Some(link) = self.ready(relay).filter(|link| !link.is_congested(net)) {
+            link.ask(net, request);
+        }
+    }
+
+    /// Answers on a link that a peer has dialled, if that is still up.
+    pub(crate) fn answer(&self, net: &mut dyn Network, link: LinkId, answer: Reply) {
+        if self.is_inbound(link) {
+            reply(net, link, answer);
+        }
+    }
+
     /// Whether its link is up, and it is not later with an answer than `patience` allows.
     pub(crate) fn answers_within(&self, relay: RelayId, now: BootTime, patience: Duration) -> bool {
         let link = self.all.get(&relay).and_then(|peer| peer.link.as_ref());
@@ -307,6 +321,8 @@ impl Relay {
             }
             Some(Request::Offer(partition)) => self.take_offer(asker, partition),
             Some(Request::Taken(partition)) => self.shares.note_taken(partition, asker),
+            Some(Request::Clear(clear)) => self.take_clear(link, asker, clear)?,
+            Some(Request::Logbooks(pages)) => self.take_logbooks(&pages.logbooks)?,
             Some(Request::Skipped(_)) => self.fall_behind(asker, None),
             None => {}
         }
@@ -339,6 +355,7 @@ impl Relay {
             Some(Reply::Retirement(told)) => self.take_retirement(net, &told)?,
             Some(Reply::Signal(signal)) => self.take_signal(relay, &signal)?,
             Some(Reply::Merged(merged)) => self.take_merged(net, relay, merged)?,
+            Some(Reply::Cleared(clear)) => self.take_cleared(Some(relay), &clear)?,
             Some(Reply::Forwarded(forwarded)) => self.pass_to_device(net, forwarded),
             None => {}
         }

@@ -107,6 +107,9 @@ impl Relay {
                 part.push(edge);
             }
             let more = edges.peek().is_some();
+            let is_last_of_partition = !more && mailbox.is_empty();
+            let logbooks =
+                if is_last_of_partition { self.custody.logbooks.summary(partition) } else { Vec::new() };
             link.ask(
                 net,
                 Request::Summary(pb::Summary {
@@ -116,6 +119,7 @@ impl Relay {
                     edges: part,
                     more,
                     epoch,
+                    logbooks,
                 }),
             );
             if !more {
@@ -137,9 +141,6 @@ impl Relay {
         let is_bulk = matches!(merge.purpose, Purpose::Partition { .. })
             && matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_)));
         let bulk_bytes = is_bulk.then(|| merged.encoded_len());
-        // A present custodian testifies for itself about what it passes on.
-        let is_from_witness = self.layout.seat(merge.partition, peer).is_some()
-            && self.shares.get(merge.partition).is_some_and(|share| share.is_whole());
         let is_kept = match merged.kind {
             Some(Part::End(end)) => {
                 self.end_merge(net, merged.merge, end);
@@ -159,7 +160,8 @@ impl Relay {
                 true
             }
             Some(Part::Chunk(chunk)) => has_room && self.keep_chunk(&chunk).map(|()| true)?,
-            Some(Part::Copy(copy)) => has_room && self.keep_merged(&copy, !is_from_witness)?,
+            Some(Part::Copy(copy)) => has_room && self.keep_merged(&copy)?,
+            Some(Part::Logbooks(part)) => self.take_logbooks(&part.logbooks).map(|()| true)?,
             None => false,
         };
         if let Some(bytes) = bulk_bytes {
@@ -171,12 +173,16 @@ impl Relay {
         Ok(())
     }
 
-    fn keep_merged(&mut self, copy: &pb::Copy, repeat: bool) -> Result<bool, WireError> {
+    fn keep_merged(&mut self, copy: &pb::Copy) -> Result<bool, WireError> {
         for bytes in &copy.envelopes {
             let envelope = Envelope::parse(bytes.clone())?;
             let edge = self.custody.directory.edges.get(&envelope.header().grant);
             if edge.is_none_or(|edge| self.admission().of_merged(edge)) {
-                match self.custody.keep_merged(self.now, &envelope, &Arrival { repeat, ..arrival_of(copy) }) {
+                match self.custody.keep_merged(
+                    self.now,
+                    &envelope,
+                    &Arrival { repeat: true, ..arrival_of(copy) },
+                ) {
                     Ok(Kept::New) => {
                         self.counters.repaired += 1;
                         self.stream(envelope.header());

@@ -15,6 +15,7 @@ use crate::custody::{
     BodyKey, Comparison, Custody, Edge, ReadAhead, Reader, RunKey, StoredBundle, chunk_data, receipt_data,
     run_key,
 };
+use crate::evidence::LOGBOOKS_A_FRAME;
 
 /// An answer stops about here, and the asker sends a new summary when it has room for more.
 const ANSWER_BYTES: usize = 512 << 10;
@@ -124,6 +125,14 @@ impl Relay {
         }
         if !plan.directory.grants.is_empty() {
             send_part(net, link, summary.merge, Part::Directory(plan.directory));
+        }
+        // Only the last answer counts, and so it has the clearances as they are now.
+        if summary.mailbox.is_empty() && !plan.more && plan.unsure.is_empty() {
+            for part in
+                self.custody.logbooks.missing_from(partition, &summary.logbooks).chunks(LOGBOOKS_A_FRAME)
+            {
+                send_part(net, link, summary.merge, Part::Logbooks(pb::Logbooks { logbooks: part.to_vec() }));
+            }
         }
         let share = self
             .shares

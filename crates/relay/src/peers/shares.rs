@@ -7,7 +7,7 @@ use postern_wire::{BootTime, IdSet, Partition, RelayId};
 
 use super::hand_off::HandOff;
 use crate::Relay;
-use crate::authority::Watch;
+use crate::evidence::Watch;
 
 /// Lets a burst of refusals, or copies that are still in flight, pass first.
 const MERGE_DELAY: Duration = Duration::from_millis(100);
@@ -154,7 +154,7 @@ impl Relay {
         if let Some(share) = self.shares.get_mut(partition).filter(|share| !share.whole) {
             share.whole = self.layout.still_to_merge(partition, self.identity.id, &share.merged).is_empty();
             if share.whole {
-                self.begin_watch(partition);
+                share.watch.note_whole();
             }
         }
     }

@@ -1,73 +1,178 @@
-//! What relays vouch for when an edge is revoked.
+//! Clearances, and what relays testify when an edge is revoked.
+
+use std::time::Duration;
+
+use postern_wire::{Envelope, Header, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, place};
+use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, place, signed};
 
 const EDGE: u8 = RECIPIENTS[0];
+const STEPS_A_SECOND: u64 = 100;
 
-fn submit(rig: &mut Rig, relay: usize, seq: u64) {
+fn queued_at(seq: u64, time: Time) -> Envelope {
+    signed(Header { queued_after: Some(time), ..*envelope(EDGE, place(seq), b"orders", NEXT_DAY).header() })
+}
+
+fn queued_now(rig: &Rig, seq: u64) -> Envelope {
+    queued_at(seq, rig.start + rig.now().0)
+}
+
+fn submit(rig: &mut Rig, relay: usize, envelope: Envelope) {
     let sender = rig.connect(relay, SENDER);
-    rig.submit(sender, &[envelope(EDGE, place(seq), b"orders", NEXT_DAY)], b"orders");
+    rig.submit(sender, &[envelope], b"orders");
 }
 
-/// For each relay: how far the edge is held, handed over, and in doubt.
-fn revoke(rig: &mut Rig) -> [[u64; 3]; 3] {
-    rig.authority.revoke_edge(EDGE);
-    rig.run(50);
-    [0, 1, 2].map(|relay| {
-        let testimony = rig.members[relay].testimony.as_ref().unwrap();
-        assert_eq!(testimony.partitions, [0]);
-        let edge = &testimony.edges[0];
-        [edge.held_through, edge.handed_through, edge.unknown_through]
-    })
-}
-
-/// Relay 0 hands a bundle over, and comes back on a disk from before it had that bundle.
-fn hand_over_and_roll_back(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) {
-    let old_disk = rig.members[0].disk.snapshot();
-    submit(rig, 0, 1);
-    let recipient = rig.connect(0, EDGE);
+fn start_collecting(rig: &mut Rig, relay: usize) -> Device {
+    let recipient = rig.connect(relay, EDGE);
     rig.send(recipient, collect(1));
     rig.run(50);
+    recipient
+}
+
+fn revoke(rig: &mut Rig) -> [pb::Evidence; 3] {
+    rig.authority.revoke_edge(EDGE);
+    rig.run(50);
+    [0, 1, 2].map(|relay| rig.members[relay].testimony.clone().unwrap().evidence.unwrap())
+}
+
+/// How many bundles wait that some clearance covers, and how many that none does.
+fn waiting(evidence: &pb::Evidence) -> (u64, u64) {
+    let edge = &evidence.mailboxes[0].edges[0];
+    (edge.early.iter().map(|it| it.to + 1 - it.from).sum(), edge.later)
+}
+
+fn restart_each(rig: &mut Rig) {
+    for relay in 0..3 {
+        rig.restart(relay);
+        rig.run(200);
+        assert!(rig.is_whole(relay));
+    }
+}
+
+#[test]
+fn nothing_is_released_until_a_second_zone_has_the_clearance() {
+    let mut rig = Rig::new();
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    rig.run(50);
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, collect(1));
+    (0..10).for_each(|_| rig.turn_alone(0));
+    assert_eq!(rig.report(0).handed, 0);
+    rig.run(20);
     assert_eq!(rig.report(0).handed, 1);
-    meanwhile(rig);
+}
+
+#[test]
+fn a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared() {
+    let mut rig = Rig::new();
+    let old_disk = rig.members[0].disk.snapshot();
+    start_collecting(&mut rig, 0);
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order.clone());
+    (0..10).for_each(|_| rig.turn_alone(0));
+    assert_eq!((rig.report(0).handed, rig.report(1).bundles), (1, 0));
+    rig.members[0].disk.roll_back(&old_disk);
+    rig.restart(0);
+    // It comes again long after, and not marked as a repeat.
+    rig.run(180 * STEPS_A_SECOND);
+    submit(&mut rig, 1, order.clone());
+    rig.run(50);
+    for evidence in revoke(&mut rig) {
+        let mailbox = &evidence.mailboxes[0];
+        assert_eq!(waiting(&evidence), (1, 0));
+        assert_eq!(mailbox.edges[0].named[0].id, order.header().bundle().to_bytes());
+        assert!(mailbox.clearances.iter().all(|it| it.tenure != evidence.seats[0].tenure));
+    }
+}
+
+#[test]
+fn what_comes_two_minutes_after_a_phone_fell_silent_is_cleared_whatever_restarts() {
+    let mut rig = Rig::new();
+    start_collecting(&mut rig, 0);
+    for (seq, seconds) in [(1, 110), (2, 11)] {
+        rig.run(seconds * STEPS_A_SECOND);
+        let order = queued_now(&rig, seq);
+        submit(&mut rig, 1, order);
+    }
+    rig.run(50);
+    assert_eq!(rig.report(0).handed, 1);
+    restart_each(&mut rig);
+    assert_eq!(revoke(&mut rig).each_ref().map(waiting), [(1, 1); 3]);
+}
+
+#[test]
+fn a_clearance_that_was_lost_on_its_way_is_asked_for_again() {
+    let mut rig = Rig::new();
+    start_collecting(&mut rig, 0);
+    let order = queued_at(1, rig.start + Duration::from_secs(3600));
+    submit(&mut rig, 0, order);
+    rig.turn_alone(0);
+    [1, 2].into_iter().for_each(|peer| rig.sever(0, peer));
+    rig.run(STEPS_A_SECOND);
+    assert_eq!(rig.report(0).handed, 1);
+}
+
+#[test]
+fn a_bundle_that_is_dated_ahead_goes_out_under_a_clearance_that_covers_it() {
+    let mut rig = Rig::new();
+    let order = queued_at(1, rig.start + Duration::from_secs(3600));
+    submit(&mut rig, 1, order);
+    start_collecting(&mut rig, 0);
+    assert_eq!(rig.report(0).handed, 1);
+    assert_eq!(revoke(&mut rig).each_ref().map(waiting), [(1, 0); 3]);
+}
+
+#[test]
+fn the_newest_handovers_are_named_on_every_disk_and_all_are_counted() {
+    const COLLECTED: u64 = 1_500;
+    let mut rig = Rig::new();
+    let (sender, recipient) = (rig.connect(0, SENDER), start_collecting(&mut rig, 0));
+    for seq in 1..=COLLECTED {
+        let order = queued_now(&rig, seq);
+        rig.submit(sender, &[order], b"orders");
+        rig.run(1);
+    }
+    rig.run(6 * STEPS_A_SECOND);
+    rig.send(recipient, acknowledge(EDGE, place(COLLECTED)));
+    rig.run(50);
+    restart_each(&mut rig);
+    for evidence in revoke(&mut rig) {
+        let edge = &evidence.mailboxes[0].edges[0];
+        assert_eq!(edge.settled.unwrap().collected, COLLECTED);
+        assert!(edge.named.iter().map(|it| it.seq).eq((501..=COLLECTED).rev()));
+    }
+}
+
+#[test]
+fn a_relay_that_caught_up_from_peers_that_had_purged_says_so() {
+    let mut rig = Rig::new();
+    let (old_disk, order) = (rig.members[0].disk.snapshot(), queued_now(&rig, 1));
+    submit(&mut rig, 0, order);
+    start_collecting(&mut rig, 0);
+    rig.members[0].is_cut_from_authority = true;
+    rig.authority.revoke_edge(EDGE);
+    rig.run(50);
+    // The next boot's first checkpoint is one that was under way before the revocation.
+    let ahead = std::mem::take(&mut rig.authority);
+    rig.members[1..].iter_mut().for_each(|member| member.is_cut_from_authority = true);
     rig.members[0].disk.roll_back(&old_disk);
     rig.restart(0);
     rig.run(200);
-    assert!(rig.is_whole(0));
+    rig.authority = ahead;
+    rig.run(50);
+    let seats = &rig.members[0].testimony.as_ref().unwrap().evidence.as_ref().unwrap().seats[0];
+    assert!(seats.whole && seats.after_purge);
 }
 
 #[test]
 fn a_copy_that_a_running_custodian_fetches_later_is_not_doubted() {
     let mut rig = Rig::new();
-    submit(&mut rig, 0, 1);
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
     rig.sever(0, 2);
     rig.run(500);
     assert_eq!(rig.report(2).repaired, 1);
-    assert_eq!(revoke(&mut rig), [[1, 0, 0]; 3]);
-}
-
-#[test]
-fn a_restart_puts_in_doubt_what_came_before_it_and_nothing_later() {
-    let mut rig = Rig::new();
-    hand_over_and_roll_back(&mut rig, |_| {});
-    submit(&mut rig, 1, 2);
-    rig.run(50);
-    assert_eq!(revoke(&mut rig), [[2, 0, 1], [2, 0, 0], [2, 0, 0]]);
-}
-
-#[test]
-fn a_relay_that_caught_up_from_peers_that_had_purged_does_not_vouch() {
-    let (mut rig, mut ahead) = (Rig::new(), Default::default());
-    hand_over_and_roll_back(&mut rig, |rig| {
-        rig.members[0].is_cut_from_authority = true;
-        rig.authority.revoke_edge(EDGE);
-        rig.run(50);
-        // The next boot's first checkpoint is one that was under way before the revocation.
-        ahead = std::mem::take(&mut rig.authority);
-        rig.members[1..].iter_mut().for_each(|member| member.is_cut_from_authority = true);
-    });
-    rig.authority = ahead;
-    rig.run(50);
-    assert_eq!(rig.members[0].testimony.as_ref().unwrap().partitions, [0; 0]);
+    assert_eq!(revoke(&mut rig).each_ref().map(waiting), [(0, 1); 3]);
 }

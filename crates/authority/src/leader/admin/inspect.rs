@@ -188,6 +188,7 @@ fn view(state: &State, relay: &pb::RelayCard, grant: GrantId, answers: &Answers)
         answered: answer.is_some(),
         bundles: edge.bundles,
         bundle_bytes: edge.bundle_bytes,
+        collected: edge.collected,
         held_through: edge.held_through,
         acknowledged_through: edge.acknowledged_through,
         blocked: Some(edge.blocked()).filter(|reason| *reason != Reason::Unspecified).map(Reason::code),

@@ -1,0 +1,144 @@
+//! The revocation report. Fields that release 0.1.0 lacked have defaults, so that its signed reports still open.
+
+use postern_wire::{BundleId, DeviceId, GrantId, Hash, NetworkId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::Page;
+
+/// What the revoked recipients got. The authority signs it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RevocationReport {
+    pub network: NetworkId,
+    pub number: u64,
+    /// The running hash of the list at this number.
+    pub hash: Hash,
+    pub issued_by: String,
+    pub issued_at: Time,
+    pub reason: String,
+    pub committed_at: Time,
+    pub reported_at: Time,
+    /// Each revoked device, and each recipient of a revoked edge.
+    pub devices: Vec<DeviceAccount>,
+}
+
+/// Each edge is accounted for as of the revocation that first ended it, so every report says the same of it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct DeviceAccount {
+    pub name: String,
+    pub id: DeviceId,
+    /// The sum over `edges`.
+    pub total: Tally,
+    /// Custodians that have not vouched.
+    pub silent_custodians: Vec<String>,
+    /// Whether enough others have. If not, there may have been bundles that are not counted at all.
+    #[serde(default)]
+    pub vouched: bool,
+    /// A relay that can no longer say was cleared to hand it bundles that were queued before this time.
+    /// Those that wait are unknown, and any that only that relay had are not counted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt_until: Option<Time>,
+    /// Only those on which a custodian knew of any bundle.
+    pub edges: Vec<EdgeAccount>,
+    /// The bundles that it has or may have read, oldest first. `unnamed` counts the others.
+    #[serde(default)]
+    pub bundles: Vec<ExposedBundle>,
+    #[serde(default)]
+    pub unnamed: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct EdgeAccount {
+    pub from: String,
+    pub grant: GrantId,
+    pub tally: Tally,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ExposedBundle {
+    pub id: BundleId,
+    pub from: String,
+    /// When it reached a relay.
+    pub sent_at: Time,
+    /// Absent if no relay recalls a handover.
+    pub handed_at: Option<Time>,
+    pub fate: Exposed,
+}
+
+/// As in a [`Tally`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exposed {
+    Acknowledged,
+    MaybeHanded,
+    Unknown,
+}
+
+/// Counts of bundles. Each is in one of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The device signed that it had them.
+    pub acknowledged: u64,
+    /// Sent to the device, which did not sign that.
+    pub maybe_handed: u64,
+    /// Nobody can say.
+    pub unknown: u64,
+    pub never_handed: u64,
+    /// The device signed that they had expired before it came, and no relay recalls handing them over.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub expired: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
+impl Tally {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            acknowledged: self.acknowledged.saturating_add(other.acknowledged),
+            maybe_handed: self.maybe_handed.saturating_add(other.maybe_handed),
+            unknown: self.unknown.saturating_add(other.unknown),
+            never_handed: self.never_handed.saturating_add(other.never_handed),
+            expired: self.expired.saturating_add(other.expired),
+        }
+    }
+
+    /// Those that were or may have been read.
+    pub fn exposed(self) -> u64 {
+        self.acknowledged.saturating_add(self.maybe_handed).saturating_add(self.unknown)
+    }
+}
+
+impl DeviceAccount {
+    /// Whether a custodian's silence leaves the account open.
+    pub fn lacks_testimony(&self) -> bool {
+        !self.vouched && !self.silent_custodians.is_empty()
+    }
+}
+
+/// A report's totals and one page of its devices, the most exposed first. It is not signed.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Exposure {
+    pub total: Tally,
+    /// The devices, on any page, of which a custodian has yet to testify.
+    pub awaited: usize,
+    pub devices: Page<ExposedDevice>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ExposedDevice {
+    /// Without its bundles.
+    #[serde(flatten)]
+    pub account: DeviceAccount,
+    /// Its name now belongs to another phone.
+    pub replaced: bool,
+}
+
+/// One row of a report's list of bundles.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ReportedBundle {
+    pub to: String,
+    pub device: DeviceId,
+    #[serde(flatten)]
+    pub bundle: ExposedBundle,
+}

@@ -1,0 +1,151 @@
+//! Draws up each recipient's account, in steps between which checkpoints get their turn.
+
+use std::collections::BTreeMap;
+
+use postern_admin::{DeviceAccount, EdgeAccount, Exposed, ExposedBundle, Tally};
+use postern_wire::pb::MeasureKind;
+use postern_wire::{BundleId, DeviceId, GrantId, Message, RelayId, Time, pb};
+
+use super::testimony::Testimony;
+use crate::state::{DeviceIndex, GrantIndex, Revocation, State, relay_id, subjects};
+
+/// In edges and bundles: a few milliseconds.
+const STEP_COST: usize = 10_000;
+const TESTIMONY_BYTES_A_COST: usize = 50;
+
+/// A device's ended edges, by the revocation that first ended them.
+type Ended = BTreeMap<u64, Vec<GrantIndex>>;
+
+pub(super) struct Accounts {
+    recipients: Vec<(DeviceIndex, Ended)>,
+    unread: Vec<(u64, RelayId)>,
+    testimony: BTreeMap<u64, Testimony>,
+    done: Vec<DeviceAccount>,
+}
+
+impl Accounts {
+    pub(super) fn begin(state: &State, number: u64, revocation: &Revocation, only: Option<DeviceId>) -> Self {
+        let mut recipients: Vec<_> = recipients(state, number, revocation).into_iter().collect();
+        recipients.retain(|(device, _)| only.is_none_or(|id| state.directory.devices()[*device].id == id));
+        let numbers = recipients.iter().flat_map(|(_, ended)| ended.keys());
+        let testimony: BTreeMap<_, _> = numbers.map(|number| (*number, Testimony::default())).collect();
+        let witnesses = |&number| {
+            let relays = state.revocations.get(number).into_iter().flat_map(|it| it.testimony.keys());
+            relays.map(move |relay| (number, *relay))
+        };
+        Self {
+            recipients,
+            unread: testimony.keys().flat_map(witnesses).collect(),
+            testimony,
+            done: Vec::new(),
+        }
+    }
+
+    /// Returns the accounts, by name, once all are done.
+    pub(super) fn step(&mut self, state: &State) -> Option<Vec<DeviceAccount>> {
+        let mut cost = 0;
+        while cost < STEP_COST {
+            if let Some((number, relay)) = self.unread.pop() {
+                let Some(bytes) = state.revocations.get(number).and_then(|it| it.testimony.get(&relay))
+                else {
+                    continue;
+                };
+                cost += bytes.len() / TESTIMONY_BYTES_A_COST;
+                let said = pb::Testimony::decode(bytes.clone()).unwrap_or_default();
+                self.testimony.entry(number).or_default().add(relay, said);
+            } else if let Some((device, ended)) = self.recipients.pop() {
+                let account = self.account(state, device, &ended);
+                cost += 1 + ended.values().map(Vec::len).sum::<usize>() + account.bundles.len();
+                self.done.push(account);
+            } else {
+                self.done.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
+                return Some(std::mem::take(&mut self.done));
+            }
+        }
+        None
+    }
+
+    fn account(&self, state: &State, index: DeviceIndex, ended: &Ended) -> DeviceAccount {
+        let (devices, grants) = (state.directory.devices(), state.directory.grants());
+        let device = &devices[index];
+        let mut account = DeviceAccount {
+            name: device.name.to_string(),
+            id: device.id,
+            total: Tally::default(),
+            silent_custodians: Vec::new(),
+            vouched: true,
+            doubt_until: None,
+            edges: Vec::new(),
+            bundles: Vec::new(),
+            unnamed: 0,
+        };
+        for (&number, indexes) in ended {
+            let testimony = &self.testimony[&number];
+            let keepers = state.revocations.get(number).and_then(|it| it.custodians.get(&device.partition));
+            // A revocation that came back before its device did has asked nobody.
+            let keepers = keepers
+                .cloned()
+                .unwrap_or_else(|| state.roster.keepers(device.partition).map(relay_id).collect());
+            let logged = state.clearances.before(number, device.id);
+            let standing = testimony.standing(&keepers, (device.id, device.partition), logged);
+            account.silent_custodians.extend(standing.silent.iter().map(|relay| state.roster.name(*relay)));
+            account.vouched &= standing.is_vouched;
+            account.doubt_until = account.doubt_until.max(standing.bounds.doubt_until());
+            for grant in indexes.iter().map(|index| &grants[*index]) {
+                let Some((tally, named)) = testimony.tally(grant.id, &standing) else { continue };
+                let from = &devices[grant.sender].name;
+                account.total = account.total.plus(tally);
+                account.edges.push(EdgeAccount { from: from.to_string(), grant: grant.id, tally });
+                account
+                    .bundles
+                    .extend(named.into_iter().filter_map(|(bundle, fate)| exposed(from, &bundle, fate)));
+            }
+        }
+        account.silent_custodians.sort_unstable();
+        account.silent_custodians.dedup();
+        account.bundles.sort_by_key(|bundle| bundle.sent_at);
+        account.unnamed = account.total.exposed().saturating_sub(account.bundles.len() as u64);
+        account
+    }
+}
+
+fn exposed(from: &str, bundle: &pb::NamedBundle, fate: Exposed) -> Option<ExposedBundle> {
+    Some(ExposedBundle {
+        id: BundleId::parse(&bundle.id).ok()?,
+        from: from.to_owned(),
+        sent_at: Time(bundle.received_at),
+        handed_at: (bundle.handed_at > 0).then_some(Time(bundle.handed_at)),
+        fate,
+    })
+}
+
+/// Each device that the revocation names or takes an incoming edge from.
+fn recipients(state: &State, number: u64, revocation: &Revocation) -> BTreeMap<DeviceIndex, Ended> {
+    let (directory, mut recipients) = (&state.directory, BTreeMap::<_, Ended>::new());
+    let first = |numbers: [u64; 2]| numbers.into_iter().filter(|it| *it > 0).fold(number, u64::min);
+    let add = |ended: &mut Ended, index: GrantIndex| {
+        let grant = &directory.grants()[index];
+        let numbers = [grant.restriction.revoked, directory.devices()[grant.recipient].restriction.revoked];
+        ended.entry(first(numbers)).or_default().push(index);
+    };
+    for measure in revocation.measures() {
+        for subject in subjects(&measure) {
+            if measure.kind() == MeasureKind::RevokeDevice
+                && let Some(device) = directory.device_by_id(DeviceId(subject))
+            {
+                let ended = recipients.entry(device).or_default();
+                ended.entry(first([directory.devices()[device].restriction.revoked, 0])).or_default();
+                directory.grants_to(device).for_each(|grant| add(ended, grant));
+            } else if measure.kind() == MeasureKind::RevokeGrant
+                && let Some(grant) = directory.grant_by_id(GrantId(subject))
+            {
+                add(recipients.entry(directory.grants()[grant].recipient).or_default(), grant);
+            }
+        }
+    }
+    for grants in recipients.values_mut().flat_map(|ended| ended.values_mut()) {
+        grants.sort_unstable();
+        grants.dedup();
+    }
+    recipients
+}

@@ -1,0 +1,168 @@
+//! Puts together what the custodians say of one edge.
+
+use std::collections::BTreeMap;
+
+use postern_admin::{Exposed, Tally};
+use postern_wire::Time;
+use postern_wire::pb::{EdgeEvidence, NamedBundle, Stretch};
+
+use super::positions::Positions;
+
+/// What the recipient's clearances prove. Both are times of queueing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Bounds {
+    /// Before this, a bundle may have been handed over by a relay that has not testified.
+    pub doubt: u64,
+    /// From here on, no relay was cleared to hand it over.
+    pub cleared: u64,
+}
+
+impl Bounds {
+    pub(super) const UNKNOWN: Self = Self { doubt: u64::MAX, cleared: u64::MAX };
+
+    pub(super) fn doubt_until(self) -> Option<Time> {
+        (2..u64::MAX).contains(&self.doubt).then_some(Time(self.doubt))
+    }
+
+    /// Release 0.1.0 needed no clearance, and its bundles count as queued at time 0.
+    fn spares(self, waiting: &Stretch) -> bool {
+        waiting.queued_after >= self.doubt.max(1)
+    }
+}
+
+/// The positions that the custodians tell apart.
+struct Known {
+    highest: u64,
+    acknowledged: Positions,
+    /// Not acknowledged.
+    handed: Positions,
+    /// Waiting, and neither of those.
+    doubted: Positions,
+}
+
+/// What one custodian had waiting.
+struct Waiting {
+    all: u64,
+    never_handed: u64,
+}
+
+/// Also returns the bundles that were or may have been read, as far as they are named.
+pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> (Tally, Vec<(NamedBundle, Exposed)>) {
+    let Some(furthest) = said.iter().max_by_key(|it| (it.highest, settled_count(it))) else {
+        return Default::default();
+    };
+    let named = named(said);
+    let known = Known::new(said, &named, furthest.highest, bounds);
+    let settled =
+        said.iter().max_by_key(|it| settled_count(it)).and_then(|it| it.settled).unwrap_or_default();
+    let (expired, forgotten) =
+        (Positions::of(furthest.expired.iter().copied()), Positions::of(furthest.forgotten.iter().copied()));
+
+    let (mut disputed, mut exposed) = (0, Vec::new());
+    for bundle in named {
+        let (run, seq) = (bundle.run, bundle.seq);
+        let fate = match known.acknowledged.contains(run, seq) {
+            true if forgotten.contains(0, seq) => Exposed::Unknown,
+            true if !expired.contains(0, seq) => Exposed::Acknowledged,
+            // A thief can sign that what he has read had expired.
+            true if bundle.handed_at > 0 && disputed < settled.expired => {
+                disputed += 1;
+                Exposed::MaybeHanded
+            }
+            false if known.handed.contains(run, seq) => Exposed::MaybeHanded,
+            false if known.doubted.contains(run, seq) => Exposed::Unknown,
+            _ => continue,
+        };
+        exposed.push((bundle, fate));
+    }
+
+    let never_handed = said.iter().map(|it| known.waiting(it, bounds).never_handed).max().unwrap_or(0);
+    // One that lacks a receipt or a clearance would count again what the others have accounted for.
+    let is_any_informed = said.iter().any(|it| it.later > 0 && is_informed(it, bounds));
+    let current =
+        said.iter().filter(|it| it.highest == known.highest && (is_informed(it, bounds) || !is_any_informed));
+    let waiting = current.map(|it| known.waiting(it, bounds).all).max().unwrap_or(0);
+    let unknown = known.doubted.count().max(waiting.saturating_sub(never_handed));
+    let tally = Tally {
+        acknowledged: settled.collected,
+        maybe_handed: known.handed.count().saturating_add(disputed),
+        unknown: unknown.saturating_add(settled.forgotten),
+        never_handed,
+        expired: settled.expired - disputed,
+    };
+    (tally, exposed)
+}
+
+fn settled_count(said: &EdgeEvidence) -> u64 {
+    said.settled.map_or(0, |it| it.collected.saturating_add(it.expired).saturating_add(it.forgotten))
+}
+
+/// Whether what it took to come after every clearance really does.
+fn is_informed(said: &EdgeEvidence, bounds: Bounds) -> bool {
+    said.later == 0 || said.later_after >= bounds.cleared
+}
+
+/// Each bundle once, with its first arrival and its first handover.
+fn named(said: &[EdgeEvidence]) -> Vec<NamedBundle> {
+    let mut all = BTreeMap::new();
+    for new in said.iter().flat_map(|it| &it.named) {
+        let known = all.entry((new.seq, new.run, &new.id[..])).or_insert_with(|| new.clone());
+        known.received_at = known.received_at.min(new.received_at);
+        known.handed_at =
+            [known.handed_at, new.handed_at].into_iter().filter(|at| *at > 0).min().unwrap_or(0);
+        known.acknowledged |= new.acknowledged;
+    }
+    all.into_values().collect()
+}
+
+fn single(bundle: &NamedBundle) -> Stretch {
+    Stretch { run: bundle.run, from: bundle.seq, to: bundle.seq, ..Default::default() }
+}
+
+/// Leaves out what has expired below the highest receipt, whose own receipt may be gone by now.
+fn early(said: &EdgeEvidence, highest: u64) -> impl Iterator<Item = Stretch> {
+    let cut =
+        move |it: &Stretch| Stretch { from: it.from.max(if it.expired { highest + 1 } else { 0 }), ..*it };
+    said.early.iter().map(cut)
+}
+
+impl Known {
+    fn new(said: &[EdgeEvidence], named: &[NamedBundle], highest: u64, bounds: Bounds) -> Self {
+        let all_early = || said.iter().flat_map(|it| early(it, highest));
+        let current = || said.iter().filter(|it| it.highest == highest);
+        let waiting = Positions::of(current().flat_map(|it| early(it, highest)));
+
+        // Only the latest receipts are listed. What a custodian that is behind holds below them is covered too.
+        let receipts = || said.iter().flat_map(|it| &it.acknowledged).copied();
+        let listed_from = current().flat_map(|it| &it.acknowledged).map(|it| it.from).min().unwrap_or(0);
+        let all_handed = || said.iter().flat_map(|it| &it.handed).copied();
+        let stale = all_early().chain(all_handed()).filter(|it| it.to < listed_from);
+        let inferred = Positions::of(named.iter().filter(|it| it.acknowledged).map(single).chain(stale));
+        let acknowledged = inferred.without(&waiting).with(receipts());
+
+        let logged = named.iter().filter(|it| it.handed_at > 0).map(single);
+        let handed = Positions::of(all_handed().chain(logged)).without(&acknowledged);
+        let spared = Positions::of(all_early().filter(|it| bounds.spares(it)));
+        let doubted = Positions::of(all_early()).without(&spared).without(&acknowledged).without(&handed);
+        Self { highest, acknowledged, handed, doubted }
+    }
+
+    fn waiting(&self, said: &EdgeEvidence, bounds: Bounds) -> Waiting {
+        let open = |stretches: Positions| stretches.without(&self.acknowledged).without(&self.handed).count();
+        let early = || early(said, self.highest);
+        let spared = open(Positions::of(early().filter(|it| bounds.spares(it))));
+        // Their runs and times are lost.
+        let folded = said.folded.iter().map(|it| Stretch { from: it.from.max(self.highest + 1), ..*it });
+        let folded = Positions::of(folded).without(&self.handed.on_any_run()).count();
+        let only_if = |holds: bool, count: u64| if holds { count } else { 0 };
+        let sum = |counts: &[u64]| counts.iter().copied().fold(0, u64::saturating_add);
+        Waiting {
+            all: sum(&[open(Positions::of(early())), said.unlisted, folded, said.later]),
+            never_handed: sum(&[
+                spared,
+                only_if(bounds.doubt == 0, folded),
+                only_if(is_informed(said, bounds), said.later),
+            ]),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What a revocation's devices got before it, by their custodians' testimony.
+
+mod accounts;
+mod edge;
+mod first_release;
+mod positions;
+mod testimony;
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use postern_admin::*;
+use postern_wire::{DeviceId, Time};
+
+use super::desk::{Desk, Outcome, Step, done, repeat, when};
+use super::pages;
+use super::revocations::find;
+use accounts::Accounts;
+
+/// Testimony follows a confirmation closely, so a report asked for at once waits this long for it.
+const TESTIMONY_WAIT: Duration = Duration::from_secs(2);
+
+pub(super) fn report(desk: &mut Desk, number: u64) -> Outcome {
+    with_accounts(desk, number, None, move |desk, committed_at, devices| {
+        let state = desk.state();
+        let revocation = find(state, number)?;
+        done(Response::Report(state.keys.attest(&RevocationReport {
+            network: state.keys.ring().network(),
+            number,
+            hash: revocation.hash,
+            issued_by: state.operators.name(revocation.issue.by).to_owned(),
+            issued_at: revocation.issue.at,
+            reason: revocation.reason.clone(),
+            committed_at,
+            reported_at: desk.time().late,
+            devices,
+        })))
+    })
+}
+
+pub(super) fn exposure(desk: &mut Desk, number: u64, paging: Paging) -> Outcome {
+    with_accounts(desk, number, None, move |desk, _, mut devices| {
+        let directory = &desk.state().directory;
+        devices.sort_by_key(|device| Reverse(device.total.exposed()));
+        let describe = |account: DeviceAccount| ExposedDevice {
+            replaced: directory.device_by_name(&account.name) != directory.device_by_id(account.id),
+            account: DeviceAccount { bundles: Vec::new(), ..account },
+        };
+        done(Response::Exposure(Exposure {
+            total: devices.iter().map(|device| device.total).fold(Tally::default(), Tally::plus),
+            awaited: devices.iter().filter(|device| !device.silent_custodians.is_empty()).count(),
+            devices: paging.page(devices.into_iter(), describe),
+        }))
+    })
+}
+
+pub(super) fn bundles(desk: &mut Desk, number: u64, device: Option<DeviceId>, paging: Paging) -> Outcome {
+    with_accounts(desk, number, device, move |desk, _, devices| {
+        let rows = devices.into_iter().flat_map(|DeviceAccount { name, id, bundles, .. }| {
+            bundles.into_iter().map(move |bundle| ReportedBundle { to: name.clone(), device: id, bundle })
+        });
+        pages::answer(desk, paging, rows, |_, row| row, Response::ReportedBundles)
+    })
+}
+
+/// `respond` also gets the time of the commit.
+fn with_accounts(
+    desk: &mut Desk,
+    number: u64,
+    only: Option<DeviceId>,
+    respond: impl Fn(&mut Desk, Time, Vec<DeviceAccount>) -> Outcome + Send + 'static,
+) -> Outcome {
+    let Some(committed_at) = find(desk.state(), number)?.committed_at else {
+        return Err(Error::new(ErrorKind::Unavailable, format!("revocation {number} is still pending")));
+    };
+    let deadline = desk.turn.now + TESTIMONY_WAIT.min((committed_at + TESTIMONY_WAIT) - desk.time().late);
+    let has_testimony = move |desk: &mut Desk| {
+        let is_complete = desk.state().revocations.get(number).is_none_or(|revocation| {
+            revocation.custodians.values().flatten().all(|relay| revocation.testimony.contains_key(relay))
+        });
+        is_complete || desk.has_reached(deadline)
+    };
+    when(has_testimony, move |desk| {
+        let mut accounts = Accounts::begin(desk.state(), number, find(desk.state(), number)?, only);
+        repeat(move |desk| match accounts.step(desk.state()) {
+            Some(devices) => respond(desk, committed_at, devices),
+            None => {
+                desk.go_on();
+                Ok(Step::Wait)
+            }
+        })
+    })
+}

@@ -1,0 +1,111 @@
+//! All that the custodians said of one revocation, and whether it is enough.
+
+use std::collections::BTreeMap;
+
+use postern_admin::{Exposed, Tally};
+use postern_wire::{DeviceId, GrantId, IdMap, Partition, RelayId, pb};
+
+use super::edge::{self, Bounds};
+use super::first_release::FirstRelease;
+
+/// How one custodian stood in one partition.
+#[derive(Clone, Copy)]
+struct Seat {
+    tenure: u64,
+    epoch: u64,
+    is_whole: bool,
+    is_after_purge: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Testimony {
+    /// For each relay that has testified, whether it did so promptly.
+    witnesses: BTreeMap<RelayId, bool>,
+    seats: IdMap<(RelayId, Partition), Seat>,
+    clearances: IdMap<DeviceId, Vec<pb::Clearance>>,
+    edges: IdMap<GrantId, Vec<pb::EdgeEvidence>>,
+    first_release: FirstRelease,
+}
+
+/// What can be said of one mailbox.
+pub(super) struct Standing {
+    pub silent: Vec<RelayId>,
+    pub is_vouched: bool,
+    pub bounds: Bounds,
+}
+
+impl Testimony {
+    pub(super) fn add(&mut self, relay: RelayId, testimony: pb::Testimony) {
+        let Some(evidence) = testimony.evidence else { return self.first_release.add(relay, testimony) };
+        self.witnesses.insert(relay, evidence.prompt);
+        for pb::Seats { partitions, tenure, epoch, whole, after_purge } in evidence.seats {
+            let seat = Seat { tenure, epoch, is_whole: whole, is_after_purge: after_purge };
+            self.seats.extend(partitions.into_iter().map(|partition| ((relay, partition), seat)));
+        }
+        for mailbox in evidence.mailboxes {
+            let Ok(device) = DeviceId::parse(&mailbox.device) else { continue };
+            self.clearances.entry(device).or_default().extend(mailbox.clearances);
+            for edge in mailbox.edges {
+                let Ok(grant) = GrantId::parse(&edge.grant) else { continue };
+                self.edges.entry(grant).or_default().push(edge);
+            }
+        }
+    }
+
+    /// Whatever is on disk in two zones is with one of two whole custodians, or with one of all `keepers`,
+    /// if they spoke at about the same time.
+    fn is_enough(&self, keepers: &[RelayId], partition: Partition, counts: impl Fn(&Seat) -> bool) -> bool {
+        let seat = |relay: &RelayId| self.seats.get(&(*relay, partition));
+        let whole: Vec<_> = keepers.iter().filter_map(seat).filter(|it| it.is_whole && counts(it)).collect();
+        let has_spoken = |relay| self.witnesses.get(relay) == Some(&true) && seat(relay).is_none_or(&counts);
+        whole.iter().any(|one| whole.iter().filter(|other| other.epoch == one.epoch).count() > 1)
+            || (!keepers.is_empty() && keepers.iter().all(has_spoken))
+    }
+
+    /// `logged` are the device's clearances in the authority's own log.
+    pub(super) fn standing(
+        &self,
+        keepers: &[RelayId],
+        (device, partition): (DeviceId, Partition),
+        logged: impl Iterator<Item = pb::Clearance>,
+    ) -> Standing {
+        if self.is_first_release() {
+            let silent: Vec<_> =
+                keepers.iter().copied().filter(|it| !self.first_release.vouches(*it, partition)).collect();
+            let is_vouched = silent.is_empty() && !keepers.is_empty();
+            return Standing { silent, is_vouched, bounds: Bounds::UNKNOWN };
+        }
+        let seat = |relay: &RelayId| self.seats.get(&(*relay, partition));
+        let is_vouched = self.is_enough(keepers, partition, |seat| !seat.is_after_purge);
+        let is_silent = |relay: &RelayId| match is_vouched {
+            true => !self.witnesses.contains_key(relay),
+            false => !seat(relay).is_some_and(|seat| seat.is_whole && !seat.is_after_purge),
+        };
+        // Clearances are never purged.
+        let mut bounds =
+            if self.is_enough(keepers, partition, |_| true) { Bounds::default() } else { Bounds::UNKNOWN };
+        for clearance in self.clearances.get(&device).into_iter().flatten().copied().chain(logged) {
+            bounds.cleared = bounds.cleared.max(clearance.until);
+            if !keepers.iter().filter_map(seat).any(|seat| seat.tenure == clearance.tenure) {
+                bounds.doubt = bounds.doubt.max(clearance.until);
+            }
+        }
+        Standing { silent: keepers.iter().copied().filter(is_silent).collect(), is_vouched, bounds }
+    }
+
+    /// `None` if no custodian knew of any bundle.
+    pub(super) fn tally(
+        &self,
+        grant: GrantId,
+        standing: &Standing,
+    ) -> Option<(Tally, Vec<(pb::NamedBundle, Exposed)>)> {
+        if self.is_first_release() {
+            return Some((self.first_release.tally(grant, standing.is_vouched)?, Vec::new()));
+        }
+        Some(edge::tally(self.edges.get(&grant)?, standing.bounds))
+    }
+
+    fn is_first_release(&self) -> bool {
+        self.witnesses.is_empty()
+    }
+}

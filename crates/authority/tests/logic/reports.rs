@@ -1,0 +1,166 @@
+//! How custodians' testimony becomes a revocation's report.
+
+use postern_admin::*;
+use postern_wire::pb::{self, feed_request};
+
+use crate::requests::{ask, device};
+use crate::rig::{Rig, seconds};
+
+const RUN: u64 = 7;
+const CLEARED_UNTIL: u64 = 5_000;
+
+/// `b` is revoked, and has an edge from `a`.
+fn revoked(before: impl FnOnce(&mut Rig)) -> Rig {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["a", "b"]);
+    rig.grant(&[("a", "b")]);
+    before(&mut rig);
+    let number = rig.revoke(device("b"));
+    rig.await_commit(number);
+    rig
+}
+
+fn stretch(from: u64, to: u64) -> pb::Stretch {
+    pb::Stretch { run: RUN, from, to, queued_after: CLEARED_UNTIL - 1, expired: false }
+}
+
+/// Of ten bundles, two are collected, four came under a clearance, and four after it.
+fn ten_bundles() -> pb::EdgeEvidence {
+    let named =
+        |seq: u64| pb::NamedBundle { run: RUN, seq, id: vec![seq as u8; 16].into(), ..Default::default() };
+    pb::EdgeEvidence {
+        settled: Some(pb::Settled { collected: 2, ..Default::default() }),
+        acknowledged: vec![stretch(1, 2)],
+        highest: 2,
+        early: vec![stretch(3, 6)],
+        later: 4,
+        later_after: CLEARED_UNTIL,
+        named: (1..=6).map(named).collect(),
+        ..Default::default()
+    }
+}
+
+/// Each relay's tenure is one more than its number.
+fn testify(rig: &mut Rig, relay: usize, whole: bool, cleared: u64, edge: pb::EdgeEvidence) {
+    let detail = rig.show("b");
+    let mailbox = pb::MailboxEvidence {
+        device: detail.device.id.to_bytes(),
+        clearances: vec![pb::Clearance { tenure: cleared, until: CLEARED_UNTIL }],
+        edges: vec![pb::EdgeEvidence { grant: rig.show("a").grants[0].id.to_bytes(), ..edge }],
+    };
+    let partitions = rig.relays[relay].partitions();
+    let seats = pb::Seats { partitions, tenure: relay as u64 + 1, whole, ..Default::default() };
+    let evidence = pb::Evidence { seats: vec![seats], mailboxes: vec![mailbox], prompt: true };
+    let testimony = pb::Testimony { revocation: 1, evidence: Some(evidence), ..Default::default() };
+    rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
+    rig.run(seconds(1));
+}
+
+fn account(rig: &mut Rig) -> DeviceAccount {
+    let signed = ask!(rig, Request::RevocationReport { number: 1 } => Report);
+    let mut altered = signed.clone();
+    altered.text = altered.text.replace("\"b\"", "\"c\"");
+    assert!(altered.verify(rig.root.public()).is_err());
+    signed.verify(rig.root.public()).unwrap().devices.remove(0)
+}
+
+fn counts(rig: &mut Rig) -> [u64; 4] {
+    let Tally { acknowledged, maybe_handed, unknown, never_handed, .. } = account(rig).total;
+    [acknowledged, maybe_handed, unknown, never_handed]
+}
+
+#[test]
+fn never_handed_needs_two_whole_custodians_or_all_three() {
+    for is_second_whole in [true, false] {
+        let mut rig = revoked(|_| {});
+        testify(&mut rig, 0, true, 3, ten_bundles());
+        assert_eq!(counts(&mut rig), [2, 0, 8, 0]);
+        assert!(account(&mut rig).lacks_testimony());
+        testify(&mut rig, 1, is_second_whole, 3, ten_bundles());
+        assert_eq!(counts(&mut rig), if is_second_whole { [2, 0, 4, 4] } else { [2, 0, 8, 0] });
+
+        // The one that was cleared says what it handed over.
+        testify(&mut rig, 2, false, 3, pb::EdgeEvidence { handed: vec![stretch(3, 3)], ..ten_bundles() });
+        rig.take_over(Some(&rig.backup()));
+        assert_eq!(counts(&mut rig), [2, 1, 0, 7]);
+        let fates: Vec<_> = account(&mut rig).bundles.iter().map(|bundle| bundle.fate).collect();
+        assert_eq!(fates, [Exposed::Acknowledged, Exposed::Acknowledged, Exposed::MaybeHanded]);
+    }
+}
+
+#[test]
+fn a_custodian_that_is_behind_adds_nothing_to_the_counts() {
+    let mut rig = revoked(|_| {});
+    let behind = pb::EdgeEvidence { later: 10, later_after: 1, ..Default::default() };
+    for (relay, edge) in [ten_bundles(), ten_bundles(), behind].into_iter().enumerate() {
+        testify(&mut rig, relay, true, 9, edge);
+    }
+    assert_eq!(counts(&mut rig), [2, 0, 4, 4]);
+}
+
+#[test]
+fn a_receipt_cannot_pass_off_what_was_handed_over_as_expired() {
+    let mut rig = revoked(|_| {});
+    let mut edge = ten_bundles();
+    edge.settled = Some(pb::Settled { expired: 2, ..Default::default() });
+    (edge.expired, edge.named[1].handed_at) = (vec![pb::Stretch { run: 0, ..stretch(1, 2) }], 1);
+    (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, edge.clone()));
+    let account = account(&mut rig);
+    assert_eq!(account.total, Tally { maybe_handed: 1, never_handed: 8, expired: 1, ..Tally::default() });
+    assert_eq!(account.bundles.iter().map(|bundle| bundle.id.0[0]).collect::<Vec<_>>(), [2]);
+}
+
+#[test]
+fn a_clearance_that_only_the_authority_has_counts() {
+    let mut rig = revoked(|rig| {
+        let clearance = Some(pb::Clearance { tenure: 9, until: CLEARED_UNTIL + 1 });
+        let clear = pb::Clear { device: rig.show("b").device.id.to_bytes(), clearance, ..Default::default() };
+        rig.relays[0].ask_feed(feed_request::Kind::Clear(clear));
+        rig.run(seconds(1));
+    });
+    (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, ten_bundles()));
+    rig.take_over(Some(&rig.backup()));
+    assert_eq!(counts(&mut rig), [2, 0, 8, 0]);
+}
+
+#[test]
+fn devices_and_bundles_come_in_pages() {
+    let mut rig = revoked(|_| {});
+    (0..3).for_each(|relay| testify(&mut rig, relay, true, 9, ten_bundles()));
+    let paging = Paging { offset: 4, limit: Some(1), streamed: false };
+    let page = ask!(rig, Request::ReportedBundles { number: 1, device: None, paging } => ReportedBundles);
+    assert_eq!((page.total, page.next, page.items[0].bundle.id.0[0]), (6, Some(5), 5));
+
+    let exposure = |rig: &mut Rig, paging| ask!(rig, Request::Exposure { number: 1, paging } => Exposure);
+    let Exposure { total, devices, .. } = exposure(&mut rig, paging);
+    assert_eq!((total.unknown, devices.total, devices.items.len()), (4, 1, 0));
+    assert!(!exposure(&mut rig, Paging::default()).devices.items[0].replaced);
+    let request = rig.restriction(Action::Revoke, Vec::new()).request;
+    rig.ask(Request::ReplaceRevoked { request, names: vec!["b".into()], reason: String::new() }).unwrap();
+    assert!(exposure(&mut rig, Paging::default()).devices.items[0].replaced);
+}
+
+#[test]
+fn the_first_releases_testimony_still_makes_a_report() {
+    let mut rig = revoked(|_| {});
+    let grant = rig.show("a").grants[0].id.to_bytes();
+    let expected = [[2, 3, 5, 0], [2, 3, 5, 0], [2, 4, 1, 3]];
+    for (relay, (handed_through, unknown_through)) in [(5, 0), (0, 7), (6, 0)].into_iter().enumerate() {
+        let edge = pb::EdgeReport {
+            grant: grant.clone(),
+            held_through: 10,
+            acknowledged_through: 2,
+            ..Default::default()
+        };
+        let edges = vec![pb::EdgeReport { handed_through, unknown_through, ..edge }];
+        let testimony = pb::Testimony {
+            revocation: 1,
+            edges,
+            partitions: rig.relays[relay].partitions(),
+            evidence: None,
+        };
+        rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
+        rig.run(seconds(1));
+        assert_eq!(counts(&mut rig), expected[relay]);
+    }
+}

@@ -1,0 +1,174 @@
+//! Counts and describes one edge's bundles. A position is not a count: some expired, and branches share numbers.
+
+use std::collections::BTreeMap;
+
+use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
+
+use crate::custody::{Entry, Queue};
+
+/// What an operator is shown of a queue.
+pub(crate) struct Counts {
+    /// Not expired.
+    pub(crate) waiting: u64,
+    pub(crate) collected: u64,
+}
+
+/// `time` has surely come.
+pub(crate) fn count(queue: &Queue, time: Time) -> Counts {
+    let waiting = queue.iter().filter(|(_, entry)| !is_expired(entry, time)).count() as u64;
+    Counts { waiting, collected: settled(queue).collected }
+}
+
+fn is_expired(entry: &Entry, time: Time) -> bool {
+    entry.is_shrunk() || entry.expires_by() <= time
+}
+
+fn stretch(run: u64, from: u64, to: u64) -> pb::Stretch {
+    pb::Stretch { run, from, to, ..Default::default() }
+}
+
+fn highest_skips(queue: &Queue) -> Vec<Skip> {
+    let highest = queue.receipts.highest().and_then(|(_, bytes)| Receipt::parse(bytes).ok());
+    highest.map(|receipt| receipt.skips).unwrap_or_default()
+}
+
+/// Each receipt speaks for its own run, and the highest also for the numbers whose receipts are no longer kept.
+fn settled(queue: &Queue) -> pb::Settled {
+    let mut settled = pb::Settled::default();
+    let mut add = |from: u64, to: u64, skips: &[Skip]| {
+        let mut left = (to + 1).saturating_sub(from);
+        for skip in skips {
+            let skipped = (skip.to.min(to) + 1).saturating_sub(skip.from.max(from)).min(left);
+            let total = match skip.reason {
+                SkipReason::Expired => &mut settled.expired,
+                SkipReason::Unknown => &mut settled.forgotten,
+                // The device had the bytes.
+                SkipReason::Unopenable => &mut settled.collected,
+            };
+            *total = total.saturating_add(skipped);
+            left -= skipped;
+        }
+        settled.collected = settled.collected.saturating_add(left);
+    };
+    let (highest_skips, mut next) = (highest_skips(queue), 1);
+    for (key @ (first, _), held) in queue.receipts.iter() {
+        add(next, first - 1, &highest_skips);
+        add(first, held.seq, queue.receipts.own_skips(key));
+        next = next.max(held.seq + 1);
+    }
+    settled
+}
+
+/// How much is said of one edge.
+pub(super) struct Scope<'a> {
+    pub(super) clearances: &'a [pb::Clearance],
+    pub(super) time: Time,
+    pub(super) stretches_max: usize,
+}
+
+/// One ended edge, as this relay has it.
+pub(super) struct Examined<'a> {
+    queue: &'a Queue,
+    /// The highest acknowledged sequence number: of each run, and of all.
+    runs: BTreeMap<u64, u64>,
+    highest: u64,
+}
+
+impl<'a> Examined<'a> {
+    pub(super) fn new(queue: &'a Queue) -> Self {
+        let runs: BTreeMap<_, _> = queue.receipts.iter().map(|((_, run), held)| (run, held.seq)).collect();
+        Self { queue, highest: queue.receipts.highest_seq(), runs }
+    }
+
+    pub(super) fn runs(&self) -> usize {
+        self.runs.len()
+    }
+
+    /// A run's receipt is dropped in the end. Then a higher one stands for it, unless the run still waits.
+    pub(super) fn is_acknowledged(&self, run: u64, seq: u64, waiting: &[pb::Stretch]) -> bool {
+        match self.runs.get(&run) {
+            Some(through) if seq <= *through => true,
+            _ => {
+                seq <= self.highest
+                    && !waiting.iter().any(|it| it.run == run && (it.from..=it.to).contains(&seq))
+            }
+        }
+    }
+
+    /// Also returns the places of the bundles that were queued before some clearance's end, as far as they are described.
+    pub(super) fn describe(
+        &self,
+        scope: &Scope,
+        handed: impl Iterator<Item = (u64, Place)>,
+    ) -> (pb::EdgeEvidence, Vec<Place>) {
+        let mut evidence = pb::EdgeEvidence {
+            settled: Some(settled(self.queue)),
+            highest: self.highest,
+            ..Default::default()
+        };
+        self.add_receipts(scope, &mut evidence);
+        let early = self.add_waiting(scope, &mut evidence);
+        for (from, last) in handed {
+            if self.queue.get(&last).is_some() || !self.is_acknowledged(last.run, last.seq, &[]) {
+                let from = from.max(self.runs.get(&last.run).map_or(0, |through| through + 1));
+                evidence.handed.push(stretch(last.run, from, last.seq));
+            }
+        }
+        (evidence, early)
+    }
+
+    fn add_receipts(&self, scope: &Scope, evidence: &mut pb::EdgeEvidence) {
+        let latest = self.queue.receipts.iter().rev().take(scope.stretches_max);
+        evidence.acknowledged = latest.map(|((first, run), held)| stretch(run, first, held.seq)).collect();
+        for skip in highest_skips(self.queue) {
+            match skip.reason {
+                SkipReason::Expired => evidence.expired.push(stretch(0, skip.from, skip.to)),
+                SkipReason::Unknown => evidence.forgotten.push(stretch(0, skip.from, skip.to)),
+                SkipReason::Unopenable => {}
+            }
+        }
+    }
+
+    fn add_waiting(&self, scope: &Scope, evidence: &mut pb::EdgeEvidence) -> Vec<Place> {
+        // How many clearances cover a bundle. An undated one may have gone out with none.
+        let covering = |queued: u64| {
+            scope.clearances.iter().filter(|it| queued < it.until).count() + usize::from(queued == 0)
+        };
+        let (mut early, mut accounted) = (Vec::new(), self.highest);
+        for (place, entry) in self.queue.iter() {
+            let (queued_after, expired) = (entry.queued_after().0, is_expired(&entry, scope.time));
+            // The receipt that passed over it has counted it.
+            if expired && place.seq <= self.highest {
+                continue;
+            }
+            if expired && place.seq > accounted + 1 && evidence.folded.len() < scope.stretches_max {
+                evidence.folded.push(stretch(0, accounted + 1, place.seq - 1));
+            }
+            accounted = accounted.max(place.seq);
+            let class = covering(queued_after);
+            if class == 0 {
+                let earliest = if evidence.later == 0 { queued_after } else { evidence.later_after };
+                (evidence.later, evidence.later_after) = (evidence.later + 1, earliest.min(queued_after));
+                continue;
+            }
+            let goes_on = |last: &&mut pb::Stretch| {
+                (last.run, last.to + 1, last.expired, covering(last.queued_after))
+                    == (place.run, place.seq, expired, class)
+            };
+            if let Some(last) = evidence.early.last_mut().filter(goes_on) {
+                (last.to, last.queued_after) = (place.seq, last.queued_after.min(queued_after));
+            } else if evidence.early.len() < scope.stretches_max {
+                evidence.early.push(pb::Stretch {
+                    queued_after,
+                    expired,
+                    ..stretch(place.run, place.seq, place.seq)
+                });
+            } else {
+                evidence.unlisted += 1;
+                continue;
+            }
+            early.push(place);
+        }
+        early
+    }
+}

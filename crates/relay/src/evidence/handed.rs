@@ -1,0 +1,128 @@
+//! What this boot has handed over: exactly while it is unacknowledged, and by name until that is in a logbook.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::limits::REPORT_BUNDLES_A_DEVICE_MAX;
+use postern_wire::{BootTime, DeviceId, GrantId, Header, IdMap, Partition, Place, Time, pb};
+
+use crate::custody::{Directory, Edge, HANDOVER_BYTES, Handover};
+
+/// A page costs three records, so a device that stays connected gathers handovers for this long.
+const GATHER_TIME: Duration = Duration::from_secs(5);
+const PAGE_BYTES_MAX: usize = 64 * HANDOVER_BYTES;
+const PRUNE_AT_MIN: usize = 16;
+/// A page's id is the time, and then a count.
+const PAGE_COUNT_BITS: u32 = 20;
+
+/// One device's runs of consecutive handovers: by edge, run and first sequence number, the last place.
+#[derive(Default)]
+struct Marks {
+    stretches: BTreeMap<(GrantId, u64, u64), Place>,
+    prune_at: usize,
+}
+
+struct Unlogged {
+    partition: Partition,
+    due: BootTime,
+    handovers: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(crate) struct Handed {
+    marks: IdMap<DeviceId, Marks>,
+    unlogged: IdMap<DeviceId, Unlogged>,
+    pages: u64,
+}
+
+impl Marks {
+    /// Returns whether it was news.
+    fn add(&mut self, grant: GrantId, place: Place) -> bool {
+        let mut before = self.stretches.range_mut((grant, place.run, 0)..=(grant, place.run, place.seq));
+        match before.next_back().map(|(_, last)| last) {
+            Some(last) if last.seq >= place.seq => return false,
+            Some(last) if last.seq + 1 == place.seq => *last = place,
+            _ => _ = self.stretches.insert((grant, place.run, place.seq), place),
+        }
+        true
+    }
+
+    fn prune(&mut self, directory: &Directory) {
+        if self.stretches.len() >= self.prune_at.max(PRUNE_AT_MIN) {
+            self.stretches.retain(|(grant, ..), last| {
+                !directory.queue(*grant).is_some_and(|it| it.is_acknowledged(last))
+            });
+            self.prune_at = 2 * self.stretches.len();
+        }
+    }
+}
+
+impl Handed {
+    pub(crate) fn note(
+        &mut self,
+        now: BootTime,
+        edge: &Edge,
+        header: &Header,
+        received_at: Time,
+        handed_at: Time,
+    ) {
+        let (device, Header { grant, place, .. }) = (edge.terms.recipient, *header);
+        if self.marks.entry(device).or_default().add(grant, place) {
+            let blank =
+                || Unlogged { partition: edge.partition, due: now + GATHER_TIME, handovers: Vec::new() };
+            Handover {
+                grant,
+                bundle: header.bundle(),
+                run: place.run,
+                seq: place.seq,
+                received_at,
+                handed_at,
+            }
+            .write(&mut self.unlogged.entry(device).or_insert_with(blank).handovers);
+        }
+    }
+
+    /// Each stretch's first sequence number, and its last place.
+    pub(super) fn on(&self, device: DeviceId, grant: GrantId) -> impl Iterator<Item = (u64, Place)> {
+        let marks = self.marks.get(&device).into_iter();
+        let stretches =
+            marks.flat_map(move |it| it.stretches.range((grant, 0, 0)..=(grant, u64::MAX, u64::MAX)));
+        stretches.map(|((.., from), last)| (*from, *last))
+    }
+
+    /// The newest first.
+    pub(super) fn unlogged(&self, device: DeviceId) -> impl Iterator<Item = Handover> {
+        self.unlogged.get(&device).into_iter().flat_map(|it| Handover::read_all(&it.handovers).rev())
+    }
+
+    /// The pages that are due, or whose device has left.
+    pub(super) fn take_pages(
+        &mut self,
+        now: BootTime,
+        time: Time,
+        directory: &Directory,
+        has_left: impl Fn(DeviceId) -> bool,
+    ) -> Vec<pb::Logbook> {
+        let mut logbooks = Vec::new();
+        for (device, Unlogged { partition, handovers, .. }) in
+            self.unlogged.extract_if(|device, it| it.due <= now || has_left(*device))
+        {
+            self.marks.entry(device).and_modify(|marks| marks.prune(directory));
+            let newest = handovers.len().saturating_sub(REPORT_BUNDLES_A_DEVICE_MAX * HANDOVER_BYTES);
+            let page = |handovers: &[u8]| {
+                self.pages += 1;
+                let id = time.0 << PAGE_COUNT_BITS | (self.pages % (1 << PAGE_COUNT_BITS));
+                pb::Page { id, handovers: Bytes::copy_from_slice(handovers) }
+            };
+            let pages = handovers[newest..].chunks(PAGE_BYTES_MAX).map(page).collect();
+            logbooks.push(pb::Logbook {
+                device: device.to_bytes(),
+                partition,
+                clearances: Vec::new(),
+                pages,
+            });
+        }
+        logbooks
+    }
+}

@@ -1,0 +1,354 @@
+//! What a custodian says when a revocation has ended edges. It is gathered in steps, after the confirmation
+//! that the commit waits for, and before the purge.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_gate::{Gate, subjects};
+use postern_wire::limits::{REPORT_BUNDLES_A_DEVICE_MAX, REPORT_BUNDLES_MAX};
+use postern_wire::pb::MeasureKind;
+use postern_wire::{BootId, BootTime, DeviceId, GrantId, IdMap, Place, RelayId, Time, TimeBounds, pb};
+
+use super::edge::{Examined, Scope};
+use super::handed::Handed;
+use crate::custody::{Custody, Directory, ReadAhead, Reader, StoredBundle};
+use crate::layout::Layout;
+use crate::peers::Shares;
+
+const TESTIMONIES_MAX: usize = 256;
+/// The last boot may have died before it testified. The authority ignores a repeat.
+const REPEATED_AT_START: usize = 8;
+/// In bundles looked at: a few milliseconds.
+const STEP_COST: usize = 200_000;
+const EDGE_COST: usize = 100;
+const HANDOVER_COST: usize = 10;
+const READS_A_STEP: usize = 2_000;
+const READ_BYTES_MAX: usize = 256 << 10;
+const STRETCHES_MIN: usize = 16;
+/// Later testimony counts only from a whole copy, so it waits a while for that.
+const PROMPT_WITHIN: Duration = Duration::from_secs(15);
+const WHOLE_WAIT: Duration = Duration::from_secs(20);
+
+/// What one partition's merges lacked before the copy was first whole.
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// The bundles of edges that revocations up to this one ended.
+    blind_through: u64,
+    was_whole: bool,
+}
+
+impl Watch {
+    pub(crate) fn note_merge(&mut self, peers_revocation: u64) {
+        if !self.was_whole {
+            self.blind_through = self.blind_through.max(peers_revocation);
+        }
+    }
+
+    pub(crate) fn note_whole(&mut self) {
+        self.was_whole = true;
+    }
+}
+
+/// What testifying needs of the relay.
+pub(super) struct Sources<'a> {
+    pub(super) now: BootTime,
+    pub(super) own: (RelayId, BootId),
+    pub(super) gate: &'a Gate,
+    pub(super) layout: &'a Layout,
+    pub(super) shares: &'a Shares,
+    pub(super) handed: &'a Handed,
+}
+
+/// A revocation that awaits this relay's testimony.
+struct Summons {
+    revocation: pb::Revocation,
+    since: BootTime,
+    is_repeat: bool,
+    /// A directory number that has every grant which it names.
+    directory: Option<u64>,
+}
+
+struct Draft {
+    summons: Summons,
+    evidence: pb::Evidence,
+    named_max: usize,
+    /// Each recipient that is still to come, with its ended edges.
+    recipients: Vec<(DeviceId, Vec<GrantId>)>,
+    /// Waiting bundles whose ids must be read, each with its mailbox's and its edge's index in the evidence.
+    unread: Vec<((usize, usize), GrantId, Place)>,
+    reading: ReadAhead<(usize, usize)>,
+    /// In this step. A read from the page cache ends at once, so the window alone would not end a step.
+    reads_left: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Witness {
+    summoned: Vec<Summons>,
+    draft: Option<Draft>,
+    given: VecDeque<pb::Testimony>,
+}
+
+fn ended(revocation: &pb::Revocation, kind: MeasureKind) -> impl Iterator<Item = [u8; 16]> {
+    revocation.measures.iter().filter(move |measure| measure.kind() == kind).flat_map(subjects)
+}
+
+fn ended_count(revocation: &pb::Revocation) -> usize {
+    ended(revocation, MeasureKind::RevokeDevice).count() + ended(revocation, MeasureKind::RevokeGrant).count()
+}
+
+impl Witness {
+    pub(crate) fn summon(&mut self, now: BootTime, revocation: &pb::Revocation) {
+        if ended_count(revocation) > 0 {
+            self.summoned.push(Summons {
+                revocation: revocation.clone(),
+                since: now,
+                is_repeat: false,
+                directory: None,
+            });
+        }
+    }
+
+    /// For the revocations that were on the disk.
+    pub(crate) fn summon_again(&mut self, now: BootTime, gate: &Gate) {
+        let all = gate.revocations.after(0).map(|(_, revocation)| revocation);
+        let ending: Vec<_> = all.filter(|revocation| ended_count(revocation) > 0).collect();
+        ending.into_iter().rev().take(REPEATED_AT_START).for_each(|revocation| self.summon(now, revocation));
+        self.summoned.iter_mut().for_each(|summons| summons.is_repeat = true);
+    }
+
+    /// After a fork, higher numbers mean other revocations.
+    pub(crate) fn forget_after(&mut self, kept: u64) {
+        self.summoned.retain(|summons| summons.revocation.number <= kept);
+        self.draft.take_if(|draft| draft.summons.revocation.number > kept);
+        self.given.retain(|testimony| testimony.revocation <= kept);
+    }
+
+    /// Whether ended edges must stay as they are.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.draft.is_some() || !self.summoned.is_empty()
+    }
+
+    pub(crate) fn given(&self) -> impl Iterator<Item = &pb::Testimony> {
+        self.given.iter()
+    }
+
+    pub(crate) fn record_arrived(&mut self, custody: &mut Custody, token: u64, record: &Option<Bytes>) {
+        if let Some(draft) = &mut self.draft {
+            draft.reading.arrived(token, record);
+            draft.read_on(custody);
+        }
+    }
+
+    /// Returns the testimonies that this step has finished.
+    pub(super) fn step(&mut self, sources: &Sources, custody: &mut Custody) -> Vec<pb::Testimony> {
+        let (mut finished, mut budget) = (Vec::new(), STEP_COST);
+        // Only a fresh lease shows that no other custodians have taken over.
+        let Ok(time) = sources.gate.open(sources.now) else { return finished };
+        while budget > 0 {
+            if self.draft.is_none() {
+                let ready =
+                    self.summoned.iter_mut().position(|it| it.is_ready(sources, &custody.directory, time));
+                let Some(ready) = ready else { break };
+                self.draft = Some(Draft::new(self.summoned.remove(ready), sources, &custody.directory, time));
+                budget = budget.saturating_sub(EDGE_COST * sources.shares.iter().count());
+            }
+            let Some(draft) = self.draft.take_if(|draft| draft.advance(sources, custody, time, &mut budget))
+            else {
+                break;
+            };
+            finished.push(draft.finish(sources));
+        }
+        self.given.extend(finished.iter().cloned());
+        self.given.drain(..self.given.len().saturating_sub(TESTIMONIES_MAX));
+        finished
+    }
+}
+
+impl Summons {
+    fn is_prompt(&self, time: TimeBounds) -> bool {
+        time.late - Time(self.revocation.issued_at) < PROMPT_WITHIN
+    }
+
+    fn is_ready(&mut self, sources: &Sources, directory: &Directory, time: TimeBounds) -> bool {
+        let shares = || sources.shares.iter().map(|(_, share)| share);
+        if !self.is_prompt(time) && sources.now - self.since < WHOLE_WAIT && !shares().all(|it| it.is_whole())
+        {
+            return false;
+        }
+        // A grant that it does not know yet may end in a mailbox whose clearances it has.
+        let checkpoint = sources.gate.lease().map(|lease| lease.checkpoint());
+        let named = checkpoint.filter(|it| it.revocation >= self.revocation.number).map(|it| it.directory);
+        self.directory = self.directory.or(named);
+        self.directory.is_some_and(|number| shares().all(|share| share.directory_through >= number))
+            || ended(&self.revocation, MeasureKind::RevokeGrant)
+                .all(|it| directory.edges.contains_key(&GrantId(it)))
+    }
+
+    fn seats(&self, sources: &Sources) -> Vec<pb::Seats> {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for (partition, share) in sources.shares.iter() {
+            let tenure = super::tenure(sources.layout, partition, sources.own.0, sources.own.1).unwrap_or(0);
+            let after_purge = self.is_repeat || self.revocation.number <= share.watch.blind_through;
+            let standing = (tenure, sources.layout.version(partition), share.is_whole(), after_purge);
+            alike.entry(standing).or_default().push(partition);
+        }
+        let seats = |((tenure, epoch, whole, after_purge), partitions)| pb::Seats {
+            partitions,
+            tenure,
+            epoch,
+            whole,
+            after_purge,
+        };
+        alike.into_iter().map(seats).collect()
+    }
+}
+
+impl Draft {
+    fn new(summons: Summons, sources: &Sources, directory: &Directory, time: TimeBounds) -> Self {
+        let mut recipients = BTreeMap::<_, Vec<_>>::new();
+        for grant in ended(&summons.revocation, MeasureKind::RevokeGrant).map(GrantId) {
+            if let Some(edge) = directory.edges.get(&grant) {
+                recipients.entry(edge.terms.recipient).or_default().push(grant);
+            }
+        }
+        for device in ended(&summons.revocation, MeasureKind::RevokeDevice).map(DeviceId) {
+            recipients.insert(device, directory.incoming(device).to_vec());
+        }
+        Self {
+            evidence: pb::Evidence {
+                seats: summons.seats(sources),
+                prompt: summons.is_prompt(time),
+                mailboxes: Vec::new(),
+            },
+            named_max: (REPORT_BUNDLES_MAX / ended_count(&summons.revocation))
+                .min(REPORT_BUNDLES_A_DEVICE_MAX),
+            summons,
+            recipients: recipients.into_iter().collect(),
+            unread: Vec::new(),
+            reading: ReadAhead::default(),
+            reads_left: 0,
+        }
+    }
+
+    /// Returns whether all is said.
+    fn advance(
+        &mut self,
+        sources: &Sources,
+        custody: &mut Custody,
+        time: TimeBounds,
+        budget: &mut usize,
+    ) -> bool {
+        while *budget > 0
+            && let Some((device, grants)) = self.recipients.pop()
+        {
+            *budget = budget.saturating_sub(self.add_mailbox(sources, custody, time, device, &grants));
+        }
+        self.reads_left = READS_A_STEP;
+        self.read_on(custody);
+        self.recipients.is_empty() && self.unread.is_empty() && self.reading.is_empty()
+    }
+
+    /// Returns the cost.
+    fn add_mailbox(
+        &mut self,
+        sources: &Sources,
+        custody: &Custody,
+        time: TimeBounds,
+        device: DeviceId,
+        grants: &[GrantId],
+    ) -> usize {
+        let clearances = custody.logbooks.clearances(device);
+        let scope = Scope { clearances, time: time.early, stretches_max: self.named_max.max(STRETCHES_MIN) };
+        let (mut edges, mut examined) = (Vec::new(), IdMap::default());
+        let (mut cost, mut reads_left) = (EDGE_COST * (1 + grants.len()), self.named_max);
+        let nothing = Default::default();
+        for &grant in grants {
+            let queue = custody.directory.queue(grant).unwrap_or(&nothing);
+            let edge = Examined::new(queue);
+            let (evidence, early) = edge.describe(&scope, sources.handed.on(device, grant));
+            let index = (self.evidence.mailboxes.len(), edges.len());
+            self.unread.extend(early.iter().take(reads_left).map(|place| (index, grant, *place)));
+            reads_left = reads_left.saturating_sub(early.len());
+            cost += queue.bundles as usize + HANDOVER_COST * edge.runs();
+            examined.insert(grant, (edge, edges.len()));
+            edges.push(pb::EdgeEvidence { grant: grant.to_bytes(), ..evidence });
+        }
+        let logged = sources.handed.unlogged(device).chain(custody.logbooks.handovers(device));
+        for (handover, (edge, index)) in
+            logged.filter_map(|it| Some((it, examined.get(&it.grant)?))).take(self.named_max)
+        {
+            let acknowledged = edge.is_acknowledged(handover.run, handover.seq, &edges[*index].early);
+            edges[*index].named.push(pb::NamedBundle {
+                run: handover.run,
+                seq: handover.seq,
+                id: handover.bundle.to_bytes(),
+                received_at: handover.received_at.0,
+                handed_at: handover.handed_at.0,
+                acknowledged,
+            });
+            cost += HANDOVER_COST;
+        }
+        self.evidence.mailboxes.push(pb::MailboxEvidence {
+            device: device.to_bytes(),
+            clearances: clearances.to_vec(),
+            edges,
+        });
+        cost
+    }
+
+    fn read_on(&mut self, custody: &mut Custody) {
+        loop {
+            while let Some(((mailbox, edge), records)) = self.reading.pop() {
+                let Some((record, _)) = records else { continue };
+                let StoredBundle { envelope, received_at, .. } = StoredBundle::parse(record, None);
+                let header = envelope.header();
+                self.evidence.mailboxes[mailbox].edges[edge].named.push(pb::NamedBundle {
+                    run: header.place.run,
+                    seq: header.place.seq,
+                    id: header.bundle().to_bytes(),
+                    received_at: received_at.0,
+                    ..Default::default()
+                });
+            }
+            if self.reading.bytes() >= READ_BYTES_MAX || self.reads_left == 0 {
+                return;
+            }
+            let Some((index, grant, place)) = self.unread.pop() else { return };
+            self.reads_left -= 1;
+            let at = custody.directory.queue(grant).and_then(|it| it.get(&place)).map(|it| it.at);
+            at.into_iter().for_each(|at| self.reading.push(custody, Reader::Testimony, index, at, None));
+        }
+    }
+
+    fn finish(mut self, sources: &Sources) -> pb::Testimony {
+        // A seat that has changed meanwhile may have taken its records along.
+        let now = self.summons.seats(sources);
+        for seats in &mut self.evidence.seats {
+            let is_same = |it: &&pb::Seats| {
+                (it.tenure, it.epoch) == (seats.tenure, seats.epoch) && it.whole >= seats.whole
+            };
+            let same: Vec<_> = now.iter().filter(is_same).collect();
+            seats
+                .partitions
+                .retain(|partition| same.iter().any(|it| it.partitions.binary_search(partition).is_ok()));
+        }
+        for mailbox in &mut self.evidence.mailboxes {
+            let is_blank = |edge: &pb::EdgeEvidence| {
+                edge.highest + edge.later == 0
+                    && edge.early.is_empty()
+                    && edge.handed.is_empty()
+                    && edge.named.is_empty()
+            };
+            mailbox.edges.retain(|edge| !is_blank(edge));
+        }
+        self.evidence
+            .mailboxes
+            .retain(|mailbox| !(mailbox.edges.is_empty() && mailbox.clearances.is_empty()));
+        pb::Testimony {
+            revocation: self.summons.revocation.number,
+            evidence: Some(self.evidence),
+            ..Default::default()
+        }
+    }
+}
