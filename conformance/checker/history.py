@@ -115,6 +115,14 @@ class History:
         """How often the device had been restored from a backup."""
         return bisect_left(self.rollbacks[device], at)
 
+    def left_before(self, device: str, by: int) -> int:
+        """Since when it had surely not been connected. A sender may connect with no line that says so."""
+        moves = [each for kind in ("online", "offline") for each in self.events[kind] if each["device"] == device]
+        last = max((each for each in moves if each["at"] <= by), key=lambda each: each["at"], default=None)
+        if last is None or last["ev"] == "online" or device in self.hostile:
+            return NEVER
+        return int(max([last["at"], *(each["at"] for each in self.events["sent"] if each["from"] == device)]))
+
     def arrival(self, handed: Event) -> int:
         """When the bytes left the relay's host at the earliest: a slow link holds some 6 KB, and delays them."""
         link = next((each for each in reversed(self.links[handed["device"]]) if each["at"] <= handed["at"]), {})

@@ -4,10 +4,13 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import EXPIRY_MARGIN, LEASE, NEVER, Copy, Edge, Event, History
+from .history import EXPIRY_MARGIN, LEASE, NEVER, SECOND, Copy, Edge, Event, History
 from .outages import Outages
 
 Findings = Iterator[str | None]
+
+# What is queued this long after a device has left was never handed to it.
+CLEARED_AFTER = 120 * SECOND
 
 
 def unless(held: object, *complaint: object) -> str | None:
@@ -201,19 +204,57 @@ def caught_up(history: History) -> Findings:
 
 
 def reports(history: History) -> Findings:
-    """A revocation report may overstate what a device got, and never understate it."""
+    """A revocation's report may not understate what a device got, nor doubt what came long after it had left."""
+    copies: dict[str, dict[str, list[Copy]]] = defaultdict(lambda: defaultdict(list))
+    for copy in history.copies.values():
+        copies[copy.to][copy.sent["from"]].append(copy)
+    handed = {(each.get("id"), each["device"]) for each in history.events["handed"] + history.events["delivered"]}
     for report in history.events["reported"]:
-        if history.revocations[report["from"], report["device"]]:
-            continue  # The report leaves out grants that were dead already.
-        edge = report["from"], report["device"]
-        copies = {copy.sent["id"]: copy for copy in history.copies.values() if copy.edge == edge}
-        handed = {each["id"] for each in history.events["handed"] if each["device"] == edge[1]} & copies.keys()
-        accepted = sum(copy.accepted != NEVER for copy in copies.values())
-        exposed = report["acknowledged"] + report["maybe_handed"] + report["unknown"]
-        yield unless(exposed >= len(handed), len(handed), "bundles were handed over, but", report)
-        yield unless(
-            accepted <= exposed + report["never_handed"] <= len(copies), accepted, "were accepted, but", report
-        )
+        device = report["device"]
+        for bundle, sender in report["bundles"]:
+            named = history.copies.get((bundle, device))
+            yield unless(named and named.sent["from"] == sender, "nobody sent", bundle, "in report", report["number"])
+        ended = [each for each in history.events["revoke_committed"] if each.get("number") == report["number"]]
+        for sender, sent in copies[device].items():
+            edge = sender, device
+            is_ended = any(device in it.get("devices", ()) or list(edge) in it.get("edges", ()) for it in ended)
+            # After a new grant or a restore, a bundle can have two places.
+            is_regranted = any(history.regranted(edge, each) != NEVER for each in history.revocations[edge])
+            if is_ended and not is_regranted and not history.rollbacks[sender]:
+                got = [copy for copy in sent if (copy.sent["id"], device) in handed]
+                yield from report_on_edge(history, report, sent, got)
+
+
+def report_on_edge(history: History, report: Event, sent: list[Copy], got: list[Copy]) -> Findings:
+    sender, device = edge = sent[0].edge
+    said: Counter[str] = Counter()
+    for each in report["edges"]:
+        if each["from"] == sender:
+            said.update({part: count for part, count in each.items() if part != "from"})
+    about = edge, "in report", report["number"], dict(said)
+    yield unless(said["never_handed"] <= len(sent) - len(got), len(got), "of", len(sent), "were handed over:", *about)
+    yield unless(said["acknowledged"] <= len(got) or device in history.hostile, "only", len(got), "came:", *about)
+    if not report["vouched"]:
+        return
+    # What a lost relay alone had is lost with it, and so is its word against a receipt that says "expired".
+    known = [copy for copy in got if copy.accepted != NEVER or not report["in_doubt"]]
+    excused = said["expired"] if report["in_doubt"] or not report["all_named"] else 0
+    exposed = said["acknowledged"] + said["maybe_handed"] + said["unknown"]
+    yield unless(exposed + excused >= len(known), len(known), "were handed over:", *about)
+    named = {bundle for bundle, _ in report["bundles"]}
+    left_out = [copy for copy in known if copy.sent["id"] not in named]
+    yield unless(len(left_out) <= excused or not report["all_named"], *left_out, "is not named:", *about)
+
+    revocation = min(history.revocations[device] + history.revocations[edge], key=lambda each: each.asked)
+    accepted = sum(copy.accepted < revocation.asked for copy in sent)
+    counted = exposed + said["never_handed"] + said["expired"]
+    yield unless(accepted <= counted, accepted, "were accepted:", *about)
+    yield unless(counted <= len(sent) or device in history.hostile, "only", len(sent), "were sent:", *about)
+    until = revocation.committed if revocation in history.revocations[device] else report["at"]
+    gone = history.left_before(device, until) + CLEARED_AFTER
+    lasting = (copy for copy in sent if report["at"] + EXPIRY_MARGIN < copy.sent["expires_at"])
+    cleared = sum(gone < copy.sent["at"] and copy.accepted < revocation.asked for copy in lasting)
+    yield unless(said["never_handed"] >= cleared, cleared, "came long after the device had left:", *about)
 
 
 def may_have_missed_a_revocation(history: History, copy: Copy) -> bool:

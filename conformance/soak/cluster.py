@@ -7,7 +7,6 @@ import shutil
 import signal
 import subprocess
 import time
-from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -148,12 +147,19 @@ class Cluster:
         return number
 
     def report(self, number: int, device: str) -> None:
-        """Records what a revocation's report says of each sender's bundles, over all grants between the two."""
-        tallies: dict[str, Counter[str]] = defaultdict(Counter)
-        for edge in self.run("revocation", "report", str(number))[0]["devices"][0]["edges"]:
-            tallies[edge["from"]].update(edge["tally"])
-        for sender, tally in tallies.items():
-            self.recorder.note("reported", {"from": sender, **tally}, device=device)
+        """Records what a revocation's report says of the device."""
+        (account,) = self.run("revocation", "report", str(number))[0]["devices"]
+        self.recorder.note(
+            "reported",
+            account["total"],
+            number=number,
+            device=device,
+            vouched=account["vouched"],
+            in_doubt="doubt_until" in account,
+            all_named=not account["unnamed"],
+            edges=[{"from": edge["from"], **edge["tally"]} for edge in account["edges"]],
+            bundles=[[bundle["id"], bundle["from"]] for bundle in account["bundles"]],
+        )
 
     def fault(self, action: str, target: str) -> None:
         """A fault is recorded once it is in force, and its undoing before that begins."""

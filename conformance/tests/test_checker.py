@@ -62,7 +62,6 @@ def broken(**changes):
 EDGE = {"edges": [["a", "b"]]}
 COLLECTED = [delivered(1, 6), handed(2, 7)]
 FOLLOWED = [event("outcomes", 0, receipts=True), event("caught_up", 30, asked_at=29)]
-REPORT = {"acknowledged": 1, "maybe_handed": 0, "unknown": 0, "never_handed": 2}
 REGRANTED = [event("revoke_asked", 30, **EDGE), event("revoke_committed", 30.1, **EDGE), granted(30.5)]
 DOUBTED = [sent(4, 50)[0], event("refused", 51, id="4", to=["b"], reason="in_doubt")]
 SENDER = {"device": "a", "asked_at": 44}
@@ -70,6 +69,14 @@ SENDER = {"device": "a", "asked_at": 44}
 
 def carried(queued_at):
     return {"more": [sent(4, queued_at)[0], *REGRANTED, sent(4, 32)[1], handed(4, 33), delivered(4, 33.1)]}
+
+
+def reported(named, **counts):
+    """The device collects 1 and 3 and leaves. Long after that 4 comes, and the device is revoked."""
+    account = {"vouched": True, "in_doubt": False, "all_named": True, "bundles": [[each, "a"] for each in named]}
+    report = event("reported", 210, number=1, edges=[{"from": "a", "expired": 1, **counts}], **account)
+    return {"more": [event("offline", 23), *sent(4, 150), *request("revoke", 200, devices=["b"], number=1), report],
+            "end": [event("settled", 300, timed_out=False)]}
 
 
 PLANTED = {
@@ -109,7 +116,10 @@ PLANTED = {
     "held long after a renewal": ("P7", {"grant": [granted(1, 6), granted(7), event("caught_up", 18, asked_at=17.5)]}),
     "false receipt": ("told", {"more": [event("told", 30, id="2", to="b", state="delivered")]}),
     "not told of the expiry": ("told", {"more": FOLLOWED}),
-    "understated report": ("report", {"more": [event("reported", 30, **REPORT)]}),
+    "understated report": ("report", reported("1", acknowledged=1, never_handed=2)),
+    "expired counted as collected": ("report", reported("13", acknowledged=3, expired=0, never_handed=1)),
+    "a read bundle is not named": ("report", reported("1", acknowledged=2, never_handed=1)),
+    "doubt long after it left": ("report", reported("134", acknowledged=2, unknown=1)),
     "never answered": ("progress", {"more": sent(4, 30)[:1]}),
     "unsettled": ("progress", {"end": [event("settled", 100, timed_out=True)]}),
 }
@@ -131,6 +141,7 @@ ALLOWED = {
     "queued after the revocation": carried(queued_at=30.1),
     "in doubt": {"more": [*REGRANTED, *DOUBTED]},
     "read after a grant that it may have preceded": {"more": [handed(1, 0.5) | {"read_at": 3 * SECOND}]},
+    "a true report": reported("13", acknowledged=2, never_handed=1),
     "purged": {"more": [*sent(4, 30), *request("revoke", 40, **EDGE)]},
 }
 

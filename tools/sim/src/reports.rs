@@ -1,10 +1,11 @@
-//! Holds the signed revocation reports against what relays really sent.
+//! Holds the signed revocation reports against what relays really sent, and records them for the checker.
 
 use std::collections::BTreeSet;
 
-use postern_admin::{DeviceAccount, EdgeAccount, Request, Response, Tally};
+use postern_admin::{DeviceAccount, EdgeAccount, Request, Response};
 use postern_history::Event;
 
+use crate::clock::unix;
 use crate::script::answer;
 use crate::trace;
 use crate::world::World;
@@ -19,29 +20,24 @@ pub(crate) fn check(world: &mut World) -> Option<()> {
             unreachable!("that is no report")
         };
         let report = signed.verify(world.roster.root.public()).expect("the authority signs its reports");
-        for DeviceAccount { name, edges, .. } in &report.devices {
-            edges.iter().for_each(|edge| check_edge(world, number, name, edge));
+        for account in &report.devices {
+            account.edges.iter().for_each(|edge| check_edge(world, number, account, edge));
+            world.observer.record(Event::reported(unix(world.now()), number, account));
         }
     }
     Some(())
 }
 
-fn check_edge(
-    world: &mut World,
-    number: u64,
-    device: &str,
-    EdgeAccount { from, grant, tally }: &EdgeAccount,
-) {
-    let Tally { acknowledged, maybe_handed, unknown, never_handed } = *tally;
-    let exposed = acknowledged + maybe_handed + unknown;
-    (0..unknown).for_each(|_| trace::count("reported as unknown"));
-    for seq in exposed + 1..=exposed + never_handed {
-        trace::count("reported as never handed");
-        if world.observer.handed_places.contains(&(*grant, seq)) {
-            world.fail(
-                "report",
-                format!("report {number} says that {device} never got bundle {seq} of {from}"),
-            );
-        }
+/// By places, which a history does not have. So this also holds across new grants and restored senders.
+fn check_edge(world: &mut World, number: u64, account: &DeviceAccount, edge: &EdgeAccount) {
+    let EdgeAccount { from, grant, tally } = edge;
+    (0..tally.unknown).for_each(|_| trace::count("reported as unknown"));
+    (0..tally.never_handed).for_each(|_| trace::count("reported as never handed"));
+    let handed = world.observer.handed_places.iter().filter(|(edge, _)| edge == grant).count() as u64;
+    let is_complete = account.vouched && account.doubt_until.is_none();
+    if is_complete && tally.exposed() < handed {
+        let device = &account.name;
+        world
+            .fail("report", format!("{device} got {handed} from {from}, but report {number} says {tally:?}"));
     }
 }

@@ -1,9 +1,11 @@
 //! The end of every run: undo all faults, bring everyone online and settle, so that a loss shows.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use postern_history::check_folder;
+use postern_admin::{Attested, Request, RevocationReport};
+use postern_history::{Event, check_folder};
 
 use super::Run;
 use crate::order::{Action, Goal, Order};
@@ -20,6 +22,9 @@ impl Run<'_> {
         let settled = self.recover()?;
         let end = clock::now();
         self.shared.check()?;
+        if settled {
+            self.record_reports()?;
+        }
         let mut figures = self.shared.crew.finish()?;
         self.shared.share.zone(self.workload).into_iter().for_each(|zone| figures.ascribe_to(zone));
         let figures = self.shared.meeting.pool(figures)?;
@@ -84,6 +89,21 @@ impl Run<'_> {
         }
         self.shared.crew.reach(Goal::Idle, None)?;
         Ok(self.settle(timeout)? && errands_done)
+    }
+
+    /// Only the share that plays the operator knows of any revocation.
+    fn record_reports(&self) -> Result<()> {
+        let numbers: BTreeSet<_> = lock(&self.operator.times).iter().map(|time| time.number).collect();
+        let mut admin = self.shared.admin();
+        for number in numbers {
+            let signed: Attested<RevocationReport> = admin
+                .ask(Request::RevocationReport { number })
+                .with_context(|| format!("fetching report {number}"))?;
+            for account in &signed.verify(admin.profile().root)?.devices {
+                self.shared.record(Event::reported(clock::now(), number, account));
+            }
+        }
+        Ok(())
     }
 
     fn search(&self) -> Result<()> {
