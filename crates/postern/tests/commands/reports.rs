@@ -1,5 +1,6 @@
 //! What the revocation report says, whatever has expired, restarted or been replaced.
 
+use postern_faults::Faults;
 use serde_json::{Value, json};
 
 use crate::support::{Desk, column, eventually, text};

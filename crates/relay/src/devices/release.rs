@@ -318,6 +318,11 @@ impl Flow {
         self.order.first_from(queue, self.sent).is_some_and(|(turn, _)| Some(turn) <= self.owed)
     }
 
+    /// What blocks the edge, once all that comes before that is written.
+    pub(super) fn stopped_by(&self) -> Option<Reason> {
+        self.blocked.filter(|_| self.sent == self.planned)
+    }
+
     fn rewind(&mut self, to: Turn) {
         self.sent = self.sent.min(to);
         (self.planned, self.next_chunk, self.open) = (self.sent, None, None);

@@ -9,7 +9,7 @@ use postern_wire::{
     BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Network, Partition, RelayId, WireError,
 };
 
-use super::release::Stream;
+use super::release::{Flow, Stream};
 use crate::Relay;
 use crate::peers::Purpose;
 
@@ -326,7 +326,7 @@ impl Relay {
             };
             match queue.filter(|queue| flow.is_some_and(|flow| flow.owes(queue))) {
                 None => flow.into_iter().for_each(|flow| hold(flow.quarantined, Reason::Quarantined)),
-                Some(queue) => match flow.and_then(|flow| flow.blocked) {
+                Some(queue) => match flow.and_then(Flow::stopped_by) {
                     None => return Ok(false),
                     Some(Reason::GrantLapsed) if !self.has_current_directory(partition) => {
                         return Err(Reason::DirectoryBehind);
