@@ -180,7 +180,7 @@ impl Reign {
             Stage::Recalling(_) if roster.refusal(applicant.relay).is_none() => {
                 (format!("relay {}", roster.name(applicant.relay)), None)
             }
-            Stage::Stranger => (format!("key {key}"), Some(key)),
+            Stage::Stranger => (format!("key {key:?}"), Some(key)),
             _ => return None,
         };
         self.hearing.take_keys(turn, &mut self.log, &by, &recalled).then_some(())?;

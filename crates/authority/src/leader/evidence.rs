@@ -103,8 +103,13 @@ pub(super) fn audit_papers(turn: &Turn, changes: &[Change]) -> Change {
         }
         _ => None,
     };
-    let mut parts: Vec<_> = changes.iter().filter_map(name).collect();
-    let grants = changes.iter().filter(|change| matches!(change, Change::AdoptGrant(_))).count();
-    parts.extend((grants > 0).then(|| format!("grants: {grants}")));
+    let grant = |change: &Change| match change {
+        Change::AdoptGrant(Proto(grant)) => Some(grant.grant.clone()),
+        _ => None,
+    };
+    // Each custodian brings its own copy.
+    let names: BTreeSet<_> = changes.iter().filter_map(name).collect();
+    let grants = changes.iter().filter_map(grant).collect::<BTreeSet<_>>().len();
+    let parts: Vec<_> = names.into_iter().chain((grants > 0).then(|| format!("grants: {grants}"))).collect();
     audit(turn, "relays", "adopt directory", parts.join(", "), None)
 }
