@@ -41,7 +41,8 @@ impl<T: Attestable> Attested<T> {
         Self::sign(document, network, key, card.encode_to_vec())
     }
 
-    /// Checks that the root key, or a key that it certified, signed it.
+    /// Checks that the root key, or a key that it certified, signed it. Only the authority knows whether
+    /// that key is retired.
     pub fn verify(&self, root: PublicKey) -> Result<T, WireError> {
         if self.signer_card.is_empty() {
             return self.verify_root(root);
@@ -49,6 +50,12 @@ impl<T: Attestable> Attested<T> {
         let card =
             pb::SignerCard::verify(&pb::Signed::decode(&self.signer_card[..])?, root.network(), &root)?;
         self.verify_under(root.network(), PublicKey::parse(&card.key)?)
+    }
+
+    /// The epoch of the key that it claims to be signed with, unless that is the root key.
+    pub fn signer(&self) -> Option<u32> {
+        let card = pb::SignerCard::unverified(&pb::Signed::decode(&self.signer_card[..]).ok()?).ok()?;
+        Some(card.epoch).filter(|_| !self.signer_card.is_empty())
     }
 
     /// Checks that the root key itself signed it.

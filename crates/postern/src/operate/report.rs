@@ -19,6 +19,8 @@ use crate::table::table;
 
 /// Custodians testify just after they confirm, so a report asked for at the commit waits a moment.
 const TESTIMONY_WAIT: Duration = Duration::from_secs(3);
+/// A report can also be checked with the authority out of reach.
+const RETIREMENT_WAIT: Duration = Duration::from_secs(5);
 const ROWS_SHOWN: usize = 40;
 
 #[derive(clap::Args)]
@@ -60,13 +62,38 @@ pub(super) fn fetch(Fetch { number, out, all }: Fetch, context: &Context) -> Res
 }
 
 pub(super) fn verify(Verify { file, root, all }: Verify, context: &Context) -> Result<()> {
+    let is_offline = root.is_some();
     let root = root.map_or_else(|| context.admin().map(|admin| admin.profile().root), Ok)?;
     let signed: Attested<RevocationReport> = serde_json::from_slice(&read_file(&file)?).map_err(|error| {
         bad_input(format!("{} is not from `postern revocation report --out`: {error}", file.display()))
     })?;
     let report = signed.verify(root).context("the report was altered, or is another network's")?;
+    if is_offline || !check_retirement(&mut context.admin()?, &signed, &report)? {
+        context.out.hint("The authority was not asked whether the key that signed this is retired.");
+    }
     let text = format!("{}\nThe signature is good.", describe(&report, all));
     context.out.result(&Record { report: &report, signed: &signed }, text)
+}
+
+/// A report under an earlier key stands only if the authority says the same today. Returns whether it could be asked.
+fn check_retirement(
+    admin: &mut Client,
+    signed: &Attested<RevocationReport>,
+    report: &RevocationReport,
+) -> Result<bool> {
+    admin.set_timeout(RETIREMENT_WAIT);
+    let Ok(status) = admin.status() else { return Ok(false) };
+    let Some(epoch) = signed.signer().filter(|epoch| *epoch < status.signer) else { return Ok(true) };
+    let retired = || {
+        format!(
+            "the report is signed with key {epoch}, which is no longer in use and may be retired, and the authority does not confirm it; \
+             `postern revocation report {}` makes a new one",
+            report.number
+        )
+    };
+    let (_, present) = vouched(admin, report.number, Duration::ZERO).with_context(retired)?;
+    anyhow::ensure!(*report == RevocationReport { reported_at: report.reported_at, ..present }, retired());
+    Ok(true)
 }
 
 /// The verified report, as soon as every custodian has vouched, or else as it stands after `patience`.

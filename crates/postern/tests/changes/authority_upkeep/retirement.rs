@@ -3,13 +3,13 @@
 use std::io::ErrorKind;
 use std::net::TcpListener;
 
-use postern_admin::{Reply, Request};
+use postern_admin::{Attested, Reply, Request, RevocationReport};
 use postern_cluster::{Cluster, Role, ZONES, toml};
 use postern_net::Client;
 use postern_operator::Profile;
 use postern_wire::pb::lease_reply::Kind as Told;
 use postern_wire::pb::lease_request::Kind as Said;
-use postern_wire::{Entropy, Message, PublicKey, Service, Signable, SigningKey, pb};
+use postern_wire::{Entropy, Message, NetworkId, PublicKey, Service, Signable, SigningKey, pb};
 
 use super::Spare;
 use crate::PATIENCE;
@@ -41,14 +41,20 @@ fn relays_stop_dialling_a_replaced_node() {
     assert_eq!(old_address.accept().err().map(|error| error.kind()), Some(ErrorKind::WouldBlock));
 }
 
+/// The first signing key and its card, as every node's folder has them.
+fn first_signer(cluster: &Cluster) -> (NetworkId, SigningKey, pb::Signed) {
+    let genesis = std::fs::read_to_string(cluster.dir().join("authority-north/genesis.toml")).unwrap();
+    let genesis: toml::Table = genesis.parse().unwrap();
+    let [seed, card] =
+        ["seed", "card"].map(|part| hex::decode(genesis["signer"][part].as_str().unwrap()).unwrap());
+    let network = genesis["root"].as_str().unwrap().parse::<PublicKey>().unwrap().network();
+    (network, SigningKey::from_seed(seed.try_into().unwrap()), pb::Signed::decode(&card[..]).unwrap())
+}
+
 /// Says Hello under a key that was never invited, and answers each Recall with a placement under the first
 /// signing key. Returns whether the leader gave it a lease.
 fn is_taken_for_a_relay(cluster: &Cluster) -> bool {
-    let genesis = std::fs::read_to_string(cluster.dir().join("authority-north/genesis.toml")).unwrap();
-    let genesis: toml::Table = genesis.parse().unwrap();
-    let seed = hex::decode(genesis["signer"]["seed"].as_str().unwrap()).unwrap();
-    let first_key = SigningKey::from_seed(seed.try_into().unwrap());
-    let network = genesis["root"].as_str().unwrap().parse::<PublicKey>().unwrap().network();
+    let (network, first_key, _) = first_signer(cluster);
     let (key, id, epoch) = (SigningKey::generate(&mut Entropy::from_os()), vec![7; 16], 1 << 60);
     let card = pb::RelayCard { relay: id.clone().into(), key: key.public().to_bytes(), ..Default::default() };
     let placement = pb::Placement { epoch, relays: vec![card], ..Default::default() };
@@ -131,4 +137,24 @@ fn a_revoked_operators_requests_get_one_refusal() {
     let refusal = serde_json::from_slice::<Reply>(&link.receive().unwrap()).unwrap();
     assert!(matches!(refusal, Reply::Failed(error) if error.message.contains("revoked")));
     assert!(link.receive().is_err(), "a second request was read");
+}
+
+#[test]
+fn a_report_under_a_retired_key_stands_only_if_the_authority_confirms_it() {
+    let (cluster, _dir) = idle_cluster();
+    for words in
+        ["device add a --mission m", "revoke --device a --yes", "revocation report 1 --out true.json", RETIRE]
+    {
+        postern(&cluster, words);
+    }
+    let report = postern(&cluster, "revocation verify true.json").remove(0);
+    let report = RevocationReport { devices: Vec::new(), ..serde_json::from_value(report).unwrap() };
+    let (network, key, card) = first_signer(&cluster);
+    let forged = serde_json::to_vec(&Attested::by_signer(&report, network, &key, &card)).unwrap();
+    std::fs::write(cluster.dir().join("forged.json"), forged).unwrap();
+    let output = command(&cluster, "revocation verify forged.json").output().unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("retired"),
+        "{output:?}"
+    );
 }
