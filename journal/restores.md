@@ -63,6 +63,7 @@ rotates the key when `status` asks, and no longer forgives a "not found".
 | --- | --- |
 | 2,160 seeds with restores | 1 failed. An invite that full disks had not saved was lost, and the simulated operator gave the running relay a second identity, though its placement was about to bring the first back |
 | 6,000 seeds of all kinds | 4 failed: three in phones' dates and full disks, and one in which a phone alone remembered a retirement |
+| Over 2,000 seeds with restores and rotations | 1 failed. While custodians were unheard, feeds still called the directory complete, and a sender gave up bundles whose grant was confirmed. Feeds now promise nothing until the recovery ends |
 
 The second run also failed on a mark that we had expected and that never ran, a leader starting afresh after a late placement.
 It is too rare to demand.

@@ -73,7 +73,11 @@ impl Follower {
         let mut partitions = Vec::new();
         if heap.is_empty() {
             reached = state.directory.number();
-            (directory.through, self.announced) = (reached, Some(reached));
+            self.announced = Some(reached);
+        }
+        // A sender that is told of everything, and finds no grant, gives its bundles up.
+        if heap.is_empty() && !state.directory.is_recovering() {
+            directory.through = reached;
             partitions.extend(self.cursors.iter().map(|(partition, _)| *partition));
         }
         self.cursors.iter_mut().for_each(|(_, after)| *after = reached.max(*after));

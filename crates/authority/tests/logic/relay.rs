@@ -45,7 +45,7 @@ pub(crate) struct Relay {
     pub enrolled: Vec<pb::Enrolled>,
     /// What it says about any edge that it is asked about.
     pub edge: pb::EdgeReport,
-    cursors: BTreeMap<Partition, u64>,
+    pub cursors: BTreeMap<Partition, u64>,
     confirmed: Option<pb::Confirm>,
     report_at: BootTime,
     pub outbox: Vec<(Service, Vec<u8>)>,

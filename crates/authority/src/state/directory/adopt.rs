@@ -35,6 +35,8 @@ impl Directory {
 
     pub(in crate::state) fn set_recovering(&mut self, is_recovering: bool) {
         self.added.is_recovering = is_recovering;
+        // Feeds promise nothing meanwhile, and only a new number has them speak again.
+        self.records.number += 1;
     }
 
     pub(crate) fn lacks_card(&self, card: &pb::DeviceCard) -> bool {

@@ -44,6 +44,7 @@ fn a_custodian_that_missed_a_change_does_not_speak_for_its_partition() {
     let (backup, own) = (rig.backup(), custodians(&rig, id));
     silence(&mut rig, &own[..1]);
     let late = rig.add_devices("m", &["late"]).remove(0);
+    let reached = rig.relays[own[0]].cursors.clone();
     rig.take_over(Some(&backup));
     rig.relays[own[0]].restart();
     silence(&mut rig, &own[1..]);
@@ -57,6 +58,8 @@ fn a_custodian_that_missed_a_change_does_not_speak_for_its_partition() {
         assert_eq!(rig.ask(request).unwrap_err().kind, ErrorKind::Unavailable);
     }
     assert!(rig.has_problem("custodians_unheard"));
+    // A sender would take a directory that is called complete for proof that it has no grant.
+    assert_eq!(rig.relays[own[0]].cursors, reached);
     let key = rig.new_key();
     rig.relays.swap(0, own[0]);
     assert_eq!(rig.join(enrolment(&late.invite, key)), Err(pb::Reason::Busy));
@@ -70,6 +73,7 @@ fn a_custodian_that_missed_a_change_does_not_speak_for_its_partition() {
         matches!(rig.ask(Request::Restrict(by_mission)), Ok(Response::Restricted(it)) if it.devices == 2)
     );
     assert!(!rig.has_problem("custodians_unheard"));
+    assert!(rig.relays[own[0]].cursors > reached);
 }
 
 #[test]
