@@ -36,6 +36,8 @@ struct Link {
 enum Probed {
     Leads(Link),
     Follows(Option<Leader>),
+    /// The leader ends the link of a key that it does not accept.
+    Refuses(Error),
     Failed(io::Error),
 }
 
@@ -48,6 +50,7 @@ struct Call<'a> {
     chunks: Vec<u8>,
     /// Why the latest attempt gave no answer.
     trouble: String,
+    refusal: Option<Error>,
 }
 
 impl Client {
@@ -114,10 +117,13 @@ impl Client {
         let frames = request.into_frames();
         let deadline = Instant::now() + self.timeout;
         let trouble = "no authority node answered".into();
-        let mut call = Call { frames, deadline, progress, part, chunks: Vec::new(), trouble };
+        let mut call = Call { frames, deadline, progress, part, chunks: Vec::new(), trouble, refusal: None };
         let mut has_reason = false;
         while Instant::now() < call.deadline {
             let Some(link) = self.leader.take().or_else(|| self.find_leader(None, &mut call)) else {
+                if let Some(refusal) = call.refusal {
+                    return Err(refusal);
+                }
                 std::thread::sleep(RETRY_PAUSE);
                 continue;
             };
@@ -200,6 +206,10 @@ impl Client {
         {
             match probed {
                 Probed::Leads(link) => return Some(link),
+                Probed::Refuses(refusal) => {
+                    call.refusal = Some(refusal);
+                    return None;
+                }
                 Probed::Follows(leader) => {
                     followers += 1;
                     call.trouble = "the authority has no leader in reach: two of its nodes must be up".into();
@@ -236,6 +246,7 @@ fn probe(contact: &Contact, key: &SigningKey) -> io::Result<Probed> {
     Request::Node(NodeRequest::List).into_frames().iter().try_for_each(|frame| socket.send(frame))?;
     Ok(match Exchange::default().take(&socket.receive()?)? {
         Step::Redirect(leader) => Probed::Follows(leader),
+        Step::Finished(Err(error)) if error.kind == ErrorKind::Forbidden => Probed::Refuses(error),
         _ => Probed::Leads(Link { contact: contact.clone(), socket }),
     })
 }
