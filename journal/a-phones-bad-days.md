@@ -22,6 +22,9 @@ by a possible amount at the send alone cannot be noticed by anyone.
 I had missed a consequence until the simulator's history needed one expiry for each bundle: a backup can hold a bundle undated, so
 two branches date it differently, and the recipient's memory of delivered bundles was keyed by expiry. It is now filed by day.
 
+While the authority doubts its time by under 5 minutes, a bundle is dated by the late bound and can gain that much (53 s in one
+simulated restore). The early bound would stop short-lived orders at the gate, and waiting would stop the edge until an operator came.
+
 **Edges that 0.1.0 blocked.** A new branch from the last accepted position would strand what relays had already stored behind the
 bad one. Signing the same position again is sound, because no relay can have taken the first envelope. Its age is unknown, so its
 validity counts from the last send that had a certain time.
@@ -56,6 +59,9 @@ bytes in its tail (by reading; not provoked).
 
 Credit alone would let one long bundle that never fits stall the mailbox. Dropping alone would download the backlog again in each
 round. So the device pauses while confirming can make room, and drops only that edge's parcels when it cannot.
+
+The simulator's small disks found an older bug: a phone that could not store its revocation acted on the rolled-back cache, went
+offline for good and told nobody. The cache is now read again as soon as a transaction fails.
 
 A store that 0.1.0 had left on a disk with 0 bytes free opened and drained all 60 bundles once 256 KiB were freed, and not with 128 KiB.
 

@@ -123,6 +123,8 @@ impl Book {
             self.unsaved.clear();
             (self.cache.counters, self.cache.outcomes) = (counters, outcomes);
             self.needs_scrub = true;
+            // Nobody may act on what was rolled back, such as a revocation that was never shown.
+            self.load().ok();
             self.stale = true;
         })
     }

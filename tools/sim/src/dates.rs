@@ -2,15 +2,22 @@
 //! time dates a bundle later, and then the history is corrected.
 
 use postern_history::Event;
-use postern_wire::{BootId, BundleId, Time};
+use postern_wire::pb::to_device::Kind;
+use postern_wire::{BootId, BundleId, IdMap, Message, Service, Time, pb};
 
 use crate::clock::{MS, Micros, SECOND, true_time};
 use crate::hosts::HostId;
 use crate::trace;
 use crate::world::World;
 
+const DOUBT_MAX_MS: u64 = 300_000;
+
 #[derive(Default)]
-pub(crate) struct Undated(Vec<Late>);
+pub(crate) struct Undated {
+    bundles: Vec<Late>,
+    /// For each phone, how far from true time the bounds that it was told have been at most.
+    told_errors_ms: IdMap<HostId, u64>,
+}
 
 struct Late {
     id: BundleId,
@@ -29,10 +36,10 @@ impl World {
     pub(crate) fn note_date(&mut self, sender: HostId, id: BundleId, expiry: Time, validity: Micros) {
         let true_expiry = true_time(self.now() + validity);
         if self.device(sender).is_some_and(|device| device.knows_time()) {
-            return self.check_date(id, expiry, true_expiry);
+            return self.check_date(sender, id, expiry, true_expiry);
         }
         let (boot, line) = (self.hosts[sender].clock.boot, self.observer.history.len() - 1);
-        self.undated.0.push(Late {
+        self.undated.bundles.push(Late {
             id,
             sender,
             boot,
@@ -44,8 +51,8 @@ impl World {
     }
 
     pub(crate) fn review_dates(&mut self, host: HostId) {
-        let mut all = std::mem::take(&mut self.undated);
-        for late in all.0.iter_mut().filter(|late| late.sender == host) {
+        let mut all = std::mem::take(&mut self.undated.bundles);
+        for late in all.iter_mut().filter(|late| late.sender == host) {
             let Some(device) = self.device(host) else { break };
             let expiry = device.sent(late.id).expect("memory can be read").map(|sent| sent.expires_at);
             let is_new =
@@ -53,17 +60,17 @@ impl World {
             let Some(expiry) = expiry.filter(is_new) else { continue };
             trace::count("bundle dated after it was queued");
             if self.hosts[host].clock.boot == late.boot {
-                self.check_date(late.id, expiry, late.true_expiry);
+                self.check_date(host, late.id, expiry, late.true_expiry);
             }
             late.expiries.push(expiry);
             self.correct_history(late.line, late.expiries.iter().min().copied());
         }
-        self.undated = all;
+        self.undated.bundles = all;
     }
 
     /// The history has one expiry for a bundle: the earliest that it had not passed when it was delivered.
     pub(crate) fn note_delivery(&mut self, id: BundleId, expiry: Time) {
-        let late = self.undated.0.iter().find(|late| late.id == id && late.expiries.contains(&expiry));
+        let late = self.undated.bundles.iter().find(|late| late.id == id && late.expiries.contains(&expiry));
         let now = true_time(self.now());
         if let Some(late) = late.filter(|late| late.expiries.iter().any(|other| *other <= now)) {
             self.correct_history(late.line, Some(expiry));
@@ -76,12 +83,27 @@ impl World {
         }
     }
 
-    /// A phone can be no better than the authority's time, and its own monotonic clock since.
-    fn check_date(&mut self, id: BundleId, expiry: Time, true_expiry: Time) {
-        let errors = self.observer.checkpoints.iter().flat_map(|(at, checkpoint)| {
-            [checkpoint.time_early, checkpoint.time_late].map(|bound| bound.abs_diff(true_time(*at).0))
-        });
-        let allowed_ms = errors.max().unwrap_or(0).min(600_000) + (3 * SECOND + self.now() / 25) / MS;
+    /// Wider bounds excuse nothing, as a phone must not date by them.
+    pub(crate) fn note_times_told(&mut self) {
+        let replies =
+            self.net.departures.iter().filter(|each| each.service == Service::Device && !each.from_dialler);
+        for reply in replies {
+            if let Ok(Some(Kind::Welcome(welcome))) =
+                pb::ToDevice::decode(reply.frame.clone()).map(|frame| frame.kind)
+                && welcome.time_late > 0
+                && welcome.time_late - welcome.time_early <= DOUBT_MAX_MS
+            {
+                let now = true_time(reply.queued_at).0;
+                let worst = self.undated.told_errors_ms.entry(reply.to).or_default();
+                *worst = welcome.time_early.abs_diff(now).max(welcome.time_late.abs_diff(now)).max(*worst);
+            }
+        }
+    }
+
+    /// A phone can be no better than the time that relays have told it, and its own monotonic clock since.
+    fn check_date(&mut self, host: HostId, id: BundleId, expiry: Time, true_expiry: Time) {
+        let told_error_ms = self.undated.told_errors_ms.get(&host).copied().unwrap_or(0);
+        let allowed_ms = told_error_ms + (3 * SECOND + self.now() / 25) / MS;
         if expiry.0.abs_diff(true_expiry.0) > allowed_ms {
             self.fail("dates", format!("{id} was to expire at {true_expiry:?}, and is dated {expiry:?}"));
         }

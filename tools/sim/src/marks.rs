@@ -20,6 +20,7 @@ const QUICK: &[&str] = &[
     "sim: authority restored to just before a grant",
     "sim: authority restored while a grant was pending",
     "sim: branched",
+    "sim: bundle dated after it was queued",
     "sim: dead-man timer fired",
     "sim: drained relay removed",
     "sim: expired",

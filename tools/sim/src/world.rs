@@ -93,6 +93,7 @@ impl World {
                     None => {}
                 }
             }
+            self.note_times_told();
             self.observe_departures();
             self.steps += 1;
             if self.steps > STEPS_MAX {

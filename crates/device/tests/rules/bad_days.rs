@@ -205,3 +205,20 @@ fn a_bundle_ends_without_a_receipt_however_busy_its_edge() {
     alice.post(&authority);
     assert_eq!((alice.state(old), alice.state(new)), (State::Unknown, State::Accepted));
 }
+
+#[test]
+fn a_revocation_that_a_full_disk_did_not_take_is_fetched_again() {
+    let (mut authority, mut alice, _, _) = pair();
+    alice.connect(&authority, Mode::SendOnly);
+    let card = authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Revoked));
+    let dismissal = Down::Dismissal(pb::Dismissal { card: Some(card), ..Default::default() });
+    alice.store.leave_free(Some(0));
+    alice.hear(dismissal.clone());
+    assert!(alice.events().is_empty() && !alice.device.is_revoked());
+
+    alice.store.leave_free(None);
+    alice.wait(millis(1000));
+    alice.link = alice.newest_link();
+    alice.answer(dismissal);
+    assert_eq!(alice.events(), [Event::Revoked]);
+}

@@ -285,8 +285,8 @@ impl Stream {
                 context.outlet.hand_over(context.net, context.now, permit, ToDevice::Parcel(parcel));
                 is_done = true;
             }
-            (Verdict::Wait(Reason::Quarantined), Some(_), _) => {
-                flow.quarantined += 1;
+            (Verdict::Wait(Reason::Quarantined), Some(bundle), _) => {
+                flow.quarantined += u64::from(bundle.envelope.wrapped_key().is_some());
                 is_done = true;
             }
             (verdict, ..) => {
