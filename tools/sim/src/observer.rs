@@ -1,5 +1,7 @@
 //! Keeps the history, and checks on the wire what devices and operators cannot see.
 
+use std::collections::BTreeSet;
+
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
@@ -40,8 +42,9 @@ pub(crate) struct Observer {
     pub(crate) checkpoints: Vec<(Micros, pb::Checkpoint)>,
     /// The directory number that each relay has last said that it follows.
     pub(crate) followed: IdMap<HostId, u64>,
-    /// The edge and sequence number of each bundle that a relay has handed over.
-    pub(crate) handed_places: IdSet<(GrantId, u64)>,
+    /// The edge, run and sequence number of each bundle that a device has submitted, and a relay handed over.
+    pub(crate) submitted_places: BTreeSet<(GrantId, u64, u64)>,
+    pub(crate) handed_places: BTreeSet<(GrantId, u64, u64)>,
     nonces: IdMap<Bytes, Micros>,
     /// For each relay, when it drew the newest nonce that it has read an answer to.
     lease_starts: IdMap<HostId, Micros>,
@@ -125,6 +128,11 @@ impl World {
                     Some(from_device::Kind::Submit(submit)) => {
                         for pb::Ticketed { ticket, envelope } in submit.envelopes {
                             let header = Header::parse(&envelope).expect("a device submits sound envelopes");
+                            observer.submitted_places.insert((
+                                header.grant,
+                                header.place.run,
+                                header.place.seq,
+                            ));
                             observer.tickets.insert((link, ticket), (header, queued_at));
                         }
                     }
@@ -153,7 +161,7 @@ impl World {
                 let envelope = Envelope::parse(parcel.envelope).expect("a relay hands sound envelopes");
                 if envelope.wrapped_key().is_some() || !parcel.body.is_empty() {
                     let header = envelope.header();
-                    self.observer.handed_places.insert((header.grant, header.place.seq));
+                    self.observer.handed_places.insert((header.grant, header.place.run, header.place.seq));
                     self.observe_handover(departure, header.bundle());
                 }
             }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_admin::{DeviceAccount, EdgeAccount, Request, Response};
 use postern_history::Event;
+use postern_wire::GrantId;
 
 use crate::clock::unix;
 use crate::script::answer;
@@ -33,11 +34,17 @@ fn check_edge(world: &mut World, number: u64, account: &DeviceAccount, edge: &Ed
     let EdgeAccount { from, grant, tally } = edge;
     (0..tally.unknown).for_each(|_| trace::count("reported as unknown"));
     (0..tally.never_handed).for_each(|_| trace::count("reported as never handed"));
-    let handed = world.observer.handed_places.iter().filter(|(edge, _)| edge == grant).count() as u64;
+    let on_edge = |places: &BTreeSet<(GrantId, u64, u64)>| {
+        places.range((*grant, 0, 0)..=(*grant, u64::MAX, u64::MAX)).count() as u64
+    };
+    let (submitted, handed) =
+        (on_edge(&world.observer.submitted_places), on_edge(&world.observer.handed_places));
     let is_complete = account.vouched && account.doubt_until.is_none();
-    if is_complete && tally.exposed() < handed {
+    if tally.never_handed + handed > submitted || (is_complete && tally.exposed() < handed) {
         let device = &account.name;
-        world
-            .fail("report", format!("{device} got {handed} from {from}, but report {number} says {tally:?}"));
+        world.fail(
+            "report",
+            format!("{device} got {handed} of {submitted} from {from}, but report {number} says {tally:?}"),
+        );
     }
 }

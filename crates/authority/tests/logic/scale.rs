@@ -1,6 +1,7 @@
 //! Measures the logic alone, with no disk and no sockets. It asserts no speed:
 //! `cargo test --release -p postern-authority scale -- --ignored --nocapture --test-threads 1`
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use postern_admin::*;
@@ -18,6 +19,46 @@ fn measure<T>(rig: &mut Rig, what: &str, work: impl FnOnce(&mut Rig) -> T) -> T 
     let (Effort { total, longest_turn }, sent) = (rig.effort, rig.wires.bytes_sent / 1_000);
     println!("{what:<34} {total:>9.1?} in all, longest turn {longest_turn:.1?}, {sent} KB sent");
     result
+}
+
+/// On each ended edge 55 bundles wait, and 3 that were collected are named.
+fn testify(rig: &mut Rig, at: usize) {
+    let relay = &mut rig.relays[at];
+    let (partitions, revoked) = (relay.partitions(), relay.revocation(1).measures.remove(0).subjects);
+    let revoked: BTreeSet<_> = revoked.chunks(16).collect();
+    let grants = relay.grants.values().map(|(_, grant)| grant);
+    let ended = grants
+        .filter(|it| partitions.contains(&it.recipient_partition) && revoked.contains(&it.recipient[..]));
+    let mailbox = |grant: &pb::Grant| {
+        let (id, time) = (grant.grant.clone(), grant.not_before);
+        let named = |seq| pb::NamedBundle {
+            run: 7,
+            seq,
+            id: id.clone(),
+            received_at: time,
+            handed_at: time,
+            acknowledged: true,
+        };
+        let edge = pb::EdgeEvidence {
+            grant: grant.grant.clone(),
+            settled: Some(pb::Settled { collected: 100, ..Default::default() }),
+            acknowledged: vec![pb::Stretch { run: 7, from: 1, to: 100, ..Default::default() }],
+            highest: 100,
+            later: 55,
+            later_after: time,
+            named: (98..=100).map(named).collect(),
+            ..Default::default()
+        };
+        pb::MailboxEvidence { device: grant.recipient.clone(), clearances: Vec::new(), edges: vec![edge] }
+    };
+    let mailboxes = ended.map(mailbox).collect();
+    let seats = vec![pb::Seats { partitions, whole: true, ..Default::default() }];
+    let evidence = Some(pb::Evidence { seats, mailboxes, prompt: true });
+    relay.ask_feed(pb::feed_request::Kind::Testimony(pb::Testimony {
+        revocation: 1,
+        evidence,
+        ..Default::default()
+    }));
 }
 
 /// `POSTERN_SCALE=10` makes it ten times the size.
@@ -62,10 +103,15 @@ fn a_fleet_of_40_000_devices() {
         rig.ask(Request::Restrict(revoke)).unwrap();
         rig.await_commit(1);
     });
+    (0..rig.relays.len()).for_each(|relay| testify(&mut rig, relay));
+    measure(&mut rig, "log the testimony", |rig| rig.run(seconds(2)));
+    let exposure = ask!(rig, Request::Exposure { number: 1, paging: Paging::default() } => Exposure);
+    println!("{:?}", exposure.total);
     let search = DeviceQuery { search: Some("no such".into()), ..Default::default() };
     let lapsed = GrantQuery { state: Some(GrantState::Lapsed), ..Default::default() };
     for (what, request) in [
         ("report", Request::RevocationReport { number: 1 }),
+        ("a page of its devices", Request::Exposure { number: 1, paging: Paging::default() }),
         ("search devices", Request::ListDevices(search)),
         ("search grants", Request::ListGrants(lapsed)),
         ("list quarantine", Request::ListQuarantine { device: None, paging: Paging::default() }),

@@ -128,3 +128,13 @@ fn a_lone_custodian_still_releases_and_its_loss_leaves_the_report_true() {
     await_repair(&desk);
     assert_eq!(counts(&revoke(&desk, "--device b")), json!([0, 0, 1, 0]));
 }
+
+#[test]
+fn a_report_that_the_first_release_signed_still_verifies() {
+    const ROOT: &str = "5f2facc7ecde0b28433fb7776220da27ab2a3dc2a10717c2cb93f2e1696e3251";
+    let desk = Desk::bare();
+    desk.write("report.json", include_str!("report-0.1.0.json"));
+    let line = format!("revocation verify report.json --root {ROOT}");
+    assert_eq!(counts(&desk.json(&line)["devices"][0]), json!([1, 0, 0, 1]));
+    desk.run(&line).exits(0).says("The signature is good");
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::{Envelope, Header, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
-use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, place, signed};
+use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed};
 
 const EDGE: u8 = RECIPIENTS[0];
 const STEPS_A_SECOND: u64 = 100;
@@ -175,4 +175,30 @@ fn a_copy_that_a_running_custodian_fetches_later_is_not_doubted() {
     rig.run(500);
     assert_eq!(rig.report(2).repaired, 1);
     assert_eq!(revoke(&mut rig).each_ref().map(waiting), [(0, 1); 3]);
+}
+
+/// A frame between relays takes one step, and a write two. One after the other, they would add more.
+#[test]
+fn the_clearance_is_had_while_the_mailboxes_are_compared() {
+    let mut rig = Rig::new();
+    // The second connection is still covered by the first one's clearance.
+    let [uncleared, cleared] = [1, 2].map(|seq| {
+        let order = queued_now(&rig, seq);
+        submit(&mut rig, 0, order);
+        rig.run(50);
+        let (recipient, mut steps, mut first_parcel) = (rig.connect(0, EDGE), 0, None);
+        let handed = rig.report(0).handed;
+        rig.send(recipient, collect(seq));
+        loop {
+            rig.run(1);
+            steps += 1;
+            first_parcel = first_parcel.or((rig.report(0).handed > handed).then_some(steps));
+            if is_caught_up(&rig.told(recipient), seq) {
+                rig.send(recipient, acknowledge(EDGE, place(seq)));
+                return (first_parcel.unwrap(), steps);
+            }
+        }
+    });
+    println!("steps to the first parcel and to caught up: {uncleared:?}, and {cleared:?} if cleared already");
+    assert!(uncleared.1 <= cleared.1 + 2);
 }

@@ -65,7 +65,7 @@ impl Accounts {
         None
     }
 
-    fn account(&self, state: &State, index: DeviceIndex, ended: &Ended) -> DeviceAccount {
+    fn account(&mut self, state: &State, index: DeviceIndex, ended: &Ended) -> DeviceAccount {
         let (devices, grants) = (state.directory.devices(), state.directory.grants());
         let device = &devices[index];
         let mut account = DeviceAccount {
@@ -80,7 +80,7 @@ impl Accounts {
             unnamed: 0,
         };
         for (&number, indexes) in ended {
-            let testimony = &self.testimony[&number];
+            let testimony = self.testimony.entry(number).or_default();
             let keepers = state.revocations.get(number).and_then(|it| it.custodians.get(&device.partition));
             // A revocation that came back before its device did has asked nobody.
             let keepers = keepers
@@ -92,7 +92,7 @@ impl Accounts {
             account.vouched &= standing.is_vouched;
             account.doubt_until = account.doubt_until.max(standing.bounds.doubt_until());
             for grant in indexes.iter().map(|index| &grants[*index]) {
-                let Some((tally, named)) = testimony.tally(grant.id, &standing) else { continue };
+                let Some((tally, named)) = testimony.take_tally(grant.id, &standing) else { continue };
                 let from = &devices[grant.sender].name;
                 account.total = account.total.plus(tally);
                 account.edges.push(EdgeAccount { from: from.to_string(), grant: grant.id, tally });

@@ -93,16 +93,16 @@ impl Testimony {
         Standing { silent: keepers.iter().copied().filter(is_silent).collect(), is_vouched, bounds }
     }
 
-    /// `None` if no custodian knew of any bundle.
-    pub(super) fn tally(
-        &self,
+    /// `None` if no custodian knew of any bundle. It frees the edge's evidence, or the last step would free it all.
+    pub(super) fn take_tally(
+        &mut self,
         grant: GrantId,
         standing: &Standing,
     ) -> Option<(Tally, Vec<(pb::NamedBundle, Exposed)>)> {
         if self.is_first_release() {
             return Some((self.first_release.tally(grant, standing.is_vouched)?, Vec::new()));
         }
-        Some(edge::tally(self.edges.get(&grant)?, standing.bounds))
+        Some(edge::tally(&self.edges.remove(&grant)?, standing.bounds))
     }
 
     fn is_first_release(&self) -> bool {
