@@ -34,6 +34,9 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | --- | --- | --- | --- |
 | C1 | A restored recipient lost a bundle when nine branches waited at once | `nine_waiting_branches_each_keep_their_proof`, `a_restored_recipient_gets_the_rest_of_each_of_many_branches` | [No receipt is evicted](keeping-receipts.md) |
 | C2 | A restored sender's bundle overtook an earlier one | `what_copies_of_a_sender_send_arrives_in_the_order_of_sending`, `branches_are_streamed_by_the_time_of_sending` | Branches are [streamed by time](keeping-receipts.md#the-order-of-branches) |
+| C3 | Expired bundles were reported as collected | `bundles_that_expired_unread_are_not_counted_as_collected`, `why_and_the_quarantine_count_no_expired_bundle_as_waiting_or_collected` | Counts come from receipts and queues, [not from positions](revocation-report.md) |
+| C4 | A replaced phone got a second report, which said 0 | `one_phone_has_one_report_whatever_ended_its_edges_or_replaced_it`, `devices_and_bundles_come_in_pages` | An edge is accounted for as of the revocation that first ended it |
+| C18 | *Never handed* could be wrong after a crash, and a restart made everything *unknown* | `a_report_names_what_was_read_and_clears_the_rest_after_every_disk_was_replaced`, `a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared` | A [clearance](revocation-report.md) in two zones before each release |
 | C12 | A revoked phone was "resumed" | `what_is_revoked_is_neither_resumed_nor_suspended`; the model | It is refused, or left out of a larger selection and counted |
 | C13 | More was revoked than the preview showed | `a_selection_that_grows_after_its_preview_is_shown_again`, `a_sync_withdraws_no_edge_that_its_preview_did_not_show` | A confirmation carries its preview's fingerprint, in the console too |
 | C14 | An unknown zone was taken, and never corrected | `an_import_refuses_an_unknown_zone_and_corrects_a_wrong_one` | Zones are checked, and an import corrects them |
