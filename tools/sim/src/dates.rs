@@ -55,8 +55,9 @@ impl World {
         for late in all.iter_mut().filter(|late| late.sender == host) {
             let Some(device) = self.device(host) else { break };
             let expiry = device.sent(late.id).expect("memory can be read").map(|sent| sent.expires_at);
-            let is_new =
-                |time: &Time| (device.knows_time() || *time != late.guess) && !late.expiries.contains(time);
+            // A full disk can roll back the turn that told it the time, and the dating with it.
+            let has_dated = device.knows_time() && device.store_failure().is_none();
+            let is_new = |time: &Time| (has_dated || *time != late.guess) && !late.expiries.contains(time);
             let Some(expiry) = expiry.filter(is_new) else { continue };
             trace::count("bundle dated after it was queued");
             if self.hosts[host].clock.boot == late.boot {
