@@ -57,21 +57,24 @@ bundles. After each command it sends on every edge that a real gate admits, and 
 far. It also compares which commands are refused, and until when each edge is open.
 
 It passed at once, which proved little, so we took fixes out one at a time. With one mix of commands for all seeds it hardly
-noticed. Giving each seed two to five names, its own weights, and mostly operators who have the role made it several times as keen:
+noticed. Giving each seed two to five names, its own weights, and mostly operators who have the role made it keener where it was dullest:
 
 | fix taken out | one mix: of 100 seeds | own mixes: of 200 (the quick batch) |
 | --- | --- | --- |
 | None | 0 | 0 |
-| A3: a release frees every phone of the name | 1 | 12 |
-| A4: a restore loses missions, and selectors say nothing | 80 | 106 |
-| A5: an import grants a suspended edge anew | 2 | 22 |
-| A6: an issuer may regrant | 4 | 33 |
-| C12: a revoked phone may be named in a `resume` | 9 | 33 |
-| An edge's restriction names only its latest grant | 0 | 11 |
-| A sync passes over revoked phones | 1 | 10 |
-| The latest grant is the last to be stored | 6 | 38 |
+| A3: a release frees every phone of the name | 1 | 14 |
+| A4: a restore loses missions, and selectors say nothing | 80 | 103 |
+| A5: an import grants a suspended edge anew | 2 | 15 |
+| A6: an issuer may regrant | 4 | 29 |
+| C12: a revoked phone may be named in a `resume` | 9 | 23 |
+| An edge's restriction names only its latest grant | 0 | 8 |
+| A sync passes over revoked phones | 1 | 8 |
+| The latest grant is the last to be stored | 6 | 42 |
 
 A3 and A5 show as leaks. A4 shows sooner, as a wrong answer or a wrong set of open edges once a command names a mission.
+
+With every fix in, seeds 0 to 20,000 agreed at `732f177`, in 258 s on ten threads of a busy machine:
+`POSTERN_MODEL_SEEDS=0..20000 cargo test -p postern-authority --test logic model`.
 
 It plays one command at a time, with every relay in reach and no lapse of a grant. `logic/restrictions.rs` has the overlaps,
 and the simulator the failures.
