@@ -77,6 +77,17 @@ impl Relay {
         self.tell_feed(net, Request::Follow(pb::Follow { partitions, after }));
     }
 
+    /// How far a holder of a retired key has said that the directory goes is worth nothing.
+    pub(super) fn fetch_directory_again(&mut self, net: &mut dyn Network) {
+        self.uplink.trust.doubt_directory();
+        for partition in self.layout.partitions() {
+            self.shares.get_mut(partition).into_iter().for_each(|share| share.directory_through = 0);
+        }
+        if let Some(link) = self.uplink.feed.link {
+            self.drop_link(net, link);
+        }
+    }
+
     pub(super) fn confirm_feed(&mut self, net: &mut dyn Network) {
         if let Some(number) = self.uplink.feed.followed.take_saved(self.custody.store.durable()) {
             self.tell_feed(net, Request::Followed(number));

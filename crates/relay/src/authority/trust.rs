@@ -34,6 +34,10 @@ impl Trust {
         }
     }
 
+    pub(super) fn doubt_directory(&mut self) {
+        self.signer = None;
+    }
+
     pub(super) fn note_retirement(&mut self, oldest_signer: u32, store: &mut Store) {
         self.oldest_signer = Some((oldest_signer, store.mark()));
     }

@@ -68,6 +68,7 @@ impl Custody {
         let before = queue.receipts.len();
         let freed = change(&mut queue.receipts).into_iter().map(|at| self.store.free(at)).count();
         if queue.receipts.len() != before {
+            self.usage.envelopes.count_receipts(terms.sender, before, queue.receipts.len());
             let recipient = self.directory.devices.entry(terms.recipient).or_default();
             let shelf = self.directory.shelves.entry(*partition).or_default();
             for count in [&mut recipient.receipts, &mut shelf.receipts] {

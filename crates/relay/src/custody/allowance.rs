@@ -36,24 +36,38 @@ pub(crate) struct Claim {
     pub(crate) fills_gap: bool,
 }
 
-impl Budget {
-    /// Whether a sender that holds `sender_bytes` may have more. An edge's own bytes count a second time,
-    /// so one edge stops at a third of the disk, and leaves its sender room for the others.
-    pub(crate) fn allow(&self, sender_bytes: u64, claim: Claim) -> Result<(), Reason> {
-        let charge = if claim.is_small && claim.edge_bytes < SHORT_QUEUE_BYTES {
+impl Claim {
+    /// An edge's own bytes count a second time, so one edge stops at a third of the disk, and leaves its
+    /// sender room for the others.
+    fn charge(&self, sender_bytes: u64) -> u64 {
+        if self.is_small && self.edge_bytes < SHORT_QUEUE_BYTES {
             sender_bytes / SHORT_QUEUE_DISCOUNT
-        } else if claim.fills_gap {
-            sender_bytes.midpoint(claim.edge_bytes)
+        } else if self.fills_gap {
+            sender_bytes.midpoint(self.edge_bytes)
         } else {
-            sender_bytes.saturating_add(claim.edge_bytes)
-        };
-        if charge.saturating_add(claim.bytes) <= self.free(claim.is_small) {
+            sender_bytes.saturating_add(self.edge_bytes)
+        }
+    }
+}
+
+impl Budget {
+    /// Whether a sender that holds `sender_bytes` may have more.
+    pub(crate) fn allow(&self, sender_bytes: u64, claim: Claim) -> Result<(), Reason> {
+        if claim.charge(sender_bytes).saturating_add(claim.bytes) <= self.free(claim.is_small) {
             Ok(())
         } else if self.is_crowded(claim.is_small) {
             Err(Reason::DiskFull)
         } else {
             Err(Reason::QuotaExceeded)
         }
+    }
+
+    /// Whether this disk's want of room stops a sender at another custodian. Two zones are enough, so a crowded
+    /// disk stops only those who hold much of it: what they send is copied there, and would take its reserve.
+    pub(crate) fn vetoes(&self, sender_bytes: u64, claim: Claim) -> bool {
+        self.allow(sender_bytes, claim).is_err_and(|reason| {
+            reason == Reason::QuotaExceeded || claim.charge(sender_bytes) > self.disk / CROWDED_PART
+        })
     }
 
     /// Whether an operator should hear of it. A sliver of a large disk can still be ample.

@@ -56,9 +56,31 @@ pub(crate) struct Directory {
     pub(crate) devices: IdMap<DeviceId, Device>,
     pub(crate) shelves: IdMap<Partition, Shelf>,
     pub(crate) highest_number: u64,
+    oldest_signer: u32,
 }
 
 impl Directory {
+    /// A grant under a retired key may have been planted, so it counts as lapsed until the authority has
+    /// signed it again. Returns whether any card or grant waits for that.
+    pub(crate) fn retire_before(&mut self, oldest_signer: u32) -> bool {
+        self.oldest_signer = self.oldest_signer.max(oldest_signer);
+        let is_retired = |paper: &Paper| paper.signed().signer < oldest_signer;
+        let mut cards = self.devices.values().filter_map(|device| device.card.as_ref());
+        let mut any = cards.any(|card| is_retired(&card.paper));
+        for edge in self.edges.values_mut().filter(|edge| is_retired(&edge.paper)) {
+            (edge.terms.not_after, any) = (Time(0), true);
+        }
+        any
+    }
+
+    pub(super) fn oldest_signer(&self) -> u32 {
+        self.oldest_signer
+    }
+
+    pub(super) fn is_in_force(&self, signed: &pb::Signed) -> bool {
+        signed.signer >= self.oldest_signer
+    }
+
     pub(crate) fn queue(&self, grant: GrantId) -> Option<&Queue> {
         self.edges.get(&grant)?.queue.as_deref()
     }
@@ -120,11 +142,15 @@ impl Directory {
             sender: DeviceId::parse(&grant.sender)?,
             recipient: DeviceId::parse(&grant.recipient)?,
             not_before: Time(grant.not_before),
-            not_after: Time(grant.not_after),
+            not_after: Time(if self.is_in_force(signed) { grant.not_after } else { 0 }),
         };
         self.highest_number = self.highest_number.max(grant.number);
         match self.edges.get_mut(&terms.grant) {
-            Some(edge) if !supersedes((grant.number, signed), (edge.number, &edge.paper)) => return Ok(None),
+            Some(edge)
+                if !supersedes(self.oldest_signer, (grant.number, signed), (edge.number, &edge.paper)) =>
+            {
+                return Ok(None);
+            }
             Some(edge) => {
                 let old = std::mem::replace(&mut edge.paper, paper(store));
                 store.free(old.at);
@@ -161,8 +187,9 @@ impl Directory {
         let id = DeviceId::parse(&card.device)?;
         self.highest_number = self.highest_number.max(card.number);
         let slot = &mut self.devices.entry(id).or_default().card;
-        if slot.as_ref().is_some_and(|known| !supersedes((card.number, signed), (known.number, &known.paper)))
-        {
+        if slot.as_ref().is_some_and(|known| {
+            !supersedes(self.oldest_signer, (card.number, signed), (known.number, &known.paper))
+        }) {
             return Ok(None);
         }
         let card = Card {
@@ -247,9 +274,15 @@ impl Directory {
     }
 }
 
-/// Under one number the later key's signature is kept, since the earlier key may be retired.
-fn supersedes((number, signed): (u64, &pb::Signed), (held_number, held): (u64, &Paper)) -> bool {
-    number > held_number || (number == held_number && signed.signer > held.signed().signer)
+/// A retired key's number may be forged. Under one number the later key's signature is kept, since the earlier
+/// key may yet be retired.
+fn supersedes(
+    oldest_signer: u32,
+    (number, signed): (u64, &pb::Signed),
+    (held_number, held): (u64, &Paper),
+) -> bool {
+    let rank = |number, signer| (signer >= oldest_signer, number, signer);
+    rank(number, signed.signer) > rank(held_number, held.signed().signer)
 }
 
 /// `is_wanted` goes first, since a signature costs a hundred times as much.

@@ -4,12 +4,15 @@ use std::cmp::Reverse;
 use std::collections::hash_map::Entry as Slot;
 
 use postern_store::{Location, Store};
+use postern_wire::limits::EDGE_RECEIPTS_ASSURED;
 use postern_wire::{DeviceId, GrantId, IdMap, Partition, pb};
 
 use super::{Bodies, Budget, Directory};
 
 /// A record's frame, and its line in the segment's index.
 pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 160;
+/// A receipt with few skips.
+const RECEIPT_BYTES: u64 = 128 + RECORD_OVERHEAD_BYTES;
 /// How many senders and queues are named.
 const LARGEST_MAX: usize = 8;
 const EDGES_PER_STEP: usize = 1_024;
@@ -55,18 +58,37 @@ fn cost(at: Location) -> u64 {
 
 impl Accounts {
     pub(super) fn charge(&mut self, sender: DeviceId, at: Location) {
-        let held = self.by_sender.entry(sender).or_default();
-        *held += cost(at);
-        self.total += cost(at);
-        self.largest.note(sender, *held);
+        self.add(sender, cost(at));
     }
 
     pub(super) fn refund(&mut self, sender: DeviceId, at: Location) {
+        self.subtract(sender, cost(at));
+    }
+
+    /// For a change in the number of one edge's receipts. It takes the sender's runs to go beyond those that
+    /// are assured, and they stay for long after the bundles.
+    pub(super) fn count_receipts(&mut self, sender: DeviceId, before: usize, after: usize) {
+        let cost = |count: usize| count.saturating_sub(EDGE_RECEIPTS_ASSURED) as u64 * RECEIPT_BYTES;
+        if cost(after) > cost(before) {
+            self.add(sender, cost(after) - cost(before));
+        } else if cost(after) < cost(before) {
+            self.subtract(sender, cost(before) - cost(after));
+        }
+    }
+
+    fn add(&mut self, sender: DeviceId, bytes: u64) {
+        let held = self.by_sender.entry(sender).or_default();
+        *held += bytes;
+        self.total += bytes;
+        self.largest.note(sender, *held);
+    }
+
+    fn subtract(&mut self, sender: DeviceId, bytes: u64) {
         let Slot::Occupied(mut held) = self.by_sender.entry(sender) else {
             panic!("a refund follows a charge")
         };
-        *held.get_mut() -= cost(at);
-        self.total -= cost(at);
+        *held.get_mut() -= bytes;
+        self.total -= bytes;
         self.largest.note(sender, *held.get());
         if *held.get() == 0 {
             held.remove();

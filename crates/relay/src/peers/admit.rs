@@ -140,14 +140,13 @@ impl Admission<'_> {
             .allow(usage.of_sender(bodies, key.0) - uploaded, claim)
     }
 
-    /// A fellow that is short of space whoever asks does not count: two zones are enough.
     fn check_fellows_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
         let is_over = |usage: &pb::Usage| {
             let listed = usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..]);
             listed.is_some_and(|pb::Holding { bytes, loose_bytes, .. }| {
                 let held = usage.held_bytes.saturating_sub(*loose_bytes);
                 let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held };
-                budget.allow(bytes.saturating_sub(*loose_bytes), claim) == Err(Reason::QuotaExceeded)
+                budget.vetoes(bytes.saturating_sub(*loose_bytes), claim)
             })
         };
         let mut usages =

@@ -6,10 +6,10 @@ use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{MeasureKind, Reason};
-use postern_wire::{Envelope, Header, Time, pb};
+use postern_wire::{Envelope, Header, Place, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, grant};
-use crate::rig::{Device, NEXT_DAY, Rig, START, acknowledge, collect, envelope, place, signed};
+use crate::rig::{Device, NEXT_DAY, Rig, START, acknowledge, collect, envelope, place, receipt, signed};
 
 const EDGE: u8 = RECIPIENTS[0];
 const OTHER_EDGE: u8 = RECIPIENTS[1];
@@ -202,6 +202,58 @@ fn a_sender_keeps_to_its_share_of_the_smallest_custodian() {
     let sender = rig.connect(0, SENDER);
     assert_eq!(flood(&mut rig, sender, EDGE, 1, ORDER_BYTES).1, Reason::QuotaExceeded);
     assert!(rig.report(2).bundle_bytes < DISK_BYTES / 2);
+}
+
+#[test]
+fn copies_of_one_senders_bundles_do_not_fill_crowded_custodians() {
+    for bytes in [VIDEO_BYTES, ORDER_BYTES] {
+        let mut rig = rig_with_disks(10 * DISK_BYTES);
+        let sender = rig.connect(0, SENDER);
+        (1..=26).for_each(|seq| assert_eq!(send(&mut rig, sender, OTHER_EDGE, seq, VIDEO_BYTES), Ok(())));
+        (1..3).for_each(|relay| rig.restart_with_disk(relay, DISK_BYTES));
+        rig.directory.grants.push(grant(30, (30, EDGE), 14, u64::MAX));
+        rig.directory.cards.push(crate::authority::card(30));
+        rig.feed(0);
+        rig.run(100);
+
+        let (flooder, other) = (rig.connect(0, 30), rig.connect(0, OTHER_EDGE));
+        let refused = (1..1_000).find_map(|seq| {
+            rig.run(if bytes == VIDEO_BYTES { 100 } else { 0 });
+            send(&mut rig, flooder, 30, seq, bytes).err().filter(|reason| *reason != Reason::NoSecondZone)
+        });
+        assert_eq!(send(&mut rig, other, REPLY_EDGE, 1, ORDER_BYTES), Ok(()));
+        assert_eq!(refused, Some(Reason::QuotaExceeded));
+    }
+}
+
+/// The recipient does nothing wrong: it signs one receipt for each run.
+#[test]
+fn receipts_for_one_senders_endless_runs_do_not_fill_the_disk() {
+    let mut rig = rig_with_disks(DISK_BYTES);
+    let (sender, recipient) = (rig.connect(0, SENDER), rig.connect(0, EDGE));
+    let is_refusal = |frame: &ToDevice| match frame {
+        ToDevice::Answers(answers) => answers.refused.iter().any(|it| it.reason() == Reason::QuotaExceeded),
+        _ => false,
+    };
+    for first in (1..20_000).step_by(50) {
+        let runs = (first..first + 50).map(|seq| Place { first: seq, run: seq, seq, parent: seq - 1 });
+        runs.clone().for_each(|run| rig.submit(sender, &[envelope(EDGE, run, b"a", NEXT_DAY)], b"a"));
+        rig.run(10);
+        let receipts = runs.map(|run| receipt(EDGE, run)).collect();
+        rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts }));
+        rig.run(10);
+        if rig.told(sender).iter().any(is_refusal) {
+            break;
+        }
+    }
+    for _ in ["at once", "after a restart"] {
+        let (sender, other) = (rig.connect(0, SENDER), rig.connect(0, OTHER_EDGE));
+        (1..5).for_each(|seq| assert_eq!(send(&mut rig, other, REPLY_EDGE, seq, ORDER_BYTES), Ok(())));
+        let (refused, reason) = flood(&mut rig, sender, OTHER_EDGE, 1, ORDER_BYTES);
+        assert!(refused < 10 && reason == Reason::QuotaExceeded, "{reason:?} at {refused}");
+        (0..3).for_each(|relay| rig.restart(relay));
+        rig.run(200);
+    }
 }
 
 #[test]

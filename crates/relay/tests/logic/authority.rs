@@ -19,7 +19,7 @@ pub(crate) fn root() -> SigningKey {
     key(ROOT)
 }
 
-fn sign(paper: impl Signable) -> pb::Signed {
+pub(crate) fn sign(paper: impl Signable) -> pb::Signed {
     paper.sign(root().public().network(), 1, &key(SIGNER))
 }
 
@@ -52,6 +52,8 @@ pub(crate) struct Authority {
     revocations: Vec<pb::Signed>,
     /// Signs with its second key, and has retired the first.
     pub has_retired: bool,
+    /// Added to the numbers of its bulletin, placement and checkpoints, as whoever has a leaked key might.
+    pub outbids_by: u64,
 }
 
 /// The same paper under the second key.
@@ -104,7 +106,7 @@ impl Authority {
             key: key(relay).public().to_bytes(),
         };
         let placement = pb::Placement {
-            epoch: 1,
+            epoch: 1 + self.outbids_by,
             relays: (0..RELAYS).map(member).collect(),
             partitions: vec![pb::Custody {
                 custodians: vec![0, 1, 2],
@@ -114,7 +116,7 @@ impl Authority {
             authorities: Vec::new(),
         };
         let checkpoint = pb::Checkpoint {
-            number: time,
+            number: time + self.outbids_by,
             time_early: time,
             time_late: time,
             revocation: self.revocations.len() as u64,
@@ -133,7 +135,7 @@ impl Authority {
         let papers = [
             Reply::Signer(signer.sign(root().public().network(), 0, &root())),
             Reply::Placement(sign(placement)),
-            Reply::Bulletin(sign(pb::Bulletin { number: 1, ..Default::default() })),
+            Reply::Bulletin(sign(pb::Bulletin { number: 1 + self.outbids_by, ..Default::default() })),
         ];
         let revocations = self.revocations.iter().cloned().map(Reply::Revocation);
         let replies = papers.into_iter().chain(revocations).chain([Reply::Lease(lease)]);

@@ -1,9 +1,9 @@
 //! A relay takes nothing under a retired key, whoever tells it of the retirement.
 
-use postern_wire::pb;
 use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{Signable, pb};
 
-use crate::authority::{Authority, RECIPIENTS, SENDER, signed_again};
+use crate::authority::{Authority, RECIPIENTS, SENDER, card, grant, key, sign, signed_again};
 use crate::rig::{NEXT_DAY, Rig, collect, envelope, place};
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -74,4 +74,63 @@ fn a_phone_with_an_old_card_gets_its_bundle_and_papers_under_the_new_key() {
     });
     assert_eq!(papers.map(|signed| signed.signer).collect::<Vec<_>>(), [2; 3]);
     assert!(has_parcel(&told));
+}
+
+/// A freed record stays on the disk for a while, and recovery finds it beside the one that replaced it.
+#[test]
+fn what_a_leaked_key_had_outbid_stays_out_after_a_restart() {
+    let mut rig = with_a_bundle();
+    let impostor = || {
+        let mut impostor = Authority::default();
+        impostor.outbids_by = 1 << 50;
+        (97..100).for_each(|edge| impostor.revoke_edge(edge));
+        Some(impostor)
+    };
+    rig.members[0].impostor = impostor();
+    rig.run(600);
+    rig.members[0].impostor = None;
+    rig.authority.revoke_edge(RECIPIENTS[1]);
+    retire(&mut rig);
+
+    rig.restart(0);
+    rig.members[0].impostor = impostor();
+    rig.run(2);
+    let hello = rig.members[0].hello.clone().unwrap();
+    let signer = hello.checkpoint.unwrap().signer;
+    assert_eq!((hello.oldest_signer, hello.placement_epoch, hello.revocation, signer), (2, 1, 1, 2));
+    rig.run(100);
+    assert!(!has_parcel(&collected(&mut rig, 0)));
+}
+
+#[test]
+fn a_card_or_grant_that_a_leaked_key_had_planted_ends_with_that_key() {
+    const THIEF: u8 = 13;
+    let mut rig = with_a_bundle();
+    let swapped = pb::DeviceCard {
+        number: 1 << 50,
+        signing_key: key(THIEF).public().to_bytes(),
+        ..Signable::unverified(&card(EDGE)).unwrap()
+    };
+    let planted = pb::Directory {
+        cards: vec![sign(swapped), card(THIEF)],
+        grants: vec![grant(THIEF, (SENDER, THIEF), 15, u64::MAX)],
+        through: 14,
+    };
+    let genuine = std::mem::replace(&mut rig.directory, planted);
+    (0..3).for_each(|relay| rig.feed(relay));
+    rig.directory = genuine;
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[envelope(THIEF, place(1), b"orders", NEXT_DAY)], b"orders");
+    rig.run(100);
+    assert_eq!(rig.report(0).bundles, 2);
+
+    retire(&mut rig);
+    for _ in ["at once", "after a restart"] {
+        let thief = rig.connect(0, THIEF);
+        rig.send(thief, collect(1));
+        assert!(has_parcel(&collected(&mut rig, 0)));
+        assert!(!has_parcel(&rig.told(thief)));
+        rig.restart(0);
+        rig.run(100);
+    }
 }
