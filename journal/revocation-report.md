@@ -1,5 +1,53 @@
 # When a report may say "never handed"
 
+## Clearances
+
+**Problem.** Release 0.1.0 reasoned from each boot's memory ([below](#before-one-boots-memory)). On real processes, a phone that had never
+collected got *unknown* after its relays' disks were replaced one by one. Five bundles that expired unread were "collected", since
+a position stood for a count. A second revocation of one phone said 0. And the report named no bundle, so nobody could be warned.
+
+**Chosen.** Before a release, two zones fsync "this boot may hand this device what was queued before T". [The manual](../docs/revocation-report.md) has the rules.
+
+| option | verdict |
+| --- | --- |
+| One time for each device, merged by maximum | The starting design. Everything queued before a phone's last connection would be *unknown*, even with no fault. So a clearance names its boot and seat, and one that testifies is believed |
+| Also compare the relay's clock with T | Not needed: only the bundle's signed time enters the proof. Without it a slow download never stalls, and a bundle that is dated ahead just raises T |
+| Go by the time of arrival, not the signed one | Wrong. A bundle that a crashed relay handed over arrives again later at another |
+| Write behind, under one clearance for a whole partition | No wait, but a crash puts every phone of the partition in doubt |
+| Log every clearance at the authority | Two round trips, 670 entries a second for 40,000 phones, and a restore loses them |
+| Ride on the mailbox comparison's frames | Renewals and live bundles need a frame of their own anyway. It goes in the same turn |
+| A lone custodian stops releasing | Simplest, but 0.1.0 served phones with two custodians dead. The authority is the second zone then |
+| A lone custodian releases on its own disk | One wiped disk then makes *never handed* wrong |
+
+**Cost.** In the relays' rig a frame takes one step and a write two. A reconnect that needs a clearance has its first parcel after 4 steps and is
+caught up after 4. One that is still cleared takes 1 and 2. So the first parcel pays a round trip and a write, and *caught up* only the write,
+as long as the backlog fits the 256 KiB that are read meanwhile. On real processes on loopback, 24 phones each collected one bundle twice:
+
+| `postern recv`, start included, debug build, load average 57 on the machine | first parcel: median, worst | caught up |
+| --- | --- | --- |
+| Needs a clearance | 161, 312 ms | 166, 323 ms |
+| Cleared already | 127, 255 ms | 137, 257 ms |
+
+That run is mostly noise, and the first of each pair was also the phone's first collection. It has not been measured between regions or at peak.
+
+**Naming bundles.** A relay frees a bundle at its receipt, and its index has no ids. So the relay that hands it over logs 58 bytes, in pages that
+never change and so merge by union. Pages stay in memory, under one budget: on disk alone they would keep every thin segment from being
+dropped unread, and merges and testimony would need reads. Ids in receipts would be the thief's to leave out.
+
+**Bounds.** Waiting bundles that no clearance covers are one count for each edge. With 3,000 devices, 2.06 million bundles waiting and 113,000 named,
+the signed report is 24 MB. The leader took 2.3 s for it with a longest turn of 1.2 s, in a debug build on the same busy machine
+(`scale::a_fleet_of_40_000_devices`). Signing is one turn, and is the next thing to shorten.
+
+**What the simulator found.**
+
+- A lost request for a clearance was never repeated for a device that was caught up already, so its next bundle waited for good (2 of 1,500 seeds).
+- I took any handover below the highest receipt for acknowledged, since old receipts are dropped. One on a restored sender's other branch
+  then vanished from the report (1 of 3,000). Now only numbers that no kept receipt covers are taken so.
+
+A test of another rule showed that a verdict on a blocked edge could overtake parcels that were still being read. The wait for a clearance only made that likely.
+
+## Before: one boot's memory
+
 **Problem.** With no fault at all, a report called 208 of 39,518 queued bundles *unknown* (`bench/operators --scale 0.02`).
 Each of those must be treated as read by the thief. The opposite error is far worse, so the answer may narrow only by proof.
 

@@ -1,6 +1,7 @@
 //! Counts and describes one edge's bundles. A position is not a count: some expired, and branches share numbers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
 
@@ -72,12 +73,19 @@ pub(super) struct Examined<'a> {
     /// The highest acknowledged sequence number: of each run, and of all.
     runs: BTreeMap<u64, u64>,
     highest: u64,
+    /// The numbers below that whose receipts are no longer kept.
+    gaps: Vec<Range<u64>>,
 }
 
 impl<'a> Examined<'a> {
     pub(super) fn new(queue: &'a Queue) -> Self {
         let runs: BTreeMap<_, _> = queue.receipts.iter().map(|((_, run), held)| (run, held.seq)).collect();
-        Self { queue, highest: queue.receipts.highest_seq(), runs }
+        let (mut gaps, mut next) = (Vec::new(), 1);
+        for ((first, _), held) in queue.receipts.iter() {
+            gaps.extend((next < first).then_some(next..first));
+            next = next.max(held.seq + 1);
+        }
+        Self { queue, highest: queue.receipts.highest_seq(), runs, gaps }
     }
 
     pub(super) fn runs(&self) -> usize {
@@ -86,12 +94,13 @@ impl<'a> Examined<'a> {
 
     /// A run's receipt is dropped in the end. Then a higher one stands for it, unless the run still waits.
     pub(super) fn is_acknowledged(&self, run: u64, seq: u64, waiting: &[pb::Stretch]) -> bool {
+        let is_in_gap = self
+            .gaps
+            .get(self.gaps.partition_point(|gap| gap.end <= seq))
+            .is_some_and(|gap| gap.start <= seq);
         match self.runs.get(&run) {
-            Some(through) if seq <= *through => true,
-            _ => {
-                seq <= self.highest
-                    && !waiting.iter().any(|it| it.run == run && (it.from..=it.to).contains(&seq))
-            }
+            Some(through) => seq <= *through,
+            None => is_in_gap && !waiting.iter().any(|it| it.run == run && (it.from..=it.to).contains(&seq)),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_wire::{Envelope, Header, Time, pb};
+use postern_wire::{Envelope, Header, Place, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
 use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed};
@@ -201,4 +201,21 @@ fn the_clearance_is_had_while_the_mailboxes_are_compared() {
     });
     println!("steps to the first parcel and to caught up: {uncleared:?}, and {cleared:?} if cleared already");
     assert!(uncleared.1 <= cleared.1 + 2);
+}
+
+#[test]
+fn a_receipt_for_one_branch_does_not_hide_a_handover_on_another() {
+    let mut rig = Rig::new();
+    let soon = rig.start + rig.now().0 + Duration::from_secs(5);
+    let branch = Place { first: 1, run: 8, seq: 1, parent: 0 };
+    submit(&mut rig, 0, envelope(EDGE, branch, b"orders", soon));
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    let recipient = start_collecting(&mut rig, 0);
+    rig.send(recipient, acknowledge(EDGE, place(1)));
+    rig.run(10 * STEPS_A_SECOND);
+    let [evidence, ..] = revoke(&mut rig);
+    let named = &evidence.mailboxes[0].edges[0].named;
+    let unacknowledged: Vec<_> = named.iter().filter(|it| !it.acknowledged).map(|it| it.run).collect();
+    assert_eq!(unacknowledged, [branch.run]);
 }
