@@ -8,6 +8,7 @@ mod imports;
 mod local;
 mod nodes;
 mod reports;
+mod restored;
 mod revoking;
 mod shares;
 mod slow_upload;

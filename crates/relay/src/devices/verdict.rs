@@ -225,12 +225,13 @@ impl Relay {
                 }
                 Step::Comparing { version, awaited, answers, is_outdated, .. } => {
                     let is_hopeless = !awaited.iter().any(|peer| self.peers.is_healthy(*peer, self.now));
-                    stream.is_paused &= answers.is_empty() && !is_hopeless;
+                    let is_conclusive = self.is_conclusive(partition, answers);
+                    stream.is_paused &= !is_conclusive && !is_hopeless;
                     if *is_outdated && (is_hopeless || !answers.is_empty()) {
                         Step::Pending { at: self.now, reason: None }
                     } else if *is_outdated {
                         return Ok(None);
-                    } else if self.is_conclusive(partition, answers) {
+                    } else if is_conclusive {
                         let owed = self.custody.directory.waiting_for(device).map(|(grant, queue)| {
                             stream.flows.entry(grant).or_default().owe(queue);
                             grant

@@ -261,12 +261,13 @@ impl Answer {
                     data: chunk_data(&record),
                 })),
                 (Read::Bundle { shared }, _) => {
-                    let StoredBundle { envelope, received_at, body } =
+                    let StoredBundle { envelope, received_at, received_after, body } =
                         StoredBundle::parse(record, body.as_ref());
                     parts.push(Part::Copy(pb::Copy {
                         envelopes: vec![envelope.bytes().clone()],
                         body,
                         received_at: received_at.0,
+                        received_after: received_after.0,
                         shared,
                         ..Default::default()
                     }));

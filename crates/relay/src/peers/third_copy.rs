@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::{BootTime, Envelope, GrantId, Network, Partition, RelayId, Time};
+use postern_wire::{BootTime, Envelope, GrantId, Network, Partition, RelayId, TimeBounds};
 
 use super::accept::Batch;
 use crate::Relay;
@@ -24,7 +24,7 @@ struct Held {
     acceptance: u64,
     envelope: Envelope,
     body: Bytes,
-    received_at: Time,
+    received_at: TimeBounds,
 }
 
 #[derive(Default)]

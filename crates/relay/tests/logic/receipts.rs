@@ -179,6 +179,8 @@ fn branches_are_streamed_by_the_time_of_sending() {
         let time = Time(START.0 + 10 * index as u64);
         Header { queued_after: Some(Header::queued_between(time, time)), ..header(sent[index], NEXT_DAY) }
     };
+    // They wait in their outboxes, and leave in another order.
+    rig.run(200);
     submit(&mut rig, [2, 4, 0, 1, 3].map(timed));
     // A new phone that was restored without a connection does not know the time, and then has it wrong.
     submit(&mut rig, [header(sent[5], NEXT_DAY), Header { queued_after: timed(0).queued_after, ..timed(6) }]);
