@@ -75,8 +75,16 @@ def reported(named, **counts):
     """The device collects 1 and 3 and leaves. Long after that 4 comes, and the device is revoked."""
     account = {"vouched": True, "in_doubt": False, "all_named": True, "bundles": [[each, "a"] for each in named]}
     report = event("reported", 210, number=1, edges=[{"from": "a", "expired": 1, **counts}], **account)
-    return {"more": [event("offline", 23), *sent(4, 150), *request("revoke", 200, devices=["b"], number=1), report],
-            "end": [event("settled", 300, timed_out=False)]}
+    return {
+        "more": [event("offline", 23), *sent(4, 150), *request("revoke", 200, devices=["b"], number=1), report],
+        "end": [event("settled", 300, timed_out=False)],
+    }
+
+
+def branched(*order):
+    """The sender sends 4, is restored, and sends 5."""
+    deliveries = [delivered(n, at) for at, n in enumerate(order, start=50)]
+    return {"more": [*sent(4, 30), fault(35, "rollback", "device:a"), *sent(5, 40), *deliveries]}
 
 
 PLANTED = {
@@ -108,6 +116,7 @@ PLANTED = {
     ),
     "twice": ("P5", {"more": [delivered(3, 23)]}),
     "swapped": ("P5", {"first": [delivered(1, 21.5)]}),
+    "branches swapped": ("P5", branched(5, 4)),
     "two notices": ("P5", {"more": [event("skipped", 20.6, count=1, reason="expired")]}),
     "no notice": ("P5", {"notice": []}),
     "called expired early": ("P5", {"more": [event("skipped", 4.5, count=1, reason="expired", ids=["2"])]}),
@@ -130,6 +139,7 @@ ALLOWED = {
     "resumed": {"more": [*request("suspend", 10, **EDGE), *request("resume", 15, **EDGE)]},
     "healed in time": {"more": [fault(5, "cut", "relay:north:0"), fault(19, "heal", "relay:north:0")]},
     "again after a restore": {"more": [fault(25, "rollback", "device:b"), delivered(3, 26)]},
+    "branches by time": branched(4, 5),
     "asked before it was accepted": {"more": [event("caught_up", 10, asked_at=1.5)]},
     "held just after a renewal": {"grant": [granted(1, 6), granted(7), event("caught_up", 10, asked_at=9)]},
     "waited for a slow application": {"first": [*COLLECTED, delivered(2, 8.3)], "notice": []},

@@ -1,7 +1,8 @@
 //! P5: in the sender's order, once each, and with a notice for each gap.
 //!
 //! A sender that is restored from a backup starts a branch, so an edge's bundles form a tree, and
-//! order holds from each bundle up to the root. A restored recipient may get again what it forgot.
+//! order holds from each bundle up to the root. Between branches it holds by time.
+//! A restored recipient may get again what it forgot.
 
 use super::Check;
 use super::notices::Notices;
@@ -64,6 +65,32 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
         }
     }
     last_gaps_have_notices(edge, &passed, notices, finding);
+    if has_branches {
+        branches_go_by_time(edge, finding);
+    }
+}
+
+/// A bundle that was already waiting when another was sent comes first, on whichever branch it is.
+/// While a node is under a fault, a custodian may hold only one of the two.
+fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
+    let doubt = edge.context.clock_error + edge.context.expiry_margin;
+    let honest_until = edge.recipient.hostile_since.unwrap_or(NEVER);
+    let mut youngest: Option<&Parcel> = None;
+    for delivery in edge.deliveries.iter().take_while(|delivery| delivery.at < honest_until) {
+        let Some(parcel) = edge.parcel(delivery.id).filter(|it| it.delivered_at == delivery.at) else {
+            continue;
+        };
+        let is_calm =
+            |until| !edge.context.troubled.iter().any(|it| it.start <= until && parcel.sent.at <= it.end);
+        let overtaker = youngest
+            .filter(|it| parcel.accepted_at.saturating_add(doubt) < it.sent.at && is_calm(it.delivered_at));
+        if let Some(later) = overtaker.filter(|later| edge.sender.forgot(parcel.sent.at, later.sent.at)) {
+            finding.violation(|| {
+                format!("{} came after the later {}", edge.describe(parcel), edge.describe(later))
+            });
+        }
+        youngest = youngest.filter(|it| it.sent.at > parcel.sent.at).or(Some(parcel));
+    }
 }
 
 /// For each parcel, the one before it in its sender's memory.
