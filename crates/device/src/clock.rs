@@ -12,6 +12,8 @@ const SPREAD_MAX: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(600);
 /// Bounds further apart than this date no bundle: one would shorten its validity, and the other lengthen it.
 const DOUBT_MAX: Duration = Duration::from_secs(300);
+/// A first answer that took longer may have waited in the socket, as while the application was suspended.
+const FIRST_LAG_MAX: Duration = Duration::from_secs(2);
 /// A wall clock whose error has changed by less than this has not been set.
 const WALL_SLACK: Duration = Duration::from_secs(60);
 
@@ -25,6 +27,8 @@ pub(crate) struct Clock {
     lag: Duration,
     /// False while only the wall clock connects the present to the last authority time.
     anchored: bool,
+    /// It rests on one slow answer, and so may be far behind until another has come.
+    may_lag: bool,
 }
 
 impl Clock {
@@ -38,6 +42,7 @@ impl Clock {
             at: start.now,
             lag: Duration::ZERO,
             anchored: false,
+            may_lag: false,
         };
         match saved {
             Some(saved)
@@ -61,8 +66,12 @@ impl Clock {
         self.anchored
     }
 
+    pub(crate) fn is_sure(&self) -> bool {
+        self.anchored && !self.may_lag
+    }
+
     pub(crate) fn can_date(&self) -> bool {
-        self.anchored && is_narrow(self.bounds)
+        self.is_sure() && is_narrow(self.bounds)
     }
 
     /// A relay's bounds may have waited in the socket for up to `age_max`, as while the application was
@@ -84,6 +93,7 @@ impl Clock {
         lag: Duration,
         saved: Option<Anchor>,
     ) -> Option<Anchor> {
+        self.may_lag = !self.anchored && lag > FIRST_LAG_MAX;
         (self.bounds, self.at, self.lag, self.anchored) = (bounds, now, lag, true);
         let wall = self.wall(now);
         let still_good = saved.is_some_and(|saved| {
@@ -91,7 +101,7 @@ impl Clock {
             let error = (likeliest(saved.bounds) + age).0.abs_diff(likeliest(bounds).0);
             saved.boot == self.start.boot && age < SAVE_INTERVAL && error < 100
         });
-        (!still_good).then_some(Anchor {
+        (!still_good && !self.may_lag).then_some(Anchor {
             bounds,
             lag: self.lag,
             since_boot: now.0,

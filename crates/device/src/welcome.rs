@@ -53,7 +53,7 @@ impl Book {
         let lags = self.clock.passed(self.now) - signed_at.late > LEASE_LAG_MAX && !renewed;
         let stale = lags || present.late - signed_at.late > LEASE_FENCE_AGE;
         let present = self.clock.not_back(self.now, present, link_age);
-        if (!stale || !self.clock.is_anchored())
+        if (!stale || !self.clock.is_sure())
             && let Some(anchor) = self.clock.set(self.now, present, round_trip, self.cache.known.anchor)
         {
             self.known_mut().anchor = Some(anchor);

@@ -222,3 +222,20 @@ fn a_revocation_that_a_full_disk_did_not_take_is_fetched_again() {
     alice.answer(dismissal);
     assert_eq!(alice.events(), [Event::Revoked]);
 }
+
+#[test]
+fn a_first_welcome_that_is_read_late_dates_nothing() {
+    let (authority, mut alice, _, _) = pair();
+    reboot(&mut alice, DAY, Time(0));
+    alice.send_for(&["bob"], b"1", 5 * HOUR);
+    alice.set_mode(Mode::SendOnly);
+    alice.shake_hands();
+    let waiting = authority.welcome("north", alice.time());
+    alice.now = alice.now + 2 * HOUR;
+    alice.hear(Down::Welcome(waiting));
+    assert!(alice.submits().is_empty());
+    alice.wait(millis(1200));
+    assert!(alice.drain().iter().any(|frame| matches!(frame, Up::Hello(_))));
+    alice.hear(Down::Welcome(authority.welcome("north", alice.time())));
+    assert_near(envelope(&alice.submits()[0]).header().expires_at, EPOCH + DAY + 5 * HOUR);
+}
