@@ -25,3 +25,21 @@ tests:
           - { labels: '{alertname="PosternNoCheckpoints"}', value: 1 }
           - { labels: '{alertname="PosternRevocationPending"}', value: 1 }
           - { labels: '{alertname="PosternRelayNotReleasing"}', value: 1 }
+  - name: the diagnosis warns of a dead authority node, and pages only once delivery suffers
+    interval: 10s
+    input_series:
+      - { series: 'postern_authority_checkpoint{instance="a"}', values: 0+20x60 }
+      - { series: 'postern_authority_accepting{instance="a"}', values: 1+0x60 }
+      - { series: 'postern_authority_delivering{instance="a"}', values: 1+0x40 0.5+0x19 }
+      - { series: 'postern_authority_spare_failures{instance="a"}', values: 0+0x60 }
+      - { series: 'postern_authority_problem{instance="a",code="authority_node_silent"}', values: 1+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="PosternNoSpareFailure"}', value: 1 }
+          - { labels: '{alertname="PosternProblem"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="PosternMessagesNotDelivered"}', value: 1 }

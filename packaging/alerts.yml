@@ -14,6 +14,35 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The authority signs no checkpoints, so all releases wait. Run `postern status`."
+      - alert: PosternMessagesNotAccepted
+        expr: min(postern_authority_accepting) < 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Some or all messages are not accepted. `postern status` gives the cause and the next step."
+      - alert: PosternMessagesNotDelivered
+        expr: min(postern_authority_delivering) < 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Some or all messages are late or not delivered. `postern status` gives the cause and the next step."
+      - alert: PosternNoSpareFailure
+        expr: min(postern_authority_spare_failures) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "One more failure would hold messages up. `postern status` says what is down."
+      - alert: PosternCloneSeen
+        expr: max by (code) (postern_authority_problem{code=~"relay_cloned|device_cloned"}) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "One key is in use in two places ({{ $labels.code }}). `postern status` names it."
+      - alert: PosternProblem
+        expr: max by (code) (postern_authority_problem{code!~"relay_cloned|device_cloned"}) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "`postern status` has shown {{ $labels.code }} for five minutes, and gives the next step."
       - alert: PosternRevocationPending
         expr: max(postern_authority_revocation_committed) < max(postern_authority_revocation offset 30s)
         labels: { severity: page }

@@ -31,6 +31,8 @@ pub enum RelayChange {
     Maintenance { for_ms: u64 },
     /// Forgets a relay that no partition needs any more.
     Remove,
+    /// Where its peers and devices dial it from now on, as `host:port`.
+    Address(String),
 }
 
 /// Gives up dead relays for good, with their copies.
@@ -81,6 +83,32 @@ pub enum RelayState {
     WrittenOff,
 }
 
+/// The worst that the leader knows of a relay.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Silent,
+    /// Silent at the leader, but its peers reach it.
+    CutFromAuthority,
+    /// Two processes report under its key.
+    Cloned,
+    /// It reaches none of its peers.
+    CutFromPeers,
+    /// It reaches its peers, but none of them reaches it.
+    Unreachable,
+    /// It has no fresh checkpoint.
+    Stale,
+    DiskFull,
+    DiskCrowded,
+    CatchingUp,
+    /// It has not had the time to report to this leader.
+    #[default]
+    Unheard,
+    Well,
+    /// Only invited, or gone for good.
+    OutOfService,
+}
+
 /// The figures are those of the relay's last report to this leader, and 0 before the first.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct RelayInfo {
@@ -89,6 +117,13 @@ pub struct RelayInfo {
     pub zone: String,
     pub address: String,
     pub state: RelayState,
+    #[serde(default)]
+    pub condition: Condition,
+    /// Whether the figures are of the last few seconds. If not, they are not to be shown as the present ones.
+    #[serde(default)]
+    pub reporting: bool,
+    #[serde(default)]
+    pub version: Option<String>,
     pub connected: bool,
     /// Time since its last report.
     pub silent_ms: Option<u64>,

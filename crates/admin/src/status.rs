@@ -31,7 +31,74 @@ pub struct Status {
     pub largest_queues: Vec<LargeQueue>,
     #[serde(default)]
     pub largest_senders: Vec<LargeSender>,
+    /// The causes of whatever `diagnosis` finds wanting, with the one to see to first at the front.
     pub problems: Vec<Problem>,
+    /// Worth knowing, though nothing is wrong for it.
+    #[serde(default)]
+    pub notes: Vec<Problem>,
+    #[serde(default)]
+    pub diagnosis: Diagnosis,
+    #[serde(default)]
+    pub authority: Vec<AuthorityNode>,
+}
+
+/// What the state of the network means for its users.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnosis {
+    pub health: Health,
+    pub accepting: Extent,
+    pub delivering: Extent,
+    /// How many more nodes can fail, whichever they are, and stop nothing. Absent if it is not known.
+    pub spare_failures: Option<usize>,
+    pub headline: String,
+    /// A sentence each on accepting, delivering and failures.
+    pub summary: Vec<String>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// The leader has yet to hear from some relays, and knows of no outage.
+    #[default]
+    Unknown,
+    Well,
+    /// Messages are accepted and delivered, but there are problems.
+    Degraded,
+    Outage,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Extent {
+    #[default]
+    Unknown,
+    Yes,
+    /// Of delivery only: every mailbox releases what it holds, but some cannot say that this is all.
+    Delayed,
+    /// For some mailboxes.
+    Partly,
+    No,
+}
+
+/// A node of the authority, as its leader sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuthorityNode {
+    pub zone: String,
+    pub address: String,
+    pub state: NodeState,
+    pub version: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Leading,
+    Following,
+    /// It answers, but has not saved the log's recent entries.
+    Behind,
+    Silent,
+    /// Not asked yet.
+    Unknown,
 }
 
 /// What waits on one edge, at the custodian that has most.
@@ -58,6 +125,9 @@ pub struct LargeSender {
 /// Counts of partitions.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copies {
+    /// False while there is no placement, or a custodian has yet to report. The counts then take the worst.
+    #[serde(default)]
+    pub known: bool,
     pub partitions: usize,
     /// Without three live custodians that are whole, in step and in effect.
     pub short_of_copies: usize,
@@ -75,6 +145,6 @@ pub struct Problem {
     /// Stable, such as `relay_silent`.
     pub code: String,
     pub message: String,
-    /// The command that would mend it, if it does not mend itself.
+    /// The least destructive command that would help, if one would.
     pub mend: Option<String>,
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
-use postern_authority::Contact;
+use postern_authority::{Contact, NodeNews};
 use postern_wire::{BootTime, PublicKey, Time};
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +19,7 @@ use crate::error::Error;
 use crate::node::{Node, Raft};
 use crate::rpc::{Standing, probe};
 use crate::stage::Stage;
+use crate::storage::Mark;
 use crate::types::{LogId, Vote, node_id};
 
 const PROBE_TIME_MAX: Duration = Duration::from_millis(1_500);
@@ -172,8 +173,14 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
 
 async fn ask(node: &Node, peer: &Contact) -> Option<Standing> {
     let asked = BootTime::now();
-    let answer = timeout(PROBE_TIME_MAX, probe(&node.host, peer)).await.ok()?.ok()?;
-    let (key, reading, kept, now) = (peer.key, answer.wall_clock, answer.kept_time, BootTime::now());
+    let answer = timeout(PROBE_TIME_MAX, probe(&node.host, peer)).await.ok().and_then(Result::ok);
+    let index = |mark: Mark| mark.last.map_or(0, |last| last.index);
+    let news =
+        answer.as_ref().map(|it| NodeNews { version: it.version.clone(), saved: it.durable.map(index) });
+    let (key, own_saved) = (peer.key, index(node.log.durable_mark()));
+    node.host.run(move |host| host.logic.hear_node(key, news, own_saved, BootTime::now()));
+    let answer = answer?;
+    let (reading, kept, now) = (answer.wall_clock, answer.kept_time, BootTime::now());
     node.host.run(move |host| {
         host.logic.wall_clock(key, reading, asked, now);
         kept.into_iter().for_each(|kept| host.logic.keep_time(kept, asked, now));

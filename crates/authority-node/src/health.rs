@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::Instant;
+use postern_admin::Extent;
 use postern_monitor::{Monitor, Snapshot};
 use postern_wire::BootTime;
 
@@ -35,6 +36,7 @@ pub(crate) async fn publish(node: Arc<Node>, monitor: Monitor) -> Result<(), Err
         let logic = node.host.ask(|host| host.logic.metrics(BootTime::now())).await?;
         let mut snapshot = Snapshot::new("authority");
         describe_logic(&mut snapshot, &logic);
+        describe_diagnosis(&mut snapshot, &logic);
         describe_raft(&mut snapshot, &node);
         monitor.publish(snapshot);
         tokio::time::sleep(INTERVAL).await;
@@ -63,6 +65,29 @@ fn describe_logic(snapshot: &mut Snapshot, logic: &postern_authority::Metrics) {
             logic.partitions_short as f64,
         )
         .gauge("time_in_doubt", "1 while a clock step awaits an operator", logic.time_in_doubt.into());
+}
+
+/// What is not known is left out, since 0 would be an answer.
+fn describe_diagnosis(snapshot: &mut Snapshot, logic: &postern_authority::Metrics) {
+    let diagnosis = &logic.diagnosis;
+    for (name, extent) in [("accepting", diagnosis.accepting), ("delivering", diagnosis.delivering)] {
+        let value = match extent {
+            Extent::Unknown => continue,
+            Extent::Yes => 1.0,
+            Extent::Delayed | Extent::Partly => 0.5,
+            Extent::No => 0.0,
+        };
+        snapshot.gauge(name, "1 for every mailbox, 0 for none, and 0.5 between", value);
+    }
+    if let Some(spare) = diagnosis.spare_failures {
+        snapshot.gauge("spare_failures", "How many more nodes can fail and stop nothing", spare as f64);
+    }
+    snapshot.flags(
+        "problem",
+        "1 for each kind of problem that `postern status` names",
+        "code",
+        &logic.problem_codes,
+    );
 }
 
 fn describe_raft(snapshot: &mut Snapshot, node: &Node) {

@@ -16,13 +16,14 @@ mod format;
 mod genesis;
 mod guide;
 mod leader;
+mod nodes;
 mod state;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_admin::{NodeRequest, Reply};
+use postern_admin::{Diagnosis, NodeRequest, Reply};
 use postern_wire::{BootTime, Entropy, LinkId, Network, Node, PublicKey, Service, Time};
 
 pub use clock::KeptTime;
@@ -30,6 +31,8 @@ use clock::Readings;
 pub use format::{Command, FormatError, Restored, Snapshot};
 pub use genesis::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 use leader::{Leader, Turn};
+pub use nodes::NodeNews;
+use nodes::Nodes;
 use state::State;
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
@@ -40,6 +43,7 @@ pub struct Authority {
     own_key: PublicKey,
     entropy: Entropy,
     clocks: Readings,
+    nodes: Nodes,
     members: Option<Vec<Contact>>,
     was_in_use: bool,
     oldest_signer: u32,
@@ -66,6 +70,8 @@ pub struct Metrics {
     pub relays_connected: usize,
     pub partitions_short: usize,
     pub time_in_doubt: bool,
+    pub diagnosis: Diagnosis,
+    pub problem_codes: Vec<String>,
 }
 
 impl Authority {
@@ -76,6 +82,7 @@ impl Authority {
             own_key,
             entropy,
             clocks: Readings::default(),
+            nodes: Nodes::default(),
             members: None,
             was_in_use: false,
             oldest_signer: 0,
@@ -122,6 +129,11 @@ impl Authority {
     /// A node's wall clock, read between `asked` and `now`. Give each node's about once a second.
     pub fn wall_clock(&mut self, node: PublicKey, reading: Time, asked: BootTime, now: BootTime) {
         self.clocks.record_wall(node, reading, asked, now);
+    }
+
+    /// How another node answered a probe, if it did. `own_saved` is the last log index on this node's disk.
+    pub fn hear_node(&mut self, node: PublicKey, news: Option<NodeNews>, own_saved: u64, now: BootTime) {
+        self.nodes.hear(node, news, own_saved, now);
     }
 
     /// Authority time as this node knows it, for [`Self::keep_time`] on the others.
@@ -203,7 +215,7 @@ impl Authority {
             ..Metrics::default()
         };
         if let Some(leader) = &self.leader {
-            leader.add_metrics(state, now, &mut metrics);
+            leader.add_metrics(self, now, &mut metrics);
         }
         metrics
     }
@@ -221,6 +233,7 @@ impl Authority {
             state: &self.state,
             entropy: &mut self.entropy,
             clocks: &self.clocks,
+            nodes: &self.nodes,
             own_key: self.own_key,
             members: self.members.as_deref(),
             was_in_use: self.was_in_use,

@@ -24,6 +24,14 @@ impl Snapshot {
         self
     }
 
+    /// A series at 1 for each of the label's values, which must be plain words.
+    pub fn flags(&mut self, name: &str, help: &str, label: &'static str, values: &[String]) -> &mut Self {
+        let family = Family::<[(&str, String); 1], Gauge>::default();
+        values.iter().for_each(|value| _ = family.get_or_create(&[(label, value.clone())]).set(1));
+        self.registry.register(name, help, family);
+        self
+    }
+
     /// Its name gets the suffix `_total`.
     pub fn counter(&mut self, name: &str, help: &str, value: u64) -> &mut Self {
         self.registry.register(name, help, ConstCounter::new(value));

@@ -15,4 +15,4 @@ pub use date::{DateOrder, authority_time, parse_date};
 pub use duration::{millis, parse_duration};
 pub use name::normal_name;
 pub use profile::{Contact, Profile};
-pub use tasks::new_request_id;
+pub use tasks::{NO_LEADER, new_request_id};

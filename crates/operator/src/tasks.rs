@@ -11,6 +11,10 @@ use crate::{Answer, Client};
 const COMMIT_WAIT: Duration = Duration::from_millis(250);
 const STATUS_PAUSE: Duration = Duration::from_millis(100);
 
+/// What it means that no status can be had.
+pub const NO_LEADER: &str = "No leader of the authority answers. If the relays reach none either, they still \
+    accept messages, but deliver none from 7 s on. Two of the authority's three nodes must be up.";
+
 /// Names a request, so that the authority knows it when it comes again.
 pub fn new_request_id() -> RequestId {
     RequestId(Entropy::from_os().bytes())

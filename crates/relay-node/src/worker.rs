@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use postern_monitor::Monitor;
 use postern_net::Reactor;
-use postern_relay::{DeadMan, Relay};
+use postern_relay::{DeadMan, Identity, Relay};
 use postern_store::{FileDisk, ThreadHooks};
 use postern_sys::KillTimer;
 use postern_wire::{BootTime, Entropy, Service, Time};
@@ -34,7 +34,7 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     };
     let id = identity.id;
     let mut relay = Relay::open(
-        identity,
+        Identity { port: config.listen.port(), ..identity },
         Box::new(disk),
         store,
         Box::new(Timer(timer)),

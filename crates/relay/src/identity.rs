@@ -10,6 +10,8 @@ pub struct Identity {
     /// The authority's nodes when the relay was invited. The placement names the present ones.
     pub authorities: Vec<pb::Contact>,
     pub enrolment: pb::Signed,
+    /// The port that it listens on, or 0. It is only reported, to explain why peers cannot reach it.
+    pub port: u16,
 }
 
 impl Identity {
@@ -29,6 +31,7 @@ impl Identity {
             root,
             authorities: invite.authorities.clone(),
             enrolment: enrolment.sign(root.network(), 0, &invite.key()?),
+            port: 0,
         })
     }
 }

@@ -6,7 +6,7 @@ use openraft::raft::{
 };
 use postern_authority::KeptTime;
 use postern_wire::Time;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::roster::Roster;
 use crate::storage::Mark;
@@ -58,6 +58,13 @@ pub(crate) struct Standing {
     pub kept_time: Option<KeptTime>,
     /// How many relays have reached it lately.
     pub audience: usize,
+    /// Release 0.1.0 ends its answer before this, so it stays last.
+    #[serde(deserialize_with = "or_empty")]
+    pub version: String,
+}
+
+fn or_empty<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    Ok(String::deserialize(from).unwrap_or_default())
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Vec<u8> {

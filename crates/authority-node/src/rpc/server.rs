@@ -82,6 +82,7 @@ impl Session<'_> {
             wall_clock: Time::wall_clock(),
             kept_time,
             audience,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
         })
     }
 

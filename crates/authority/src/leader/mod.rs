@@ -13,6 +13,7 @@ mod leases;
 mod placements;
 mod proposer;
 mod recovery;
+mod runs;
 mod signatures;
 mod watch;
 
@@ -25,8 +26,9 @@ use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, Entropy, LinkId, Network, PublicKey, RelayId, Service, TimeBounds, pb};
 
 use crate::clock::{Clock, KeptTime, Readings};
+use crate::nodes::Nodes;
 use crate::state::{Change, Entry, State};
-use crate::{Command, Contact, Metrics, guide};
+use crate::{Authority, Command, Contact, Metrics, guide};
 use admin::Sessions;
 use admission::Applicant;
 use clearances::Clearances;
@@ -55,6 +57,7 @@ pub(crate) struct Turn<'a> {
     pub state: &'a State,
     pub entropy: &'a mut Entropy,
     pub clocks: &'a Readings,
+    pub nodes: &'a Nodes,
     pub own_key: PublicKey,
     pub members: Option<&'a [Contact]>,
     pub was_in_use: bool,
@@ -220,12 +223,17 @@ impl Leader {
         self.sessions.poll(turn, &mut self.reign);
     }
 
-    pub(crate) fn add_metrics(&self, state: &State, now: BootTime, metrics: &mut Metrics) {
-        let reign = &self.reign;
+    pub(crate) fn add_metrics(&self, node: &Authority, now: BootTime, metrics: &mut Metrics) {
+        let (Authority { state, nodes, own_key, was_in_use, .. }, reign) = (node, &self.reign);
+        let (members, own_key, was_in_use) = (node.members.as_deref(), *own_key, *was_in_use);
+        let findings =
+            admin::diagnose(admin::View { state, reign, nodes, members, own_key, was_in_use, now });
         metrics.leading = true;
         metrics.signing = reign.is_open && !self.is_stalled(now);
         metrics.relays_connected = reign.leases.connected().len();
-        metrics.partitions_short = admin::survey(state, &reign.watch, now).copies.short_of_copies;
+        metrics.partitions_short = findings.survey.copies.short_of_copies;
+        metrics.diagnosis = findings.diagnosis;
+        metrics.problem_codes = findings.problems.into_iter().map(|problem| problem.code).collect();
         metrics.time_in_doubt =
             reign.is_time_unknown || reign.clock.as_ref().is_some_and(|clock| clock.doubt(now).is_some());
     }

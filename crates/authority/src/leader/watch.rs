@@ -9,6 +9,7 @@ use postern_wire::{BootTime, RelayId, Time, pb};
 use super::Turn;
 use super::leases::Leases;
 use super::proposer::{Proposer, Ticket};
+use super::runs::Runs;
 use crate::format::Proto;
 use crate::state::{Change, Duty, Relay, State, relay_id};
 
@@ -22,6 +23,7 @@ const OWN_ABSENCE: Duration = Duration::from_secs(2);
 pub(super) struct Watch {
     heard: BTreeMap<RelayId, BootTime>,
     reports: BTreeMap<RelayId, (pb::RelayReport, BootTime)>,
+    runs: BTreeMap<RelayId, Runs>,
     traffic: Traffic,
     /// Silence counts from here at the earliest, so that the authority's outage counts against no relay.
     since: BootTime,
@@ -37,6 +39,7 @@ impl Watch {
         Self {
             heard: BTreeMap::new(),
             reports: BTreeMap::new(),
+            runs: BTreeMap::new(),
             traffic: Traffic::default(),
             since: now,
             planned_at: now,
@@ -52,7 +55,12 @@ impl Watch {
 
     pub(super) fn take_report(&mut self, relay: RelayId, report: pb::RelayReport, now: BootTime) {
         self.traffic.observe(now, relay, &report);
+        self.runs.entry(relay).or_default().note(&report.boot, now);
         self.reports.insert(relay, (report, now));
+    }
+
+    pub(super) fn runs(&self, relay: RelayId) -> Option<&Runs> {
+        self.runs.get(&relay)
     }
 
     /// Its last report, and how old that is.

@@ -113,4 +113,5 @@ pub(crate) enum Change {
     /// Retires the signing keys with a lower epoch.
     RetireBefore(u32),
     Clear(Vec<Clearance>),
+    SetAddress(RelayId, String),
 }

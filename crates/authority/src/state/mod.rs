@@ -204,6 +204,10 @@ impl State {
                 roster.set_duty(*id, *duty);
                 self.witness_relay(*id);
             }
+            Change::SetAddress(id, address) => {
+                roster.set_address(*id, address);
+                self.witness_relay(*id);
+            }
             Change::DropWitnesses(relays) => roster.drop_witnesses(relays),
             Change::Place(signed) => roster.place(&signed.0),
             Change::SetAuthorities(authorities) => {

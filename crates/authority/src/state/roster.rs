@@ -232,6 +232,12 @@ impl Roster {
         }
     }
 
+    pub(super) fn set_address(&mut self, id: RelayId, address: &str) {
+        if let Some(relay) = self.relay_mut(id) {
+            address.clone_into(&mut relay.address);
+        }
+    }
+
     /// Also learns the relays of a recovered placement that the log has lost.
     pub(super) fn place(&mut self, signed: &pb::Signed) {
         let Ok(placement) = pb::Placement::unverified(signed) else { return };

@@ -216,10 +216,13 @@ impl Link {
                 self.submitter.start_over();
                 self.watcher.start_over(book.now);
             }
-            (Frame::Reminders(reminders), Some(collector)) => {
-                collector.take_reminders(book, &reminders.receipts)?
+            (Frame::Reminders(reminders), collector) => {
+                let (receipts, was_ahead) = book.take_reminders(&reminders.receipts)?;
+                collector.iter_mut().for_each(|collector| collector.note_reminders(&receipts));
+                if was_ahead {
+                    self.line.send(Kind::Forgot(pb::Forgot {}));
+                }
             }
-            (Frame::Reminders(reminders), None) => _ = book.take_reminders(&reminders.receipts)?,
             (Frame::Download(download), Some(collector)) => {
                 self.intake.take_download(&download);
                 collector.take_download(book, download)?

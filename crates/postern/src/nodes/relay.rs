@@ -45,6 +45,12 @@ pub(crate) enum Command {
         #[arg(long = "for", value_name = "TIME", default_value = "30m", value_parser = duration_ms)]
         for_ms: u64,
     },
+    /// Change where a relay's peers and devices dial it
+    SetAddress {
+        name: String,
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+    },
     /// End a drain or maintenance
     Activate { name: String },
     /// Forget a relay that holds nothing
@@ -126,6 +132,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         ),
         Command::Drain { name } => drain(name, context),
         Command::Maintenance { name, for_ms } => change(name, RelayChange::Maintenance { for_ms }, context),
+        Command::SetAddress { name, address } => change(name, RelayChange::Address(address), context),
         Command::Activate { name } => change(name, RelayChange::Activate, context),
         Command::Remove { name } => change(name, RelayChange::Remove, context),
         Command::Revoke { name, consent: Consent { reason, yes } } => {
@@ -141,7 +148,7 @@ fn change(name: String, change: RelayChange, context: &Context) -> Result<()> {
 }
 
 fn show(relay: &RelayInfo, context: &Context) -> Result<()> {
-    context.out.result(relay, format!("{}: {}", relay.name, human::word(&relay.state)))
+    context.out.result(relay, format!("{}: {}, at {}", relay.name, human::word(&relay.state), relay.address))
 }
 
 fn drain(name: String, context: &Context) -> Result<()> {

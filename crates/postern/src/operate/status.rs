@@ -1,12 +1,22 @@
 use anyhow::Result;
-use postern_admin::{Copies, LargeQueue, LargeSender, Problem, RelayInfo, RelayState, Status};
+use postern_admin::{
+    AuthorityNode, Condition, Copies, ErrorKind, LargeQueue, LargeSender, Problem, RelayInfo, RelayState,
+    Status,
+};
+
+use postern_operator::NO_LEADER;
 
 use crate::context::Context;
 use crate::human::{self, count, number};
 use crate::table::table;
 
 pub(crate) fn run(context: &Context) -> Result<()> {
-    let status = context.admin()?.status()?;
+    let status = context.admin()?.status().map_err(|mut error| {
+        if error.kind == ErrorKind::Unavailable {
+            error.message = format!("{NO_LEADER}\n{}", error.message);
+        }
+        error
+    })?;
     context.out.result(&status, describe(&status))
 }
 
@@ -17,7 +27,11 @@ fn describe(status: &Status) -> String {
             (latest, 0) => format!("{latest}, committed"),
             (latest, pending) => format!("{latest}, with {pending} PENDING"),
         };
-    let mut parts = vec![format!(
+    let diagnosis = &status.diagnosis;
+    let mut parts = vec![format!("{}\n{}", diagnosis.headline, diagnosis.summary.join("\n"))];
+    parts.push(describe_problems(&status.problems));
+    parts.push(status.notes.iter().map(|note| format!("- {}", note.message)).collect::<Vec<_>>().join("\n"));
+    parts.push(format!(
         "Network     {}\nLeader      {} at {}\nCheckpoint  {} at {}\nRevocation  {revocation}\nEnrolled    {}, {}\nCopies      {}",
         status.network,
         status.leader_zone,
@@ -26,8 +40,12 @@ fn describe(status: &Status) -> String {
         human::time(status.time.early),
         count(status.devices, "device"),
         count(status.grants, "grant"),
-        describe_copies(&status.copies),
-    )];
+        if status.copies.known { describe_copies(&status.copies) } else { "not known yet".into() },
+    ));
+    parts.push(table(
+        ["authority node", "address", "state", "version"],
+        status.authority.iter().map(node_cells),
+    ));
     let relays: Vec<_> = status.relays.iter().filter(|relay| relay.state != RelayState::Removed).collect();
     if !relays.is_empty() {
         parts.push(table(RELAY_HEADINGS, relays.into_iter().map(relay_cells)));
@@ -44,12 +62,12 @@ fn describe(status: &Status) -> String {
             status.largest_senders.iter().map(sender_cells),
         ));
     }
-    parts.push(match (&status.problems[..], status.ready) {
-        ([], true) => "All is well.".into(),
-        ([], false) => "Not ready yet.".into(),
-        (problems, _) => describe_problems(problems),
-    });
+    parts.retain(|part| !part.trim().is_empty());
     parts.join("\n\n")
+}
+
+fn node_cells(node: &AuthorityNode) -> [String; 4] {
+    [node.zone.clone(), node.address.clone(), human::word(&node.state), human::or_dash(node.version.clone())]
 }
 
 fn queue_cells(queue: &LargeQueue) -> [String; 3] {
@@ -63,13 +81,20 @@ fn sender_cells(sender: &LargeSender) -> [String; 3] {
 }
 
 fn describe_copies(copies: &Copies) -> String {
-    let Copies { partitions, short_of_copies, delayed, moving, repair_bundles_done, repair_bundles_total } =
-        *copies;
+    let Copies {
+        partitions,
+        short_of_copies,
+        delayed,
+        moving,
+        repair_bundles_done,
+        repair_bundles_total,
+        ..
+    } = *copies;
     let mut text = format!(
         "{}: {short_of_copies} short of copies, {delayed} delayed, {moving} moving",
         count(partitions, "partition")
     );
-    if repair_bundles_total > 0 {
+    if repair_bundles_done > 0 {
         text += &format!(
             "; repair has copied {} of {}",
             number(repair_bundles_done),
@@ -81,31 +106,34 @@ fn describe_copies(copies: &Copies) -> String {
 
 pub(super) fn describe_problems(problems: &[Problem]) -> String {
     let describe = |Problem { message, mend, .. }: &Problem| match mend {
-        Some(command) => format!("! {message}\n    To mend it: {command}"),
+        Some(command) => format!("! {message}\n    Next step: {command}"),
         None => format!("! {message}"),
     };
     problems.iter().map(describe).collect::<Vec<_>>().join("\n")
 }
 
-pub(crate) const RELAY_HEADINGS: [&str; 9] =
-    ["relay", "zone", "address", "state", "checkpoint age", "whole", "queued", "disk", "devices"];
+pub(crate) const RELAY_HEADINGS: [&str; 10] =
+    ["relay", "zone", "address", "state", "checkpoint age", "whole", "queued", "disk", "devices", "version"];
 
-pub(crate) fn relay_cells(relay: &RelayInfo) -> [String; 9] {
+pub(crate) fn relay_cells(relay: &RelayInfo) -> [String; 10] {
     let mut state = human::word(&relay.state);
-    let expected = matches!(relay.state, RelayState::Active | RelayState::Maintenance | RelayState::Draining);
-    if expected && !relay.connected {
-        state +=
-            &relay.silent_ms.map_or(", SILENT".into(), |ms| format!(", SILENT for {}", human::span_ms(ms)));
+    match (relay.condition, relay.silent_ms) {
+        (Condition::Well | Condition::OutOfService, _) => {}
+        (Condition::Unheard, _) => state += ", not heard yet",
+        (Condition::Silent, Some(ms)) => state += &format!(", SILENT for {}", human::span_ms(ms)),
+        (condition, _) => state += &format!(", {}", human::word(&condition).to_uppercase()),
     }
+    let if_known = |figure: String| if relay.reporting { figure } else { "?".into() };
     [
         relay.name.clone(),
         relay.zone.clone(),
         relay.address.clone(),
         state,
-        human::or_dash(relay.checkpoint_age_ms.map(human::span_ms)),
-        format!("{}/{}", relay.partitions_whole, relay.partitions),
-        number(relay.bundles),
-        human::bytes(relay.disk_bytes) + if relay.disk_full { " FULL" } else { "" },
-        number(relay.devices_connected),
+        if_known(human::or_dash(relay.checkpoint_age_ms.map(human::span_ms))),
+        format!("{}/{}", if_known(relay.partitions_whole.to_string()), relay.partitions),
+        if_known(number(relay.bundles)),
+        if_known(human::bytes(relay.disk_bytes)),
+        if_known(number(relay.devices_connected)),
+        human::or_dash(relay.version.clone()),
     ]
 }

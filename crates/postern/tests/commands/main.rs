@@ -12,4 +12,5 @@ mod restored;
 mod revoking;
 mod shares;
 mod slow_upload;
+mod status;
 mod support;

@@ -3,6 +3,7 @@
 mod answers;
 mod directory_sync;
 mod fence;
+mod forgetful;
 mod greeting;
 mod release;
 mod reminders;

@@ -13,6 +13,7 @@ use postern_wire::{
 
 use super::answers::{Owed, Route};
 use super::fence::Outlet;
+use super::forgetful::Forgetful;
 use super::release::Stream;
 use super::verdict::Request;
 use crate::Relay;
@@ -59,6 +60,7 @@ pub(crate) struct Sessions {
     pub(super) answers: BTreeMap<Route, pb::Answers>,
     pub(super) owed: Owed,
     pub(super) rounds: u64,
+    pub(crate) forgetful: Forgetful,
     /// Nothing that may still be in a socket expires before this.
     pub(crate) exposed_until: Option<Time>,
 }
@@ -217,6 +219,9 @@ impl Relay {
             }
             (Stage::Served { device, .. }, FromDevice::Acknowledge(receipts)) => {
                 self.acknowledge(device, &receipts)?
+            }
+            (Stage::Served { device, .. }, FromDevice::Forgot(_)) => {
+                self.sessions.forgetful.note(device, link, self.now)
             }
             (Stage::Served { .. }, FromDevice::Credit(bytes)) => {
                 session.outlet.credit = bytes;

@@ -83,6 +83,7 @@ impl Member {
     fn boot(relay: u8, disk: MemoryDisk, store: Config, steps: u64) -> Self {
         let authority = pb::Contact { key: root().public().to_bytes(), ..Default::default() };
         let identity = Identity {
+            port: 0,
             id: RelayId([relay; 16]),
             key: key(relay).public(),
             root: root().public(),

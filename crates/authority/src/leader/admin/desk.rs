@@ -6,6 +6,7 @@ use std::time::Duration;
 use postern_admin::{AuditEntry, Error, ErrorKind, Reply, Response, Role};
 use postern_wire::{BootTime, LinkId, Partition, RequestId, Time, TimeBounds, pb};
 
+use super::diagnosis::View;
 use crate::format::Proto;
 use crate::leader::{FOLLOW_WAIT, Reign, Turn};
 use crate::state::{Change, Issue, OperatorIndex, Order, State};
@@ -73,6 +74,11 @@ pub(super) struct Desk<'a, 't> {
 impl<'t> Desk<'_, 't> {
     pub(super) fn state(&self) -> &'t State {
         self.turn.state
+    }
+
+    pub(super) fn view(&self) -> View<'_> {
+        let Turn { state, nodes, members, own_key, was_in_use, now, .. } = *self.turn;
+        View { state, reign: self.reign, nodes, members, own_key, was_in_use, now }
     }
 
     /// Where a duration that is granted now counts from. The late bound may be far ahead of the truth.

@@ -67,7 +67,7 @@ pub(super) fn largest_queues(desk: &Desk, relays: &[RelayInfo]) -> Vec<LargeQueu
 
 /// Why a relay is short of space, and the command that would help. Draining it would not: its fellows
 /// hold the same bundles, and its zone may have no other relay.
-pub(super) fn advice(state: &State, relay: &RelayInfo, usage: &pb::Usage) -> (String, Option<String>) {
+pub(super) fn advice(state: &State, zone: &str, usage: &pb::Usage) -> (String, Option<String>) {
     let notable = usage.senders.iter().filter(|holding| holding.bytes >= usage.held_bytes / NOTABLE_PART);
     let notable: Vec<_> = notable.filter_map(|holding| sender(state, holding)).collect();
     if usage.room_bytes < usage.disk_bytes / 2 {
@@ -80,7 +80,7 @@ pub(super) fn advice(state: &State, relay: &RelayInfo, usage: &pb::Usage) -> (St
             .first()
             .map(|device| format!("{:?} has sent most, and ", device.name))
             .unwrap_or_default();
-        let mend = format!("postern relay add NAME --zone {} --address HOST:PORT", argument(&relay.zone));
+        let mend = format!("postern relay add NAME --zone {} --address HOST:PORT", argument(zone));
         (
             format!(
                 "{cause}space comes back as bundles are collected or expire; for more, enlarge its disk or add a relay"

@@ -6,6 +6,7 @@ use postern_admin::{Action, Error, ErrorKind, Problem, Request, Restrict, Select
 
 use super::check::{self, Faults};
 use super::desk::Desk;
+use super::diagnosis::View;
 use super::problems::problem;
 use crate::state::{DeviceIndex, State, relay_id};
 
@@ -56,7 +57,7 @@ pub(super) fn check_request(desk: &Desk, request: &Request) -> Result<(), Error>
                     | Request::AddOperator(_)
             ),
         };
-    if is_in_doubt { Err(unheard(desk)) } else { Ok(()) }
+    if is_in_doubt { Err(unheard(desk.view())) } else { Ok(()) }
 }
 
 /// What the log does not have, an unheard custodian may.
@@ -64,7 +65,7 @@ pub(super) fn qualify(desk: &Desk, error: Error) -> Error {
     if error.kind == ErrorKind::NotFound && desk.state().directory.is_recovering() {
         return Error::new(
             ErrorKind::Unavailable,
-            format!("{}, but {}", error.message, unheard(desk).message),
+            format!("{}, but {}", error.message, unheard(desk.view()).message),
         );
     }
     error
@@ -93,8 +94,8 @@ fn is_beyond_doubt(desk: &Desk, restrict: &Restrict) -> bool {
         || (restrict.action != Action::Resume && issued_by.is_none() && targets.iter().all(is_plain))
 }
 
-fn unheard(desk: &Desk) -> Error {
-    let (roster, hearing) = (&desk.state().roster, &desk.reign.hearing);
+fn unheard(view: View) -> Error {
+    let (roster, hearing) = (&view.state.roster, &view.reign.hearing);
     let keepers = hearing.recovery.unheard().iter().flat_map(|partition| roster.keepers(*partition));
     let silent: BTreeSet<_> = keepers.map(relay_id).filter(|relay| !hearing.has_heard(*relay)).collect();
     let names: Vec<_> = silent.into_iter().map(|relay| roster.name(relay)).collect();
@@ -106,11 +107,14 @@ fn unheard(desk: &Desk) -> Error {
     Error::new(ErrorKind::Unavailable, message)
 }
 
-pub(super) fn problems(desk: &Desk) -> impl Iterator<Item = Problem> + use<> {
-    let mend = "postern relay write-off NAME".to_owned();
-    let is_recovering = desk.state().directory.is_recovering();
-    let recovering = is_recovering.then(|| problem("custodians_unheard", unheard(desk).message, mend));
-    recovering.into_iter().chain(lost_missions(desk.state()))
+pub(super) fn problems(view: View) -> impl Iterator<Item = Problem> + use<> {
+    let advice = "start them, and only if they are lost for good, use `postern relay write-off NAME`";
+    let recovering =
+        view.state.directory.is_recovering().then(|| format!("{}; {advice}", unheard(view).message));
+    recovering
+        .map(|message| problem("custodians_unheard", message, None))
+        .into_iter()
+        .chain(lost_missions(view.state))
 }
 
 fn lost_missions(state: &State) -> Option<Problem> {

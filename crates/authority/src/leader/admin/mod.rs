@@ -4,6 +4,7 @@ mod audit;
 mod check;
 mod desk;
 mod devices;
+mod diagnosis;
 mod discard;
 mod disks;
 mod dispatch;
@@ -39,9 +40,9 @@ use super::{Reign, Turn};
 use crate::guide;
 use crate::state::{Change, OperatorIndex, State};
 use desk::{BACKLOG_MAX, Desk, Outcome, Step, Task, Trail};
+pub(super) use diagnosis::{View, diagnose};
 use dispatch::{RowsAhead, dispatch};
 use queue::Queue;
-pub(super) use survey::survey;
 
 #[derive(Default)]
 pub(super) struct Sessions {

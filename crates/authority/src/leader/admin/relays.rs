@@ -111,6 +111,7 @@ pub(super) fn change(desk: &mut Desk, name: &str, change: RelayChange) -> Outcom
         _ if relay.is_gone() => {
             return Err(check::refused(format!("relay {name:?} is out of service for good")));
         }
+        RelayChange::Address(address) => return set_address(desk, id, address),
         RelayChange::Activate => ("relay activate", Duty::Active),
         RelayChange::Maintenance { for_ms } => (
             "relay maintenance",
@@ -143,6 +144,20 @@ pub(super) fn change(desk: &mut Desk, name: &str, change: RelayChange) -> Outcom
     };
     let changes = vec![Change::SetDuty(id, duty), desk.audit(action, name.to_owned())];
     desk.log(changes, move |desk| desk.spread([], 0, move |desk| await_change(desk, id)))
+}
+
+fn set_address(desk: &mut Desk, id: RelayId, address: String) -> Outcome {
+    check_address(&address)?;
+    let roster = &desk.state().roster;
+    let is_taken =
+        |(other, relay): (&RelayId, &Relay)| *other != id && !relay.is_gone() && relay.address == address;
+    if roster.relays.iter().any(is_taken) {
+        return Err(check::refused(format!("another relay has the address {address}")));
+    }
+    let audit = desk.audit("relay set-address", format!("{} to {address}", roster.name(id)));
+    desk.log(vec![Change::SetAddress(id, address), audit], move |desk| {
+        desk.spread([], 0, move |desk| await_change(desk, id))
+    })
 }
 
 /// A removed relay must keep running until the witnesses have changed, or it may cost them their majority.

@@ -2,23 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use postern_admin::{RelayInfo, RelayState, Status};
+use postern_admin::{Condition, RelayInfo, RelayState, Status};
 use postern_wire::RelayId;
 
 use super::desk::Desk;
+use super::diagnosis::{Findings, diagnose};
 use super::disks::{largest_queues, largest_senders};
-use super::problems::{network_problems, relay_problem};
-use super::survey::{Survey, is_fresh, survey};
+use super::survey::is_fresh;
 use crate::state::{Duty, Relay};
 
 pub(super) fn status(desk: &Desk) -> Status {
     let (state, reign, now) = (desk.state(), &*desk.reign, desk.turn.now);
-    let (roster, survey) = (&state.roster, survey(state, &reign.watch, now));
+    let (roster, findings) = (&state.roster, diagnose(desk.view()));
     let own =
         desk.turn.members.unwrap_or(&roster.authorities).iter().find(|node| node.key == desk.turn.own_key);
-    let relays = describe_all(desk, &survey);
-    let mut problems = network_problems(desk, &survey);
-    problems.extend(relays.iter().filter_map(|relay| relay_problem(desk, &survey, relay)));
+    let relays = describe_all(desk, &findings);
+    let Findings { diagnosis, problems, notes, authority, survey, .. } = findings;
     let all_fresh = survey.relays.iter().filter(|(_, share)| share.seats > 0).all(|(relay, _)| {
         reign.leases.has_leased(*relay) && reign.watch.recent_report(*relay, now).is_some_and(is_fresh)
     });
@@ -42,36 +41,40 @@ pub(super) fn status(desk: &Desk) -> Status {
         relays,
         copies: survey.copies,
         problems,
+        notes,
+        diagnosis,
+        authority,
     }
 }
 
 pub(super) fn relays(desk: &Desk) -> Vec<RelayInfo> {
-    describe_all(desk, &survey(desk.state(), &desk.reign.watch, desk.turn.now))
+    describe_all(desk, &diagnose(desk.view()))
 }
 
 pub(super) fn relay(desk: &Desk, id: RelayId) -> RelayInfo {
-    let survey = survey(desk.state(), &desk.reign.watch, desk.turn.now);
-    describe(desk, &survey, &desk.reign.leases.connected(), id)
+    describe(desk, &diagnose(desk.view()), &desk.reign.leases.connected(), id)
 }
 
 /// Relays that are gone are left out once no placement names them.
-fn describe_all(desk: &Desk, survey: &Survey) -> Vec<RelayInfo> {
+fn describe_all(desk: &Desk, findings: &Findings) -> Vec<RelayInfo> {
     let (roster, connected) = (&desk.state().roster, desk.reign.leases.connected());
-    let is_shown =
-        |id, relay: &Relay| !relay.is_gone() || survey.relays.contains_key(id) || relay.revoked.is_some();
+    let is_shown = |id, relay: &Relay| {
+        !relay.is_gone() || findings.survey.relays.contains_key(id) || relay.revoked.is_some()
+    };
     let shown = roster.relays.iter().filter(|(id, relay)| is_shown(*id, relay));
-    let mut relays: Vec<_> = shown.map(|(id, _)| describe(desk, survey, &connected, *id)).collect();
+    let mut relays: Vec<_> = shown.map(|(id, _)| describe(desk, findings, &connected, *id)).collect();
     relays.sort_by(|a, b| (&a.zone, a.name.len(), &a.name).cmp(&(&b.zone, b.name.len(), &b.name)));
     relays
 }
 
-fn describe(desk: &Desk, survey: &Survey, connected: &BTreeSet<RelayId>, id: RelayId) -> RelayInfo {
-    let (relay, share, now) = (&desk.state().roster.relays[&id], survey.share(id), desk.turn.now);
+fn describe(desk: &Desk, findings: &Findings, connected: &BTreeSet<RelayId>, id: RelayId) -> RelayInfo {
+    let (relay, share, now) = (&desk.state().roster.relays[&id], findings.survey.share(id), desk.turn.now);
     let reported = desk.reign.watch.report(id, now);
     let silent_ms = reported.map(|(_, age)| age.as_millis() as u64);
     let nothing = Default::default();
     let report = reported.map_or(&nothing, |(report, _)| report);
     let is_empty = share.seats + share.former == 0 && reported.is_some() && report.bundles == 0;
+    let condition = findings.condition(id);
     RelayInfo {
         name: relay.name.clone(),
         id,
@@ -87,6 +90,10 @@ fn describe(desk: &Desk, survey: &Survey, connected: &BTreeSet<RelayId>, id: Rel
             Duty::Maintenance { until } if desk.time().late < until => RelayState::Maintenance,
             Duty::Maintenance { .. } | Duty::Active => RelayState::Active,
         },
+        condition,
+        reporting: condition > Condition::CutFromAuthority
+            && desk.reign.watch.recent_report(id, now).is_some(),
+        version: Some(report.version.clone()).filter(|version| !version.is_empty()),
         connected: connected.contains(&id) && desk.reign.watch.is_up(id, now),
         silent_ms,
         // While it is silent, nobody renews its lease.

@@ -1,6 +1,6 @@
 //! Holds relays' reports against the placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::Copies;
 use postern_wire::limits::LEASE_FENCE_AGE;
@@ -14,6 +14,10 @@ pub(in crate::leader) struct Survey {
     pub copies: Copies,
     pub(super) relays: BTreeMap<RelayId, Share>,
     delayed: Vec<Partition>,
+    /// For each partition, the custodians that have it whole.
+    whole: Vec<Vec<RelayId>>,
+    /// For each relay, those that it shares a partition with.
+    fellows: BTreeMap<RelayId, BTreeSet<RelayId>>,
 }
 
 /// Counts of one relay's partitions.
@@ -21,6 +25,7 @@ pub(in crate::leader) struct Survey {
 pub(super) struct Share {
     pub seats: usize,
     pub whole: usize,
+    pub in_step: usize,
     /// Those that it was replaced in, but is still needed for.
     pub former: usize,
 }
@@ -28,6 +33,14 @@ pub(super) struct Share {
 impl Survey {
     pub(super) fn is_delayed(&self, partition: Partition) -> bool {
         self.delayed.contains(&partition)
+    }
+
+    pub(super) fn is_whole(&self, partition: Partition, relay: RelayId) -> bool {
+        self.whole.get(partition as usize).is_some_and(|whole| whole.contains(&relay))
+    }
+
+    pub(super) fn fellows(&self, relay: RelayId) -> impl Iterator<Item = RelayId> {
+        self.fellows.get(&relay).into_iter().flatten().copied()
     }
 
     pub(super) fn share(&self, relay: RelayId) -> Share {
@@ -72,14 +85,20 @@ pub(in crate::leader) fn survey(state: &State, watch: &Watch, now: BootTime) -> 
         return survey;
     };
     for ((partition, custody), copies) in (0..).zip(&placement.partitions).zip(copies(state, watch, now)) {
-        roster
-            .custodians(partition)
-            .for_each(|card| survey.relays.entry(relay_id(card)).or_default().seats += 1);
+        for relay in roster.custodians(partition).map(relay_id) {
+            survey.relays.entry(relay).or_default().seats += 1;
+            let others = roster.custodians(partition).map(relay_id).filter(|other| *other != relay);
+            survey.fellows.entry(relay).or_default().extend(others);
+        }
         roster
             .formers(partition)
             .for_each(|card| survey.relays.entry(relay_id(card)).or_default().former += 1);
         let whole = || copies.iter().filter(|(_, _, copy)| copy.whole);
-        whole().for_each(|(relay, ..)| survey.relays.entry(*relay).or_default().whole += 1);
+        for (relay, _, copy) in whole() {
+            let share = survey.relays.entry(*relay).or_default();
+            (share.whole, share.in_step) = (share.whole + 1, share.in_step + usize::from(copy.in_step));
+        }
+        survey.whole.push(whole().map(|(relay, ..)| *relay).collect());
         let is_in_effect = custody.since.iter().all(|since| *since <= roster.effective_epoch);
         let in_step = whole().filter(|(_, _, copy)| copy.in_step).count();
         totals.short_of_copies += usize::from(!is_in_effect || in_step < custody.custodians.len());

@@ -1,0 +1,47 @@
+//! Phones that have missed what their own keys collected.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use postern_admin::Problem;
+use postern_wire::DeviceId;
+
+use super::View;
+use crate::leader::admin::check::count;
+use crate::leader::admin::problems::{argument, problem};
+
+/// A restore from a backup explains one time.
+const TIMES_OF_A_COPY: u32 = 2;
+const NAMED_MAX: usize = 10;
+
+pub(super) fn add_forgetful(view: View, problems: &mut Vec<Problem>, notes: &mut Vec<Problem>) {
+    let directory = &view.state.directory;
+    let reports = view.state.roster.relays.keys().filter_map(|id| view.reign.watch.report(*id, view.now));
+    let mut lapses = BTreeMap::<_, (u32, u64)>::new();
+    for told in reports.flat_map(|(report, _)| &report.forgetful) {
+        let Some(index) = DeviceId::parse(&told.device).ok().and_then(|id| directory.device_by_id(id)) else {
+            continue;
+        };
+        if !directory.devices()[index].restriction.is_revoked() {
+            let (times, ago_ms) = lapses.entry(&*directory.devices()[index].name).or_insert((0, u64::MAX));
+            (*times, *ago_ms) = (times.saturating_add(told.times), told.last_ago_ms.min(*ago_ms));
+        }
+    }
+    let mut lapses: Vec<_> = lapses.into_iter().collect();
+    lapses.sort_by_key(|(_, (times, ago_ms))| (Reverse(*times), *ago_ms));
+    for (name, (times, ago_ms)) in lapses.into_iter().take(NAMED_MAX) {
+        let (name, ago) = (argument(name), count((ago_ms / 60_000) as usize, "minute"));
+        if times >= TIMES_OF_A_COPY {
+            let message = format!(
+                "device {name} seems to be cloned: {times} times, last {ago} ago, it came back without mail that its key \
+                 had collected, so each copy gets only a part; suspend it while you ask its holder, and then replace it"
+            );
+            problems.push(problem("device_cloned", message, format!("postern suspend --device {name}")));
+        } else {
+            let message = format!(
+                "device {name} came back {ago} ago without mail that its key had collected: it was restored from a backup, or copied"
+            );
+            notes.push(problem("device_restored", message, None));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The one diagnosis that `status`, the console and the metrics all show.
+//!
+//! Each relay gets a condition. The verdict follows from those, and the problems name their causes. A new
+//! kind of trouble at a relay is a [`Condition`], a test in `conditions`, and its words in `relays`.
+
+mod conditions;
+mod devices;
+mod relays;
+mod verdict;
+
+use std::collections::BTreeSet;
+
+use postern_admin::{AuthorityNode, Condition, Diagnosis, NodeState, Problem};
+use postern_wire::{BootTime, PublicKey, RelayId};
+
+use super::problems::{argument, leading_problems, problem, trailing_problems};
+use super::survey::{Survey, survey};
+use crate::Contact;
+use crate::leader::Reign;
+use crate::nodes::Nodes;
+use crate::state::State;
+use conditions::Conditions;
+
+/// All that the leader knows.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct View<'a> {
+    pub state: &'a State,
+    pub reign: &'a Reign,
+    pub nodes: &'a Nodes,
+    pub members: Option<&'a [Contact]>,
+    pub own_key: PublicKey,
+    pub was_in_use: bool,
+    pub now: BootTime,
+}
+
+pub(in crate::leader) struct Findings {
+    pub diagnosis: Diagnosis,
+    pub problems: Vec<Problem>,
+    pub(super) notes: Vec<Problem>,
+    pub(super) authority: Vec<AuthorityNode>,
+    pub survey: Survey,
+    conditions: Conditions,
+}
+
+impl Findings {
+    pub(super) fn condition(&self, relay: RelayId) -> Condition {
+        self.conditions.of(relay)
+    }
+}
+
+pub(in crate::leader) fn diagnose(view: View) -> Findings {
+    let mut survey = survey(view.state, &view.reign.watch, view.now);
+    let (conditions, authority) = (Conditions::find(view, &survey), authority_nodes(view));
+    survey.copies.known = conditions.are_known() && view.state.roster.placed.is_some();
+    let (mut problems, mut notes) = (leading_problems(view), Vec::new());
+    problems.extend(relays::problems(view, &survey, &conditions));
+    problems.extend(authority.iter().filter_map(node_problem));
+    let is_counted =
+        |relay| conditions.of(relay) == Condition::Unheard || view.reign.watch.is_up(relay, view.now);
+    problems.extend(trailing_problems(view, &survey, is_counted));
+    devices::add_forgetful(view, &mut problems, &mut notes);
+    if problems.is_empty() && survey.copies.known {
+        problems.extend(relays::missed_copies(view, &survey));
+    }
+    notes.extend(mixed_versions(view, &authority));
+    if view.state.directory.devices().len() == 0 && survey.copies.known {
+        let message = "there is no device yet; invite one with `postern device add NAME --mission MISSION`";
+        notes.push(problem("no_devices", message, None));
+    }
+    let diagnosis = verdict::judge(view, &survey, &conditions, &authority, problems.is_empty());
+    Findings { diagnosis, problems, notes, authority, survey, conditions }
+}
+
+fn authority_nodes(view: View) -> Vec<AuthorityNode> {
+    let describe = |node: &Contact| {
+        let (state, version) = if node.key == view.own_key {
+            (NodeState::Leading, Some(env!("CARGO_PKG_VERSION").to_owned()))
+        } else {
+            view.nodes.describe(node.key)
+        };
+        AuthorityNode { zone: node.zone.clone(), address: node.address.clone(), state, version }
+    };
+    view.members.unwrap_or(&view.state.roster.authorities).iter().map(describe).collect()
+}
+
+fn node_problem(AuthorityNode { zone, address, state, .. }: &AuthorityNode) -> Option<Problem> {
+    let (code, what) = match state {
+        NodeState::Silent => (
+            "authority_node_silent",
+            "does not answer; start it, and only if its machine is lost, see `postern authority replace --help`",
+        ),
+        NodeState::Behind => (
+            "authority_node_behind",
+            "has yet to catch up with the log; if that lasts, check its disk and its log",
+        ),
+        NodeState::Leading | NodeState::Following | NodeState::Unknown => return None,
+    };
+    Some(problem(code, format!("the authority node in {} ({address}) {what}", argument(zone)), None))
+}
+
+fn mixed_versions(view: View, authority: &[AuthorityNode]) -> Option<Problem> {
+    let reports =
+        view.state.roster.relays.keys().filter_map(|id| view.reign.watch.recent_report(*id, view.now));
+    let of_nodes = authority
+        .iter()
+        .filter(|node| node.state != NodeState::Silent)
+        .filter_map(|node| node.version.as_deref());
+    let versions: BTreeSet<_> = reports.map(|report| report.version.as_str()).chain(of_nodes).collect();
+    let names: Vec<_> =
+        versions.iter().map(|name| if name.is_empty() { "one that does not say" } else { name }).collect();
+    let message = format!("the nodes run different releases ({}); finish the upgrade", names.join(", "));
+    (names.len() > 1).then(|| problem("mixed_versions", message, None))
+}

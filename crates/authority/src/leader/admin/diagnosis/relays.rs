@@ -1,0 +1,186 @@
+//! Relays' conditions in words, each with the least destructive next step.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use postern_admin::{Condition, Problem};
+use postern_wire::RelayId;
+
+use super::View;
+use super::conditions::Conditions;
+use crate::leader::admin::check::count;
+use crate::leader::admin::disks;
+use crate::leader::admin::problems::{argument, problem};
+use crate::leader::admin::survey::Survey;
+use crate::state::{Duty, Relay};
+
+const NAMED_MAX: usize = 6;
+
+/// Relays of one zone that have the same trouble share a line.
+pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> Vec<Problem> {
+    let relays = &view.state.roster.relays;
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (id, condition) in conditions.all() {
+        groups.entry((condition, &relays[&id].zone)).or_default().push(id);
+    }
+    let mut problems = Vec::new();
+    for ((condition, zone), ids) in &groups {
+        let each = |describe: fn(View, RelayId) -> Option<Problem>| {
+            ids.iter().filter_map(move |id| describe(view, *id))
+        };
+        let all = |code, what: &str| Some(problem(code, format!("{}: {what}", subject(view, ids)), None));
+        match condition {
+            Condition::Silent => {
+                let is_all = groups.keys().all(|(other, at)| at != zone || other == condition);
+                problems.push(silent(view, zone, ids, is_all));
+            }
+            Condition::CutFromAuthority => problems.extend(all(
+                "relay_cut_from_authority",
+                "reached by peers but not heard by the authority, so storing but releasing nothing; check the route to the authority's nodes",
+            )),
+            Condition::Cloned => problems.extend(each(cloned)),
+            Condition::CutFromPeers => problems.extend(all(
+                "relay_cut_from_peers",
+                "heard by the authority but reaching no peer, so copies are missed; check the routes and firewalls between the zones",
+            )),
+            Condition::Unreachable => problems.extend(each(unreachable)),
+            Condition::Stale => problems.extend(all(
+                "relay_stale",
+                "no fresh checkpoint, so releasing nothing; the relay's log says why",
+            )),
+            Condition::DiskFull | Condition::DiskCrowded => problems.extend(each(short_of_space)),
+            Condition::CatchingUp => {
+                let partitions = ids.iter().map(|id| survey.share(*id).seats - survey.share(*id).whole).sum();
+                let awaited = awaited_by(view, ids.iter().copied());
+                let from = if awaited.is_empty() { String::new() } else { format!(" from {}", names(view, &awaited)) };
+                problems.extend(all("relay_catching_up", &format!("catching {} up{from}", count(partitions, "partition"))));
+            }
+            Condition::Unheard | Condition::Well | Condition::OutOfService => {}
+        }
+    }
+    let cuts: Vec<_> = conditions.other_cuts().collect();
+    if !cuts.is_empty() {
+        let name = |id| view.state.roster.name(id);
+        let pairs = cuts.iter().map(|(from, to)| format!("{} cannot reach {}", name(*from), name(*to)));
+        problems.push(problem(
+            "peers_cut",
+            format!("{}; check the routes and firewalls between them", some(pairs.collect())),
+            None,
+        ));
+    }
+    let awaited = awaited_by(view, relays.keys().copied());
+    let holding_up = |(id, relay)| {
+        gone(survey, id, relay, awaited.contains(id) && conditions.of(*id) == Condition::Silent)
+    };
+    problems.extend(relays.iter().filter_map(holding_up));
+    problems
+}
+
+/// The cause of a shortfall that nothing else explains.
+pub(super) fn missed_copies(view: View, survey: &Survey) -> Option<Problem> {
+    let behind: Vec<_> =
+        survey.relays.iter().filter(|(_, share)| share.in_step < share.seats).map(|(id, _)| *id).collect();
+    let message =
+        format!("{}: fetching copies that were missed while a link was down or busy", subject(view, &behind));
+    (!behind.is_empty()).then(|| problem("relay_merging", message, None))
+}
+
+fn silent(view: View, zone: &str, ids: &[RelayId], is_whole_zone: bool) -> Problem {
+    let (roster, who, zone) = (&view.state.roster, subject(view, ids), argument(zone));
+    let is_planned = |id| matches!(roster.relays[id].duty, Duty::Maintenance { until } if view.state.lead.time.late < until);
+    if ids.iter().all(is_planned) {
+        problem("relay_silent", format!("{who}: silent, and in maintenance"), None)
+    } else if is_whole_zone {
+        let message = format!(
+            "zone {zone} is down ({who} silent); restore its power or network, or start its relays, which still have their copies"
+        );
+        problem("zone_down", message, None)
+    } else {
+        let message = format!(
+            "{who}: silent; start the service or its machine, or else others in {zone} take the mailboxes over after a minute"
+        );
+        problem("relay_silent", message, None)
+    }
+}
+
+fn cloned(view: View, id: RelayId) -> Option<Problem> {
+    let Relay { name, address, .. } = &view.state.roster.relays[&id];
+    let name = argument(name);
+    let message = format!(
+        "relay {name} runs twice: two processes report under its key; stop the one that is not at {address}, \
+         and only if that is not yours, use `postern relay revoke {name}`"
+    );
+    Some(problem("relay_cloned", message, None))
+}
+
+fn unreachable(view: View, id: RelayId) -> Option<Problem> {
+    let Relay { name, address, .. } = &view.state.roster.relays[&id];
+    let (name, port) = (argument(name), view.reign.watch.report(id, view.now)?.0.port);
+    let (host, listed) = address.rsplit_once(':')?;
+    let (cause, new) = if port != 0 && listed.parse() != Ok(port) {
+        (
+            format!("it listens on port {port}; start it on the listed port, or"),
+            argument(&format!("{host}:{port}")),
+        )
+    } else {
+        ("open its firewall, or if it has moved,".to_owned(), "HOST:PORT".to_owned())
+    };
+    let message =
+        format!("relay {name} runs, but no peer reaches it at {address}: {cause} change its address");
+    Some(problem("relay_unreachable", message, format!("postern relay set-address {name} {new}")))
+}
+
+fn short_of_space(view: View, id: RelayId) -> Option<Problem> {
+    let (relay, report) = (&view.state.roster.relays[&id], view.reign.watch.report(id, view.now)?.0);
+    let (cause, mend) = disks::advice(view.state, &relay.zone, &report.usage.clone().unwrap_or_default());
+    let (code, what) = if report.disk_full {
+        ("disk_full", "has a full disk, and takes no new bundles")
+    } else {
+        ("disk_crowded", "has little room for large bundles")
+    };
+    Some(problem(code, format!("relay {} {what}; {cause}", argument(&relay.name)), mend))
+}
+
+/// A write-off is offered only for a relay that has been replaced, and that others still wait for.
+fn gone(survey: &Survey, id: &RelayId, relay: &Relay, is_missed: bool) -> Option<Problem> {
+    let (share, name) = (survey.share(*id), argument(&relay.name));
+    if relay.is_gone() && share.seats > 0 {
+        let message = format!(
+            "relay {name} is gone, and {} need another relay in its zone",
+            count(share.seats, "partition")
+        );
+        let mend = format!("postern relay add NAME --zone {} --address HOST:PORT", argument(&relay.zone));
+        Some(problem("relay_unreplaced", message, mend))
+    } else if share.former > 0 && relay.revoked.is_some() {
+        let message = format!("relay {name} is revoked, but its copies may still be needed");
+        Some(problem("relay_awaited", message, format!("postern relay write-off {name}")))
+    } else {
+        let message = format!(
+            "relay {name} has been replaced, but may have copies that others lack; start it, \
+             and only if its disk is lost for good, use `postern relay write-off {name}`"
+        );
+        (share.former > 0 && is_missed).then(|| problem("relay_awaited", message, None))
+    }
+}
+
+fn awaited_by(view: View, ids: impl Iterator<Item = RelayId>) -> Vec<RelayId> {
+    let copies = ids
+        .filter_map(|id| view.reign.watch.recent_report(id, view.now))
+        .flat_map(|report| &report.partitions);
+    let awaited: BTreeSet<_> =
+        copies.flat_map(|copy| &copy.awaits).filter_map(|id| RelayId::parse(id).ok()).collect();
+    awaited.into_iter().collect()
+}
+
+fn subject(view: View, ids: &[RelayId]) -> String {
+    format!("{} {}", if ids.len() == 1 { "relay" } else { "relays" }, names(view, ids))
+}
+
+fn names(view: View, ids: &[RelayId]) -> String {
+    some(ids.iter().map(|id| argument(&view.state.roster.name(*id))).collect())
+}
+
+fn some(mut items: Vec<String>) -> String {
+    items.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+    let more = items.drain(NAMED_MAX.min(items.len())..).count();
+    items.join(", ") + &if more > 0 { format!(" and {more} more") } else { String::new() }
+}
