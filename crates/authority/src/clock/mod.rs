@@ -26,6 +26,8 @@ const DOUBT_MIN: Duration = Duration::from_secs(5);
 
 /// Bundles are deleted across a gap of this length on the word of wall clocks alone.
 const UNATTENDED_GAP_MAX: Duration = Duration::from_secs(3600);
+/// Machines that boot with the time of their shutdown agree, and are all behind until they are set.
+const GUESS_TIME_MIN: Duration = Duration::from_secs(3600);
 
 /// What the late bound rests on, until it has agreed with the wall clocks. Each doubtful footing has a
 /// caution, which goes on top of the bound for as long as wall clocks give reason for it.
@@ -37,7 +39,7 @@ enum Footing {
     Hellos {
         caution: Duration,
     },
-    /// Wall clocks alone, after a long gap. A later time that most of them show raises it for good.
+    /// Wall clocks alone, after a gap. A later time that most of them show raises it for good.
     Guess {
         caution: Duration,
     },
@@ -65,6 +67,8 @@ pub(crate) struct Clock {
     early: Tether,
     late: Tether,
     footing: Footing,
+    /// A guess stays one until then, however well the wall clocks agree with it.
+    guess_ends: BootTime,
     wall_distance: Duration,
 }
 
@@ -75,6 +79,7 @@ impl Clock {
             early: Tether::new(bounds.early, now),
             late: Tether::new(bounds.late, now),
             footing: Footing::Firm,
+            guess_ends: now + GUESS_TIME_MIN,
             wall_distance: Duration::ZERO,
         }
     }
@@ -107,13 +112,13 @@ impl Clock {
             }
             (None, Some(relays)) => (relays, Footing::Hellos { caution: Duration::ZERO }),
             (None, None) if logged == TimeBounds::default() => (wall?, Footing::Firm),
-            (None, None) => match witnessed.filter(|time| time.late >= logged.early)? {
-                time if time.early - logged.early <= UNATTENDED_GAP_MAX => (time, Footing::Firm),
-                time => (
-                    TimeBounds { late: time.late.max(logged.late), ..logged },
-                    Footing::Guess { caution: Duration::ZERO },
-                ),
-            },
+            (None, None) => {
+                let time = witnessed.filter(|time| time.late >= logged.early)?;
+                let is_short = time.early - logged.early <= UNATTENDED_GAP_MAX;
+                let bounds =
+                    if is_short { time } else { TimeBounds { late: time.late.max(logged.late), ..logged } };
+                (bounds, Footing::Guess { caution: Duration::ZERO })
+            }
         };
         let bounds =
             TimeBounds { early: bounds.early.max(logged.early), late: bounds.late.max(logged.early) };
@@ -175,7 +180,9 @@ impl Clock {
         if late_agrees {
             self.late = Tether::new(bounds.late, now);
         }
-        if !matches!(self.footing, Footing::Guess { .. }) || (early_agrees && late_agrees) {
+        if !matches!(self.footing, Footing::Guess { .. })
+            || (early_agrees && late_agrees && now >= self.guess_ends)
+        {
             self.footing = Footing::Firm;
         }
     }

@@ -112,9 +112,28 @@ fn after_a_long_gap_only_the_late_bound_jumps_and_the_early_one_slews() {
 
 #[test]
 fn a_guess_by_wall_clocks_that_were_behind_is_raised_when_they_are_mended() {
-    let mut clock = after_a_gap(NOON + DAY / 2);
-    run(&mut clock, NOON + DAY, 1..=1);
-    assert_holds(clock.at(second(1)), NOON + DAY + 1_000, DAY + 300);
+    for wall in [NOON, NOON + 60_000, NOON + DAY / 2] {
+        let mut clock = after_a_gap(wall);
+        run(&mut clock, NOON + DAY, 1..=1);
+        assert_holds(clock.at(second(1)), NOON + DAY + 1_000, DAY + 300);
+    }
+}
+
+#[test]
+fn after_a_gap_one_clock_that_is_ahead_counts_only_until_it_is_outvoted() {
+    let (mut clock, two) = (after_a_gap(NOON), between(NOON, NOON + DAY));
+    clock.slew(two, second(0));
+    assert!(clock.at(second(0)).late >= two.late);
+    run(&mut clock, NOON, 1..=1);
+    assert_holds(clock.at(second(1)), NOON + 1_000, 1_200);
+}
+
+#[test]
+fn an_hour_after_a_short_gap_a_step_of_the_wall_clocks_is_ignored_again() {
+    let mut clock = after_a_gap(NOON);
+    run(&mut clock, NOON, 1..=3_600);
+    run(&mut clock, NOON + DAY, 3_601..=3_601);
+    assert_holds(clock.at(second(3_601)), NOON + 3_601_000, 300);
 }
 
 #[test]

@@ -100,3 +100,15 @@ fn service_returns_by_itself_once_the_authoritys_wall_clocks_are_mended() {
     rig.run(seconds(2));
     assert_serves_by_the_true_time(&mut rig);
 }
+
+/// Machines with no clock of their own go on from the time of their shutdown, until they reach a time server.
+#[test]
+fn wall_clocks_that_all_missed_the_outage_raise_the_late_bound_once_they_are_set() {
+    let skew_ms = -19 * MINUTE_MS;
+    let mut rig = reboot(seconds(1_200), skew_ms, (6, skew_ms));
+    rig.run(seconds(30));
+    rig.wall_skew_ms = 0;
+    rig.run(seconds(2));
+    assert!(rig.status().time.late >= rig.true_time());
+    assert_asks_first_for_a_confirmation(&mut rig);
+}
