@@ -11,7 +11,7 @@ use postern_wire::{BootTime, DeviceId, LinkId, SUITE, Signable, Time, pb};
 use super::feeds::{Feeds, send};
 use super::proposer::{Proposer, Ticket};
 use super::{FOLLOW_WAIT, Turn};
-use crate::state::{Change, DeviceIndex, DeviceKeys, State};
+use crate::state::{Change, Device, DeviceIndex, DeviceKeys, State};
 
 /// Each takes about 100 µs of key derivation and checking.
 const CHECKS_A_POLL: usize = 64;
@@ -94,8 +94,13 @@ impl Enrolments {
             }
             match check(turn.state, &enrol.enrolment.unwrap_or_default(), time) {
                 Ok((device, keys)) => {
-                    let invite_expiry = turn.state.directory.devices()[device].invite_expiry;
-                    changes.push(Change::Enrol { device, keys, invite_expiry, at: time });
+                    let Device { invite_expiry, keys: known, .. } = turn.state.directory.devices()[device];
+                    changes.extend(known.is_none().then_some(Change::Enrol {
+                        device,
+                        keys,
+                        invite_expiry,
+                        at: time,
+                    }));
                     batch.push(Joining { link, request: enrol.request, device, keys });
                 }
                 Err(reason) => self.refusals.push_back((log.next_ticket(), link, enrol.request, reason)),
@@ -108,7 +113,9 @@ impl Enrolments {
             changes.push(super::evidence::audit(turn, "invite", "device join", names.join(", "), None));
         }
         if !batch.is_empty() {
-            self.logging.push_back((log.propose(turn.now, changes), batch));
+            // Repeats cost no entry: the next checkpoint proves as much.
+            let ticket = if changes.is_empty() { log.next_ticket() } else { log.propose(turn.now, changes) };
+            self.logging.push_back((ticket, batch));
         }
         if !self.unchecked.is_empty() {
             turn.wake_at(turn.now);
@@ -124,6 +131,7 @@ fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex,
     let index = state.directory.device_by_id(id).ok_or(Reason::InviteRefused)?;
     let device = &state.directory.devices()[index];
     let is_allowed = match device.keys {
+        _ if device.restriction.is_revoked() => false,
         // A repeat changes nothing, so it holds even after the invite has expired.
         Some(known) => known == keys,
         None => {

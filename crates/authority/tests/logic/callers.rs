@@ -1,8 +1,9 @@
-//! What an operator's link can cost the leader.
+//! What an operator's link, or a device that joins, can cost the leader.
 
 use postern_admin::*;
 use postern_wire::{LinkId, PublicKey, Service};
 
+use crate::requests::{device, enrolment};
 use crate::rig::{Rig, seconds};
 
 fn add_viewer(rig: &mut Rig, name: &str, valid_ms: u64) -> PublicKey {
@@ -61,4 +62,22 @@ fn a_valid_operator_may_pipeline_so_many_requests_on_all_links_together() {
     rig.status();
     rig.run(seconds(10));
     assert_eq!(rig.wires.frames[&first].len(), 1_000);
+}
+
+#[test]
+fn a_join_that_changes_nothing_is_not_logged() {
+    let mut rig = Rig::new(1);
+    let invites = rig.add_devices("m", &["joined", "stolen", "never-joined"]);
+    let joins: Vec<_> = invites.iter().map(|it| enrolment(&it.invite, rig.new_key())).collect();
+    joins[..2].iter().for_each(|join| drop(rig.join(join.clone()).unwrap()));
+    ["stolen", "never-joined"].into_iter().for_each(|name| _ = rig.revoke(device(name)));
+    rig.run(seconds(2));
+
+    let (entries, began) = (rig.applied.len(), rig.now);
+    for _ in 0..10 {
+        let outcomes = joins.iter().map(|join| rig.join(join.clone()).is_ok());
+        assert_eq!(outcomes.collect::<Vec<_>>(), [true, false, false]);
+    }
+    let checkpoints = (rig.now - began).div_duration_f64(postern_wire::limits::CHECKPOINT_INTERVAL);
+    assert!(rig.applied.len() - entries <= checkpoints as usize + 1);
 }
