@@ -86,6 +86,7 @@ impl Relay {
             if checkpoint.is_some_and(|signed| self.keys.is_retired(signed.signer)) {
                 self.void_lease(net);
             }
+            self.dismiss_unlisted(net);
             if self.custody.directory.retire_before(self.keys.oldest_signer()) {
                 self.fence_all(net);
                 self.fetch_directory_again(net);

@@ -18,6 +18,11 @@ impl Relay {
     pub(super) fn sync_directory(&mut self, net: &mut dyn Network, link: LinkId) {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         let Some((device, partition)) = session.served() else { return };
+        // A card in a Hello can be ahead of the directory, but cannot overrule it.
+        if self.custody.directory.card(device).and_then(|card| card.key).is_some_and(|key| key != session.key)
+        {
+            return self.dismiss_for(net, link, pb::Reason::DirectoryBehind);
+        }
         let (directory, had) = (&self.custody.directory, session.directory_through);
         let through = self.shares.get(partition).map_or(0, |share| share.directory_through);
 

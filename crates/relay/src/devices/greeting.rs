@@ -129,7 +129,18 @@ impl Relay {
         }
     }
 
-    fn dismiss_for(&mut self, net: &mut dyn Network, link: LinkId, reason: Reason) {
+    /// Ends the sessions that rest on nothing but the card in their Hello, whose signer may be retired now.
+    pub(crate) fn dismiss_unlisted(&mut self, net: &mut dyn Network) {
+        let listed_key = |device| self.custody.directory.card(device)?.key;
+        let unlisted = self.sessions.all.iter().filter(|(_, session)| {
+            session.served().is_some_and(|(device, _)| listed_key(device) != Some(session.key))
+        });
+        for link in unlisted.map(|(link, _)| *link).collect::<Vec<_>>() {
+            self.dismiss_for(net, link, Reason::DirectoryBehind);
+        }
+    }
+
+    pub(super) fn dismiss_for(&mut self, net: &mut dyn Network, link: LinkId, reason: Reason) {
         self.dismiss(net, link, pb::Dismissal { reason: reason.into(), ..Default::default() });
     }
 

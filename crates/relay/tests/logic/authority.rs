@@ -6,6 +6,8 @@ use postern_wire::{BootId, DeviceId, GrantId, Hash, Nonce, RelayId, Signable, Si
 pub(crate) const SENDER: u8 = 10;
 /// An edge has its recipient's number.
 pub(crate) const RECIPIENTS: [u8; 2] = [11, 12];
+/// Its card is forged: it has the first recipient's id, and a higher number.
+pub(crate) const POSER: u8 = 14;
 pub(crate) const RELAYS: u8 = 3;
 const ROOT: u8 = 20;
 const SIGNER: u8 = 21;
@@ -19,12 +21,13 @@ pub(crate) fn root() -> SigningKey {
     key(ROOT)
 }
 
-pub(crate) fn sign(paper: impl Signable) -> pb::Signed {
+fn sign(paper: impl Signable) -> pb::Signed {
     paper.sign(root().public().network(), 1, &key(SIGNER))
 }
 
 pub(crate) fn card(device: u8) -> pb::Signed {
-    let (id, signing_key) = (DeviceId([device; 16]).to_bytes(), key(device).public().to_bytes());
+    let named = if device == POSER { RECIPIENTS[0] } else { device };
+    let (id, signing_key) = (DeviceId([named; 16]).to_bytes(), key(device).public().to_bytes());
     sign(pb::DeviceCard { number: device.into(), device: id, signing_key, ..Default::default() })
 }
 

@@ -1,12 +1,13 @@
 //! A relay takes nothing under a retired key, whoever tells it of the retirement.
 
+use postern_wire::pb;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{Signable, pb};
 
-use crate::authority::{Authority, RECIPIENTS, SENDER, card, grant, key, sign, signed_again};
+use crate::authority::{Authority, POSER, RECIPIENTS, SENDER, card, grant, signed_again};
 use crate::rig::{NEXT_DAY, Rig, collect, envelope, place};
 
 const EDGE: u8 = RECIPIENTS[0];
+const THIEF: u8 = 13;
 
 fn with_a_bundle() -> Rig {
     let mut rig = Rig::new();
@@ -104,15 +105,9 @@ fn what_a_leaked_key_had_outbid_stays_out_after_a_restart() {
 
 #[test]
 fn a_card_or_grant_that_a_leaked_key_had_planted_ends_with_that_key() {
-    const THIEF: u8 = 13;
     let mut rig = with_a_bundle();
-    let swapped = pb::DeviceCard {
-        number: 1 << 50,
-        signing_key: key(THIEF).public().to_bytes(),
-        ..Signable::unverified(&card(EDGE)).unwrap()
-    };
     let planted = pb::Directory {
-        cards: vec![sign(swapped), card(THIEF)],
+        cards: vec![card(POSER), card(THIEF)],
         grants: vec![grant(THIEF, (SENDER, THIEF), 15, u64::MAX)],
         through: 14,
     };
@@ -132,5 +127,25 @@ fn a_card_or_grant_that_a_leaked_key_had_planted_ends_with_that_key() {
         assert!(!has_parcel(&rig.told(thief)));
         rig.restart(0);
         rig.run(100);
+    }
+}
+
+#[test]
+fn a_session_that_began_with_a_forged_card_ends_with_its_key() {
+    for is_planted in [false, true] {
+        let mut rig = Rig::new();
+        if is_planted {
+            let genuine = std::mem::replace(&mut rig.directory.cards, vec![card(POSER)]);
+            rig.feed(0);
+            rig.directory.cards = genuine;
+        }
+        let thief = rig.connect(0, POSER);
+        rig.send(thief, collect(1));
+        retire(&mut rig);
+        let sender = rig.connect(1, SENDER);
+        rig.submit(sender, &[envelope(EDGE, place(1), b"orders", NEXT_DAY)], b"orders");
+        rig.run(100);
+        assert!(!has_parcel(&rig.told(thief)));
+        assert!(has_parcel(&collected(&mut rig, 0)));
     }
 }
