@@ -79,7 +79,7 @@ fn two_wiped_nodes_found_no_second_network() {
     wiped.iter().for_each(|node| cluster.wipe(&node.name).unwrap());
     wiped.iter().for_each(|node| cluster.start(&node.name).unwrap());
     // Each round waits for the survivor for longer than an election takes.
-    wiped.iter().for_each(|node| await_rise(from_ref(node), PROBE_ROUNDS, 3));
+    wiped.iter().for_each(|node| await_rise(from_ref(node), PROBE_ROUNDS, 4));
     assert!(wiped.iter().all(|node| get(node, "/readyz").1.contains(&survivor.zone)));
 
     cluster.resume(&survivor.name).unwrap();
