@@ -65,7 +65,7 @@ pub enum DeviceState {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DeviceQuery {
-    /// Part of a name or a mission, in any case.
+    /// As [`crate::SearchQuery::search`], in names and missions.
     pub search: Option<String>,
     pub mission: Option<String>,
     pub state: Option<DeviceState>,
@@ -95,6 +95,17 @@ pub struct DeviceDetail {
     /// The first [`crate::limits::LISTED_MAX`] grants from or to it.
     pub grants: Vec<GrantInfo>,
     pub grant_count: usize,
+}
+
+/// Counts of the present holders of its names.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct MissionInfo {
+    pub name: String,
+    pub devices: usize,
+    pub active: usize,
+    pub unjoined: usize,
+    pub suspended: usize,
+    pub revoked: usize,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

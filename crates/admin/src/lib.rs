@@ -27,7 +27,7 @@ pub use grant::*;
 pub use message::{Reply, Request, Response};
 pub use node::*;
 pub use operator::*;
-pub use page::{Page, Paging};
+pub use page::{Page, Paging, SearchQuery};
 pub use relay::*;
 pub use report::*;
 pub use revocation::*;

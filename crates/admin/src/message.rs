@@ -38,6 +38,9 @@ pub enum Request {
         name: String,
     },
 
+    /// `Missions`, in the order of their names.
+    ListMissions(SearchQuery),
+
     /// `GrantsAdded`.
     AddGrants(AddGrants),
     /// `Grants`.
@@ -56,7 +59,7 @@ pub enum Request {
         wait_ms: u64,
     },
     /// `Revocations`, the newest first.
-    ListRevocations(Paging),
+    ListRevocations(SearchQuery),
     /// `Report`. `Unavailable` while the revocation is pending.
     RevocationReport {
         number: u64,
@@ -141,6 +144,7 @@ pub enum Response {
     DeviceReplaced(DeviceReplaced),
     Devices(Page<DeviceInfo>),
     Device(DeviceDetail),
+    Missions(Page<MissionInfo>),
     GrantsAdded(GrantsAdded),
     Grants(Page<GrantInfo>),
     Explanation(Explanation),
@@ -190,6 +194,7 @@ impl Request {
             | Self::WhoAmI
             | Self::ListDevices(_)
             | Self::ShowDevice { .. }
+            | Self::ListMissions(_)
             | Self::ListGrants(_)
             | Self::Why { .. }
             | Self::RevocationStatus { .. }

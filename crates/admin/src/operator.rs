@@ -49,7 +49,7 @@ pub struct OperatorInfo {
 pub struct AuditQuery {
     pub operator: Option<String>,
     pub since: Option<Time>,
-    /// Part of the action, the subject or the reason, in any case.
+    /// As [`crate::SearchQuery::search`], in an entry's texts and the names and missions that it restricts.
     pub search: Option<String>,
     pub paging: Paging,
 }

@@ -13,6 +13,14 @@ pub struct Paging {
     pub streamed: bool,
 }
 
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct SearchQuery {
+    /// Words that must each be part of some text of a match, in any case and with or without accents.
+    pub search: Option<String>,
+    #[serde(flatten)]
+    pub paging: Paging,
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Page<T> {
     pub items: Vec<T>,

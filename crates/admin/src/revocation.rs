@@ -1,3 +1,5 @@
+use std::fmt;
+
 use postern_wire::{GrantId, Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +85,8 @@ pub struct RevocationStatus {
     pub state: CommitState,
     /// Such as "revoke 3000 devices".
     pub summary: String,
+    #[serde(default)]
+    pub names: Names,
     pub issued_by: String,
     pub issued_at: Time,
     pub reason: String,
@@ -94,6 +98,29 @@ pub struct RevocationStatus {
     pub takeover_wait_ms: u64,
     /// While pending: how many more relays must save it.
     pub witnesses_missing: usize,
+}
+
+/// Whom a revocation is about. An edge is `FROM:TO`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Names {
+    pub first: Vec<String>,
+    pub count: usize,
+    /// Some of their missions, and whether there may be others.
+    pub missions: Vec<String>,
+    pub more_missions: bool,
+}
+
+impl fmt::Display for Names {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.first.join(", "))?;
+        if self.count > self.first.len() {
+            write!(f, " and {} more", self.count - self.first.len())?;
+        }
+        if !self.missions.is_empty() {
+            write!(f, " (in {}{})", self.missions.join(", "), if self.more_missions { ", …" } else { "" })?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

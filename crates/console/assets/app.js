@@ -2,51 +2,31 @@
 
 import { LoggedOut, ask, logIn, logOut } from "./api.js";
 import { auditPage } from "./audit.js";
-import { devicePage, devicesPage } from "./devices.js";
+import { devicePage, devicesPage, missionsPage } from "./devices.js";
 import { el, fill } from "./dom.js";
-import { overviewPage } from "./overview.js";
+import { HEALTH, overviewPage } from "./overview.js";
+import { Page } from "./page.js";
+import { pulse, takePulse } from "./pulse.js";
+import { quarantinePage } from "./quarantine.js";
 import { revocationPage, revocationsPage } from "./revocations.js";
 
 // Each has a list, and some a page for one item.
 const PAGES = new Map([
   ["overview", [overviewPage]],
   ["devices", [devicesPage, devicePage]],
+  ["missions", [missionsPage, devicesPage]],
   ["revocations", [revocationsPage, revocationPage]],
+  ["quarantine", [quarantinePage, quarantinePage]],
   ["audit", [auditPage]],
 ]);
 
-const [main, trouble, operator] = ["main", "#trouble", "#operator"].map((part) =>
+const [main, doubts, health, operator] = ["main", "#doubt", "#health", "#operator"].map((part) =>
   document.querySelector(part),
 );
 let current;
 
-/** One visit to a page. Its refreshes end when the next begins. */
-class Page {
-  root = el("div.page");
-
-  async attempt(work) {
-    try {
-      const outcome = await work();
-      if (current === this) trouble.hidden = true;
-      return outcome;
-    } catch (error) {
-      if (current !== this) return;
-      if (error instanceof LoggedOut) return showLoggedOut(error.message);
-      trouble.textContent = error.message;
-      trouble.hidden = false;
-    }
-  }
-
-  /** Runs `work` now and again after each pause, until it returns "done". */
-  async every(pause, work) {
-    await Promise.resolve();
-    while (current === this && (await this.attempt(work)) !== "done") {
-      await new Promise((resolve) => setTimeout(resolve, pause));
-    }
-  }
-}
-
 function showLoggedOut(why) {
+  if (current) current.isOpen = false;
   current = undefined;
   fill(operator);
   const advice = ["Press Enter where ", el("code", "postern console"), " runs, and open the new link."];
@@ -55,32 +35,58 @@ function showLoggedOut(why) {
 
 async function showOperator() {
   const { name, role } = await ask("who_am_i");
-  const onclick = () => logOut().then(() => showLoggedOut("you have logged out"));
+  const onclick = () => current.attempt(() => logOut().then(() => showLoggedOut("you have logged out")));
   fill(operator, el("bdi", name), el("span.badge", role), el("button", { onclick }, "Log out"));
+  document.body.dataset.revokes = ["revoker", "admin"].includes(role);
   return "done";
+}
+
+// On a timer of its own, since a hung console answers nothing at all.
+function showPulse() {
+  const { status, doubt } = current ? pulse() : {};
+  const [tone, word] = HEALTH[(!doubt && status?.diagnosis.health) || "unknown"];
+  fill(health, current && el(`span.badge.${tone}`, word));
+  fill(doubts, doubt);
+  main.classList.toggle("doubted", Boolean(doubt));
+  current?.onPulse?.();
+}
+
+function decoded(argument) {
+  try {
+    return decodeURIComponent(argument);
+  } catch {
+    return argument;
+  }
 }
 
 async function navigate() {
   const token = location.hash.match(/^#login=(\w+)$/)?.[1];
+  let refusal;
   if (token) {
     history.replaceState(null, "", "#overview");
-    try {
-      await logIn(token);
-    } catch (error) {
-      return showLoggedOut(error.message);
-    }
+    // A used link does not matter to someone who is logged in.
+    await logIn(token).catch((error) => (refusal = error.message));
   }
-  const [wanted, argument] = location.hash.slice(1).split("/");
+  const [, wanted, argument] = location.hash.match(/^#?([^/]*)\/?(.*)$/);
   const name = PAGES.has(wanted) ? wanted : "overview";
   for (const tab of document.querySelectorAll("nav a"))
     tab.ariaCurrent = tab.hash === `#${name}` ? "page" : null;
 
-  const page = (current = new Page());
-  main.replaceChildren(page.root);
+  if (current) current.isOpen = false;
+  const page = (current = new Page(main, (why) => showLoggedOut(refusal ?? why)));
   const [list, item] = PAGES.get(name);
-  page.attempt(() => (argument && item ? item(page, decodeURIComponent(argument)) : list(page)));
+  // The link that had the focus is gone. The next Tab should not start from the top.
+  if (document.activeElement === document.body) main.focus({ preventScroll: true });
+  page.attempt(() => (argument && item ? item(page, decoded(argument)) : list(page)));
   if (!operator.firstChild) page.every(2000, showOperator);
+  page.every(1000, async () => {
+    await takePulse().catch((error) => error instanceof LoggedOut && Promise.reject(error));
+    showPulse();
+  });
 }
 
 addEventListener("hashchange", navigate);
+// Another tab has logged in.
+addEventListener("storage", () => current || navigate());
+setInterval(showPulse, 500);
 navigate();

@@ -1,12 +1,13 @@
 // Who did what, when and why.
 
 import { ask } from "./api.js";
-import { el, link, pagedList, time } from "./dom.js";
+import { el, link, time } from "./dom.js";
+import { pagedList } from "./list.js";
 
 export function auditPage(page) {
   const list = pagedList(page, {
-    placeholder: "Search actions, subjects and reasons",
-    load: (search, paging) => ask({ audit: { search: search || null, paging } }),
+    placeholder: "Search devices, missions, operators, actions and reasons",
+    load: (search, paging) => ask({ audit: { search, paging } }),
     headings: ["When", "Operator", "Action", "Subject", "Number", "Reason"],
     cells: (entry) => [
       time(entry.at),
@@ -14,7 +15,7 @@ export function auditPage(page) {
       entry.action,
       entry.subject,
       entry.revocation ? link("revocations", entry.revocation) : "–",
-      entry.reason,
+      entry.reason || "–",
     ],
   });
   page.root.append(el("div.bar", el("h1", "Audit"), list.search), list.results, list.pager);

@@ -1,13 +1,14 @@
-// Searching for devices, and one device's page.
+// Searching for devices and missions, and the page of each.
 
 import { ask } from "./api.js";
-import { badge, count, el, fill, link, pagedList, table, tile, time } from "./dom.js";
-import { restrictButton } from "./restrict.js";
+import { badge, card, count, el, fill, link, number, route, table, tile, time, words } from "./dom.js";
+import { pagedList } from "./list.js";
+import { restrictButtons } from "./restrict.js";
 
 const STATES = ["active", "invited", "invite_expired", "suspended", "revoked"];
 
-export function devicesPage(page) {
-  const options = STATES.map((value) => el("option", { value }, value.replace("_", " ")));
+export function devicesPage(page, mission = null) {
+  const options = STATES.map((value) => el("option", { value }, words(value)));
   const state = el(
     "select",
     { ariaLabel: "State", onchange: () => list.restart() },
@@ -16,19 +17,34 @@ export function devicesPage(page) {
   );
   const list = pagedList(page, {
     placeholder: "Search names and missions",
-    load: (search, paging) =>
-      ask({ list_devices: { search: search || null, state: state.value || null, paging } }),
+    load: (search, paging) => ask({ list_devices: { search, mission, state: state.value || null, paging } }),
     headings: ["Device", "Mission", "Zone", "State", "Issued by", "Joined"],
     cells: (device) => [
       link("devices", device.name),
-      device.mission,
+      link("missions", device.mission),
       device.zone || "–",
       badge(device.state),
       device.issued_by,
       time(device.joined_at),
     ],
   });
-  page.root.append(el("div.bar", el("h1", "Devices"), list.search, state), list.results, list.pager);
+  const title = mission ? ["Mission ", el("bdi", mission)] : "Devices";
+  const buttons = mission && restrictButtons(["resume", "suspend", "revoke"], { mission: { line: 0, name: mission } });
+  page.root.append(el("div.bar", el("h1", title), list.search, state, buttons), list.results, list.pager);
+  if (!mission) list.search.focus();
+}
+
+export function missionsPage(page) {
+  const list = pagedList(page, {
+    placeholder: "Search missions",
+    load: (search, paging) => ask({ list_missions: { search, ...paging } }),
+    headings: ["Mission", "Devices", "Active", "Not joined", "Suspended", "Revoked"],
+    cells: ({ name, devices, active, unjoined, suspended, revoked }) => [
+      link("missions", name),
+      ...[devices, active, unjoined, suspended, revoked].map(number),
+    ],
+  });
+  page.root.append(el("div.bar", el("h1", "Missions"), list.search), list.results, list.pager);
   list.search.focus();
 }
 
@@ -36,7 +52,7 @@ export function devicePage(page, name) {
   page.every(2000, async () => {
     const { device, custodians, grants, grant_count } = await ask({ show_device: { name } });
     const actions = { revoked: [], suspended: ["resume", "revoke"] }[device.state] ?? ["suspend", "revoke"];
-    const end = (other) => (other === name ? other : link("devices", other));
+    const end = (other) => (other === device.name ? other : link("devices", other));
     const rows = grants.map((grant) => [
       end(grant.from),
       end(grant.to),
@@ -48,14 +64,15 @@ export function devicePage(page, name) {
       page.root,
       el(
         "div.bar",
-        el("h1", el("bdi", name), badge(device.state)),
-        actions.map((action) => restrictButton(action, name)),
+        el("h1", el("bdi", device.name), badge(device.state)),
+        device.state === "revoked" && el("a", { href: route("quarantine", name) }, "Its quarantine"),
+        restrictButtons(actions, { device: { line: 0, name } }),
       ),
       el(
         "section.tiles.plain",
         tile(
           "Mission",
-          el("bdi", device.mission),
+          link("missions", device.mission),
           device.zone ? `nearest to ${device.zone}` : "no zone given",
         ),
         tile("Joined", time(device.joined_at), ["invited by ", el("bdi", device.issued_by)]),
@@ -66,13 +83,8 @@ export function devicePage(page, name) {
           `id ${device.id}`,
         ),
       ),
-      el(
-        "div.card.flush",
-        el(
-          "h2",
-          count(grant_count, "grant"),
-          grants.length < grant_count && el("small", `the first ${grants.length}`),
-        ),
+      card(
+        [count(grant_count, "grant"), grants.length < grant_count && el("small", `the first ${grants.length}`)],
         table(["From", "To", "State", "Ends", "Issued by"], rows),
       ),
     );

@@ -12,11 +12,32 @@ export function el(spec, ...children) {
   return node;
 }
 
-/** Leaves the page alone if nothing has changed, so that a refresh does not undo a selection or a click. */
+/** Changes only what differs, so that a refresh keeps the focus, the scrolling and a selection. */
 export function fill(node, ...children) {
-  const next = node.cloneNode(false);
-  next.append(...present(children));
-  if (!next.isEqualNode(node)) node.replaceChildren(...next.childNodes);
+  const { href } = document.activeElement ?? {};
+  patchChildren(node, [...el("div", ...present(children)).childNodes]);
+  // A list that has shifted must not leave the focus on another row's link.
+  if (href && document.activeElement.href !== href)
+    [...node.querySelectorAll("a")].find((link) => link.href === href)?.focus({ preventScroll: true });
+}
+
+function patchChildren(node, children) {
+  while (node.childNodes.length > children.length) node.lastChild.remove();
+  children.forEach((next, index) => {
+    const old = node.childNodes[index];
+    if (!old) node.append(next);
+    else if (old.nodeName !== next.nodeName) old.replaceWith(next);
+    else if (old instanceof Element) patch(old, next);
+    else if (old.data !== next.data) old.data = next.data;
+  });
+}
+
+function patch(old, next) {
+  for (const { name } of [...old.attributes]) if (!next.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of next.attributes)
+    if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  old.onclick = next.onclick;
+  patchChildren(old, [...next.childNodes]);
 }
 
 export const route = (page, argument) => `#${page}/${encodeURIComponent(argument)}`;
@@ -32,32 +53,27 @@ const TONES = {
   invite_expired: "warn",
   revoked: "bad",
 };
-export const badge = (state) => el(`span.badge.${TONES[state] ?? ""}`, state.replace("_", " "));
+export const words = (code) => code.replaceAll("_", " ");
+export const badge = (state) => el(`span.badge.${TONES[state] ?? ""}`, words(state));
 
-export function table(headings, rows) {
-  if (!rows.length) return el("p.empty", "None.");
-  const row = (cells) =>
-    el(
-      "tr",
-      cells.map((cell) => el("td", typeof cell === "string" ? el("bdi", cell) : cell)),
-    );
-  return tableOf(headings, rows.map(row));
+/** A row is its cells, with perhaps a `tone`. On a narrow screen each cell shows its own heading. */
+export function table(headings, rows, empty = "None.") {
+  if (!rows.length) return el("p.empty", empty);
+  const cell = (content, column) => {
+    const node = el("td", typeof content === "string" ? el("bdi", content) : content);
+    node.dataset.heading = headings[column];
+    return node;
+  };
+  const head = headings.map((heading) => el("th", heading));
+  const body = rows.map((row) => el(`tr.${row.tone ?? ""}`, row.map(cell)));
+  return el("table", el("thead", el("tr", head)), el("tbody", body));
 }
 
-/** Takes `tr` elements. */
-export function tableOf(headings, rows) {
-  return el(
-    "table",
-    el(
-      "thead",
-      el(
-        "tr",
-        headings.map((heading) => el("th", heading)),
-      ),
-    ),
-    el("tbody", rows),
-  );
-}
+export const card = (title, ...content) => el("div.card.flush", el("h2", title), content);
+
+/** Shows `quoted` parts of the authority's sentences as commands. */
+export const sentence = (text) =>
+  text.split("`").map((part, index) => el(index % 2 ? "code" : "bdi", part));
 
 export const tile = (label, value, note, tone = "") =>
   el(`div.card.tile.${tone}`, el("h3", label), el("strong", value), el("span", note));
@@ -72,7 +88,8 @@ export const number = (value) => Math.round(value).toLocaleString("en");
 export const compact = (value) =>
   value.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
-export const time = (ms) => (ms ? `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC` : "–");
+export const time = (ms) =>
+  ms ? el("time", `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`) : "–";
 
 export function span(ms) {
   if (ms < 1000) return `${Math.round(ms)} ms`;
@@ -82,41 +99,4 @@ export function span(ms) {
 export function bytes(value) {
   const power = Math.min(4, Math.floor(Math.log2(value || 1) / 10));
   return `${Number((value / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
-}
-
-const PAGE_ROWS = 50;
-
-/** A list that is fetched a page at a time. `load(search, paging)` returns one page. */
-export function pagedList(page, { placeholder, load, headings, cells }) {
-  const [results, position] = [el("div.card.flush"), el("span")];
-  let [offset, latest] = [0, 0];
-  const show = async () => {
-    const turn = ++latest;
-    const found = await load(search.value.normalize().trim(), { offset, limit: PAGE_ROWS });
-    // An answer to an earlier keystroke may come last.
-    if (turn !== latest) return;
-    fill(results, table(headings, found.items.map(cells)));
-    fill(
-      position,
-      found.total
-        ? `${number(offset + 1)}–${number(offset + found.items.length)} of ${number(found.total)}`
-        : "",
-    );
-    [previous.disabled, next.disabled] = [offset === 0, found.next === null];
-  };
-  const go = (to) => {
-    offset = to;
-    page.attempt(show);
-  };
-  const search = el("input", {
-    type: "search",
-    placeholder,
-    ariaLabel: placeholder,
-    hidden: !placeholder,
-    oninput: () => go(0),
-  });
-  const previous = el("button", { onclick: () => go(Math.max(0, offset - PAGE_ROWS)) }, "Previous");
-  const next = el("button", { onclick: () => go(offset + PAGE_ROWS) }, "Next");
-  page.every(2000, show);
-  return { search, results, pager: el("div.pager", position, previous, next), restart: () => go(0) };
 }

@@ -1,145 +1,172 @@
-// The network at a glance: figures, plots, and the relays by zone.
+// The network at a glance: the authority's diagnosis, figures, plots, and the nodes by zone.
 
-import { overview } from "./api.js";
-import { byZone, bytes, compact, count, el, fill, number, span, tableOf, tile } from "./dom.js";
+import { byZone, bytes, card, compact, count, el, fill, link, number } from "./dom.js";
+import { sentence, span, table, tile, words } from "./dom.js";
 import { plot } from "./plot.js";
+import { pulse } from "./pulse.js";
 
-// The checkpoint ages at which a relay is late, and at which it stops releasing.
-const [LATE_MS, FENCE_MS] = [3000, 7000];
 // Relays report about as often as we sample, so single samples would beat against their reports.
 const SMOOTHING = 5;
 
+export const HEALTH = {
+  well: ["good", "all is well"],
+  degraded: ["warn", "needs attention"],
+  outage: ["bad", "held up"],
+  unknown: ["", "not known"],
+};
+// Any other condition is bad.
+const TONES = { well: "good", catching_up: "warn", disk_crowded: "warn", unheard: "", out_of_service: "" };
+const NODE_TONES = { leading: "good", following: "good", behind: "warn", silent: "bad", unknown: "" };
+
 export const inService = (relay) => ["active", "maintenance", "draining"].includes(relay.state);
+const sum = (things, field) => things.reduce((total, thing) => total + thing[field], 0);
 
 export function overviewPage(page) {
-  const [tiles, problems, plots, zones] = [
-    el("section.tiles"),
-    el("section.problems"),
-    el("section.tiles"),
-    el("section.zones"),
-  ];
-  page.root.append(tiles, problems, plots, zones);
-  page.every(1000, async () => {
-    const { status, samples, trouble } = await overview();
-    if (status) {
-      fill(tiles, summary(status));
-      fill(problems, status.problems.map(problem));
-      fill(plots, history(samples));
-      const relays = status.relays.filter((relay) => relay.state !== "removed");
-      fill(
-        zones,
-        byZone(relays).map(([name, relays]) => zone(name, relays, name === status.leader_zone)),
-      );
-    }
-    page.root.classList.toggle("outdated", Boolean(trouble));
-    if (trouble) throw new Error(`These figures are out of date: ${trouble}`);
-  });
+  page.onPulse = () => {
+    const { status, samples, doubt } = pulse();
+    if (!status) return fill(page.root, doubt && verdict());
+    const isLive = !doubt && status.copies.known && status.relays.some((relay) => relay.reporting);
+    fill(
+      page.root,
+      verdict(!doubt && status),
+      el("section.tiles", summary(status)),
+      el("section.tiles", history(samples, isLive)),
+      el("section.zones", zones(status)),
+      el("section.zones", largest(status)),
+    );
+  };
+  page.onPulse();
 }
 
-function summary(status) {
-  const { copies, revocation } = status;
+function verdict(status) {
+  if (!status) return el("section.card.verdict", el("h1", "The state of the network is not known."));
+  const { health, headline, summary } = status.diagnosis;
+  const item = (spec) => (problem) =>
+    el(spec, sentence(problem.message), problem.mend && [". Next step: ", el("code", problem.mend)]);
+  return el(
+    `section.card.verdict.${HEALTH[health][0]}`,
+    el("h1", headline),
+    el("p", summary.join(" ")),
+    el("ul", status.problems.map(item("li")), status.notes.map(item("li.note"))),
+  );
+}
+
+function summary({ authority, copies, revocation, ...status }) {
   const relays = status.relays.filter(inService);
-  const fresh = relays.filter(
-    (relay) => relay.connected && (relay.checkpoint_age_ms ?? FENCE_MS) < FENCE_MS,
-  ).length;
+  const reporting = relays.filter((relay) => relay.reporting);
+  const voting = authority.filter((node) => NODE_TONES[node.state] === "good");
+  const share = (label, part, all, note, isKnown) =>
+    isKnown
+      ? tile(label, `${number(part)} of ${number(all)}`, note, part < all ? "warn" : "good")
+      : tile(label, "?", "not known yet");
+  const repair =
+    copies.repair_bundles_done > 0 &&
+    `, repair at ${Math.floor((100 * copies.repair_bundles_done) / copies.repair_bundles_total)}%`;
   const pending = revocation - status.revocation_committed;
-  const repair = copies.repair_bundles_total
-    ? `repair at ${Math.floor((100 * copies.repair_bundles_done) / copies.repair_bundles_total)}%`
-    : `${number(copies.moving)} moving`;
+  const connected = number(sum(reporting, "devices_connected"));
   return [
-    tile(
-      "Relays releasing",
-      `${fresh} of ${relays.length}`,
+    share(
+      "Authority nodes",
+      voting.length,
+      authority.length,
       `checkpoint ${status.checkpoint}`,
-      fresh < relays.length ? "bad" : "good",
+      authority.every((node) => node.state !== "unknown"),
     ),
-    tile(
+    share(
+      "Relays reporting",
+      reporting.length,
+      relays.length,
+      reporting.length < relays.length ? "the plots count only these" : "every second",
+      copies.known,
+    ),
+    share(
       "Partitions with three copies",
-      `${number(copies.partitions - copies.short_of_copies)} of ${number(copies.partitions)}`,
-      `${number(copies.delayed)} delayed, ${repair}`,
-      copies.delayed ? "bad" : copies.short_of_copies ? "warn" : "good",
+      copies.partitions - copies.short_of_copies,
+      copies.partitions,
+      [`${number(copies.delayed)} delayed, ${number(copies.moving)} moving`, repair],
+      copies.known,
     ),
     tile(
       "Latest revocation",
       revocation ? el("a", { href: `#revocations/${revocation}` }, `Number ${revocation}`) : "None",
       pending ? `${pending} pending` : "nothing pending",
-      pending ? "warn" : "good",
+      pending ? "warn" : "",
     ),
-    tile(
-      "Devices",
-      number(status.devices),
-      `${count(status.grants, "grant")}, ${number(
-        sum(
-          relays.filter((relay) => relay.connected),
-          "devices_connected",
-        ),
-      )} connected`,
-    ),
+    tile("Devices", number(status.devices), [
+      count(status.grants, "grant"),
+      copies.known && `, ${reporting.length < relays.length ? "at least " : ""}${connected} connected`,
+    ]),
   ];
 }
 
-const sum = (things, field) => things.reduce((total, thing) => total + thing[field], 0);
-const problem = ({ message, mend }) => el("p", el("bdi", message), mend && el("code", mend));
-
-function history(samples) {
+function history(samples, isLive) {
   const level = (field) => samples.map((sample) => [sample.at, sample[field]]);
   const rate = (field) =>
     samples.slice(1).map((sample, before) => {
       const first = Math.max(0, before + 1 - SMOOTHING);
-      return [
-        sample.at,
-        (1000 * sum(samples.slice(first + 1, before + 2), field)) /
-          Math.max(1, sample.at - samples[first].at),
-      ];
+      const events = sum(samples.slice(first + 1, before + 2), field);
+      return [sample.at, (1000 * events) / Math.max(1, sample.at - samples[first].at)];
     });
   return [
-    plot("Accepted a second", rate("stored"), compact),
-    plot("Handed over a second", rate("handed"), compact),
-    plot("Copies queued", level("queued"), compact),
-    plot("Oldest checkpoint", level("checkpoint_age_ms"), span, 1000),
+    plot("Accepted a second", rate("stored"), isLive, compact),
+    plot("Handed over a second", rate("handed"), isLive, compact),
+    plot("Copies queued", level("queued"), isLive, compact),
+    plot("Oldest checkpoint", level("checkpoint_age_ms"), isLive, span, 1000),
   ];
 }
 
-function zone(name, relays, leads) {
-  const headings = ["Relay", "Checkpoint", "Whole", "Queued", "Disk"];
-  return el(
-    "div.card.flush.zone",
-    el(
-      "h2",
-      el("bdi", name),
-      leads && el("span.badge", "leader"),
-      el("small", count(relays.length, "relay")),
-    ),
-    tableOf(headings, relays.map(relayRow)),
-  );
+function zones({ relays, authority }) {
+  const listed = relays.filter((relay) => relay.state !== "removed");
+  return byZone([...listed, ...authority.map((node) => ({ ...node, name: "" }))]).map(([name, nodes]) => {
+    const node = authority.find((node) => node.zone === name);
+    const rows = nodes.filter((relay) => relay.name).map(relayRow);
+    return el(
+      "div.card.flush.zone",
+      el(
+        "h2",
+        el("bdi", name),
+        node && el(`span.badge.${NODE_TONES[node.state]}`, { title: node.address }, `authority ${node.state}`),
+        el("small", node?.version),
+      ),
+      table(["Relay", "Checkpoint", "Whole", "Queued", "Disk", "Version"], rows, "No relay."),
+    );
+  });
 }
 
 function relayRow(relay) {
-  const [tone, word] = condition(relay);
-  return el(
-    `tr.${tone}`,
-    { title: `${relay.address}, ${count(relay.devices_connected, "device")} connected` },
-    el("td", el("i.dot"), el("bdi", relay.name)),
-    el("td.condition", word),
-    el("td", `${relay.partitions_whole}/${relay.partitions}`),
-    el("td", compact(relay.bundles)),
-    el("td", relay.disk_full ? el("span.badge.bad", "full") : bytes(relay.disk_bytes)),
-  );
+  const known = (figure) => (relay.reporting ? figure : "?");
+  const cells = [
+    el("span", { title: relay.address }, el("i.dot"), el("bdi", relay.name)),
+    condition(relay),
+    `${known(relay.partitions_whole)}/${relay.partitions}`,
+    known(compact(relay.bundles)),
+    known(bytes(relay.disk_bytes)),
+    relay.version ?? "?",
+  ];
+  return Object.assign(cells, { tone: TONES[relay.condition] ?? "bad" });
 }
 
-function condition({
-  state,
-  connected,
-  silent_ms,
-  checkpoint_age_ms: age,
-  partitions,
-  partitions_whole,
-  disk_full,
-}) {
-  if (state !== "active") return ["", state.replace("_", " ")];
-  if (!connected || silent_ms > LATE_MS)
-    return ["bad", silent_ms === null ? "silent" : `silent ${span(silent_ms)}`];
-  if (age === null) return ["warn", "starting"];
-  if (age >= FENCE_MS || disk_full) return ["bad", span(age)];
-  return [age >= LATE_MS || partitions_whole < partitions ? "warn" : "good", span(age)];
+function condition({ state, condition, silent_ms, checkpoint_age_ms }) {
+  if (condition === "silent" && silent_ms !== null) return `silent ${span(silent_ms)}`;
+  if (condition === "unheard") return "not heard yet";
+  if (!["well", "out_of_service"].includes(condition)) return words(condition);
+  return state === "active" ? span(checkpoint_age_ms) : words(state);
+}
+
+function largest({ largest_queues: queues, largest_senders: senders }) {
+  const queue = ({ from, to, quarantined, bundles, bytes: size }) => [
+    [link(quarantined ? "quarantine" : "devices", from), quarantined && " (quarantined)"],
+    link("devices", to),
+    number(bundles),
+    bytes(size),
+  ];
+  const sender = ({ name, revoked, relay, bytes: size }) => [
+    [link("devices", name), revoked && " (revoked)"],
+    relay,
+    bytes(size),
+  ];
+  return [
+    queues.length > 0 && card("Largest queues", table(["From", "To", "Bundles", "Size"], queues.map(queue))),
+    senders.length > 0 && card("Largest senders", table(["Device", "Most at", "Size"], senders.map(sender))),
+  ];
 }

@@ -5,7 +5,7 @@ import { el } from "./dom.js";
 const [WIDTH, HEIGHT] = [300, 64];
 const WINDOW_LEAST_MS = 60_000;
 // A longer silence is drawn as a break in the line.
-const GAP_MS = 4000;
+const GAP_MS = 2500;
 
 function svg(tag, attributes, ...children) {
   const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -19,9 +19,9 @@ function roundUp(value) {
   return [1, 2, 5, 10].map((step) => step * unit).find((top) => top >= value);
 }
 
-/** `points` are `[time, value]`, the oldest first. */
-export function plot(title, points, format, least = 10) {
-  const [end, latest] = points.at(-1) ?? [0, 0];
+/** `points` are `[time, value]`, the oldest first. The last is called the present only if `isLive`. */
+export function plot(title, points, isLive, format, least = 10) {
+  const [end, latest] = points.at(-1) ?? [0];
   const length = Math.max(WINDOW_LEAST_MS, end - (points[0]?.[0] ?? end));
   const top = roundUp(Math.max(least, ...points.map(([, value]) => value)));
   const runs = [];
@@ -47,7 +47,7 @@ export function plot(title, points, format, least = 10) {
   );
   return el(
     "figure.card.plot",
-    el("figcaption", el("h3", title), el("strong", format(latest))),
+    el("figcaption", el("h3", title), el("strong", isLive && points.length ? format(latest) : "?")),
     drawing,
     scale,
   );

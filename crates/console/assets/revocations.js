@@ -1,50 +1,57 @@
 // The list of revocations, and one on its way from pending to committed.
 
-import { ask, overview } from "./api.js";
-import { badge, byZone, count, el, fill, link, number, pagedList, span, table, tile, time } from "./dom.js";
+import { ask } from "./api.js";
+import { badge, byZone, card, count, el, fill, link, number, span, tile, time } from "./dom.js";
+import { pagedList } from "./list.js";
 import { inService } from "./overview.js";
-import { restrictButton } from "./restrict.js";
-
-const REPORT_ROWS = 100;
+import { pulse } from "./pulse.js";
+import { showReport } from "./report.js";
+import { restrictButtons } from "./restrict.js";
 
 export function revocationsPage(page) {
   const list = pagedList(page, {
-    load: (_, paging) => ask({ list_revocations: paging }),
-    headings: ["Number", "State", "What", "By", "Issued", "Reason"],
+    placeholder: "Search devices, missions, operators and reasons",
+    load: (search, paging) => ask({ list_revocations: { search, ...paging } }),
+    headings: ["Number", "State", "What", "Who", "By", "Issued", "Reason"],
     cells: (entry) => [
       link("revocations", entry.number),
       badge(entry.state),
       entry.summary,
+      names(entry.names),
       entry.issued_by,
       time(entry.issued_at),
-      entry.reason,
+      entry.reason || "–",
     ],
   });
-  const buttons = ["resume", "suspend", "revoke"].map((action) => restrictButton(action));
-  page.root.append(el("div.bar", el("h1", "Revocations"), buttons), list.results, list.pager);
+  const buttons = restrictButtons(["resume", "suspend", "revoke"]);
+  page.root.append(el("div.bar", el("h1", "Revocations"), list.search, buttons), list.results, list.pager);
 }
 
+const listed = (items) => items.map((item, index) => [index > 0 && ", ", item]);
+
+const names = ({ first, count: all, missions, more_missions }) => [
+  listed(first.map((name) => el("bdi", name))),
+  all > first.length && ` and ${number(all - first.length)} more`,
+  missions.length > 0 && el("small", " in ", listed(missions.map((mission) => link("missions", mission))), more_missions && ", …"),
+];
+
 export function revocationPage(page, argument) {
-  const [progress, report] = [el("div.page"), el("div.page")];
-  page.root.append(progress, report);
-  let reporting = false;
+  if (!/^\d{1,15}$/.test(argument)) throw new Error(`there is no revocation ${argument}`);
+  const [progress, report, zones] = [el("div.page"), el("div.page"), el("section.zones")];
+  page.root.append(progress, report, zones);
+  let entry;
+  page.onPulse = () => {
+    if (!entry) return;
+    const relays = (pulse().status?.relays ?? []).filter(inService).map((relay) => standing(relay, entry));
+    fill(progress, heading(entry, relays));
+    fill(zones, byZone(relays).map(zone));
+  };
   page.every(250, async () => {
-    const [entry, { status }] = await Promise.all([
-      ask({ revocation_status: { number: Number(argument), wait_ms: 0 } }),
-      overview(),
-    ]);
-    const relays = (status?.relays ?? []).filter(inService).map((relay) => standing(relay, entry));
-    fill(progress, heading(entry, relays), el("section.zones", byZone(relays).map(zone)));
-    if (entry.state === "committed" && !reporting) {
-      reporting = true;
-      if (entry.summary.startsWith("revoke")) page.every(2000, () => showReport(report, entry.number));
-    }
-    if (
-      reporting &&
-      status?.revocation_committed >= entry.number &&
-      relays.every((relay) => relay.tone === "good")
-    )
-      return "done";
+    entry = await ask({ revocation_status: { number: Number(argument), wait_ms: 0 } });
+    page.onPulse();
+    if (entry.state !== "committed") return;
+    if (/revoke \d+ (device|edge)/.test(entry.summary)) showReport(page, report, entry.number);
+    return "done";
   });
 }
 
@@ -71,6 +78,7 @@ function heading(entry, relays) {
   const confirmed = relays.filter((relay) => relay.tone === "good").length;
   return [
     el("div.bar", el("h1", `Number ${entry.number}: `, el("bdi", entry.summary), badge(entry.state))),
+    entry.names.count > 0 && el("p.names", names(entry.names)),
     el(
       "section.tiles.plain",
       committed
@@ -88,7 +96,7 @@ function heading(entry, relays) {
           ),
       tile(
         "Confirmed by",
-        `${confirmed} of ${count(relays.length, "relay")}`,
+        relays.length ? `${confirmed} of ${count(relays.length, "relay")}` : "?",
         el("progress", { max: relays.length || 1, value: confirmed }),
       ),
       tile("Issued", time(entry.issued_at), ["by ", el("bdi", entry.issued_by)]),
@@ -98,41 +106,10 @@ function heading(entry, relays) {
 }
 
 const zone = ([name, relays]) =>
-  el(
-    "div.card.flush",
-    el("h2", el("bdi", name)),
+  card(
+    el("bdi", name),
     el(
       "ul.relays",
       relays.map(({ name, tone, word }) => el(`li.${tone}`, el("bdi", name), el("small", word))),
     ),
   );
-
-async function showReport(section, revocation) {
-  const { total, awaited, devices } = await ask({ exposure: { number: revocation, paging: { limit: REPORT_ROWS } } });
-  if (!devices.total) return "done";
-  const parts = {
-    acknowledged: "Collected",
-    maybe_handed: "Maybe collected",
-    unknown: "Unknown",
-    never_handed: "Never handed over",
-  };
-  const rows = devices.items.map((device) => [
-    device.replaced ? `${device.name} (since replaced)` : link("devices", device.name),
-    ...Object.keys(parts).map((part) => number(device.total[part])),
-    device.silent_custodians.join(", ") || "–",
-  ]);
-  const extent = `${devices.total > REPORT_ROWS ? `the ${REPORT_ROWS} most exposed of ` : ""}${count(devices.total, "device")}`;
-  fill(
-    section,
-    el(
-      "section.tiles",
-      Object.entries(parts).map(([part, label]) => tile(label, number(total[part]), "bundles")),
-    ),
-    el(
-      "div.card.flush.report",
-      el("h2", "What they got", el("small", extent)),
-      table(["Device", ...Object.values(parts), "No word from"], rows),
-    ),
-  );
-  if (!awaited) return "done";
-}

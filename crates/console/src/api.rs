@@ -32,28 +32,36 @@ pub(crate) async fn logout(State(shared): State<Arc<Shared>>, headers: HeaderMap
 }
 
 pub(crate) async fn overview(State(shared): State<Arc<Shared>>) -> Response {
-    Json(&*lock(&shared.overview)).into_response()
+    Json(lock(&shared.overview).aged()).into_response()
 }
 
-/// The console looks, revokes, suspends and resumes. Whatever yields a secret or grants access stays with
+/// The console looks, and does what a revoker may. Whatever yields a secret or makes a grant stays with
 /// the command, so that a stolen session can give no one a way in.
 pub(crate) async fn ask(State(shared): State<Arc<Shared>>, Json(request): Json<Request>) -> Response {
-    if request.role() != Role::Viewer && !matches!(request, Request::Restrict(_)) {
+    let is_restriction = matches!(
+        request,
+        Request::Restrict(_) | Request::ReleaseQuarantine(_) | Request::DiscardQuarantine(_)
+    );
+    if request.role() != Role::Viewer && !is_restriction {
         return refusal(StatusCode::FORBIDDEN, "the console does not do this: use the postern command");
     }
+    with_client(shared, |client| client.ask::<postern_admin::Response>(request).map(Json)).await
+}
+
+/// Runs `work`, which may block, with a client of its own.
+pub(crate) async fn with_client<T: IntoResponse>(
+    shared: Arc<Shared>,
+    work: impl FnOnce(&mut Client) -> Result<T, Error> + Send + 'static,
+) -> Response {
     let answered = tokio::task::spawn_blocking(move || {
         let idle = lock(&shared.idle_clients).pop();
         let mut client = idle.unwrap_or_else(|| Client::new(shared.profile.clone()));
         client.set_timeout(REQUEST_TIME_MAX);
-        let answer = client.ask::<postern_admin::Response>(request);
+        let answer = work(&mut client).map_err(|error| (status_of(&error), Json(error)));
         lock(&shared.idle_clients).push(client);
-        answer
+        answer.into_response()
     });
-    match answered.await {
-        Ok(Ok(answer)) => Json(answer).into_response(),
-        Ok(Err(error)) => (status_of(&error), Json(error)).into_response(),
-        Err(error) => refusal(StatusCode::INTERNAL_SERVER_ERROR, &error.to_string()),
-    }
+    answered.await.unwrap_or_else(|error| refusal(StatusCode::INTERNAL_SERVER_ERROR, &error.to_string()))
 }
 
 pub(crate) fn refusal(status: StatusCode, message: &str) -> Response {

@@ -2,9 +2,11 @@
 
 mod api;
 mod assets;
+mod export;
 mod guard;
 mod sampler;
 mod sessions;
+mod targets;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -60,6 +62,8 @@ impl Console {
         let routes = axum::Router::new()
             .route("/api/overview", get(api::overview))
             .route("/api/ask", post(api::ask))
+            .route("/api/targets", post(targets::read))
+            .route("/api/export", post(export::report))
             .route("/api/logout", post(api::logout))
             .route_layer(from_fn_with_state(shared.clone(), guard::logged_in))
             .route("/api/login", post(api::login).layer(DefaultBodyLimit::max(LOGIN_BYTES_MAX)))

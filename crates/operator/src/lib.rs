@@ -8,6 +8,7 @@ mod name;
 mod profile;
 pub mod sheet;
 mod tasks;
+mod titles;
 
 pub use answer::Answer;
 pub use client::Client;

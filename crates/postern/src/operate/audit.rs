@@ -9,8 +9,8 @@ use crate::options::past_moment;
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
-    /// Part of an action, a subject or a reason
-    search: Option<String>,
+    /// Words from the operator, action, subject or reason, or from the names and missions that were restricted
+    search: Vec<String>,
     #[arg(long, value_name = "NAME")]
     operator: Option<String>,
     /// A date in UTC, or a length such as 12h for that long ago
@@ -21,7 +21,7 @@ pub(crate) struct Options {
 }
 
 pub(crate) fn run(Options { search, operator, since, limit }: Options, context: &Context) -> Result<()> {
-    let query = AuditQuery { operator, since, search, ..AuditQuery::default() };
+    let query = AuditQuery { operator, since, search: Some(search.join(" ")), ..AuditQuery::default() };
     limit.print(
         context,
         move |paging| Request::Audit(AuditQuery { paging, ..query.clone() }),

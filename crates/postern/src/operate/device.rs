@@ -47,8 +47,7 @@ pub(crate) enum Command {
     /// List or search devices
     List {
         /// Part of a name or a mission
-        #[arg(value_parser = options::name)]
-        search: Option<String>,
+        search: Vec<String>,
         #[arg(long, value_parser = options::name)]
         mission: Option<String>,
         /// invited, invite_expired, active, suspended or revoked
@@ -109,7 +108,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         }
         Command::Replace(options) => replace::run(options, context),
         Command::List { search, mission, state, limit } => {
-            let query = DeviceQuery { search, mission, state, paging: Paging::default() };
+            let query =
+                DeviceQuery { search: Some(search.join(" ")), mission, state, paging: Paging::default() };
             let request = move |paging| Request::ListDevices(DeviceQuery { paging, ..query.clone() });
             limit.print(context, request, DEVICE_HEADINGS, device_cells)
         }

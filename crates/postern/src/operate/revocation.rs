@@ -20,7 +20,12 @@ const WAIT_NOTE_EVERY: Duration = Duration::from_secs(2);
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// List revocations and suspensions, the newest first
-    List(Limit),
+    List {
+        /// Words from the names, missions, operator or reason
+        search: Vec<String>,
+        #[command(flatten)]
+        limit: Limit,
+    },
     /// Show which relays a revocation still waits for. Exits with 3 while it is pending
     Status {
         number: u64,
@@ -37,7 +42,12 @@ pub(crate) enum Command {
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     let out = context.out;
     match command {
-        Command::List(limit) => limit.print(context, Request::ListRevocations, HEADINGS, cells),
+        Command::List { search, limit } => {
+            let request = move |paging| {
+                Request::ListRevocations(SearchQuery { search: Some(search.join(" ")), paging })
+            };
+            limit.print(context, request, HEADINGS, cells)
+        }
         Command::Status { number, wait } => {
             let mut admin = context.admin()?;
             let status =
@@ -118,9 +128,9 @@ fn look_up(admin: &mut Client, number: u64) -> Result<RevocationStatus> {
     Ok(admin.ask(Request::RevocationStatus { number, wait_ms: 0 })?)
 }
 
-const HEADINGS: [&str; 7] = ["number", "state", "what", "by", "issued", "committed", "reason"];
+const HEADINGS: [&str; 8] = ["number", "state", "what", "by", "issued", "committed", "reason", "who"];
 
-fn cells(status: &RevocationStatus) -> [String; 7] {
+fn cells(status: &RevocationStatus) -> [String; 8] {
     [
         status.number.to_string(),
         human::word(&status.state),
@@ -129,6 +139,7 @@ fn cells(status: &RevocationStatus) -> [String; 7] {
         human::time(status.issued_at),
         human::or_dash(status.committed_at.map(human::time)),
         human::or_dash(Some(&status.reason)),
+        status.names.to_string(),
     ]
 }
 

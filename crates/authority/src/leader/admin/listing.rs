@@ -9,21 +9,9 @@ use postern_admin::{
 use postern_wire::Time;
 
 use super::desk::{Desk, Outcome, done};
+use super::search::Search;
 use super::{check, pages};
 use crate::state::{Device, Grant, Restriction, State, relay_id};
-
-/// Looks for part of a text, in any case.
-pub(super) struct Search(Option<String>);
-
-impl Search {
-    pub(super) fn new(text: Option<&str>) -> Self {
-        Self(text.map(str::to_lowercase))
-    }
-
-    pub(super) fn finds_in<const N: usize>(&self, texts: [&str; N]) -> bool {
-        self.0.as_ref().is_none_or(|wanted| texts.iter().any(|text| name_key(text).contains(wanted)))
-    }
-}
 
 pub(super) fn device_state(device: &Device, now: Time) -> DeviceState {
     match device.keys {
@@ -75,13 +63,13 @@ pub(super) fn grant_info(state: &State, grant: &Grant, now: Time) -> GrantInfo {
 }
 
 pub(super) fn devices(desk: &mut Desk, query: &DeviceQuery) -> Outcome {
-    let (state, now, search) = (desk.state(), desk.time().late, Search::new(query.search.as_deref()));
+    let (state, now, search) = (desk.state(), desk.time().late, Search::new(query.search.as_deref())?);
     let mission = query.mission.as_deref().map(name_key);
     let matches = state.directory.name_holders().filter(|index| {
         let device = &state.directory.devices()[*index];
         mission.as_ref().is_none_or(|mission| name_key(&device.mission) == *mission)
             && query.state.is_none_or(|wanted| device_state(device, now) == wanted)
-            && search.finds_in([&device.name, &device.mission])
+            && search.finds_in([&*device.name, &*device.mission])
     });
     let describe =
         move |desk: &Desk, index| device_info(desk.state(), &desk.state().directory.devices()[index], now);

@@ -9,7 +9,12 @@ use postern_wire::{RequestId, pb};
 
 use super::check;
 use super::desk::{Desk, Outcome, done, when};
+use super::names::{is_found, names};
+use super::search::Search;
 use crate::state::{Revocation, State, subjects};
+
+pub(super) const NAMES_IN_A_ROW: usize = 8;
+const NAMES_OF_ONE: usize = 100;
 
 pub(super) fn find(state: &State, number: u64) -> Result<&Revocation, Error> {
     let missing = || Error::new(ErrorKind::NotFound, format!("there is no revocation {number}"));
@@ -33,15 +38,30 @@ fn summarize(measure: &pb::Measure) -> String {
     format!("{verb} {}", check::count(subjects(measure).len(), noun))
 }
 
-/// *Committed* comes from the log alone. The rest is this leader's view.
+fn summary(measures: &[pb::Measure]) -> String {
+    measures.iter().map(summarize).collect::<Vec<_>>().join(", ")
+}
+
 pub(super) fn describe(desk: &Desk, number: u64) -> Result<RevocationStatus, Error> {
+    describe_found(desk, number, &Search::default(), NAMES_OF_ONE)
+}
+
+/// *Committed* comes from the log alone. The rest is this leader's view.
+fn describe_found(
+    desk: &Desk,
+    number: u64,
+    search: &Search,
+    names_max: usize,
+) -> Result<RevocationStatus, Error> {
     let (state, holders, now) = (desk.state(), &desk.reign.holders, desk.turn.now);
     let revocation = find(state, number)?;
+    let measures = revocation.measures();
     let mut status = RevocationStatus {
         number,
         request: revocation.request,
         state: CommitState::Committed,
-        summary: revocation.measures().iter().map(summarize).collect::<Vec<_>>().join(", "),
+        summary: summary(&measures),
+        names: names(state, &measures, search, names_max),
         issued_by: state.operators.name(revocation.issue.by).to_owned(),
         issued_at: revocation.issue.at,
         reason: revocation.reason.clone(),
@@ -104,8 +124,17 @@ pub(super) fn await_commit(desk: &mut Desk, number: u64, wait_ms: u64) -> Outcom
     )
 }
 
-pub(super) fn list(desk: &Desk, paging: Paging) -> Outcome {
+pub(super) fn list(desk: &Desk, query: &SearchQuery) -> Outcome {
+    let (state, search) = (desk.state(), Search::new(query.search.as_deref())?);
+    let is_wanted = |revocation: &Revocation| {
+        let measures = revocation.measures();
+        let own = [state.operators.name(revocation.issue.by), &revocation.reason, &summary(&measures)];
+        is_found(state, &measures, own, &search)
+    };
+    let numbers = (1..=state.revocations.latest()).rev();
+    let matches =
+        numbers.filter(|number| search.is_empty() || state.revocations.get(*number).is_some_and(is_wanted));
     let Page { items, total, next } =
-        paging.page((1..=desk.state().revocations.latest()).rev(), |number| describe(desk, number));
+        query.paging.page(matches, |number| describe_found(desk, number, &search, NAMES_IN_A_ROW));
     done(Response::Revocations(Page { items: items.into_iter().flatten().collect(), total, next }))
 }

@@ -116,7 +116,13 @@ impl Selected {
                 let members = check::mission(state, name)?.iter();
                 self.devices.extend(members.filter(|member| state.directory.devices()[**member].holds_name));
             }
-            Target::Edge { from, to, .. } => _ = self.edges.insert(edge(state, from, to)?),
+            // A list cannot tell the edge `unit:7` from a device of that name.
+            Target::Edge { from, to, .. } => {
+                match (edge(state, from, to), state.directory.device_by_name(&format!("{from}:{to}"))) {
+                    (Err(_), Some(device)) => _ = self.devices.insert(device),
+                    (edge, _) => _ = self.edges.insert(edge?),
+                }
+            }
         }
         Ok(())
     }

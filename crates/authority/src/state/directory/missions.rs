@@ -29,6 +29,10 @@ impl Missions {
         self.0.get(&*name_key(name)).map(|mission| &mission.members[..])
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = &[DeviceIndex]> {
+        self.0.values().map(|mission| &mission.members[..])
+    }
+
     /// The partition of the mission's newest devices, if it has room for another.
     pub(super) fn open_partition(&self, name: &str) -> Option<Partition> {
         self.0.get(&*name_key(name)).filter(|mission| mission.run < RUN_MAX).map(|mission| mission.partition)

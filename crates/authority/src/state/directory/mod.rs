@@ -121,6 +121,11 @@ impl Directory {
         self.missions.members(name)
     }
 
+    /// Each mission's members, of which it has at least one, in the order of the missions' names.
+    pub(crate) fn missions(&self) -> impl Iterator<Item = &[DeviceIndex]> {
+        self.missions.all()
+    }
+
     /// With those of phones that had the same names before.
     pub(crate) fn grants_between(
         &self,

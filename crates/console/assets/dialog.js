@@ -1,0 +1,121 @@
+// The dialog of every change: preview first, then confirm exactly that.
+
+import { ask } from "./api.js";
+import { count, el, fill, number, route } from "./dom.js";
+
+const ROWS_SHOWN = 20;
+const UNSURE = "It may or may not have been done. Trying again is safe, and Revocations shows it if it was.";
+
+export const capital = (word) => word[0].toUpperCase() + word.slice(1);
+
+const faults = (rows) =>
+  rows.slice(0, ROWS_SHOWN).map(({ line, message }) => el("p.error", line > 0 && `line ${line}: `, message));
+
+function describe(hit) {
+  const names = [...hit.device_names, ...hit.edge_names.map((ends) => ends.join(":"))];
+  const more = hit.devices + hit.edges - names.length;
+  return [
+    el("strong", `Selected ${count(hit.devices, "device")} and ${count(hit.edges, "edge")}.`),
+    hit.skipped_count > 0 && [el("p.error", `Skipped ${count(hit.skipped_count, "name")}:`), faults(hit.skipped)],
+    hit.already > 0 && el("p", `In that state already: ${number(hit.already)}.`),
+    hit.revoked > 0 && el("p", `Left out, since revoked for good: ${number(hit.revoked)}.`),
+    el(
+      "p",
+      names.map((name) => el("bdi.chip", name)),
+      more > 0 && el("span.chip", `${number(more)} more`),
+    ),
+  ];
+}
+
+/** `read` returns the kind of request that the `fields` make, and its body. */
+export function openDialog({ action, title, consequence, fields, read }) {
+  const reason = el("input", { name: "reason", autocomplete: "off" });
+  const outcome = el("div.outcome", { role: "status" });
+  // What was last previewed. Only that can be confirmed, and trying it again gets the same number.
+  let previewed;
+  let [isBusy, isSent, edits] = [false, false, 0];
+
+  const send = ([kind, body], preview) => ask({ [kind]: { ...body, reason: reason.value, preview } });
+  const offer = (request, ...content) => {
+    previewed = request;
+    proceed.textContent = request ? capital(action) : "Preview";
+    proceed.className = request ? `proceed ${action}` : "proceed";
+    fill(outcome, content);
+  };
+  const show = ([kind, body], hit, note) =>
+    offer([kind, { ...body, shown: hit.fingerprint }], note && el("p.error", note), describe(hit));
+
+  async function preview() {
+    const [seen, [kind, body]] = [edits, await read()];
+    const request = [kind, { ...body, request: crypto.randomUUID().replaceAll("-", "") }];
+    const hit = await send(request, true);
+    if (seen === edits) show(request, hit);
+  }
+
+  // The authority does only what was shown. If that has changed, the operator sees it and decides again.
+  async function confirm() {
+    setSent(true);
+    fill(outcome, el("strong", "Sent. It is too late to cancel."), el("p", "Waiting for the authority…"));
+    try {
+      const { revocation } = await send(previewed, false);
+      dialog.close();
+      if (revocation) location.hash = route("revocations", revocation.number);
+    } catch (error) {
+      if (error.kind === "unavailable") cancel.textContent = "Close";
+      if (error.kind !== "refused") throw error;
+      const hit = await send(previewed, true);
+      if (hit.fingerprint === previewed[1].shown) throw error;
+      show(previewed, hit, "This has changed since the preview. Nothing was done: check it again.");
+    } finally {
+      setSent(false);
+    }
+  }
+
+  function setSent(sent) {
+    cancel.ariaDisabled = isSent = sent;
+    if (sent) proceed.focus();
+    for (const input of form.querySelectorAll("input, textarea")) input.disabled = sent;
+  }
+
+  async function step(submit) {
+    submit.preventDefault();
+    if (isBusy) return;
+    const isConfirming = Boolean(previewed);
+    proceed.ariaDisabled = isBusy = true;
+    await (isConfirming ? confirm() : preview()).catch(({ message, kind, rows = [] }) => {
+      const unsure = isConfirming && kind === "unavailable" && el("strong", UNSURE);
+      fill(outcome, unsure, el("p.error", message), faults(rows.filter((row) => !message.includes(row.message))));
+    });
+    proceed.ariaDisabled = isBusy = false;
+  }
+
+  function onkeydown(press) {
+    // A key that is held down must not confirm what it has just previewed.
+    if ((press.key === "Enter" && press.repeat) || (press.key === "Escape" && isSent)) press.preventDefault();
+    else if (press.key === "Enter" && (press.ctrlKey || press.metaKey)) form.requestSubmit();
+  }
+
+  function oninput({ target }) {
+    if (target === reason) return;
+    edits += 1;
+    offer(undefined);
+  }
+
+  // Nor must the second click of a double click.
+  const proceed = el("button.proceed", { onclick: (click) => click.detail < 2 }, "Preview");
+  const cancel = el("button.cancel", { type: "button", onclick: () => isSent || dialog.close() }, "Cancel");
+  const form = el(
+    "form",
+    { onsubmit: step, oninput },
+    el("h1", title),
+    el("p", consequence),
+    fields,
+    el("label", "Reason, for the audit log", reason),
+    outcome,
+    el("div.pager", cancel, proceed),
+  );
+  const oncancel = (event) => isSent && event.preventDefault();
+  const dialog = el("dialog", { onclose: () => dialog.remove(), oncancel, onkeydown }, form);
+  document.body.append(dialog);
+  dialog.showModal();
+}
