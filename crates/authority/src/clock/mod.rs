@@ -111,7 +111,7 @@ impl Clock {
                 (TimeBounds { early, ..bounds }, footing)
             }
             (None, Some(relays)) => (relays, Footing::Hellos { caution: Duration::ZERO }),
-            (None, None) if logged == TimeBounds::default() => (wall?, Footing::Firm),
+            (None, None) if logged == TimeBounds::default() => (witnessed?, Footing::Firm),
             (None, None) => {
                 let time = witnessed.filter(|time| time.late >= logged.early)?;
                 let is_short = time.early - logged.early <= UNATTENDED_GAP_MAX;

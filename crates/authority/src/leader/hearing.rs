@@ -227,9 +227,9 @@ impl Hearing {
         self.clocks.values().copied().collect()
     }
 
-    /// The last time that the log or any witness knows of.
+    /// The last time that any witness knows of, or the log if relays have gone by it.
     pub(super) fn last_time(&self, state: &State) -> TimeBounds {
-        if self.newest.number > state.lead.checkpoint {
+        if self.newest.number > state.lead.checkpoint || !state.lead.has_leased {
             TimeBounds { early: Time(self.newest.time_early), late: Time(self.newest.time_late) }
         } else {
             state.lead.time

@@ -290,7 +290,9 @@ impl Reign {
             return;
         }
         // The relays' Hellos may be old, and one wall clock alone may be behind.
-        let (wall, kept) = (turn.agreed_wall(), turn.clocks.kept(turn.now));
+        let wall = turn.agreed_wall();
+        // A wiped log that took the network for a new one had the time from the nodes' wall clocks alone.
+        let kept = turn.clocks.kept(turn.now).filter(|_| turn.state.lead.has_leased);
         let is_waiting = wall.is_none() && kept.is_none();
         let (logged, relays) = (self.hearing.last_time(turn.state), self.hearing.clocks());
         let is_majority = |counts: &dyn Fn(RelayId) -> bool| turn.state.roster.short_of_majority(counts) == 0;

@@ -85,6 +85,27 @@ fn relays_wrong_wall_clocks_open_no_relay_until_the_time_is_confirmed() {
 }
 
 #[test]
+fn a_wiped_authority_does_not_go_by_its_own_wall_clocks_alone() {
+    for (relays_are_late, checkpoints_are_lost) in [(true, false), (false, true), (true, true)] {
+        let mut rig = Rig::new(2);
+        rig.wall_skew_ms = 780 * MINUTE_MS;
+        for relay in &mut rig.relays {
+            relay.restart();
+            relay.silent = relays_are_late;
+            relay.checkpoint.take_if(|_| checkpoints_are_lost);
+        }
+        rig.take_over(None);
+        rig.run(seconds(2));
+        rig.relays.iter_mut().for_each(|relay| relay.silent = false);
+        rig.run(seconds(5));
+        assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+        rig.wall_skew_ms = 0;
+        rig.run(seconds(5));
+        assert_serves_by_the_true_time(&mut rig);
+    }
+}
+
+#[test]
 fn wall_clocks_that_all_went_back_are_not_believed() {
     let skew_ms = -60 * MINUTE_MS;
     let mut rig = reboot(seconds(45), skew_ms, (6, skew_ms));
