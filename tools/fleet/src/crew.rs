@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use postern_workload::Workload;
 
-use crate::order::{Brief, Goal, Note, Order, Slot};
+use crate::order::{Brief, Goal, Habits, Note, Order, Slot};
 use crate::report::Figures;
 use crate::worker::Mailbox;
 use crate::{Options, lock, message};
@@ -54,7 +54,7 @@ impl Crew {
         let brief = |shard| Brief {
             history_file: options.history_dir().join(format!("devices-{}-{shard}.jsonl", share.index)),
             relays: relays.into(),
-            track_delivery,
+            habits: Habits { track_delivery, restart_after: options.restart_after },
             devices: devices.iter().skip(shard).step_by(threads).cloned().collect(),
         };
         let (notes, incoming) = mpsc::channel();

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::num::NonZeroU8;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -110,6 +111,9 @@ struct RunArgs {
     /// Delays what nodes send between the first and second zone, the second and third, and the third and first.
     #[arg(long, value_name = "TIME", num_args = 3, value_parser = parse_duration, conflicts_with = "admin")]
     round_trips: Option<Vec<Duration>>,
+    /// Restart each sender's application after this many bundles, as a phone would.
+    #[arg(long, value_name = "BUNDLES")]
+    restart_after: Option<NonZeroU32>,
     /// Threads that play devices [default: up to three quarters of the cores].
     #[arg(long)]
     threads: Option<usize>,
@@ -215,6 +219,7 @@ impl RunArgs {
         Ok(Options {
             round_trips: self.round_trips.and_then(|times| times.try_into().ok()),
             history: self.history,
+            restart_after: self.restart_after,
             threads: self.threads,
             worker_program: Some(this),
             final_timeout: self.final_timeout,

@@ -1,3 +1,4 @@
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -13,6 +14,8 @@ pub struct Options {
     pub stage: Stage,
     /// In its own cluster, from each zone's nodes to those of the next, and from the last to the first.
     pub round_trips: Option<[Duration; 3]>,
+    /// Each sender's application restarts after this many bundles.
+    pub restart_after: Option<NonZeroU32>,
     /// Threads that play devices. By default it follows the machine's cores and the fleet's size.
     pub threads: Option<usize>,
     /// The `postern-fleet` program, to spread those threads over processes. Otherwise they run in this one.
@@ -53,6 +56,7 @@ impl Options {
             history: None,
             stage,
             round_trips: None,
+            restart_after: None,
             threads: None,
             worker_program: None,
             final_timeout: Duration::from_secs(180),

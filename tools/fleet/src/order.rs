@@ -1,5 +1,6 @@
 //! What a run tells its shards, and what they answer.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use postern_workload::{FaultAction, HostileMode};
@@ -17,9 +18,16 @@ pub(crate) struct Brief {
     pub history_file: PathBuf,
     /// Each relay's address, and its name in the history.
     pub relays: Vec<(String, String)>,
-    pub track_delivery: bool,
+    pub habits: Habits,
     /// By slot: a name and an invite.
     pub devices: Vec<(String, String)>,
+}
+
+/// How every device's application behaves.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Habits {
+    pub track_delivery: bool,
+    pub restart_after: Option<NonZeroU32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -92,6 +92,19 @@ fn a_bad_line_stops_the_run_before_it_starts() {
 }
 
 #[test]
+fn senders_that_restart_after_every_three_bundles_keep_every_promise() {
+    let (dir, _) = (tempfile::tempdir().unwrap(), postern());
+    let dir = dir.path();
+    let mut work = Builder::create(&dir.join("work"), Layout::new("restarts", 1, 1)).unwrap();
+    work.mission("m", &["a", "b", "c"]).untimed_phase("fill").send("a", &["b", "c"], 100, 12);
+    work.phase("main").online(&["a", "b"]).settle(60).send("a", &["b"], 100, 1).settle(60);
+    work.finish().unwrap();
+    let report = answer(start(dir, "run work --out out --restart-after 3"), 0);
+    assert_eq!([0, 1].map(|phase| &report["phases"][phase]["restarts"]), [3, 1]);
+    assert_eq!(report["check"]["accepted"], 25);
+}
+
+#[test]
 fn three_shares_drive_a_running_cluster_and_their_histories_check_together() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();

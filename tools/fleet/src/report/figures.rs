@@ -21,6 +21,7 @@ pub(crate) struct Figures {
 pub(crate) struct PhaseFigures {
     pub sent: u64,
     pub addressed: u64,
+    pub restarts: u64,
     pub accepted: u64,
     pub refused: BTreeMap<String, u64>,
     pub setbacks: BTreeMap<String, u64>,
@@ -69,6 +70,7 @@ impl Figures {
         for (index, other) in other.phases.into_iter().enumerate() {
             let own = self.phase(index);
             own.sent += other.sent;
+            own.restarts += other.restarts;
             own.addressed += other.addressed;
             own.accepted += other.accepted;
             own.delivered += other.delivered;

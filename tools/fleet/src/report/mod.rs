@@ -58,6 +58,7 @@ pub struct PhaseReport {
     pub seconds: f64,
     pub sent: u64,
     pub accepted: u64,
+    pub restarts: u64,
     pub refused: BTreeMap<String, u64>,
     /// What relays said that made the library try again, by kind.
     pub setbacks: BTreeMap<String, u64>,

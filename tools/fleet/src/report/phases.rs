@@ -51,6 +51,7 @@ pub(crate) fn phase_reports(
             seconds: span.end.saturating_sub(span.start) as f64 / 1e6,
             sent: own.sent,
             accepted: own.accepted,
+            restarts: own.restarts,
             unanswered: own.addressed.saturating_sub(own.accepted + own.refused.values().sum::<u64>()),
             refused: own.refused,
             setbacks: own.setbacks,

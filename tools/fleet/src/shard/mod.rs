@@ -72,7 +72,7 @@ impl Shard {
             entropy: Entropy::from_os(),
         };
         let phone = |(slot, (name, invite)): (Slot, (String, String))| {
-            Phone::create(slot, &name, &invite, brief.track_delivery, &mut world)
+            Phone::create(slot, &name, &invite, brief.habits, &mut world)
                 .with_context(|| format!("making {name}"))
         };
         let phones = (0..).zip(brief.devices).map(phone).collect::<Result<_>>()?;

@@ -15,6 +15,7 @@ use crate::payload;
 use crate::recorder::Hex;
 
 /// One `send` of the workload.
+#[derive(Clone)]
 pub(super) struct Batch {
     pub due: Micros,
     pub to: Vec<String>,

@@ -22,7 +22,7 @@ impl Phone {
             Action::Online => self.go_online(due, world),
             Action::Offline { abrupt } => self.go_offline(abrupt, world)?,
             Action::Send { to, bytes, valid_s, count } => {
-                self.send(Batch { due, to, bytes, valid_s, count }, world)
+                self.send(Batch { due, to, bytes, valid_s, count }, world)?
             }
             Action::Hostile(mode) => {
                 self.hostile = Some(mode);
@@ -111,14 +111,45 @@ impl Phone {
         }
     }
 
-    fn send(&mut self, batch: Batch, world: &mut World) {
-        let Some(device) = &mut self.device else { return self.deferred.push(batch) };
-        let connected = self.session.is_some() || self.on_errand;
-        self.outbox.send(
-            batch,
-            Author { name: &self.name, device, queued: &mut self.queued, connected },
-            world,
-        );
+    fn send(&mut self, mut batch: Batch, world: &mut World) -> Result<()> {
+        let most = self.restart_after.map_or(u32::MAX, u32::from);
+        while batch.count > 0 {
+            // An online sender that did not await its answers would never get past its handshake.
+            if self.queued_since_start >= most && (self.session.is_none() || self.outbox.unanswered() == 0) {
+                self.restart(world)?;
+                world.observer.phase_of(batch.due).restarts += 1;
+            }
+            let Some(device) = &mut self.device else {
+                self.deferred.push(batch);
+                break;
+            };
+            let count = most.saturating_sub(self.queued_since_start).clamp(1, batch.count);
+            let connected = self.session.is_some() || self.on_errand;
+            let author = Author { name: &self.name, device, queued: &mut self.queued, connected };
+            self.outbox.send(Batch { count, ..batch.clone() }, author, world);
+            self.queued_since_start = self.queued_since_start.saturating_add(count);
+            batch.count -= count;
+        }
+        Ok(())
+    }
+
+    /// Unlike a kill, this leaves nothing unconfirmed, and the device stays online.
+    fn restart(&mut self, world: &mut World) -> Result<()> {
+        self.read_events(world)?;
+        let Some(mut device) = self.device.take() else { return Ok(()) };
+        let heard = device.outcomes()?;
+        device.confirm_outcomes(&heard)?;
+        drop(device);
+        self.mode = Mode::Offline;
+        self.lose_links(false, world);
+        self.open()
+    }
+
+    fn open(&mut self) -> Result<()> {
+        let (store, machine) = (Box::new(self.machine.store.clone()), &self.machine);
+        self.device = Some(Device::open(store, machine.config, Entropy::from_os(), machine.clocks())?);
+        self.queued_since_start = 0;
+        Ok(())
     }
 
     /// As when a phone changes networks, its connections end and it dials again.
@@ -166,9 +197,8 @@ impl Phone {
             ms,
         });
         if action == FaultAction::Start && self.device.is_none() {
-            let (store, machine) = (Box::new(self.machine.store.clone()), &self.machine);
-            self.device = Some(Device::open(store, machine.config, Entropy::from_os(), machine.clocks())?);
-            std::mem::take(&mut self.deferred).into_iter().for_each(|batch| self.send(batch, world));
+            self.open()?;
+            std::mem::take(&mut self.deferred).into_iter().try_for_each(|batch| self.send(batch, world))?;
         }
         Ok(())
     }

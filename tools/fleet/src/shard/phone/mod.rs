@@ -3,6 +3,7 @@
 mod actions;
 mod inbox;
 
+use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use super::links::{Air, Radio};
 use super::outbox::{Batch, Outbox};
 use super::thief::Thief;
 use crate::clock;
-use crate::order::{Goal, Slot};
+use crate::order::{Goal, Habits, Slot};
 
 pub(super) struct Phone {
     pub name: Rc<str>,
@@ -31,6 +32,8 @@ pub(super) struct Phone {
     radio: Radio,
     pub outbox: Outbox,
     queued: u64,
+    restart_after: Option<NonZeroU32>,
+    queued_since_start: u32,
     /// Sends that came while it was killed.
     deferred: Vec<Batch>,
     /// Present while it is online.
@@ -69,7 +72,7 @@ impl Phone {
         slot: Slot,
         name: &str,
         invite: &str,
-        track_delivery: bool,
+        Habits { track_delivery, restart_after }: Habits,
         world: &mut World,
     ) -> Result<Self> {
         let invite = pb::Invite::from_text(invite)?;
@@ -96,6 +99,8 @@ impl Phone {
             machine,
             outbox: Outbox::default(),
             queued: 0,
+            restart_after,
+            queued_since_start: 0,
             deferred: vec![],
             session: None,
             card: None,
