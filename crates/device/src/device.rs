@@ -7,11 +7,13 @@ use postern_wire::{
     Service, SigningKey, pb,
 };
 
-use crate::book::Book;
-use crate::enrol::enrol;
+use crate::identity::enrol;
 use crate::inbox::{Parcel, open_ahead};
-use crate::links::{Input, Links, earliest};
+use crate::links::{Input, Links};
+use crate::outbox;
+use crate::parts::Parts;
 use crate::records::Records;
+use crate::timing::earliest;
 use crate::{
     Clocks, Config, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result, Sent, Status, Store, Wait,
 };
@@ -29,7 +31,7 @@ const NOTHING_DUE: Duration = Duration::from_secs(3600);
 /// and shows events only once that has committed. So poll after any link event, after `set_mode`, `send`
 /// or `flush`, and at the time that the last poll returned.
 pub struct Device {
-    book: Book,
+    parts: Parts,
     links: Links,
     inputs: Vec<(LinkId, BootTime, Input)>,
     mode: Mode,
@@ -61,7 +63,7 @@ impl Device {
     /// The device starts offline.
     pub fn open(store: Box<dyn Store>, config: Config, entropy: Entropy, clocks: Clocks) -> Result<Self> {
         Ok(Self {
-            book: Book::open(Records(store), config, entropy, clocks)?,
+            parts: Parts::open(Records(store), config, entropy, clocks)?,
             links: Links::default(),
             inputs: Vec::new(),
             mode: Mode::Offline,
@@ -77,20 +79,20 @@ impl Device {
     }
 
     pub fn id(&self) -> DeviceId {
-        self.book.identity.id
+        self.parts.tx.me.id
     }
 
     /// Also the key of its TLS connections.
     pub fn signing_key(&self) -> &SigningKey {
-        &self.book.signing
+        &self.parts.tx.me.signing
     }
 
     pub fn card(&self) -> Option<&pb::Signed> {
-        self.book.cache.card.as_ref().map(|(signed, _)| signed)
+        self.parts.directory.signed_card()
     }
 
     pub fn sender_of(&self, grant: GrantId) -> Option<&str> {
-        self.book.sender_of(grant)
+        self.parts.directory.sender_of(grant)
     }
 
     pub fn mode(&self) -> Mode {
@@ -99,9 +101,9 @@ impl Device {
 
     /// Choosing `Collect` again asks for a new verdict. Only one process may collect from a store.
     pub fn set_mode(&mut self, mode: Mode) {
-        if self.book.is_revoked() && mode != Mode::Offline {
+        if self.parts.directory.is_revoked() && mode != Mode::Offline {
             self.shows_inbox |= mode == Mode::Collect;
-            return self.book.emit(Event::Revoked);
+            return self.parts.tx.emit(Event::Revoked);
         }
         self.must_hang_up |= mode < self.mode;
         self.mode = mode;
@@ -134,89 +136,92 @@ impl Device {
     /// All or none, in one transaction.
     pub fn send_all(&mut self, now: BootTime, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
         bundles.iter().try_for_each(Outgoing::check)?;
-        let queue = |book: &mut Book| bundles.iter().map(|outgoing| book.queue(outgoing)).collect();
-        match self.book.transact(now, queue) {
+        let queue = |Parts { tx, directory, outbox, .. }: &mut Parts| {
+            bundles.iter().map(|outgoing| outbox.queue(tx, directory, outgoing)).collect()
+        };
+        match self.parts.transact(now, queue) {
             // The store's log may be what takes the room.
-            Err(Error::DiskFull) if self.book.records.0.scrub() => self.book.transact(now, queue),
+            Err(Error::DiskFull) if self.parts.tx.records.0.scrub() => self.parts.transact(now, queue),
             result => result,
         }
     }
 
     /// Outcomes from other processes come last, so that old ones never stand before news.
     pub fn next_event(&mut self) -> Result<Option<Event>> {
-        match self.book.next_event(self.shows_inbox)? {
-            None => Ok(self.book.next_untold()?.map(Event::Delivery)),
+        let Parts { tx, outbox, inbox, .. } = &mut self.parts;
+        let item = if self.shows_inbox { inbox.next_item(tx)? } else { None };
+        match item.or_else(|| tx.events.pop()) {
+            None => Ok(outbox.outcomes.next_unshown(tx)?.map(Event::Delivery)),
             event => Ok(event),
         }
     }
 
     /// Bounds the memory of events that nobody reads, by dropping the oldest. The inbox and the outcomes lose nothing.
     pub fn keep_latest_events(&mut self, count: usize) {
-        self.book.events.drain(..self.book.events.len().saturating_sub(count));
+        self.parts.tx.events.keep_latest(count);
     }
 
     /// Erases the inbox up to and including this number.
     pub fn confirm(&mut self, number: u64) -> Result<()> {
-        let through = number.min(self.book.inbox_shown);
-        self.book.transact(self.book.now, |book| book.confirm(through))
+        self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.confirm(tx, number))
     }
 
     /// The ends of sent bundles that are not confirmed, oldest first.
     pub fn outcomes(&mut self) -> Result<Vec<Delivery>> {
-        self.book.outcomes()
+        self.parts.outbox.outcomes.all(&mut self.parts.tx)
     }
 
     /// Stops these outcomes from coming again. Any that is no outcome, or has changed since, is passed over.
     pub fn confirm_outcomes(&mut self, seen: &[Delivery]) -> Result<()> {
-        self.book.transact(self.book.now, |book| seen.iter().try_for_each(|each| book.confirm_outcome(each)))
+        self.parts.transact(self.parts.tx.now, |Parts { tx, outbox, .. }| {
+            seen.iter().try_for_each(|each| outbox.outcomes.confirm(tx, each))
+        })
     }
 
     /// A sent bundle as it is dated now. `None` if it is unknown or forgotten.
     pub fn sent(&mut self, id: BundleId) -> Result<Option<Sent>> {
-        self.book.sent(id)
+        outbox::sent(&mut self.parts.tx, id)
     }
 
     /// If not, what it sends waits undated until a relay has told it.
     pub fn knows_time(&self) -> bool {
-        self.book.clock.can_date()
+        self.parts.tx.clock.can_date()
     }
 
     /// Whether the device knows of a grant to that name that has not ended.
     pub fn can_reach(&self, name: &str) -> bool {
-        self.book.live_grant_to(name).is_some()
+        self.parts.outbox.live_grant_to(&self.parts.directory, name).is_some()
     }
 
     /// Whether a recipient has yet to sign for a bundle that was accepted.
     pub fn awaits_receipts(&self) -> bool {
-        self.book.edges().any(|edge| edge.sending.settled < edge.sending.accepted)
+        self.parts.outbox.awaits_receipts()
     }
 
     /// Erases what lingers of deleted data at once, where `poll` does so every second.
     pub fn scrub(&mut self) {
-        self.book.needs_scrub = self.book.needs_scrub && !self.book.records.0.scrub();
+        self.parts.tx.needs_scrub = self.parts.tx.needs_scrub && !self.parts.tx.records.0.scrub();
     }
 
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.
     pub fn deliveries(&mut self, id: BundleId) -> Result<Vec<Delivery>> {
-        self.book.deliveries(id)
+        outbox::deliveries(&mut self.parts.tx, id)
     }
 
     /// All that recipients have not signed for yet, oldest first.
     pub fn outbox(&mut self) -> Result<Vec<Pending>> {
         let wait_on = |grant| if self.must_hang_up { Wait::Connection } else { self.links.wait_on(grant) };
-        self.book.transact(self.book.now, |book| book.pending(wait_on))
+        self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
+            outbox.pending(tx, directory, wait_on)
+        })
     }
 
     pub fn status(&self) -> Status {
-        let book = &self.book;
+        let Parts { tx, directory, .. } = &self.parts;
         Status {
             id: self.id(),
-            name: book
-                .cache
-                .card
-                .as_ref()
-                .and_then(|(_, card)| book.names.open(self.id(), &card.sealed_name).ok()),
-            revoked: book.is_revoked(),
+            name: directory.card().and_then(|card| tx.me.names.open(self.id(), &card.sealed_name).ok()),
+            revoked: directory.is_revoked(),
             relay: self.links.relay().filter(|_| !self.must_hang_up).map(str::to_owned),
             synced: self.links.is_synced() && !self.must_hang_up,
             delay: self.delay_or(self.links.delay()),
@@ -227,11 +232,11 @@ impl Device {
 
     /// Whether any bundle is still `Queued` for any recipient.
     pub fn has_queued(&self) -> bool {
-        !self.book.cache.unaccepted.is_empty() || !self.book.unplaced.is_empty()
+        self.parts.outbox.has_queued()
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.book.is_revoked()
+        self.parts.directory.is_revoked()
     }
 
     /// Bytes of frames since the device was opened, in both directions.
@@ -243,7 +248,7 @@ impl Device {
     /// that can be at present and, if it collects, the device is caught up.
     pub fn unfinished(&self) -> Option<Delay> {
         let inbox = self.links.delay().filter(|_| self.mode == Mode::Collect);
-        let outbox = || self.links.outbox_delay(&self.book);
+        let outbox = || self.links.outbox_delay(&self.parts);
         // Only the application can end a full disk, so that is the last reason to give.
         self.delay_or(if inbox == Some(Delay::DiskFull) { outbox().or(inbox) } else { inbox.or_else(outbox) })
     }
@@ -274,32 +279,33 @@ impl Device {
 
     fn work(&mut self, net: &mut dyn Network, now: BootTime) -> Result<Option<BootTime>> {
         let budget_bytes = self.budget_left();
-        let Self { book, links, inputs, mode, sweep_at, .. } = self;
-        book.transact(now, |book| {
+        let Self { parts, links, inputs, mode, sweep_at, .. } = self;
+        parts.transact(now, |parts| {
             let parcels = inputs.iter_mut().filter_map(|(_, _, input)| match input {
                 Input::Parcel(parcel, _) => Some(parcel),
                 _ => None,
             });
-            open_ahead(book, parcels);
+            open_ahead(&parts.tx, &parts.directory, parcels);
             for (link, at, input) in std::mem::take(inputs) {
-                links.take(book, link, at, input)?;
+                links.take(parts, link, at, input)?;
             }
-            book.place_waiting()?;
-            if book.clock.can_date() {
-                book.unblock_edges()?;
+            let Parts { tx, directory, outbox, inbox, .. } = parts;
+            outbox.place_waiting(tx, directory)?;
+            if tx.clock.can_date() {
+                outbox.unblock_edges(tx, directory)?;
             }
-            if *sweep_at <= now && book.clock.is_anchored() {
+            if *sweep_at <= now && tx.clock.is_anchored() {
                 *sweep_at = now + SWEEP_INTERVAL;
-                book.sweep_outbox()?;
-                book.sweep_inbox()?;
+                outbox.sweep(tx)?;
+                inbox.sweep(tx, directory)?;
             }
-            let until_expiry = book.unplaced.next_expiry().map(|at| at - book.clock.passed(now));
+            let until_expiry = outbox.next_expiry().map(|at| at - tx.clock.passed(now));
             let due = until_expiry.map(|wait| now + wait.max(EXPIRY_CHECK_MIN));
-            let due = earliest(due, book.save_chunks(*mode != Mode::Collect || budget_bytes == 0)?);
-            if *mode == Mode::Offline || book.is_revoked() || links.invite_refused {
+            let due = earliest(due, inbox.save_chunks(tx, *mode != Mode::Collect || budget_bytes == 0)?);
+            if *mode == Mode::Offline || directory.is_revoked() || links.invite_refused {
                 return Ok(due);
             }
-            Ok(earliest(due, links.pump(book, net, *mode == Mode::Collect, budget_bytes)?))
+            Ok(earliest(due, links.pump(parts, net, *mode == Mode::Collect, budget_bytes)?))
         })
     }
 
@@ -312,7 +318,7 @@ impl Device {
             self.reported.take_if(|reported| reported.is_none());
         } else if delay != Some(Delay::Collecting) {
             self.reported = Some(delay);
-            self.book.emit(delay.map_or(Event::CaughtUp, Event::Delayed));
+            self.parts.tx.emit(delay.map_or(Event::CaughtUp, Event::Delayed));
         }
     }
 }
@@ -363,16 +369,17 @@ impl Node for Device {
                 Some(now + STORE_RETRY)
             }
         };
-        let must_stop = self.book.is_revoked() || self.links.invite_refused || self.budget_left() == 0;
+        let must_stop =
+            self.parts.directory.is_revoked() || self.links.invite_refused || self.budget_left() == 0;
         if must_stop && self.mode != Mode::Offline {
             self.mode = Mode::Offline;
             self.links.hang_up(net);
         }
         self.report();
-        if self.book.needs_scrub && self.scrub_at <= now {
+        if self.parts.tx.needs_scrub && self.scrub_at <= now {
             self.scrub();
             self.scrub_at = now + SCRUB_INTERVAL;
         }
-        earliest(due, self.book.needs_scrub.then_some(self.scrub_at)).unwrap_or(now + NOTHING_DUE)
+        earliest(due, self.parts.tx.needs_scrub.then_some(self.scrub_at)).unwrap_or(now + NOTHING_DUE)
     }
 }

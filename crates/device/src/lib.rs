@@ -26,22 +26,26 @@
 // The rules are in `clippy.toml`.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod book;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod client;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod clock;
 mod device;
 mod directory;
-mod enrol;
 mod error;
+mod identity;
 mod inbox;
 mod links;
+mod migrate;
 mod outbox;
+mod parts;
+mod per_edge;
 mod records;
 mod store;
+mod timing;
+mod transaction;
 mod types;
-mod welcome;
+mod uplink;
 mod words;
 
 pub use client::{Client, Options, SyncLimits, Synced};

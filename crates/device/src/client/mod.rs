@@ -308,7 +308,7 @@ impl Client {
         Ok(())
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut worker::State) -> T) -> T {
+    fn change<T>(&self, change: impl FnOnce(&mut worker::Session) -> T) -> T {
         let result = change(&mut self.shared.lock());
         self.waker.wake();
         result

@@ -15,11 +15,11 @@ const UNREAD_EVENTS_MAX: usize = 200_000;
 const LINGER_MAX: Duration = Duration::from_millis(50);
 
 pub(super) struct Shared {
-    state: Mutex<State>,
+    state: Mutex<Session>,
     changed: Condvar,
 }
 
-pub(super) struct State {
+pub(super) struct Session {
     pub device: Device,
     /// The mode to return to after a `sync`.
     pub resting_mode: Mode,
@@ -31,11 +31,11 @@ pub(super) struct State {
 impl Shared {
     pub(super) fn new(device: Device) -> Arc<Self> {
         let state =
-            State { device, resting_mode: Mode::Offline, collector_lock: None, failure: None, stop: false };
+            Session { device, resting_mode: Mode::Offline, collector_lock: None, failure: None, stop: false };
         Arc::new(Self { state: Mutex::new(state), changed: Condvar::new() })
     }
 
-    pub(super) fn lock(&self) -> MutexGuard<'_, State> {
+    pub(super) fn lock(&self) -> MutexGuard<'_, Session> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -43,7 +43,7 @@ impl Shared {
     pub(super) fn wait_for<T>(
         &self,
         timeout: Duration,
-        mut check: impl FnMut(&mut State) -> crate::Result<Option<T>>,
+        mut check: impl FnMut(&mut Session) -> crate::Result<Option<T>>,
     ) -> crate::Result<Option<T>> {
         let (start, mut state) = (BootTime::now(), self.lock());
         loop {

@@ -1,5 +1,6 @@
 //! Keeps the chunks of long bodies in the store, so that a download resumes after a restart.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,8 +8,8 @@ use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::{BootTime, BundleId, GrantId, Header, Time, chunk_count, pb};
 
 use crate::Result;
-use crate::book::Book;
 use crate::records::{self, Key, Partial};
+use crate::transaction::Transaction;
 
 /// How much of a download a killed process has to fetch again.
 const UNSAVED_TIME_MAX: Duration = Duration::from_secs(1);
@@ -21,36 +22,45 @@ pub(super) enum Progress {
 }
 
 /// The chunks that follow the stored ones. On a fast link a whole body comes before any is written.
-pub(crate) struct Unsaved {
+struct Unsaved {
     first: u32,
     chunks: Vec<Bytes>,
     expires_at: Time,
     save_at: BootTime,
 }
 
-impl Book {
-    pub(super) fn partials(&mut self) -> Result<Vec<pb::Partial>> {
-        self.save_chunks(true)?;
-        let partials = self.records.all(&records::partials())?.into_iter();
+/// By grant and bundle.
+#[derive(Default)]
+pub(super) struct Downloads {
+    unsaved: BTreeMap<(GrantId, BundleId), Unsaved>,
+}
+
+impl Downloads {
+    pub(super) fn partials(&mut self, tx: &mut Transaction) -> Result<Vec<pb::Partial>> {
+        self.save_chunks(tx, true)?;
+        let partials = tx.records.all(&records::partials())?.into_iter();
         Ok(partials
             .map(|(_, partial)| pb::Partial { bundle: partial.bundle.to_bytes(), chunks: partial.chunks })
             .collect())
     }
 
-    pub(super) fn take_chunk(&mut self, header: &Header, index: u32, data: &[u8]) -> Result<Progress> {
+    pub(super) fn take_chunk(
+        &mut self,
+        tx: &mut Transaction,
+        header: &Header,
+        index: u32,
+        data: &[u8],
+    ) -> Result<Progress> {
         let (grant, bundle) = (header.grant, header.bundle());
-        if !self.unsaved.contains_key(&(grant, bundle)) {
-            let first =
-                self.records.find(&partial_key(grant, bundle))?.map_or(0, |(_, partial)| partial.chunks);
-            let unsaved = Unsaved {
-                first,
+        let unsaved = match self.unsaved.entry((grant, bundle)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(Unsaved {
+                first: tx.records.find(&partial_key(grant, bundle))?.map_or(0, |(_, partial)| partial.chunks),
                 chunks: Vec::new(),
                 expires_at: header.expires_at,
-                save_at: self.now + UNSAVED_TIME_MAX,
-            };
-            self.unsaved.insert((grant, bundle), unsaved);
-        }
-        let unsaved = self.unsaved.get_mut(&(grant, bundle)).expect("it was just made");
+                save_at: tx.now + UNSAVED_TIME_MAX,
+            }),
+        };
         let have = unsaved.first + unsaved.chunks.len() as u32;
         if index < have {
             return Ok(Progress::Continues);
@@ -63,29 +73,34 @@ impl Book {
         if index + 1 < chunk_count(header.body_bytes) {
             return Ok(Progress::Continues);
         }
-        let mut body = self.records.all(&chunks_key(grant, bundle))?;
+        let mut body = tx.records.all(&chunks_key(grant, bundle))?;
         body.append(&mut unsaved.chunks);
-        self.drop_partial(grant, bundle)?;
+        self.drop_partial(tx, grant, bundle)?;
         Ok(Progress::Complete(body.concat().into()))
     }
 
     /// Writes `all` chunks, or those that are due. Returns when the next are.
-    pub(crate) fn save_chunks(&mut self, all: bool) -> Result<Option<BootTime>> {
-        let due = self.unsaved.extract_if(.., |_, unsaved| all || unsaved.save_at <= self.now);
+    pub(super) fn save_chunks(&mut self, tx: &mut Transaction, all: bool) -> Result<Option<BootTime>> {
+        let due = self.unsaved.extract_if(.., |_, unsaved| all || unsaved.save_at <= tx.now);
         for ((grant, bundle), Unsaved { first, chunks, expires_at, .. }) in due {
             for (index, chunk) in (first..).zip(&chunks) {
-                self.records.put(&chunks_key(grant, bundle).number(index), chunk)?;
+                tx.records.put(&chunks_key(grant, bundle).number(index), chunk)?;
             }
             let partial = Partial { bundle, chunks: first + chunks.len() as u32, expires_at };
-            self.records.put(&partial_key(grant, bundle), &(grant, partial))?;
+            tx.records.put(&partial_key(grant, bundle), &(grant, partial))?;
         }
         Ok(self.unsaved.values().map(|unsaved| unsaved.save_at).min())
     }
 
-    pub(super) fn drop_partial(&mut self, grant: GrantId, bundle: BundleId) -> Result<()> {
+    pub(super) fn drop_partial(
+        &mut self,
+        tx: &mut Transaction,
+        grant: GrantId,
+        bundle: BundleId,
+    ) -> Result<()> {
         self.unsaved.remove(&(grant, bundle));
-        self.records.delete(&partial_key(grant, bundle))?;
-        self.records.delete(&chunks_key(grant, bundle))
+        tx.records.delete(&partial_key(grant, bundle))?;
+        tx.records.delete(&chunks_key(grant, bundle))
     }
 }
 

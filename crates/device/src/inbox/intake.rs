@@ -6,10 +6,13 @@ use std::time::Duration;
 use postern_wire::pb::{self, from_device::Kind};
 use postern_wire::{BootTime, Envelope, GrantId, Header, chunk_count};
 
+use super::Inbox;
+use super::items::is_inbox_empty;
 use super::order::Turn;
-use crate::book::Book;
-use crate::links::Line;
-use crate::{Result, records};
+use crate::Result;
+use crate::directory::Directory;
+use crate::transaction::Transaction;
+use crate::uplink::Uplink;
 
 /// An inbox that is not empty leaves this much room for sending.
 const SENDING_BYTES: u64 = 2 << 20;
@@ -29,7 +32,13 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub(crate) fn admits(&mut self, book: &mut Book, envelope: &Envelope) -> Result<bool> {
+    pub(crate) fn admits(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        inbox: &mut Inbox,
+        envelope: &Envelope,
+    ) -> Result<bool> {
         let header = *envelope.header();
         let Header { grant, .. } = header;
         self.promised.remove(&grant);
@@ -37,11 +46,11 @@ impl Intake {
             return Ok(false);
         }
         let body_bytes = if envelope.wrapped_key().is_some() { header.body_bytes } else { 0 };
-        if self.take_room(book, body_bytes, SENDING_BYTES)? {
+        if self.take_room(tx, body_bytes, SENDING_BYTES)? {
             self.promised.extend((chunk_count(body_bytes) > 1).then_some((grant, body_bytes)));
-        } else if book.sender_key(grant).is_some() && book.turn(&header)? != Turn::Duplicate {
-            book.drop_partial(grant, header.bundle())?;
-            book.needs_scrub = true;
+        } else if directory.sender_key(grant).is_some() && inbox.turn(tx, &header)? != Turn::Duplicate {
+            inbox.downloads.drop_partial(tx, grant, header.bundle())?;
+            tx.needs_scrub = true;
             self.refused.insert(grant, Header { body_bytes, ..header });
             return Ok(false);
         }
@@ -63,22 +72,27 @@ impl Intake {
     }
 
     /// Rewinds the edges that fit by now, and returns whether there were any.
-    pub(crate) fn resume(&mut self, book: &mut Book, line: &mut Line) -> Result<bool> {
+    pub(crate) fn resume(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        uplink: &mut Uplink,
+    ) -> Result<bool> {
         let before = self.refused.len();
         for (grant, header) in std::mem::take(&mut self.refused) {
-            let has_expired = header.body_bytes > 0 && book.clock.has_expired(book.now, header.expires_at);
+            let has_expired = header.body_bytes > 0 && tx.clock.has_expired(tx.now, header.expires_at);
             // Each rewind wastes what is on the way, so it waits for room for more than one.
             if has_expired
-                || book.edge(grant).revoked
-                || self.take_room(book, header.body_bytes, 4 * SENDING_BYTES)?
+                || directory.edge(grant).revoked
+                || self.take_room(tx, header.body_bytes, 4 * SENDING_BYTES)?
             {
-                line.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));
+                uplink.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));
             } else {
                 self.refused.insert(grant, header);
             }
         }
         // If confirming can make no room, the other edges' parcels must get past.
-        self.paused = self.is_short() && !is_inbox_empty(book)?;
+        self.paused = self.is_short() && !is_inbox_empty(tx)?;
         Ok(self.refused.len() < before)
     }
 
@@ -95,19 +109,15 @@ impl Intake {
         self.is_short().then(|| now + LOOK_AGAIN)
     }
 
-    fn take_room(&mut self, book: &mut Book, body_bytes: u32, spare: u64) -> Result<bool> {
+    fn take_room(&mut self, tx: &mut Transaction, body_bytes: u32, spare: u64) -> Result<bool> {
         let bytes = u64::from(body_bytes) + RECORDS_BYTES;
         let needed = bytes + self.promised.values().copied().map(u64::from).sum::<u64>();
         let room = match self.measured.take() {
-            Some((at, room)) if at == book.now && room >= needed + spare => room,
-            _ => book.records.0.room()?,
+            Some((at, room)) if at == tx.now && room >= needed + spare => room,
+            _ => tx.records.0.room()?,
         };
-        let fits = room >= needed + spare || room >= needed && is_inbox_empty(book)?;
-        self.measured = fits.then(|| (book.now, room - bytes));
+        let fits = room >= needed + spare || room >= needed && is_inbox_empty(tx)?;
+        self.measured = fits.then(|| (tx.now, room - bytes));
         Ok(fits)
     }
-}
-
-fn is_inbox_empty(book: &mut Book) -> Result<bool> {
-    Ok(book.records.between(&records::inbox(), &records::inbox(), 1)?.is_empty())
 }

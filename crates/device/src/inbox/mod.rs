@@ -5,79 +5,106 @@ mod collect;
 mod download;
 mod gaps;
 mod intake;
+mod items;
 mod open;
 mod order;
 mod runs;
 mod seen;
 mod version1;
 
-use postern_wire::{BundleId, GrantId};
+use std::collections::BTreeSet;
+
+use postern_wire::{BootTime, GrantId};
 
 pub(crate) use collect::Collector;
-pub(crate) use download::Unsaved;
+use download::Downloads;
 pub(crate) use intake::Intake;
+use items::notice;
 pub(crate) use open::{Parcel, open_ahead};
 
-use crate::book::Book;
-use crate::records::{self, InboxItem};
-use crate::{Event, Result, Skip, Skipped};
+use crate::directory::Directory;
+use crate::per_edge::PerEdge;
+use crate::records::{self, InboxItem, Receiving};
+use crate::transaction::Transaction;
+use crate::{Event, Result, Skip};
 
-impl Book {
-    /// With `with_inbox`, stored items come too, in their place among the other events.
-    pub(crate) fn next_event(&mut self, with_inbox: bool) -> Result<Option<Event>> {
-        let through = self.events.front().map_or(self.cache.counters.inbox, |(after, _)| *after);
-        if with_inbox && self.inbox_shown < through {
-            let (first, last) =
-                (records::inbox().number(self.inbox_shown + 1), records::inbox().number(through));
-            let (number, event) = match self.records.between(&first, &last, 1)?.pop() {
-                Some(InboxItem::Bundle(bundle)) => (bundle.number, Some(Event::Bundle(bundle))),
-                Some(InboxItem::Skipped(skipped)) => (skipped.number, Some(Event::Skipped(skipped))),
-                None => (through, None),
-            };
-            self.inbox_shown = number;
-            if event.is_some() {
-                return Ok(event);
-            }
+#[derive(Default)]
+pub(crate) struct Inbox {
+    receiving: PerEdge<Receiving>,
+    downloads: Downloads,
+    /// The number of the last item that the application has been shown.
+    shown: u64,
+}
+
+impl Inbox {
+    pub(crate) fn reload(&mut self, receiving: PerEdge<Receiving>) {
+        self.receiving = receiving;
+    }
+
+    /// Its share of the edge's record.
+    pub(crate) fn receiving(&self, grant: GrantId) -> &Receiving {
+        self.receiving.get(grant)
+    }
+
+    pub(crate) fn take_changed_edges(&mut self) -> BTreeSet<GrantId> {
+        self.receiving.take_changed()
+    }
+
+    /// The next stored item, unless an event comes before it.
+    pub(crate) fn next_item(&mut self, tx: &mut Transaction) -> Result<Option<Event>> {
+        let through = tx.events.next_follows().unwrap_or(tx.counters.inbox);
+        if self.shown >= through {
+            return Ok(None);
         }
-        Ok(self.events.pop_front().map(|(_, event)| event))
+        let (first, last) = (records::inbox().number(self.shown + 1), records::inbox().number(through));
+        let (number, event) = match tx.records.between(&first, &last, 1)?.pop() {
+            Some(InboxItem::Bundle(bundle)) => (bundle.number, Some(Event::Bundle(bundle))),
+            Some(InboxItem::Skipped(skipped)) => (skipped.number, Some(Event::Skipped(skipped))),
+            None => (through, None),
+        };
+        self.shown = number;
+        Ok(event)
     }
 
-    pub(crate) fn confirm(&mut self, through: u64) -> Result<()> {
-        self.needs_scrub = true;
-        self.records.delete_between(&records::inbox(), &records::inbox().number(through))
+    /// Erases no item that has not been shown.
+    pub(crate) fn confirm(&self, tx: &mut Transaction, through: u64) -> Result<()> {
+        tx.needs_scrub = true;
+        tx.records.delete_between(&records::inbox(), &records::inbox().number(through.min(self.shown)))
     }
 
-    pub(crate) fn notice(
-        &mut self,
-        grant: GrantId,
-        count: u64,
-        reason: Skip,
-        id: Option<BundleId>,
-    ) -> Result<()> {
-        let from = self.sender_of(grant).unwrap_or_default().to_owned();
-        self.add_to_inbox(|number| {
-            InboxItem::Skipped(Skipped { number, from, count, reason, ids: Vec::from_iter(id) })
-        })
+    /// Tells the application once of each incoming edge that the authority has ended.
+    pub(crate) fn close_ended_edges(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+        for edge in directory.edges() {
+            let reason = match directory.find_peer(edge.sender) {
+                _ if edge.recipient != tx.me.id || self.receiving.get(edge.grant).end_noticed => continue,
+                Some(_) if edge.revoked => Skip::Revoked,
+                Some(sender) if sender.revoked => Skip::Quarantined,
+                _ => continue,
+            };
+            self.receiving.get_mut(edge.grant).end_noticed = true;
+            notice(tx, directory, edge.grant, 0, reason, None)?;
+        }
+        Ok(())
     }
 
-    fn add_to_inbox(&mut self, item: impl FnOnce(u64) -> InboxItem) -> Result<()> {
-        self.cache.counters.inbox += 1;
-        let number = self.cache.counters.inbox;
-        self.records.put(&records::inbox().number(number), &item(number))
+    /// Writes `all` downloaded chunks, or those that are due. Returns when the next are.
+    pub(crate) fn save_chunks(&mut self, tx: &mut Transaction, all: bool) -> Result<Option<BootTime>> {
+        self.downloads.save_chunks(tx, all)
     }
 
-    pub(crate) fn sender_of(&self, grant: GrantId) -> Option<&str> {
-        Some(&self.cache.peers.get(&self.find_edge(grant)?.sender)?.name)
+    /// The stored chunks that they follow may have been rolled back.
+    pub(crate) fn drop_unsaved_chunks(&mut self) {
+        self.downloads = Downloads::default();
     }
 
     /// Drops what only served bundles that have expired since.
-    pub(crate) fn sweep_inbox(&mut self) -> Result<()> {
-        let passed = self.clock.passed(self.now);
-        for (grant, partial) in self.records.all(&records::partials())? {
-            if partial.expires_at <= passed || self.edge(grant).revoked {
-                self.drop_partial(grant, partial.bundle)?;
+    pub(crate) fn sweep(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+        let passed = tx.clock.passed(tx.now);
+        for (grant, partial) in tx.records.all(&records::partials())? {
+            if partial.expires_at <= passed || directory.edge(grant).revoked {
+                self.downloads.drop_partial(tx, grant, partial.bundle)?;
             }
         }
-        self.records.delete_between(&records::seen(), &records::seen().number(passed.0))
+        tx.records.delete_between(&records::seen(), &records::seen().number(passed.0))
     }
 }

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use postern_seal::SealingKey;
 use postern_wire::{Envelope, Hash, NetworkId, PublicKey, SUITE, chunk_count};
 
-use crate::book::Book;
+use crate::directory::Directory;
+use crate::identity::Me;
+use crate::transaction::Transaction;
 
 /// Fewer parcels than this do not repay starting a thread.
 const SHARE_MIN: usize = 16;
@@ -30,8 +32,8 @@ impl Parcel {
         Self { envelope, body, opened: None }
     }
 
-    pub(super) fn open(&mut self, book: &Book, sender: &PublicKey) -> Opened {
-        self.opened.take().unwrap_or_else(|| self.decrypt(book.network(), &book.sealing, sender))
+    pub(super) fn open(&mut self, me: &Me, sender: &PublicKey) -> Opened {
+        self.opened.take().unwrap_or_else(|| self.decrypt(me.network, &me.sealing, sender))
     }
 
     fn decrypt(&self, network: NetworkId, key: &SealingKey, sender: &PublicKey) -> Opened {
@@ -54,18 +56,22 @@ impl Parcel {
 }
 
 /// Opens a long batch on several threads, if the device may use them. It changes nothing but the speed.
-pub(crate) fn open_ahead<'a>(book: &Book, parcels: impl Iterator<Item = &'a mut Parcel>) {
-    if book.config.open_threads < 2 {
+pub(crate) fn open_ahead<'a>(
+    tx: &Transaction,
+    directory: &Directory,
+    parcels: impl Iterator<Item = &'a mut Parcel>,
+) {
+    if tx.config.open_threads < 2 {
         return;
     }
     let mut jobs: Vec<_> = parcels
-        .filter_map(|parcel| Some((book.sender_key(parcel.envelope.header().grant)?, parcel)))
+        .filter_map(|parcel| Some((directory.sender_key(parcel.envelope.header().grant)?, parcel)))
         .collect();
     if jobs.len() < 2 * SHARE_MIN {
         return;
     }
-    let (network, key) = (book.network(), &book.sealing);
-    let share = jobs.len().div_ceil(book.config.open_threads).max(SHARE_MIN);
+    let (network, key) = (tx.me.network, &tx.me.sealing);
+    let share = jobs.len().div_ceil(tx.config.open_threads).max(SHARE_MIN);
     std::thread::scope(|scope| {
         for jobs in jobs.chunks_mut(share) {
             let work = move || {

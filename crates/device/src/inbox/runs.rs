@@ -7,67 +7,88 @@ use bytes::Bytes;
 use postern_wire::limits::{RECEIPT_SKIPS_MAX, RECEIPT_VALIDITY_MAX};
 use postern_wire::{self as wire, GrantId, Header, Place, Receipt, SkipReason};
 
-use crate::book::Book;
+use super::Inbox;
+use super::items::notice;
+use crate::directory::Directory;
 use crate::records::{self, Run, SkipRange};
+use crate::transaction::Transaction;
 use crate::{Result, Skip};
 
-impl Book {
+impl Inbox {
     /// The sequence number up to which a run has been received.
-    pub(super) fn through(&mut self, grant: GrantId, run: u64) -> Result<u64> {
-        let current = self.edge(grant).receiving.current.tip;
+    pub(super) fn through(&self, tx: &mut Transaction, grant: GrantId, run: u64) -> Result<u64> {
+        let current = self.receiving.get(grant).current.tip;
         if current.run == run {
             Ok(current.seq)
         } else {
-            Ok(self.run(grant, run)?.map_or(0, |run| run.tip.seq))
+            Ok(self.run(tx, grant, run)?.map_or(0, |run| run.tip.seq))
         }
     }
 
     /// Takes a position whose predecessor is on record.
-    pub(super) fn move_to(&mut self, grant: GrantId, place: Place, missed: Option<SkipReason>) -> Result<()> {
-        let mut run = self.ancestry(grant, place)?;
+    pub(super) fn move_to(
+        &mut self,
+        tx: &mut Transaction,
+        grant: GrantId,
+        place: Place,
+        missed: Option<SkipReason>,
+    ) -> Result<()> {
+        let mut run = self.ancestry(tx, grant, place)?;
         if let Some(reason) = missed {
             self.miss(grant, &mut run, place.seq, reason);
         }
-        self.make_current(grant, Run { tip: place, ..run })
+        self.make_current(tx, grant, Run { tip: place, ..run })
     }
 
     /// Puts the predecessor of `place` on record. Returns the sequence number that was accounted for before.
-    pub(super) fn move_up_to(&mut self, grant: GrantId, place: Place, reason: SkipReason) -> Result<u64> {
-        let mut run = self.ancestry(grant, place)?;
+    pub(super) fn move_up_to(
+        &mut self,
+        tx: &mut Transaction,
+        grant: GrantId,
+        place: Place,
+        reason: SkipReason,
+    ) -> Result<u64> {
+        let mut run = self.ancestry(tx, grant, place)?;
         let (known, seq) = (run.tip.seq, place.seq - 1);
         self.miss(grant, &mut run, seq, reason);
-        self.close_parent(grant, place, &run)?;
+        self.close_parent(tx, grant, place, &run)?;
         if seq >= place.first {
-            self.make_current(grant, Run { tip: Place { seq, ..place }, ..run })?;
+            self.make_current(tx, grant, Run { tip: Place { seq, ..place }, ..run })?;
         }
         Ok(known)
     }
 
     /// Lets the run of `place` go on without its predecessor, and says nothing of any other run.
-    pub(super) fn move_past_unknown(&mut self, grant: GrantId, place: Place) -> Result<()> {
-        let (mut run, seq) = (self.ancestry(grant, place)?, place.seq - 1);
+    pub(super) fn move_past_unknown(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        grant: GrantId,
+        place: Place,
+    ) -> Result<()> {
+        let (mut run, seq) = (self.ancestry(tx, grant, place)?, place.seq - 1);
         let count = seq - run.tip.seq;
         run.skip_to(seq, SkipReason::Unknown);
-        self.make_current(grant, Run { tip: Place { seq, ..place }, ..run })?;
-        self.notice(grant, count.max(1), Skip::Restored, None)
+        self.make_current(tx, grant, Run { tip: Place { seq, ..place }, ..run })?;
+        notice(tx, directory, grant, count.max(1), Skip::Restored, None)
     }
 
     /// Goes by a receipt that this device signed before it was restored. Returns how many positions that passes.
-    pub(super) fn move_to_receipt(&mut self, receipt: &Receipt) -> Result<u64> {
+    pub(super) fn move_to_receipt(&mut self, tx: &mut Transaction, receipt: &Receipt) -> Result<u64> {
         let Receipt { grant, place, .. } = *receipt;
-        let known = self.ancestry(grant, place)?.tip.seq;
+        let known = self.ancestry(tx, grant, place)?.tip.seq;
         let run = Run { tip: place, skips: receipt.skips.iter().copied().map(SkipRange).collect() };
-        self.close_parent(grant, place, &run)?;
-        self.make_current(grant, run)?;
+        self.close_parent(tx, grant, place, &run)?;
+        self.make_current(tx, grant, run)?;
         Ok(place.seq - known)
     }
 
     /// Signs for the position that the run of `header` has reached.
-    pub(super) fn sign_receipt(&mut self, header: &Header) -> Result<Bytes> {
+    pub(super) fn sign_receipt(&self, tx: &mut Transaction, header: &Header) -> Result<Bytes> {
         let Header { grant, place, .. } = *header;
-        let run = self.run(grant, place.run)?.unwrap_or_else(|| Run::unknown_through(place.seq));
-        self.cache.counters.receipts += 1;
-        let longest = self.clock.latest(self.now) + RECEIPT_VALIDITY_MAX;
+        let run = self.run(tx, grant, place.run)?.unwrap_or_else(|| Run::unknown_through(place.seq));
+        tx.counters.receipts += 1;
+        let longest = tx.clock.latest(tx.now) + RECEIPT_VALIDITY_MAX;
         // A duplicate does not show how long the positions after it are valid.
         let expires_at = if run.tip.seq > place.seq {
             longest
@@ -77,38 +98,38 @@ impl Book {
         let receipt = Receipt {
             grant,
             place: Place { seq: run.tip.seq, ..place },
-            serial: self.cache.counters.receipts,
+            serial: tx.counters.receipts,
             expires_at: Some(expires_at),
             skips: run.skips.iter().map(|skip| skip.0).collect(),
         };
-        Ok(receipt.sign(self.network(), &self.signing))
+        Ok(receipt.sign(tx.me.network, &tx.me.signing))
     }
 
-    fn run(&mut self, grant: GrantId, run: u64) -> Result<Option<Run>> {
-        let current = &self.edge(grant).receiving.current;
+    fn run(&self, tx: &mut Transaction, grant: GrantId, run: u64) -> Result<Option<Run>> {
+        let current = &self.receiving.get(grant).current;
         if current.tip.run == run {
             return Ok(Some(current.clone()));
         }
-        self.records.find(&records::runs().id(&grant.0).number(run))
+        tx.records.find(&records::runs().id(&grant.0).number(run))
     }
 
     /// What the device can say of the ancestors of `place`. It has had none beyond the tip.
-    fn ancestry(&mut self, grant: GrantId, place: Place) -> Result<Run> {
-        if let Some(run) = self.run(grant, place.run)? {
+    fn ancestry(&self, tx: &mut Transaction, grant: GrantId, place: Place) -> Result<Run> {
+        if let Some(run) = self.run(tx, grant, place.run)? {
             return Ok(run);
         }
         let last = place.first - 1;
-        Ok(match self.run(grant, place.parent)? {
+        Ok(match self.run(tx, grant, place.parent)? {
             Some(parent) => parent.cut(last),
             None if last == 0 => Run::default(),
             // Nothing links it to a run on record, so any of those may be its ancestor, or none.
-            None => Run::unknown_through(self.edge(grant).receiving.highest.min(last)),
+            None => Run::unknown_through(self.receiving.get(grant).highest.min(last)),
         })
     }
 
     /// Notes that the application did not get what lies between the tip of `run` and `through`.
     fn miss(&self, grant: GrantId, run: &mut Run, through: u64, reason: SkipReason) {
-        let receiving = &self.edge(grant).receiving;
+        let receiving = self.receiving.get(grant);
         if receiving.forgotten.is_some() {
             // It may have had them before the restore.
             run.skip_to(through.min(receiving.highest), SkipReason::Unknown);
@@ -117,23 +138,29 @@ impl Book {
     }
 
     /// Records that the run before `place`'s own is done up to where that one starts.
-    fn close_parent(&mut self, grant: GrantId, place: Place, ancestry: &Run) -> Result<()> {
+    fn close_parent(
+        &mut self,
+        tx: &mut Transaction,
+        grant: GrantId,
+        place: Place,
+        ancestry: &Run,
+    ) -> Result<()> {
         let seq = place.first - 1;
-        if self.through(grant, place.parent)? >= seq {
+        if self.through(tx, grant, place.parent)? >= seq {
             return Ok(());
         }
         let tip = Place { run: place.parent, seq, ..Place::default() };
-        self.make_current(grant, Run { tip, ..ancestry.clone().cut(seq) })
+        self.make_current(tx, grant, Run { tip, ..ancestry.clone().cut(seq) })
     }
 
-    fn make_current(&mut self, grant: GrantId, run: Run) -> Result<()> {
-        let receiving = &mut self.edge_mut(grant).receiving;
+    fn make_current(&mut self, tx: &mut Transaction, grant: GrantId, run: Run) -> Result<()> {
+        let receiving = self.receiving.get_mut(grant);
         receiving.highest = receiving.highest.max(run.tip.seq);
         let before = std::mem::replace(&mut receiving.current, run);
         if before.tip.run == 0 || before.tip.run == receiving.current.tip.run {
             return Ok(());
         }
-        self.records.put(&records::runs().id(&grant.0).number(before.tip.run), &before)
+        tx.records.put(&records::runs().id(&grant.0).number(before.tip.run), &before)
     }
 }
 

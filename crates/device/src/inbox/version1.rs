@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_wire::{Envelope, GrantId, Place, Receipt};
 
-use crate::book::Book;
+use super::Inbox;
 
 const RECEIPTS_KEPT: usize = 8;
 
@@ -20,10 +20,10 @@ impl OldReminders {
         }
     }
 
-    pub(super) fn may_lack_predecessor(&self, book: &Book, grant: GrantId, place: Place) -> bool {
+    pub(super) fn may_lack_predecessor(&self, inbox: &Inbox, grant: GrantId, place: Place) -> bool {
         let highest = self.0.get(&grant).filter(|all| all.len() >= RECEIPTS_KEPT).and_then(BTreeSet::last);
         highest.is_some_and(|(seq, _)| place.seq - 1 <= *seq)
-            && book.edge(grant).receiving.forgotten.is_some()
+            && inbox.receiving.get(grant).forgotten.is_some()
     }
 }
 

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use postern_wire::{BootTime, LinkId, Network, Service};
 
-use super::backoff;
 use super::link::Link;
 use super::route::Target;
 use crate::Delay;
-use crate::book::Book;
+use crate::directory::Directory;
+use crate::parts::Parts;
 use crate::records::Relay;
+use crate::timing::backoff;
 
 const PAUSE_MIN: Duration = Duration::from_secs(20);
 const PAUSE_MAX: Duration = Duration::from_secs(120);
@@ -36,20 +37,21 @@ enum Step {
 
 impl Homing {
     /// Returns when to be called again.
-    pub(super) fn pump(&mut self, book: &mut Book, serving: &mut Link) -> Option<BootTime> {
+    pub(super) fn pump(&mut self, parts: &mut Parts, serving: &mut Link) -> Option<BootTime> {
         match self.step {
-            _ if nearer_custodian(book, serving).is_none() => {
+            _ if nearer_custodian(&parts.directory, serving).is_none() => {
                 self.step = Step::Idle;
-                if !serving.is_awaiting() && serving.synced && serving.trouble(book).is_none() {
+                if !serving.is_awaiting() && serving.synced && serving.trouble(parts).is_none() {
                     self.tries = 0;
                 }
             }
             Step::Idle => {
-                self.step =
-                    Step::Pausing(book.now + backoff(&mut book.entropy, PAUSE_MIN, PAUSE_MAX, self.tries));
+                self.step = Step::Pausing(
+                    parts.tx.now + backoff(&mut parts.tx.entropy, PAUSE_MIN, PAUSE_MAX, self.tries),
+                );
                 self.tries = self.tries.saturating_add(1);
             }
-            Step::Pausing(until) if until <= book.now => {
+            Step::Pausing(until) if until <= parts.tx.now => {
                 (self.step, serving.wants_welcome) = (Step::Asking, true)
             }
             Step::Pausing(_) | Step::Asking | Step::Ready => {}
@@ -65,16 +67,16 @@ impl Homing {
     }
 
     /// Waits for a backlog or an upload to end, since a change of links repeats what is under way.
-    pub(super) fn dial(&mut self, book: &Book, net: &mut dyn Network, serving: &Link) -> Option<Link> {
+    pub(super) fn dial(&mut self, parts: &Parts, net: &mut dyn Network, serving: &Link) -> Option<Link> {
         let is_collecting = serving.collector.is_some() && serving.delay() == Some(Delay::Collecting);
-        if self.step != Step::Ready || is_collecting || !serving.line.has_room() {
+        if self.step != Step::Ready || is_collecting || !serving.uplink.has_room() {
             return None;
         }
-        let home = nearer_custodian(book, serving)?;
+        let home = nearer_custodian(&parts.directory, serving)?;
         let target = Target { address: home.address.clone(), key: Some(home.key) };
         let id = net.dial(Service::Device, &target.address, target.key);
         (self.step, self.dialled) = (Step::Idle, Some(id));
-        Some(Link::new(id, target, book.now))
+        Some(Link::new(id, target, parts.tx.now))
     }
 
     pub(super) fn has_dialled(&self, id: LinkId) -> bool {
@@ -82,8 +84,8 @@ impl Homing {
     }
 }
 
-fn nearer_custodian<'b>(book: &'b Book, serving: &Link) -> Option<&'b Relay> {
-    let home = book.cache.known.relays.iter().find(|relay| relay.custodian && relay.zone == book.zone())?;
-    let is_nearer = home.handshake.unwrap_or_default() + GAIN_MIN <= serving.line.handshake;
-    (is_nearer && serving.peer != Some(home.key) && !book.is_revoked_relay(home.key)).then_some(home)
+fn nearer_custodian<'d>(directory: &'d Directory, serving: &Link) -> Option<&'d Relay> {
+    let home = directory.relays().iter().find(|relay| relay.custodian && relay.zone == directory.zone())?;
+    let is_nearer = home.handshake.unwrap_or_default() + GAIN_MIN <= serving.uplink.handshake;
+    (is_nearer && serving.peer != Some(home.key) && !directory.is_revoked_relay(home.key)).then_some(home)
 }

@@ -8,13 +8,14 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, LinkId, Message, PublicKey};
 
 use super::credit::Credit;
-use super::line::{Line, PATIENCE_MAX, PATIENCE_MIN};
 use super::route::Target;
-use super::{backoff, earliest};
-use crate::book::Book;
+use crate::directory::ShownLease;
+use crate::identity::Me;
 use crate::inbox::{Collector, Intake, Parcel};
-use crate::outbox::{Submitter, Watcher};
-use crate::welcome::Standing;
+use crate::outbox::{ReceiptWatcher, Submitter};
+use crate::parts::Parts;
+use crate::timing::{backoff, earliest};
+use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN, Uplink};
 use crate::{Delay, Result};
 
 /// A relay that answers pings and nothing else for this long, on top of the link's own delays, is left.
@@ -29,15 +30,15 @@ pub(super) struct Link {
     pub target: Target,
     pub dialled_at: BootTime,
     pub peer: Option<PublicKey>,
-    pub line: Line,
+    pub uplink: Uplink,
     pub credit: Credit,
     /// Set once the relay has shown its lease.
-    pub standing: Option<Standing>,
+    pub lease: Option<ShownLease>,
     /// Set once it has also said that it is a custodian.
     pub serving: bool,
     pub synced: bool,
     pub submitter: Submitter,
-    watcher: Watcher,
+    watcher: ReceiptWatcher,
     pub collector: Option<Collector>,
     intake: Intake,
     greeted_at: Option<BootTime>,
@@ -58,13 +59,13 @@ impl Link {
             target,
             dialled_at: now,
             peer: None,
-            line: Line::new(now),
+            uplink: Uplink::new(now),
             credit: Credit::default(),
-            standing: None,
+            lease: None,
             serving: false,
             synced: false,
             submitter: Submitter::default(),
-            watcher: Watcher::default(),
+            watcher: ReceiptWatcher::default(),
             collector: None,
             intake: Intake::default(),
             greeted_at: None,
@@ -77,17 +78,17 @@ impl Link {
         }
     }
 
-    pub(super) fn join(&mut self, book: &Book) {
-        let enrolment = pb::Signed::decode(book.identity.enrolment.clone()).ok();
-        self.line.send(Kind::Join(pb::Join { enrolment }));
+    pub(super) fn join(&mut self, me: &Me) {
+        let enrolment = pb::Signed::decode(me.enrolment.clone()).ok();
+        self.uplink.send(Kind::Join(pb::Join { enrolment }));
     }
 
     /// Any Welcome but the first is taken to be as quick as the handshake.
     pub(super) fn round_trip_of_welcome(&self, now: BootTime) -> Duration {
-        if self.standing.is_none() {
-            now - (self.dialled_at + self.line.handshake)
+        if self.lease.is_none() {
+            now - (self.dialled_at + self.uplink.handshake)
         } else {
-            self.line.handshake
+            self.uplink.handshake
         }
     }
 
@@ -98,37 +99,38 @@ impl Link {
     /// Sends all that is due, without waiting for the Welcome. Returns when to be called again.
     pub(super) fn pump(
         &mut self,
-        book: &mut Book,
+        parts: &mut Parts,
         collect: bool,
         budget_bytes: u64,
     ) -> Result<Option<BootTime>> {
-        let now = book.now;
-        self.line.now = now;
-        self.line.set_budget(budget_bytes);
-        if book.cache.card.is_none() {
+        let now = parts.tx.now;
+        self.uplink.now = now;
+        self.uplink.set_budget(budget_bytes);
+        if !parts.directory.has_joined() {
             return Ok(None);
         }
-        let mut due = self.greet(book);
+        let mut due = self.greet(parts);
+        let Parts { tx, directory, outbox, inbox, .. } = parts;
         if collect {
-            if self.intake.resume(book, &mut self.line)? {
+            if self.intake.resume(tx, directory, &mut self.uplink)? {
                 self.collector.iter_mut().for_each(Collector::ask_again);
             }
             due = earliest(due, self.intake.due(now));
             let budget_bytes = if self.intake.is_paused() { 0 } else { budget_bytes };
-            let remembered = || book.handshake_with(self.target.key).unwrap_or_default();
-            let handshake = if self.peer.is_some() { self.line.link_handshake() } else { remembered() };
+            let remembered = || directory.handshake_with(self.target.key).unwrap_or_default();
+            let handshake = if self.peer.is_some() { self.uplink.link_handshake() } else { remembered() };
             if let Some(limit) = self.credit.renew(now, handshake, budget_bytes) {
-                self.line.send(Kind::Credit(limit));
+                self.uplink.send(Kind::Credit(limit));
             }
-            let (collector, before) = (self.collector.get_or_insert_default(), self.line.sent_bytes());
-            due = earliest(due, collector.pump(book, &mut self.line)?);
-            if self.serving && self.line.sent_bytes() > before {
-                self.receipts_through = self.line.sent_bytes();
+            let (collector, before) = (self.collector.get_or_insert_default(), self.uplink.sent_bytes());
+            due = earliest(due, collector.pump(tx, directory, inbox, &mut self.uplink)?);
+            if self.serving && self.uplink.sent_bytes() > before {
+                self.receipts_through = self.uplink.sent_bytes();
             }
         }
-        if self.serving || book.handshake_with(self.target.key).is_some() {
-            due = earliest(due, self.watcher.pump(book, &mut self.line, self.serving));
-            due = earliest(due, self.submitter.pump(book, &mut self.line)?);
+        if self.serving || directory.handshake_with(self.target.key).is_some() {
+            due = earliest(due, self.watcher.pump(tx, outbox, &mut self.uplink, self.serving));
+            due = earliest(due, self.submitter.pump(tx, directory, outbox, &mut self.uplink)?);
         }
         if !self.serving {
             return Ok(due);
@@ -137,106 +139,105 @@ impl Link {
             || !self.synced
             || self.collector.is_some() && self.delay() == Some(Delay::Collecting);
         self.awaiting_since = awaits.then(|| self.awaiting_since.unwrap_or(now));
-        if self.line.silent_since().is_none() {
+        if self.uplink.silent_since().is_none() {
             let ping_at = match self.awaiting_since {
                 _ if !self.is_flushed() => now,
                 // Ever more rarely, so that pings do not add to an overload.
                 Some(since) => {
-                    let pause = PATIENCE_MIN / 2 + 2 * self.line.handshake + (self.line.heard_at - since) / 2;
-                    since.max(self.line.heard_at) + pause.min(book.config.idle_ping)
+                    let pause =
+                        PATIENCE_MIN / 2 + 2 * self.uplink.handshake + (self.uplink.heard_at - since) / 2;
+                    since.max(self.uplink.heard_at) + pause.min(tx.config.idle_ping)
                 }
-                None => self.line.heard_at + book.config.idle_ping,
+                None => self.uplink.heard_at + tx.config.idle_ping,
             };
-            if ping_at <= now { self.line.ping() } else { due = earliest(due, Some(ping_at)) }
+            if ping_at <= now { self.uplink.ping() } else { due = earliest(due, Some(ping_at)) }
         }
         Ok(due)
     }
 
     /// A repeated Hello brings a new lease, the time and the directory.
-    fn greet(&mut self, book: &mut Book) -> Option<BootTime> {
+    fn greet(&mut self, parts: &mut Parts) -> Option<BootTime> {
         let doubts_verdict =
             self.is_stale() && self.collector.as_ref().is_some_and(|collector| collector.delay().is_none());
-        if !self.serving || !(book.unplaced.needs_checkpoint() || doubts_verdict) {
+        if !self.serving || !(parts.outbox.needs_checkpoint() || doubts_verdict) {
             (self.refresh_at, self.refreshes) = (None, 0);
         } else if self.refresh_at.is_none() {
-            if !self.is_stale() && !book.directory_lags() {
+            if !self.is_stale() && !parts.directory.lags() {
                 self.refreshes = 0;
             }
-            let wait = backoff(&mut book.entropy, REFRESH_SOON_MIN, REFRESH_SOON_MAX, self.refreshes);
+            let wait = backoff(&mut parts.tx.entropy, REFRESH_SOON_MIN, REFRESH_SOON_MAX, self.refreshes);
             self.refresh_at =
-                Some(if doubts_verdict && self.refreshes == 0 { book.now } else { book.now + wait });
+                Some(if doubts_verdict && self.refreshes == 0 { parts.tx.now } else { parts.tx.now + wait });
         }
         let due = earliest(self.refresh_at, self.greeted_at.map(|at| at + REFRESH_INTERVAL));
-        if !std::mem::take(&mut self.wants_welcome) && due.is_some_and(|due| due > book.now) {
+        if !std::mem::take(&mut self.wants_welcome) && due.is_some_and(|due| due > parts.tx.now) {
             return due;
         }
-        self.line.send(Kind::Hello(pb::Hello {
-            card: book.cache.card.as_ref().map(|(signed, _)| signed.clone()),
-            directory: book.cache.known.directory,
-            signer: book.keys.complete_through(),
-            bulletin: book.cache.bulletin.number,
-            receipt_serial: book.cache.counters.receipts,
-        }));
+        self.uplink.send(Kind::Hello(parts.directory.hello(parts.tx.counters.receipts)));
         if self.greeted_at.is_none() {
             // The directory may take several frames, and this pong comes after the last.
-            self.line.ping();
+            self.uplink.ping();
         }
-        (self.greeted_at, self.refresh_at, self.refreshes) = (Some(book.now), None, self.refreshes + 1);
+        (self.greeted_at, self.refresh_at, self.refreshes) = (Some(parts.tx.now), None, self.refreshes + 1);
         None
     }
 
-    pub(super) fn take_parcel(&mut self, book: &mut Book, parcel: Parcel) -> Result<()> {
-        self.progress(book.now);
+    pub(super) fn take_parcel(&mut self, parts: &mut Parts, parcel: Parcel) -> Result<()> {
+        let Parts { tx, directory, inbox, .. } = parts;
+        self.progress(tx.now);
         match &mut self.collector {
-            Some(collector) if self.intake.admits(book, &parcel.envelope)? => {
-                collector.take_parcel(book, parcel)
+            Some(collector) if self.intake.admits(tx, directory, inbox, &parcel.envelope)? => {
+                collector.take_parcel(tx, directory, inbox, parcel)
             }
             _ => Ok(()),
         }
     }
 
     /// Takes a frame from a custodian. Returns false if it shows that the link is of no use.
-    pub(super) fn take_frame(&mut self, book: &mut Book, frame: Frame) -> Result<bool> {
+    pub(super) fn take_frame(&mut self, parts: &mut Parts, frame: Frame) -> Result<bool> {
+        let Parts { tx, directory, outbox, inbox, .. } = parts;
         if !matches!(frame, Frame::Pong(_) | Frame::Receipts(_) | Frame::Resubmit(_)) {
-            self.progress(book.now);
+            self.progress(tx.now);
         }
         match (frame, &mut self.collector) {
-            (Frame::Directory(directory), _) => {
-                if !directory.grants.is_empty() {
+            (Frame::Directory(update), _) => {
+                if !update.grants.is_empty() {
                     self.submitter.retry_now();
                 }
-                return book.take_directory(&directory);
+                return parts.take_directory(&update);
             }
             (Frame::Answers(answers), _) => {
-                self.submitter.take_answers(book, &answers)?;
-                self.watcher.retry_early(book)?;
+                self.submitter.take_answers(tx, directory, outbox, &answers)?;
+                self.watcher.retry_early(tx, directory, outbox)?;
             }
-            (Frame::Receipts(receipts), _) => self.watcher.take_receipts(book, &receipts.receipts)?,
+            (Frame::Receipts(receipts), _) => {
+                self.watcher.take_receipts(tx, directory, outbox, &receipts.receipts)?
+            }
             (Frame::Resubmit(_), _) => {
                 self.submitter.start_over();
-                self.watcher.start_over(book.now);
+                self.watcher.start_over(tx.now);
             }
             (Frame::Reminders(reminders), collector) => {
-                let (receipts, was_ahead) = book.take_reminders(&reminders.receipts)?;
+                let (receipts, was_ahead) = inbox.take_reminders(tx, directory, &reminders.receipts)?;
                 collector.iter_mut().for_each(|collector| collector.note_reminders(&receipts));
                 if was_ahead {
-                    self.line.send(Kind::Forgot(pb::Forgot {}));
+                    self.uplink.send(Kind::Forgot(pb::Forgot {}));
                 }
             }
             (Frame::Download(download), Some(collector)) => {
                 self.intake.take_download(&download);
-                collector.take_download(book, download)?
+                collector.take_download(tx, directory, inbox, download)?
             }
             (Frame::Verdict(verdict), Some(collector)) => {
                 self.intake.take_verdict(&verdict);
-                collector.take_verdict(book, verdict)?
+                collector.take_verdict(tx, directory, inbox, verdict)?
             }
             (Frame::Pong(pong), _) => {
-                let arrived = self.line.take_pong(pong.token);
+                let arrived = self.uplink.take_pong(pong.token);
                 self.synced = true;
                 // An upload that advances is progress. A resubmission that goes round in circles is not.
                 if arrived >= postern_wire::limits::CHUNK_BYTES as u64 {
-                    self.progress(book.now);
+                    self.progress(tx.now);
                 }
             }
             _ => {}
@@ -249,7 +250,7 @@ impl Link {
     }
 
     pub(super) fn is_stale(&self) -> bool {
-        self.standing.is_some_and(|standing| standing.stale)
+        self.lease.is_some_and(|lease| lease.stale)
     }
 
     /// `None` when caught up. A verdict counts only from a relay whose lease was fresh.
@@ -262,8 +263,8 @@ impl Link {
     }
 
     /// What the relay has said that another custodian might not.
-    pub(super) fn trouble(&self, book: &Book) -> Option<Reason> {
-        let lacks_checkpoint = self.is_stale() && book.unplaced.needs_checkpoint();
+    pub(super) fn trouble(&self, parts: &Parts) -> Option<Reason> {
+        let lacks_checkpoint = self.is_stale() && parts.outbox.needs_checkpoint();
         match self.delay() {
             Some(Delay::Relay(reason))
                 if reason.concerns_relay() || matches!(reason, Reason::BodyMissing | Reason::Unspecified) =>
@@ -271,7 +272,7 @@ impl Link {
                 Some(reason)
             }
             _ if lacks_checkpoint => Some(Reason::CheckpointStale),
-            _ if book.unplaced.needs_checkpoint() && book.directory_lags() && self.refreshes >= 2 => {
+            _ if parts.outbox.needs_checkpoint() && parts.directory.lags() && self.refreshes >= 2 => {
                 Some(Reason::DirectoryBehind)
             }
             _ => self.submitter.trouble(),
@@ -280,7 +281,7 @@ impl Link {
 
     /// When the link counts as silent, if nothing comes before.
     pub(super) fn silent_at(&self, at_least: Duration) -> Option<BootTime> {
-        Some(self.line.silent_since()? + self.patience(at_least))
+        Some(self.uplink.silent_since()? + self.patience(at_least))
     }
 
     /// When the relay counts as stalled, if nothing but pongs comes before.
@@ -289,7 +290,7 @@ impl Link {
     }
 
     pub(super) fn patience(&self, at_least: Duration) -> Duration {
-        self.line.patience(self.collector.is_some()).max(at_least).min(PATIENCE_MAX)
+        self.uplink.patience(self.collector.is_some()).max(at_least).min(PATIENCE_MAX)
     }
 
     pub(super) fn is_awaiting(&self) -> bool {
@@ -301,6 +302,6 @@ impl Link {
     }
 
     pub(super) fn is_flushed(&self) -> bool {
-        self.line.arrived_bytes() >= self.flush_through
+        self.uplink.arrived_bytes() >= self.flush_through
     }
 }

@@ -5,7 +5,6 @@
 
 mod credit;
 mod homing;
-mod line;
 mod link;
 mod route;
 
@@ -13,16 +12,16 @@ use std::time::Duration;
 
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, Entropy, GrantId, LinkId, Network, PublicKey, Service};
+use postern_wire::{BootTime, GrantId, LinkId, Network, PublicKey, Service};
 
 use homing::Homing;
-pub(crate) use line::Line;
-use line::{PATIENCE_MAX, PATIENCE_MIN};
 use link::Link;
 use route::{Fault, Router};
 
-use crate::book::Book;
 use crate::inbox::Parcel;
+use crate::parts::Parts;
+use crate::timing::earliest;
+use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN};
 use crate::{Delay, Event, Result, Wait};
 
 const DIALS_MAX: usize = 6;
@@ -63,18 +62,18 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn take(&mut self, book: &mut Book, id: LinkId, at: BootTime, input: Input) -> Result<()> {
+    pub(crate) fn take(&mut self, parts: &mut Parts, id: LinkId, at: BootTime, input: Input) -> Result<()> {
         let Some(link) =
             self.serving.as_deref_mut().into_iter().chain(&mut self.dials).find(|link| link.id == id)
         else {
             return Ok(());
         };
-        link.line.now = at;
-        let quiet = at - link.line.silent_since().unwrap_or(at);
-        link.line.heard_at = at;
+        link.uplink.now = at;
+        let quiet = at - link.uplink.silent_since().unwrap_or(at);
+        link.uplink.heard_at = at;
         if let Input::Parcel(_, bytes) | Input::Frame(_, bytes) | Input::Unknown(bytes) = &input {
             link.credit.count(*bytes);
-            let was_uploading = matches!(input, Input::Frame(Frame::Pong(_), _)) && !link.line.has_room();
+            let was_uploading = matches!(input, Input::Frame(Frame::Pong(_), _)) && !link.uplink.has_room();
             if link.serving && (*bytes >= LARGE_FRAME_BYTES || was_uploading) {
                 self.silences = 0;
                 if 2 * quiet > self.slowness.0 || at - self.slowness.1 > SLOWNESS_MEMORY {
@@ -84,16 +83,16 @@ impl Links {
         }
         match input {
             Input::Opened(key) => {
-                (link.peer, link.line.handshake) = (Some(key), at - link.dialled_at);
+                (link.peer, link.uplink.handshake) = (Some(key), at - link.dialled_at);
                 let dialled_at = link.dialled_at;
-                self.cancel_handshakes(book, dialled_at);
+                self.cancel_handshakes(parts, dialled_at);
             }
-            Input::Closed | Input::Garbage => self.end(book, id, Fault::Failed),
-            Input::Frame(Frame::Welcome(welcome), _) => self.take_welcome(book, id, &welcome),
+            Input::Closed | Input::Garbage => self.end(parts, id, Fault::Failed),
+            Input::Frame(Frame::Welcome(welcome), _) => self.take_welcome(parts, id, &welcome),
             Input::Frame(Frame::Joined(joined), _) => {
-                book.take_own_card(&joined.card.unwrap_or_default())?;
-                if book.cache.card.is_none() {
-                    self.end(book, id, Fault::Unhelpful);
+                parts.take_own_card(&joined.card.unwrap_or_default())?;
+                if !parts.directory.has_joined() {
+                    self.end(parts, id, Fault::Unhelpful);
                 } else {
                     // Another link's Join may have been refused a moment later.
                     self.invite_refused = false;
@@ -101,18 +100,18 @@ impl Links {
             }
             Input::Frame(Frame::Dismissal(dismissal), _) => {
                 let reason = dismissal.reason();
-                if reason == Reason::InviteRefused && link.standing.is_some() && book.cache.card.is_none() {
+                if reason == Reason::InviteRefused && link.lease.is_some() && !parts.directory.has_joined() {
                     self.invite_refused = true;
-                    book.emit(Event::JoinRefused { detail: dismissal.detail.escape_debug().collect() });
+                    parts.tx.emit(Event::JoinRefused { detail: dismissal.detail.escape_debug().collect() });
                 }
-                book.take_own_card(&dismissal.card.unwrap_or_default())?;
+                parts.take_own_card(&dismissal.card.unwrap_or_default())?;
                 self.dismissal = Some(reason);
-                self.end(book, id, Fault::Failed);
+                self.end(parts, id, Fault::Failed);
             }
-            Input::Parcel(parcel, _) if link.serving => link.take_parcel(book, parcel)?,
+            Input::Parcel(parcel, _) if link.serving => link.take_parcel(parts, parcel)?,
             Input::Frame(frame, _) if link.serving => {
-                if !link.take_frame(book, frame)? {
-                    self.end(book, id, Fault::Failed);
+                if !link.take_frame(parts, frame)? {
+                    self.end(parts, id, Fault::Failed);
                 }
             }
             Input::Parcel(..) | Input::Frame(..) | Input::Unknown(_) => {}
@@ -121,23 +120,23 @@ impl Links {
     }
 
     /// One relay is about to answer. On a slow link, the others' first flights would only crowd it out.
-    fn cancel_handshakes(&mut self, book: &mut Book, winner_dialled_at: BootTime) {
+    fn cancel_handshakes(&mut self, parts: &mut Parts, winner_dialled_at: BootTime) {
         for link in self.dials.extract_if(.., |link| link.peer.is_none()) {
             if link.dialled_at < winner_dialled_at {
-                self.router.penalize(book, &link.target.address, Fault::Failed);
+                self.router.penalize(&mut parts.tx, &link.target.address, Fault::Failed);
             }
             self.ended.push(link.id);
         }
     }
 
-    fn take_welcome(&mut self, book: &mut Book, id: LinkId, welcome: &pb::Welcome) {
+    fn take_welcome(&mut self, parts: &mut Parts, id: LinkId, welcome: &pb::Welcome) {
         let rival =
-            self.serving.as_ref().filter(|link| link.id != id).map(|link| (link.id, link.trouble(book)));
+            self.serving.as_ref().filter(|link| link.id != id).map(|link| (link.id, link.trouble(parts)));
         let rival_is_silent = self
             .serving
             .as_ref()
-            .and_then(|link| link.silent_at(self.least_patience(book)))
-            .is_some_and(|at| at <= book.now);
+            .and_then(|link| link.silent_at(self.least_patience(parts)))
+            .is_some_and(|at| at <= parts.tx.now);
         let Some(link) =
             self.serving.as_deref_mut().into_iter().chain(&mut self.dials).find(|link| link.id == id)
         else {
@@ -145,44 +144,47 @@ impl Links {
         };
         let Some(peer) = link.peer else { return };
         let was_stale = link.is_stale();
-        let (round_trip, age) = (link.round_trip_of_welcome(book.now), book.now - link.dialled_at);
-        link.standing = book.take_welcome(welcome, peer, link.standing, round_trip, age);
+        let (round_trip, age) = (link.round_trip_of_welcome(parts.tx.now), parts.tx.now - link.dialled_at);
+        link.lease = parts.directory.take_welcome(&mut parts.tx, welcome, peer, link.lease, round_trip, age);
+        if link.lease.is_some() {
+            parts.outbox.look_again();
+        }
         // The Welcome that answers a Join names any relays, not custodians.
         let is_for_join = !link.has_greeted();
-        let Some(standing) = link.standing.filter(|_| !is_for_join) else {
+        let Some(lease) = link.lease.filter(|_| !is_for_join) else {
             self.router.take_hints(&welcome.custodians);
-            if link.standing.is_none() {
-                self.end(book, id, Fault::Unhelpful);
+            if link.lease.is_none() {
+                self.end(parts, id, Fault::Unhelpful);
             }
             return;
         };
-        if standing.stale && book.cache.known.relays.iter().any(|relay| relay.custodian) {
+        if lease.stale && parts.directory.relays().iter().any(|relay| relay.custodian) {
             self.router.take_hints(&welcome.custodians);
         } else {
-            book.take_custodians(&welcome.custodians);
+            parts.directory.take_custodians(&welcome.custodians);
         }
         if !welcome.serving {
-            if !standing.stale {
-                self.router.rest_fallbacks(book);
+            if !lease.stale {
+                self.router.rest_fallbacks(&mut parts.tx);
             }
-            return self.end(book, id, Fault::Failed);
+            return self.end(parts, id, Fault::Failed);
         }
         self.homing.take_welcome();
         if link.serving {
             link.collector
                 .iter_mut()
-                .filter(|_| was_stale && !standing.stale)
+                .filter(|_| was_stale && !lease.stale)
                 .for_each(|collector| collector.ask_again());
             return;
         }
-        book.note_handshake(peer, link.line.handshake);
+        parts.directory.note_handshake(peer, link.uplink.handshake);
         if let Some((rival, trouble)) = rival {
             let is_no_better = trouble == Some(Reason::CheckpointStale) || self.homing.has_dialled(id);
-            if standing.stale && is_no_better && !rival_is_silent {
-                return self.end(book, id, Fault::Unhelpful);
+            if lease.stale && is_no_better && !rival_is_silent {
+                return self.end(parts, id, Fault::Unhelpful);
             }
             self.silences += u32::from(rival_is_silent);
-            self.end(book, rival, Fault::Unhelpful);
+            self.end(parts, rival, Fault::Unhelpful);
         }
         let (winner, losers): (Vec<_>, Vec<_>) =
             std::mem::take(&mut self.dials).into_iter().partition(|link| link.id == id);
@@ -195,80 +197,83 @@ impl Links {
     /// Dials, sends and gives up what is due, and returns when to be called again.
     pub(crate) fn pump(
         &mut self,
-        book: &mut Book,
+        parts: &mut Parts,
         net: &mut dyn Network,
         collect: bool,
         budget_bytes: u64,
     ) -> Result<Option<BootTime>> {
         let mut due = None;
         if let Some(link) = &mut self.serving {
-            due = self.homing.pump(book, link);
-            due = earliest(due, link.pump(book, collect, budget_bytes)?);
+            due = self.homing.pump(parts, link);
+            due = earliest(due, link.pump(parts, collect, budget_bytes)?);
         }
-        let (wants_another, review_at) = self.review_serving(book);
+        let (wants_another, review_at) = self.review_serving(parts);
         due = earliest(due, review_at);
-        let dial_at = if wants_another { self.dial(book, net) } else { self.dial_home(book, net) };
+        let dial_at = if wants_another { self.dial(parts, net) } else { self.dial_home(parts, net) };
         due = earliest(due, dial_at);
         for link in &mut self.dials {
-            due = earliest(due, link.pump(book, collect, budget_bytes)?);
+            due = earliest(due, link.pump(parts, collect, budget_bytes)?);
         }
         Ok(due)
     }
 
     /// Returns whether to look for another custodian, and when that may change.
-    fn review_serving(&mut self, book: &mut Book) -> (bool, Option<BootTime>) {
-        let (now, at_least) = (book.now, self.least_patience(book));
+    fn review_serving(&mut self, parts: &mut Parts) -> (bool, Option<BootTime>) {
+        let (now, at_least) = (parts.tx.now, self.least_patience(parts));
         let Some(link) = &self.serving else { return (true, None) };
         let dead_at =
-            link.line.silent_since().map(|since| since + SILENCE_MIN.max(2 * link.patience(at_least)));
-        let is_distrusted = link.peer.is_some_and(|key| book.is_revoked_relay(key))
-            || link.standing.is_some_and(|standing| book.keys.is_retired(standing.signer));
+            link.uplink.silent_since().map(|since| since + SILENCE_MIN.max(2 * link.patience(at_least)));
+        let is_distrusted = link.peer.is_some_and(|key| parts.directory.is_revoked_relay(key))
+            || link.lease.is_some_and(|lease| parts.directory.is_retired_signer(lease.signer));
         if dead_at.is_some_and(|at| at <= now) || is_distrusted {
             self.silences += 1;
-            self.end(book, link.id, Fault::Failed);
+            self.end(parts, link.id, Fault::Failed);
             return (true, None);
         }
         let overdue_at = earliest(link.silent_at(at_least), link.stalled_at(at_least));
         let is_overdue = overdue_at.is_some_and(|at| at <= now);
-        let wants_another = is_overdue || link.trouble(book).is_some();
-        if !wants_another && !link.is_awaiting() && link.line.has_room() {
+        let wants_another = is_overdue || link.trouble(parts).is_some();
+        if !wants_another && !link.is_awaiting() && link.uplink.has_room() {
             self.router.forgive(&link.target.address);
             self.silences = 0;
         }
         (wants_another, if is_overdue { dead_at } else { overdue_at })
     }
 
-    fn dial(&mut self, book: &mut Book, net: &mut dyn Network) -> Option<BootTime> {
-        let now = book.now;
+    fn dial(&mut self, parts: &mut Parts, net: &mut dyn Network) -> Option<BootTime> {
+        let now = parts.tx.now;
         let handshake =
-            book.cache.known.relays.iter().filter_map(|relay| relay.handshake).min().unwrap_or_default();
+            parts.directory.relays().iter().filter_map(|relay| relay.handshake).min().unwrap_or_default();
         let time_out_at = |router: &Router, link: &Link| {
-            let allowed = (DIAL_TIME_MIN + 4 * handshake.max(link.line.handshake))
+            let allowed = (DIAL_TIME_MIN + 4 * handshake.max(link.uplink.handshake))
                 * (1 + router.strikes(&link.target.address).min(5));
-            link.line.heard_at + allowed
+            link.uplink.heard_at + allowed
         };
         while let Some(link) = self.dials.iter().find(|link| time_out_at(&self.router, link) <= now) {
-            self.end(book, link.id, Fault::Failed);
+            self.end(parts, link.id, Fault::Failed);
         }
         let mut due = None;
         while self.dials.len() < DIALS_MAX {
             // One that has got through its handshake lately is about to answer.
             let hedge_at = self.dials.iter().map(|link| {
-                let expected =
-                    book.handshake_with(link.target.key).unwrap_or(handshake).max(link.line.handshake);
-                link.line.heard_at + (PATIENCE_MIN + 2 * expected) * self.dials.len() as u32
+                let expected = parts
+                    .directory
+                    .handshake_with(link.target.key)
+                    .unwrap_or(handshake)
+                    .max(link.uplink.handshake);
+                link.uplink.heard_at + (PATIENCE_MIN + 2 * expected) * self.dials.len() as u32
             });
             if let Some(at) = hedge_at.max().filter(|at| *at > now) {
                 due = Some(at);
                 break;
             }
             let is_linked = |address: &str| self.all().any(|link| link.target.address == address);
-            match self.router.pick(book, self.serving.is_some(), is_linked) {
+            match self.router.pick(&parts.tx, &parts.directory, self.serving.is_some(), is_linked) {
                 Ok(target) => {
                     let mut link =
                         Link::new(net.dial(Service::Device, &target.address, target.key), target, now);
-                    if book.cache.card.is_none() {
-                        link.join(book);
+                    if !parts.directory.has_joined() {
+                        link.join(&parts.tx.me);
                     }
                     self.dials.push(link);
                 }
@@ -283,26 +288,26 @@ impl Links {
     }
 
     /// Beside a link that works, only a dial to the device's own zone is kept.
-    fn dial_home(&mut self, book: &Book, net: &mut dyn Network) -> Option<BootTime> {
+    fn dial_home(&mut self, parts: &Parts, net: &mut dyn Network) -> Option<BootTime> {
         let is_kept =
-            |link: &Link| self.homing.has_dialled(link.id) && book.now < link.dialled_at + DIAL_TIME_MIN;
+            |link: &Link| self.homing.has_dialled(link.id) && parts.tx.now < link.dialled_at + DIAL_TIME_MIN;
         self.ended.extend(self.dials.extract_if(.., |link| !is_kept(link)).map(|link| link.id));
         if let (Some(serving), []) = (&self.serving, &self.dials[..]) {
-            self.dials.extend(self.homing.dial(book, net, serving));
+            self.dials.extend(self.homing.dial(parts, net, serving));
         }
         self.dials.first().map(|link| link.dialled_at + DIAL_TIME_MIN)
     }
 
-    fn least_patience(&self, book: &Book) -> Duration {
+    fn least_patience(&self, parts: &Parts) -> Duration {
         let (slowness, seen_at) = self.slowness;
         let doubled = (PATIENCE_MIN * (1 << self.silences.min(10))).min(PATIENCE_MAX);
-        if book.now - seen_at > SLOWNESS_MEMORY { doubled } else { doubled.max(slowness) }
+        if parts.tx.now - seen_at > SLOWNESS_MEMORY { doubled } else { doubled.max(slowness) }
     }
 
-    fn end(&mut self, book: &mut Book, id: LinkId, fault: Fault) {
+    fn end(&mut self, parts: &mut Parts, id: LinkId, fault: Fault) {
         let serving = self.serving.take_if(|link| link.id == id).map(|link| *link);
         for link in serving.into_iter().chain(self.dials.extract_if(.., |link| link.id == id)) {
-            self.router.penalize(book, &link.target.address, fault);
+            self.router.penalize(&mut parts.tx, &link.target.address, fault);
             self.ended.push(id);
         }
     }
@@ -312,7 +317,7 @@ impl Links {
         self.ended.drain(..).for_each(|id| net.reset(id));
         let mut bytes = 0;
         for link in self.serving.as_deref_mut().into_iter().chain(&mut self.dials) {
-            for frame in std::mem::take(&mut link.line.frames) {
+            for frame in std::mem::take(&mut link.uplink.frames) {
                 bytes += frame.len() as u64;
                 net.send(link.id, &frame);
             }
@@ -361,10 +366,11 @@ impl Links {
     }
 
     /// What keeps the outbox from being as empty as it can be at present.
-    pub(crate) fn outbox_delay(&self, book: &Book) -> Option<Delay> {
+    pub(crate) fn outbox_delay(&self, parts: &Parts) -> Option<Delay> {
         let Some(link) = &self.serving else { return self.delay() };
-        let is_done = link.synced && link.submitter.is_done(book) && !book.unplaced.needs_checkpoint();
-        (!is_done).then(|| link.trouble(book).map_or(Delay::Collecting, Delay::Relay))
+        let is_done =
+            link.synced && link.submitter.is_done(&parts.outbox) && !parts.outbox.needs_checkpoint();
+        (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))
     }
 
     pub(crate) fn wait_on(&self, grant: GrantId) -> Wait {
@@ -376,14 +382,4 @@ impl Links {
     fn all(&self) -> impl Iterator<Item = &Link> {
         self.serving.as_deref().into_iter().chain(&self.dials)
     }
-}
-
-/// Doubles with each strike, and is cut by up to half at random, so that a fleet does not move in step.
-pub(crate) fn backoff(entropy: &mut Entropy, min: Duration, max: Duration, strikes: u32) -> Duration {
-    let full = (min * (1 << strikes.min(16))).min(max);
-    full - Duration::from_micros(entropy.below(full.as_micros() as u64 / 2))
-}
-
-pub(crate) fn earliest(a: Option<BootTime>, b: Option<BootTime>) -> Option<BootTime> {
-    a.into_iter().chain(b).min()
 }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::{BootTime, Hash, PublicKey, pb};
+use postern_wire::{BootTime, DeviceId, Hash, PublicKey, pb};
 
-use super::backoff;
-use crate::book::Book;
+use crate::directory::Directory;
 use crate::records::Relay;
+use crate::timing::{backoff, earliest};
+use crate::transaction::Transaction;
 
-const RELAYS_KEPT_MAX: usize = 12;
 const HINTS_MAX: usize = 8;
 const FAILED_MIN: Duration = Duration::from_millis(100);
 const FAILED_MAX: Duration = Duration::from_secs(2);
@@ -45,13 +45,14 @@ impl Router {
     /// The best address that `is_linked` does not rule out, or else when there will be one.
     pub(super) fn pick(
         &self,
-        book: &Book,
+        tx: &Transaction,
+        directory: &Directory,
         custodians_only: bool,
         is_linked: impl Fn(&str) -> bool,
     ) -> Result<Target, Option<BootTime>> {
         let target = |relay: &Relay| Target { address: relay.address.clone(), key: Some(relay.key) };
-        let relays = &book.cache.known.relays;
-        let addresses = book.identity.addresses.iter().chain(&book.cache.bulletin.authority_addresses);
+        let relays = directory.relays();
+        let addresses = tx.me.addresses.iter().chain(directory.authority_addresses());
         let is_custodian =
             |address: &str| relays.iter().any(|relay| relay.custodian && relay.address == address);
         let fallbacks = (self.hints.iter().cloned())
@@ -59,35 +60,36 @@ impl Router {
             .chain(addresses.map(|address| Target { address: address.clone(), key: None }))
             .filter(|target| !custodians_only && !is_custodian(&target.address))
             .map(|target| (self.free_at(FALLBACKS), target));
-        let custodians =
-            nearest_custodians(book).into_iter().map(|relay| (BootTime::default(), target(relay)));
+        let custodians = nearest_custodians(directory, tx.me.id)
+            .into_iter()
+            .map(|relay| (BootTime::default(), target(relay)));
         let mut next = None;
         for (not_before, target) in custodians.chain(fallbacks) {
-            if is_linked(&target.address) || target.key.is_some_and(|key| book.is_revoked_relay(key)) {
+            if is_linked(&target.address) || target.key.is_some_and(|key| directory.is_revoked_relay(key)) {
                 continue;
             }
             let free_at = not_before.max(self.free_at(&target.address));
-            if free_at <= book.now {
+            if free_at <= tx.now {
                 return Ok(target);
             }
-            next = super::earliest(next, Some(free_at));
+            next = earliest(next, Some(free_at));
         }
         Err(next)
     }
 
-    pub(super) fn penalize(&mut self, book: &mut Book, address: &str, fault: Fault) {
+    pub(super) fn penalize(&mut self, tx: &mut Transaction, address: &str, fault: Fault) {
         let (until, strikes) = self.penalties.entry(address.into()).or_default();
         let (min, max) = match fault {
             Fault::Failed if *strikes < OUT_OF_COVERAGE_STRIKES => (FAILED_MIN, FAILED_MAX),
             Fault::Failed | Fault::Unhelpful => (UNHELPFUL_MIN, UNHELPFUL_MAX),
         };
-        *until = book.now + backoff(&mut book.entropy, min, max, *strikes);
+        *until = tx.now + backoff(&mut tx.entropy, min, max, *strikes);
         *strikes = strikes.saturating_add(1);
     }
 
     /// A relay with a fresh lease has named the custodians, so asking others the way would add nothing.
-    pub(super) fn rest_fallbacks(&mut self, book: &mut Book) {
-        self.penalize(book, FALLBACKS, Fault::Unhelpful);
+    pub(super) fn rest_fallbacks(&mut self, tx: &mut Transaction) {
+        self.penalize(tx, FALLBACKS, Fault::Unhelpful);
     }
 
     pub(super) fn forgive(&mut self, address: &str) {
@@ -114,61 +116,12 @@ impl Router {
     }
 }
 
-fn nearest_custodians(book: &Book) -> Vec<&Relay> {
-    let zone = book.zone();
-    let mut custodians: Vec<_> = book.cache.known.relays.iter().filter(|relay| relay.custodian).collect();
+fn nearest_custodians(directory: &Directory, device: DeviceId) -> Vec<&Relay> {
+    let zone = directory.zone();
+    let mut custodians: Vec<_> = directory.relays().iter().filter(|relay| relay.custodian).collect();
     // The hash spreads the devices that have nothing else to go by.
     custodians.sort_by_cached_key(|relay| {
-        (
-            relay.zone != zone,
-            relay.handshake.unwrap_or(Duration::MAX),
-            Hash::of(&[&book.identity.id.0, &relay.key.0]),
-        )
+        (relay.zone != zone, relay.handshake.unwrap_or(Duration::MAX), Hash::of(&[&device.0, &relay.key.0]))
     });
     custodians
-}
-
-impl Book {
-    pub(super) fn zone(&self) -> &str {
-        self.cache.card.as_ref().map_or("", |(_, card)| &card.zone)
-    }
-
-    pub(super) fn take_custodians(&mut self, contacts: &[pb::Contact]) {
-        let before = &self.cache.known.relays;
-        let custodian = |contact: &pb::Contact| {
-            let key = PublicKey::parse(&contact.key).ok()?;
-            let handshake = before.iter().find(|relay| relay.key == key).and_then(|relay| relay.handshake);
-            Some(Relay {
-                address: contact.address.clone(),
-                key,
-                zone: contact.zone.clone(),
-                custodian: true,
-                handshake,
-            })
-        };
-        let mut relays: Vec<_> = contacts.iter().filter_map(custodian).collect();
-        let others =
-            before.iter().filter(|relay| contacts.iter().all(|contact| contact.address != relay.address));
-        relays.extend(others.map(|relay| Relay { custodian: false, ..relay.clone() }));
-        relays.truncate(RELAYS_KEPT_MAX);
-        if !contacts.is_empty() && relays != *before {
-            self.known_mut().relays = relays;
-        }
-    }
-
-    /// Also marks the key as verified. Small changes are not worth a write.
-    pub(super) fn note_handshake(&mut self, key: PublicKey, took: Duration) {
-        let is_close = |known: Duration| known.abs_diff(took) < known.min(took) + Duration::from_millis(20);
-        let relays = &self.cache.known.relays;
-        if let Some(index) =
-            relays.iter().position(|relay| relay.key == key && !relay.handshake.is_some_and(is_close))
-        {
-            self.known_mut().relays[index].handshake = Some(took);
-        }
-    }
-
-    /// How long a handshake with this relay took, if it has ever shown a lease.
-    pub(super) fn handshake_with(&self, key: Option<PublicKey>) -> Option<Duration> {
-        self.cache.known.relays.iter().find(|relay| Some(relay.key) == key)?.handshake
-    }
 }

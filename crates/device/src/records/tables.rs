@@ -8,9 +8,9 @@ use postern_wire::{BundleId, GrantId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{
-    Addressee, Counters, Edge, Entry, Identity, InboxItem, Intent, Known, Moment, Original, Outcome, Partial,
-    Peer, Run, Waiting,
+use super::layouts::{
+    Addressee, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork, Moment, Outcome, Partial,
+    Peer, Receiving, Run, Sending, SentBundle, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Error, Result, Store};
@@ -49,14 +49,14 @@ macro_rules! tables {
 tables! {
     format = b"v": u8;
     identity = b"i": Identity;
-    known = b"k": Known;
+    known = b"k": KnownNetwork;
     counters = b"c": Counters;
     /// By device.
     peers = b"p": Peer;
-    /// By grant.
-    edges = b"e": Edge;
+    /// By grant. The directory, the outbox and the inbox each keep their share in memory.
+    edges = b"e": (Edge, Sending, Receiving);
     /// By bundle.
-    originals = b"o": Original;
+    sent_bundles = b"o": SentBundle;
     /// By bundle and chunk.
     bodies = b"b": Bytes;
     /// By bundle and index.
@@ -119,6 +119,10 @@ impl Records {
 
     pub(crate) fn put<T: Serialize>(&mut self, key: &Key<T>, record: &T) -> Result<()> {
         self.0.put(&key.0, encode(record))
+    }
+
+    pub(crate) fn put_edge(&mut self, edge: &Edge, sending: &Sending, receiving: &Receiving) -> Result<()> {
+        self.0.put(&edges().id(&edge.grant.0).0, encode(&(edge, sending, receiving)))
     }
 
     pub(crate) fn delete<T>(&mut self, prefix: &Key<T>) -> Result<()> {

@@ -1,10 +1,44 @@
-//! Turns an invite into a device's stored identity.
+//! A device's own keys, and how an invite becomes them.
 
+use bytes::Bytes;
 use postern_seal::{NamesKey, SealingKey};
-use postern_wire::{DeviceId, Entropy, Message, PublicKey, SUITE, Signable, SigningKey, pb};
+use postern_wire::{DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, pb};
 
 use crate::records::{self, Identity, Records};
 use crate::{Error, Result};
+
+/// The stored [`Identity`], ready for use.
+pub(crate) struct Me {
+    pub id: DeviceId,
+    pub network: NetworkId,
+    pub signing: SigningKey,
+    pub sealing: SealingKey,
+    pub names: NamesKey,
+    pub enrolment: Bytes,
+    /// From the invite.
+    pub addresses: Vec<String>,
+    signing_seed: [u8; 32],
+}
+
+impl Me {
+    pub(crate) fn new(identity: Identity) -> Self {
+        Self {
+            id: identity.id,
+            network: identity.root.network(),
+            signing: SigningKey::from_seed(identity.signing_seed),
+            sealing: SealingKey::from_bytes(identity.sealing_key),
+            names: NamesKey::from_bytes(identity.names_key),
+            enrolment: identity.enrolment,
+            addresses: identity.addresses,
+            signing_seed: identity.signing_seed,
+        }
+    }
+
+    /// Stands for the application's text in a record's key, which an encrypted store leaves readable.
+    pub(crate) fn blind(&self, text: &str) -> Hash {
+        Hash::of(&[b"postern/1/store-key\0", &self.signing_seed, text.as_bytes()])
+    }
+}
 
 /// Makes the device's keys, unless an earlier attempt has.
 pub(crate) fn enrol(records: &mut Records, invite: &pb::Invite, entropy: &mut Entropy) -> Result<()> {

@@ -7,10 +7,13 @@ use bytes::Bytes;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, GrantId, Receipt, pb};
 
+use super::Outbox;
 use crate::Result;
-use crate::book::Book;
-use crate::links::{Line, backoff};
+use crate::directory::Directory;
 use crate::records::Sending;
+use crate::timing::backoff;
+use crate::transaction::Transaction;
+use crate::uplink::Uplink;
 
 /// Edges watched in the first flight, so that a reconnect with nothing new stays small.
 const FIRST_RATION: usize = 16;
@@ -24,7 +27,7 @@ const REPEAT_MIN: Duration = Duration::from_secs(4);
 const REPEAT_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(crate) struct Watcher {
+pub(crate) struct ReceiptWatcher {
     rounds: u32,
     /// What is left of this round.
     unwatched: Vec<GrantId>,
@@ -33,54 +36,67 @@ pub(crate) struct Watcher {
     early: BTreeMap<GrantId, Vec<(Receipt, Bytes)>>,
 }
 
-impl Watcher {
+impl ReceiptWatcher {
     /// Returns when to be called again.
-    pub(crate) fn pump(&mut self, book: &mut Book, line: &mut Line, is_serving: bool) -> Option<BootTime> {
+    pub(crate) fn pump(
+        &mut self,
+        tx: &mut Transaction,
+        outbox: &Outbox,
+        uplink: &mut Uplink,
+        is_serving: bool,
+    ) -> Option<BootTime> {
         let is_first = self.rounds == 0;
-        if !book.config.track_delivery || !(is_first || is_serving) {
+        if !tx.config.track_delivery || !(is_first || is_serving) {
             return None;
         }
         let mut wait = || {
             if self.unwatched.is_empty() {
-                backoff(&mut book.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds - 1)
+                backoff(&mut tx.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds - 1)
             } else {
                 REST_AFTER
             }
         };
-        if !is_first && *self.due.get_or_insert_with(|| book.now + wait()) > book.now {
+        if !is_first && *self.due.get_or_insert_with(|| tx.now + wait()) > tx.now {
             return self.due;
         }
         if self.unwatched.is_empty() {
-            self.start_round(book);
+            self.start_round(tx, outbox);
         }
         let ration = if is_first { FIRST_RATION } else { RATION };
         let grants = self.unwatched.split_off(self.unwatched.len().saturating_sub(ration));
         if !grants.is_empty() {
-            line.send(Kind::Watch(pb::Watch {
+            uplink.send(Kind::Watch(pb::Watch {
                 grants: grants.iter().map(|grant| grant.to_bytes()).collect(),
-                after: grants.iter().map(|grant| book.edge(*grant).sending.settled).collect(),
+                after: grants.iter().map(|grant| outbox.sending.get(*grant).settled).collect(),
             }));
         }
         self.due = None;
-        self.pump(book, line, is_serving)
+        self.pump(tx, outbox, uplink, is_serving)
     }
 
-    fn start_round(&mut self, book: &mut Book) {
+    fn start_round(&mut self, tx: &mut Transaction, outbox: &Outbox) {
         self.rounds += 1;
         let is_owed = |sending: &Sending| sending.settled < sending.submitted.min(sending.tip.seq);
-        self.unwatched = book.edges().filter(|edge| is_owed(&edge.sending)).map(|edge| edge.grant).collect();
+        self.unwatched =
+            outbox.sending.iter().filter(|(_, sending)| is_owed(sending)).map(|(grant, _)| grant).collect();
         // From a random start, so that many short connections cover them all.
-        let start = book.entropy.below(self.unwatched.len() as u64);
+        let start = tx.entropy.below(self.unwatched.len() as u64);
         self.unwatched.rotate_left(start as usize);
     }
 
-    pub(crate) fn take_receipts(&mut self, book: &mut Book, receipts: &[Bytes]) -> Result<()> {
+    pub(crate) fn take_receipts(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        outbox: &mut Outbox,
+        receipts: &[Bytes],
+    ) -> Result<()> {
         for signed in receipts {
             let Ok(receipt) = Receipt::parse(signed) else { continue };
-            if book.take_receipt(&receipt, signed)? && !self.unwatched.is_empty() {
-                self.due = Some(book.now);
+            if outbox.take_receipt(tx, directory, &receipt, signed)? && !self.unwatched.is_empty() {
+                self.due = Some(tx.now);
             }
-            if is_early(book, &receipt) {
+            if is_early(tx, outbox, &receipt) {
                 let early = self.early.entry(receipt.grant).or_default();
                 early.retain(|(kept, _)| {
                     kept.place.run != receipt.place.run || kept.place.seq > receipt.place.seq
@@ -93,9 +109,19 @@ impl Watcher {
     }
 
     /// More positions have been accepted.
-    pub(crate) fn retry_early(&mut self, book: &mut Book) -> Result<()> {
+    pub(crate) fn retry_early(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
         let early = std::mem::take(&mut self.early);
-        self.take_receipts(book, &early.into_values().flatten().map(|(_, signed)| signed).collect::<Vec<_>>())
+        self.take_receipts(
+            tx,
+            directory,
+            outbox,
+            &early.into_values().flatten().map(|(_, signed)| signed).collect::<Vec<_>>(),
+        )
     }
 
     pub(crate) fn start_over(&mut self, now: BootTime) {
@@ -103,8 +129,8 @@ impl Watcher {
     }
 }
 
-fn is_early(book: &Book, receipt: &Receipt) -> bool {
-    book.config.track_delivery
-        && book.cache.unaccepted.contains(&receipt.grant)
-        && book.edge(receipt.grant).sending.accepted < receipt.place.seq
+fn is_early(tx: &Transaction, outbox: &Outbox, receipt: &Receipt) -> bool {
+    tx.config.track_delivery
+        && outbox.unaccepted.contains(&receipt.grant)
+        && outbox.sending.get(receipt.grant).accepted < receipt.place.seq
 }

@@ -5,39 +5,41 @@ use std::time::Duration;
 use postern_wire::limits::LEASE_FENCE_AGE;
 use postern_wire::{Message, PublicKey, Time, TimeBounds, merkle, pb};
 
-use crate::book::Book;
+use super::Directory;
+use crate::transaction::Transaction;
 
 /// A lease this far behind the device's own clock may be one that a seized relay has kept.
 const LEASE_LAG_MAX: Duration = Duration::from_secs(60);
 
 /// What a relay's Welcome proved.
 #[derive(Clone, Copy)]
-pub(crate) struct Standing {
+pub(crate) struct ShownLease {
     pub checkpoint: u64,
     pub signer: u32,
     pub stale: bool,
 }
 
-impl Book {
+impl Directory {
     /// Returns `None` unless the authority vouches for the relay's key.
     pub(crate) fn take_welcome(
         &mut self,
+        tx: &mut Transaction,
         welcome: &pb::Welcome,
         relay: PublicKey,
-        before: Option<Standing>,
+        before: Option<ShownLease>,
         round_trip: Duration,
         link_age: Duration,
-    ) -> Option<Standing> {
+    ) -> Option<ShownLease> {
         for signer in &welcome.signers {
             if self.keys.add_signer(signer) == Ok(true) {
                 self.known_mut().signers.push(signer.encode_to_vec().into());
             }
         }
         if let Some(signed) = &welcome.bulletin
-            && let Ok(Some(bulletin)) = self.keys.take_bulletin(signed, &self.cache.bulletin)
+            && let Ok(Some(bulletin)) = self.keys.take_bulletin(signed, &self.bulletin)
         {
             self.known_mut().bulletin = bulletin.encode_to_vec().into();
-            self.cache.bulletin = pb::Bulletin::decode(self.cache.known.bulletin.clone()).ok()?;
+            self.bulletin = pb::Bulletin::decode(self.known.bulletin.clone()).ok()?;
         }
         let lease = welcome.lease.as_ref()?;
         if self.is_revoked_relay(relay) {
@@ -50,19 +52,15 @@ impl Book {
             late: Time(welcome.time_late).max(signed_at.late),
         };
         let renewed = before.is_some_and(|before| checkpoint.number > before.checkpoint);
-        let lags = self.clock.passed(self.now) - signed_at.late > LEASE_LAG_MAX && !renewed;
+        let lags = tx.clock.passed(tx.now) - signed_at.late > LEASE_LAG_MAX && !renewed;
         let stale = lags || present.late - signed_at.late > LEASE_FENCE_AGE;
-        let present = self.clock.not_back(self.now, present, link_age);
-        if (!stale || !self.clock.is_sure())
-            && let Some(anchor) = self.clock.set(self.now, present, round_trip, self.cache.known.anchor)
+        let present = tx.clock.not_back(tx.now, present, link_age);
+        if (!stale || !tx.clock.is_sure())
+            && let Some(anchor) = tx.clock.set(tx.now, present, round_trip, self.known.anchor)
         {
             self.known_mut().anchor = Some(anchor);
         }
-        self.unplaced.saw_checkpoint(signed_at.early, checkpoint.directory);
-        Some(Standing { checkpoint: checkpoint.number, signer: lease.checkpoint.as_ref()?.signer, stale })
-    }
-
-    pub(crate) fn is_revoked_relay(&self, key: PublicKey) -> bool {
-        self.cache.bulletin.revoked_relay_keys.iter().any(|revoked| revoked[..] == key.0)
+        self.checkpoint = self.checkpoint.max((signed_at.early, checkpoint.directory));
+        Some(ShownLease { checkpoint: checkpoint.number, signer: lease.checkpoint.as_ref()?.signer, stale })
     }
 }

@@ -18,14 +18,14 @@ const WINDOW_BYTES_MAX: u64 = 4 << 20;
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
 /// What a handshake carries, which makes its duration a bound on the link's rate.
 const HANDSHAKE_BYTES: u64 = 3 << 10;
-pub(super) const PATIENCE_MIN: Duration = Duration::from_millis(200);
-pub(super) const PATIENCE_MAX: Duration = Duration::from_secs(60);
+pub(crate) const PATIENCE_MIN: Duration = Duration::from_millis(200);
+pub(crate) const PATIENCE_MAX: Duration = Duration::from_secs(60);
 
-pub(crate) struct Line {
-    pub(super) frames: Vec<Vec<u8>>,
-    pub(super) now: BootTime,
-    pub(super) handshake: Duration,
-    pub(super) heard_at: BootTime,
+pub(crate) struct Uplink {
+    pub(crate) frames: Vec<Vec<u8>>,
+    pub(crate) now: BootTime,
+    pub(crate) handshake: Duration,
+    pub(crate) heard_at: BootTime,
     /// The count of sent bytes at which the application's budget runs out.
     budget_end: u64,
     sent_bytes: u64,
@@ -37,8 +37,8 @@ pub(crate) struct Line {
     round_trip: Duration,
 }
 
-impl Line {
-    pub(super) fn new(now: BootTime) -> Self {
+impl Uplink {
+    pub(crate) fn new(now: BootTime) -> Self {
         Self {
             frames: Vec::new(),
             now,
@@ -64,7 +64,7 @@ impl Line {
         }
     }
 
-    pub(super) fn set_budget(&mut self, bytes: u64) {
+    pub(crate) fn set_budget(&mut self, bytes: u64) {
         self.budget_end = self.sent_bytes.saturating_add(bytes);
     }
 
@@ -76,7 +76,7 @@ impl Line {
         self.in_flight() < self.window
     }
 
-    pub(super) fn ping(&mut self) {
+    pub(crate) fn ping(&mut self) {
         self.pinged_bytes = self.sent_bytes;
         self.pings.push_back((self.sent_bytes, self.now));
         let ping = Kind::Ping(pb::Ping { token: self.sent_bytes });
@@ -84,7 +84,7 @@ impl Line {
     }
 
     /// Returns how many more bytes are known to have arrived.
-    pub(super) fn take_pong(&mut self, token: u64) -> u64 {
+    pub(crate) fn take_pong(&mut self, token: u64) -> u64 {
         let (before, was_full) = (self.arrived_bytes, 2 * self.in_flight() >= self.window);
         while let Some((bytes, sent_at)) = self.pings.pop_front_if(|(bytes, _)| *bytes <= token) {
             let round_trip = self.now - sent_at;
@@ -99,28 +99,28 @@ impl Line {
         self.arrived_bytes - before
     }
 
-    pub(super) fn sent_bytes(&self) -> u64 {
+    pub(crate) fn sent_bytes(&self) -> u64 {
         self.sent_bytes
     }
 
-    pub(super) fn arrived_bytes(&self) -> u64 {
+    pub(crate) fn arrived_bytes(&self) -> u64 {
         self.arrived_bytes
     }
 
     /// Since when the relay has owed a pong and said nothing.
-    pub(super) fn silent_since(&self) -> Option<BootTime> {
+    pub(crate) fn silent_since(&self) -> Option<BootTime> {
         self.pings.front().map(|(_, sent_at)| self.heard_at.max(*sent_at))
     }
 
     /// The longest that a working link could take to show a sign of life: one frame up and one down.
-    pub(super) fn patience(&self, is_collecting: bool) -> Duration {
+    pub(crate) fn patience(&self, is_collecting: bool) -> Duration {
         let bytes =
             self.in_flight().min(2 * CHUNK_BYTES as u64) + if is_collecting { CHUNK_BYTES as u64 } else { 0 };
         PATIENCE_MIN + self.link_handshake() * (2 + bytes / HANDSHAKE_BYTES) as u32
     }
 
     /// The handshake's duration, less any pause at either end, which says nothing about the link.
-    pub(super) fn link_handshake(&self) -> Duration {
+    pub(crate) fn link_handshake(&self) -> Duration {
         self.handshake.min(20 * self.round_trip)
     }
 

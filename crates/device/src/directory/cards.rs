@@ -1,0 +1,85 @@
+//! Verifies and keeps the cards and grants that the authority has signed.
+
+use postern_wire::{DeviceId, GrantId, Message, PublicKey, SUITE, Time, WireError, pb};
+
+use super::Directory;
+use crate::Result;
+use crate::identity::Me;
+use crate::records::{self, Peer};
+use crate::transaction::Transaction;
+
+impl Directory {
+    /// Takes a card if it is this device's own, and newer. Returns whether it was.
+    pub(crate) fn take_own_card(&mut self, me: &Me, signed: &pb::Signed) -> bool {
+        let Ok(card) = self.keys.open::<pb::DeviceCard>(signed) else { return false };
+        let joined = self.card.as_ref().map(|(_, card)| card.number);
+        let has_my_keys =
+            card.signing_key[..] == me.signing.public().0 && card.sealing_key[..] == me.sealing.public().0;
+        if card.device[..] != me.id.0 || !has_my_keys || joined >= Some(card.number) || self.is_revoked() {
+            return false;
+        }
+        // Copied, so as not to pin the buffer that the frame came in.
+        let stored = bytes::Bytes::from(signed.encode_to_vec());
+        let signed = pb::Signed::decode(stored.clone()).expect("it was just encoded");
+        let card = postern_wire::Signable::unverified(&signed).expect("it was just decoded");
+        self.known_mut().card = Some(stored);
+        self.card = Some((signed, card));
+        true
+    }
+
+    /// Returns whose card it is, or `None` if it fails to verify.
+    pub(crate) fn take_card(
+        &mut self,
+        tx: &mut Transaction,
+        signed: &pb::Signed,
+    ) -> Result<Option<DeviceId>> {
+        let Ok(peer) = self.keys.open(signed).and_then(|card| read_card(&tx.me, &card)) else {
+            return Ok(None);
+        };
+        let id = peer.id;
+        if self.peers.get(&id).is_none_or(|known| known.number < peer.number) {
+            tx.records.put(&records::peers().id(&id.0), &peer)?;
+            self.peers.insert(id, peer);
+        }
+        Ok(Some(id))
+    }
+
+    pub(crate) fn take_grant(&mut self, signed: &pb::Signed) -> std::result::Result<(), WireError> {
+        let grant: pb::Grant = self.keys.open(signed)?;
+        let id = GrantId::parse(&grant.grant)?;
+        let (sender, recipient) = (DeviceId::parse(&grant.sender)?, DeviceId::parse(&grant.recipient)?);
+        let is_mine = [sender, recipient].contains(&self.own_id);
+        if is_mine && self.find_edge(id).is_none_or(|edge| edge.number < grant.number) {
+            let edge = self.edges.get_mut(id);
+            edge.grant = id;
+            (edge.number, edge.sender, edge.recipient) = (grant.number, sender, recipient);
+            edge.recipient_partition = grant.recipient_partition;
+            edge.not_before = Time(grant.not_before);
+            let follows = GrantId::parse(&grant.follows).ok();
+            edge.follows = follows.map(|id| (id, Time(grant.follows_at))).or(edge.follows);
+            edge.revoked |= grant.standing != pb::Standing::Good as i32;
+        }
+        Ok(())
+    }
+
+    /// Every card and grant up to this number has been taken.
+    pub(crate) fn advance_to(&mut self, number: u64) {
+        if number > self.known.directory {
+            self.known_mut().directory = number;
+        }
+    }
+}
+
+fn read_card(me: &Me, card: &pb::DeviceCard) -> std::result::Result<Peer, WireError> {
+    let id = DeviceId::parse(&card.device)?;
+    let keys = PublicKey::parse(&card.signing_key).ok().zip(card.sealing_key[..].try_into().ok());
+    Ok(Peer {
+        id,
+        number: card.number,
+        name: me.names.open(id, &card.sealed_name).unwrap_or_else(|_| id.to_string()),
+        keys: keys.filter(|_| card.suite == u32::from(SUITE)),
+        key_epoch: card.key_epoch as u8,
+        revoked: card.standing != pb::Standing::Good as i32,
+        replaced: card.standing == pb::Standing::Replaced as i32,
+    })
+}

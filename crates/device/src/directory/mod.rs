@@ -1,0 +1,169 @@
+//! What the device knows of the network: its own card, its edges and their other ends, signers and relays.
+
+mod cards;
+mod relays;
+mod welcome;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use postern_wire::{DeviceId, GrantId, KeyRing, Message, PublicKey, Signable, Time, pb};
+
+pub(crate) use welcome::ShownLease;
+
+use crate::per_edge::PerEdge;
+use crate::records::{self, Edge, KnownNetwork, Peer, Records};
+use crate::{Error, Result};
+
+pub(crate) struct Directory {
+    own_id: DeviceId,
+    keys: KeyRing,
+    known: KnownNetwork,
+    known_changed: bool,
+    /// These two are in `known` too, encoded.
+    card: Option<(pb::Signed, pb::DeviceCard)>,
+    bulletin: pb::Bulletin,
+    peers: BTreeMap<DeviceId, Peer>,
+    edges: PerEdge<Edge>,
+    /// The newest checkpoint's time and directory number.
+    checkpoint: (Time, u64),
+}
+
+impl Directory {
+    pub(crate) fn new(root: PublicKey, own_id: DeviceId) -> Self {
+        Self {
+            own_id,
+            keys: KeyRing::new(root),
+            known: KnownNetwork::default(),
+            known_changed: false,
+            card: None,
+            bulletin: pb::Bulletin::default(),
+            peers: BTreeMap::new(),
+            edges: PerEdge::default(),
+            checkpoint: (Time(0), 0),
+        }
+    }
+
+    pub(crate) fn reload(&mut self, records: &mut Records, edges: PerEdge<Edge>) -> Result<()> {
+        let signed = |bytes: &Bytes| pb::Signed::decode(bytes.clone()).map_err(Error::damaged);
+        let known = records.find(&records::known())?.unwrap_or_default();
+        for signer in &known.signers {
+            self.keys.add_signer(&signed(signer)?).map_err(Error::damaged)?;
+        }
+        let card = known.card.as_ref().map(signed).transpose()?;
+        let card = card.map(|card| Signable::unverified(&card).map(|opened| (card, opened))).transpose();
+        let card = card.map_err(Error::damaged)?;
+        let bulletin = pb::Bulletin::decode(known.bulletin.clone()).map_err(Error::damaged)?;
+        self.peers = records.all(&records::peers())?.into_iter().map(|peer| (peer.id, peer)).collect();
+        self.keys.retire_before(bulletin.oldest_signer);
+        (self.known, self.known_changed) = (known, false);
+        (self.card, self.bulletin, self.edges) = (card, bulletin, edges);
+        Ok(())
+    }
+
+    /// All but the edges, whose records it shares.
+    pub(crate) fn save(&mut self, records: &mut Records) -> Result<()> {
+        if std::mem::take(&mut self.known_changed) {
+            records.put(&records::known(), &self.known)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_changed_edges(&mut self) -> BTreeSet<GrantId> {
+        self.edges.take_changed()
+    }
+
+    pub(crate) fn has_joined(&self) -> bool {
+        self.card.is_some()
+    }
+
+    pub(crate) fn signed_card(&self) -> Option<&pb::Signed> {
+        self.card.as_ref().map(|(signed, _)| signed)
+    }
+
+    pub(crate) fn card(&self) -> Option<&pb::DeviceCard> {
+        self.card.as_ref().map(|(_, card)| card)
+    }
+
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.card().is_some_and(|card| card.standing != pb::Standing::Good as i32)
+    }
+
+    pub(crate) fn zone(&self) -> &str {
+        self.card().map_or("", |card| &card.zone)
+    }
+
+    pub(crate) fn key_epoch(&self) -> u8 {
+        self.card().map_or(0, |card| card.key_epoch as u8)
+    }
+
+    pub(crate) fn edges(&self) -> impl Iterator<Item = &Edge> {
+        self.edges.iter().map(|(_, edge)| edge)
+    }
+
+    pub(crate) fn find_edge(&self, grant: GrantId) -> Option<&Edge> {
+        self.edges.find(grant)
+    }
+
+    pub(crate) fn edge(&self, grant: GrantId) -> &Edge {
+        self.find_edge(grant).expect("the grant was looked up before, and edges are never removed")
+    }
+
+    /// Whether the authority has signed that an outgoing edge is dead.
+    pub(crate) fn has_ended(&self, grant: GrantId) -> bool {
+        let edge = self.edge(grant);
+        edge.revoked || self.is_revoked() || self.find_peer(edge.recipient).is_some_and(|peer| peer.revoked)
+    }
+
+    pub(crate) fn find_peer(&self, id: DeviceId) -> Option<&Peer> {
+        self.peers.get(&id)
+    }
+
+    /// For the recipient of an edge that a name has led to.
+    pub(crate) fn peer(&self, id: DeviceId) -> &Peer {
+        &self.peers[&id]
+    }
+
+    pub(crate) fn sender_of(&self, grant: GrantId) -> Option<&str> {
+        Some(&self.peers.get(&self.find_edge(grant)?.sender)?.name)
+    }
+
+    /// `None` unless the grant is known to lead here, from a device that has joined.
+    pub(crate) fn sender_key(&self, grant: GrantId) -> Option<PublicKey> {
+        let edge = self.find_edge(grant).filter(|edge| edge.recipient == self.own_id)?;
+        Some(self.peers.get(&edge.sender)?.keys?.0)
+    }
+
+    pub(crate) fn checkpoint_time(&self) -> Time {
+        self.checkpoint.0
+    }
+
+    /// Whether the newest checkpoint names cards or grants that may not have come yet.
+    pub(crate) fn lags(&self) -> bool {
+        self.known.directory < self.checkpoint.1
+    }
+
+    pub(crate) fn is_retired_signer(&self, signer: u32) -> bool {
+        self.keys.is_retired(signer)
+    }
+
+    pub(crate) fn authority_addresses(&self) -> &[String] {
+        &self.bulletin.authority_addresses
+    }
+
+    /// Says what the device has, so that the relay sends only what is newer.
+    pub(crate) fn hello(&self, receipt_serial: u64) -> pb::Hello {
+        pb::Hello {
+            card: self.signed_card().cloned(),
+            directory: self.known.directory,
+            signer: self.keys.complete_through(),
+            bulletin: self.bulletin.number,
+            receipt_serial,
+        }
+    }
+
+    fn known_mut(&mut self) -> &mut KnownNetwork {
+        self.known_changed = true;
+        &mut self.known
+    }
+}

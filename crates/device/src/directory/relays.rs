@@ -1,0 +1,59 @@
+//! The relays that the device remembers, custodians first.
+
+use std::time::Duration;
+
+use postern_wire::{PublicKey, pb};
+
+use super::Directory;
+use crate::records::Relay;
+
+const RELAYS_KEPT_MAX: usize = 12;
+
+impl Directory {
+    pub(crate) fn relays(&self) -> &[Relay] {
+        &self.known.relays
+    }
+
+    pub(crate) fn is_revoked_relay(&self, key: PublicKey) -> bool {
+        self.bulletin.revoked_relay_keys.iter().any(|revoked| revoked[..] == key.0)
+    }
+
+    pub(crate) fn take_custodians(&mut self, contacts: &[pb::Contact]) {
+        let before = &self.known.relays;
+        let custodian = |contact: &pb::Contact| {
+            let key = PublicKey::parse(&contact.key).ok()?;
+            let handshake = before.iter().find(|relay| relay.key == key).and_then(|relay| relay.handshake);
+            Some(Relay {
+                address: contact.address.clone(),
+                key,
+                zone: contact.zone.clone(),
+                custodian: true,
+                handshake,
+            })
+        };
+        let mut relays: Vec<_> = contacts.iter().filter_map(custodian).collect();
+        let others =
+            before.iter().filter(|relay| contacts.iter().all(|contact| contact.address != relay.address));
+        relays.extend(others.map(|relay| Relay { custodian: false, ..relay.clone() }));
+        relays.truncate(RELAYS_KEPT_MAX);
+        if !contacts.is_empty() && relays != *before {
+            self.known_mut().relays = relays;
+        }
+    }
+
+    /// Also marks the key as verified. Small changes are not worth a write.
+    pub(crate) fn note_handshake(&mut self, key: PublicKey, took: Duration) {
+        let is_close = |known: Duration| known.abs_diff(took) < known.min(took) + Duration::from_millis(20);
+        let relays = &self.known.relays;
+        if let Some(index) =
+            relays.iter().position(|relay| relay.key == key && !relay.handshake.is_some_and(is_close))
+        {
+            self.known_mut().relays[index].handshake = Some(took);
+        }
+    }
+
+    /// How long a handshake with this relay took, if it has ever shown a lease.
+    pub(crate) fn handshake_with(&self, key: Option<PublicKey>) -> Option<Duration> {
+        self.known.relays.iter().find(|relay| Some(relay.key) == key)?.handshake
+    }
+}

@@ -1,0 +1,32 @@
+//! The stored items that wait for the application: bundles, and notices in the place of those it will not get.
+
+use postern_wire::{BundleId, GrantId};
+
+use crate::directory::Directory;
+use crate::records::{self, InboxItem};
+use crate::transaction::Transaction;
+use crate::{Result, Skip, Skipped};
+
+pub(super) fn notice(
+    tx: &mut Transaction,
+    directory: &Directory,
+    grant: GrantId,
+    count: u64,
+    reason: Skip,
+    id: Option<BundleId>,
+) -> Result<()> {
+    let from = directory.sender_of(grant).unwrap_or_default().to_owned();
+    add_to_inbox(tx, |number| {
+        InboxItem::Skipped(Skipped { number, from, count, reason, ids: Vec::from_iter(id) })
+    })
+}
+
+pub(super) fn add_to_inbox(tx: &mut Transaction, item: impl FnOnce(u64) -> InboxItem) -> Result<()> {
+    tx.counters.inbox += 1;
+    let number = tx.counters.inbox;
+    tx.records.put(&records::inbox().number(number), &item(number))
+}
+
+pub(super) fn is_inbox_empty(tx: &mut Transaction) -> Result<bool> {
+    Ok(tx.records.between(&records::inbox(), &records::inbox(), 1)?.is_empty())
+}

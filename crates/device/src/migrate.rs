@@ -1,0 +1,26 @@
+//! Brings an earlier release's records up to date, in the transaction that opens the store.
+
+use crate::outbox::{Outcomes, deliveries};
+use crate::transaction::Transaction;
+use crate::{Delivery, Result, State, records};
+
+/// A store without a format record has format 1.
+const FORMAT: u8 = 2;
+
+pub(crate) fn migrate(tx: &mut Transaction, outcomes: &mut Outcomes) -> Result<()> {
+    if tx.records.find(&records::format())? == Some(FORMAT) {
+        return Ok(());
+    }
+    // Format 1 did not record whether a failure had been told, so each is told now.
+    let mut sent_bundles = tx.records.all(&records::sent_bundles())?;
+    sent_bundles.sort_by_key(|bundle| bundle.number);
+    let has_failed =
+        |delivery: &Delivery| !matches!(delivery.state, State::Queued | State::Accepted | State::Delivered);
+    for bundle in sent_bundles {
+        for delivery in deliveries(tx, bundle.summary().id)?.into_iter().filter(has_failed) {
+            outcomes.keep(tx, &delivery)?;
+            tx.emit(crate::Event::Delivery(delivery));
+        }
+    }
+    tx.records.put(&records::format(), &FORMAT)
+}

@@ -1,0 +1,76 @@
+//! The records of one sent bundle: its body, its recipients and its envelopes.
+
+use bytes::Bytes;
+use postern_seal::{PayloadKey, SealingPublicKey};
+use postern_wire::{BundleId, Envelope, GrantId, Header};
+
+use crate::directory::Directory;
+use crate::records::{self, Addressee, CopyId, SentBundle};
+use crate::transaction::Transaction;
+use crate::{Delivery, Error, Result, Sent, State};
+
+pub(crate) fn deliveries(tx: &mut Transaction, id: BundleId) -> Result<Vec<Delivery>> {
+    let addressees = tx.records.all(&records::addressees().id(&id.0))?;
+    Ok(addressees
+        .into_iter()
+        .map(|addressee| Delivery { id, to: addressee.name, state: addressee.state })
+        .collect())
+}
+
+pub(crate) fn sent(tx: &mut Transaction, id: BundleId) -> Result<Option<Sent>> {
+    Ok(tx.records.find(&records::sent_bundles().id(&id.0))?.map(|sent| sent.summary()))
+}
+
+pub(super) fn sent_bundle(tx: &mut Transaction, bundle: BundleId) -> Result<SentBundle> {
+    tx.records.get(&records::sent_bundles().id(&bundle.0))
+}
+
+pub(super) fn chunk(tx: &mut Transaction, bundle: BundleId, index: u32) -> Result<Bytes> {
+    tx.records.get(&records::bodies().id(&bundle.0).number(index))
+}
+
+/// `None` if the recipient has no usable key.
+pub(super) fn envelop(
+    tx: &Transaction,
+    directory: &Directory,
+    header: Header,
+    sent: &SentBundle,
+) -> Result<Option<Envelope>> {
+    let key = sent.key.ok_or_else(|| Error::Damaged("a queued bundle has no key".into()))?;
+    let recipient = directory.peer(directory.edge(header.grant).recipient);
+    let wrapped = recipient.keys.and_then(|(_, sealing_key)| {
+        SealingPublicKey(sealing_key).wrap_key(&PayloadKey::from_bytes(key), tx.me.network, &header).ok()
+    });
+    Ok(wrapped.map(|wrapped| Envelope::sign(header, &wrapped, tx.me.network, &tx.me.signing)))
+}
+
+pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) -> Result<()> {
+    if let Some(hash) = sent.idempotency {
+        tx.records.delete(&records::idempotency().id(&hash.0))?;
+        tx.records.delete(&records::intents().id(&bundle.0))?;
+    }
+    tx.needs_scrub = true;
+    tx.records.delete(&records::undated().id(&bundle.0))?;
+    tx.records.delete(&records::addressees().id(&bundle.0))?;
+    tx.records.delete(&records::sent_bundles().id(&bundle.0))
+}
+
+impl CopyId {
+    pub(super) fn key(self) -> records::Key<Addressee> {
+        records::addressees().id(&self.bundle.0).number(self.index)
+    }
+}
+
+pub(super) fn entry_key(grant: GrantId, seq: u64) -> records::Key<records::Entry> {
+    records::entries().id(&grant.0).number(seq)
+}
+
+/// A relay streams what it holds even before it is accepted, so what has once left may have arrived.
+pub(super) fn expired(was_submitted: bool) -> State {
+    if was_submitted { State::Unknown } else { State::Expired }
+}
+
+pub(super) fn state_on_dead_edge(directory: &Directory, grant: GrantId) -> State {
+    let replaced = directory.find_peer(directory.edge(grant).recipient).is_some_and(|peer| peer.replaced);
+    if replaced { State::RecipientReplaced } else { State::Withheld }
+}

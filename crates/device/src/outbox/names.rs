@@ -1,0 +1,37 @@
+//! Which edge a name leads to, and what becomes of an edge that the authority has ended.
+
+use std::collections::BTreeMap;
+
+use postern_wire::GrantId;
+
+use super::Outbox;
+use crate::Result;
+use crate::directory::Directory;
+use crate::records::Edge;
+use crate::transaction::Transaction;
+
+impl Outbox {
+    pub(crate) fn index_names(&mut self, tx: &Transaction, directory: &Directory) {
+        let mut outgoing: Vec<_> = directory.edges().filter(|edge| edge.sender == tx.me.id).collect();
+        outgoing.sort_by_key(|edge| (self.can_send_on(directory, edge.grant), edge.not_before));
+        let named = |edge: &Edge| Some((directory.find_peer(edge.recipient)?.name.clone(), edge.grant));
+        // Inserted in turn, so that the last for each name wins.
+        let mut grant_to = BTreeMap::new();
+        grant_to.extend(outgoing.into_iter().filter_map(named));
+        self.grant_to = grant_to;
+    }
+
+    pub(crate) fn live_grant_to(&self, directory: &Directory, name: &str) -> Option<GrantId> {
+        self.grant_to.get(name).copied().filter(|grant| self.can_send_on(directory, *grant))
+    }
+
+    pub(super) fn can_send_on(&self, directory: &Directory, grant: GrantId) -> bool {
+        !self.sending.get(grant).refused && !directory.has_ended(grant)
+    }
+
+    pub(crate) fn close_ended_edges(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+        let unsettled = self.sending.iter().filter(|(_, sending)| sending.settled < sending.tip.seq);
+        let ended = unsettled.map(|(grant, _)| grant).filter(|grant| directory.has_ended(*grant));
+        Vec::from_iter(ended).into_iter().try_for_each(|grant| self.withhold(tx, directory, grant))
+    }
+}

@@ -1,0 +1,31 @@
+//! Checks what the application asks to send.
+
+use std::collections::BTreeSet;
+
+use postern_wire::limits::{PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
+
+use crate::{Error, Outgoing, Reason, Result};
+
+impl Outgoing<'_> {
+    pub(crate) fn check(&self) -> Result<()> {
+        Err(if self.payload.len() > PAYLOAD_BYTES_MAX {
+            Error::Limit(Reason::PayloadTooLarge)
+        } else if self.to.len() > RECIPIENTS_MAX && self.names().len() > RECIPIENTS_MAX {
+            Error::Limit(Reason::TooManyRecipients)
+        } else if self.valid_for > VALIDITY_MAX {
+            Error::Limit(Reason::ValidityTooLong)
+        } else if self.valid_for.as_millis() == 0 {
+            Error::BadInput("a bundle must be valid for at least a millisecond")
+        } else if self.to.is_empty() || self.to.iter().any(String::is_empty) {
+            Error::BadInput("a bundle needs a recipient's name")
+        } else {
+            return Ok(());
+        })
+    }
+
+    /// In the order given, each once.
+    pub(super) fn names(&self) -> Vec<&str> {
+        let mut seen = BTreeSet::new();
+        self.to.iter().map(String::as_str).filter(|name| seen.insert(*name)).collect()
+    }
+}

@@ -1,0 +1,161 @@
+//! Gives each copy of a bundle its position, or keeps it waiting until it can have one.
+
+use postern_wire::{GrantId, Header, Place, SUITE};
+
+use super::Outbox;
+use super::bundles::{entry_key, envelop, expired, sent_bundle, state_on_dead_edge};
+use super::dating::dated;
+use super::unplaced::waiting_key;
+use crate::directory::Directory;
+use crate::records::{CopyId, Edge, Entry, SentBundle, Waiting};
+use crate::transaction::Transaction;
+use crate::{Result, State};
+
+enum Decision {
+    Go(GrantId),
+    AwaitJoin,
+    AwaitCheckpoint,
+    GiveUp(State),
+}
+
+impl Outbox {
+    pub(super) fn place_or_wait(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        sent: &SentBundle,
+        copy: CopyId,
+        name: &str,
+    ) -> Result<()> {
+        let meant_for = self.live_grant_to(directory, name);
+        if let Some(grant) = meant_for.filter(|_| tx.clock.can_date() && !self.unplaced.contains(name))
+            && self.place(tx, directory, sent, copy, grant)?
+        {
+            return Ok(());
+        }
+        self.unplaced.needs_checkpoint |= meant_for.is_none() || !tx.clock.can_date();
+        let known_dead = self.grant_to.get(name).copied().filter(|_| meant_for.is_none());
+        self.unplaced.wait(
+            tx,
+            sent,
+            Waiting { copy, name: name.into(), meant_for, known_dead, was_submitted: false },
+        )
+    }
+
+    /// Places or gives up the copies that wait, if anything has happened that could decide one.
+    pub(crate) fn place_waiting(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+        let passed = tx.clock.passed(tx.now);
+        for name in self.unplaced.take_due(passed) {
+            for waiting in tx.records.all(&waiting_key(tx, &name))? {
+                // An expiry is signed for good, so it waits for authority time.
+                let sent = match dated(tx, waiting.copy.bundle)? {
+                    Some(sent) => sent,
+                    None if directory.is_revoked() => sent_bundle(tx, waiting.copy.bundle)?,
+                    None => {
+                        self.unplaced.needs_checkpoint = true;
+                        self.unplaced.keep(name.clone());
+                        continue;
+                    }
+                };
+                let is_first = !self.unplaced.contains(&name);
+                match self.decide(directory, &sent, &waiting) {
+                    Decision::GiveUp(state) => self.settle(tx, waiting.copy, state)?,
+                    _ if sent.expires_at <= passed => {
+                        self.settle(tx, waiting.copy, expired(waiting.was_submitted))?
+                    }
+                    Decision::Go(grant)
+                        if is_first && self.place(tx, directory, &sent, waiting.copy, grant)? => {}
+                    decision => {
+                        self.unplaced.needs_checkpoint |= matches!(decision, Decision::AwaitCheckpoint);
+                        self.unplaced.keep(name.clone());
+                        self.unplaced.expect_expiry(sent.expires_at);
+                        continue;
+                    }
+                }
+                tx.records.delete(&waiting_key(tx, &name).number(sent.number))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn decide(&self, directory: &Directory, sent: &SentBundle, waiting: &Waiting) -> Decision {
+        let Some(grant) = self.live_grant_to(directory, &waiting.name) else {
+            let is_current = directory.checkpoint_time() > sent.queued_by && !directory.lags();
+            let dead = waiting.meant_for.or_else(|| self.grant_to.get(&waiting.name).copied());
+            return match dead {
+                _ if !is_current && !directory.is_revoked() => Decision::AwaitCheckpoint,
+                Some(dead) => Decision::GiveUp(state_on_dead_edge(directory, dead)),
+                None => Decision::GiveUp(State::NoGrant),
+            };
+        };
+        let edge = directory.edge(grant);
+        match self.bar(directory, sent, waiting, edge) {
+            Some(state) => Decision::GiveUp(state),
+            None if directory.peer(edge.recipient).keys.is_none() => Decision::AwaitJoin,
+            None => Decision::Go(grant),
+        }
+    }
+
+    /// Why a copy must not go on a live edge. What was queued before a revocation stays dead, so only
+    /// what certainly came after it goes: that was merely addressed by a directory that lagged.
+    fn bar(&self, directory: &Directory, sent: &SentBundle, waiting: &Waiting, edge: &Edge) -> Option<State> {
+        if waiting.meant_for == Some(edge.grant) {
+            return None;
+        }
+        let ended = waiting.meant_for.filter(|old| !self.can_send_on(directory, *old));
+        let follows_revocation = edge.follows.map_or(ended.is_none(), |(last, revoked_by)| {
+            waiting.known_dead == Some(last) || sent.queued_after > revoked_by
+        });
+        let precedes_grant = sent.queued_by < edge.not_before;
+        if follows_revocation && !(ended.is_some() && precedes_grant) {
+            return None;
+        }
+        Some(match ended.map_or(State::Withheld, |old| state_on_dead_edge(directory, old)) {
+            State::Withheld if !precedes_grant => State::InDoubt,
+            state => state,
+        })
+    }
+
+    /// Returns false if the recipient has no usable key.
+    fn place(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        sent: &SentBundle,
+        copy: CopyId,
+        grant: GrantId,
+    ) -> Result<bool> {
+        let edge = directory.edge(grant);
+        let (recipient, sending) = (directory.peer(edge.recipient), self.sending.get(grant));
+        if recipient.keys.is_none() {
+            return Ok(false);
+        }
+        let (tip, horizon, recipient_epoch) = (sending.tip, sending.horizon, recipient.key_epoch);
+        let place = if self.own_tips.get(&grant) == Some(&tip) {
+            Place { seq: tip.seq + 1, ..tip }
+        } else {
+            Place { first: tip.seq + 1, run: tx.entropy.number().max(1), seq: tip.seq + 1, parent: tip.run }
+        };
+        let header = Header {
+            suite: SUITE,
+            sender_epoch: directory.key_epoch(),
+            recipient_epoch,
+            grant,
+            place,
+            expires_at: sent.expires_at,
+            horizon,
+            body_bytes: sent.body_bytes,
+            body_hash: sent.body_hash,
+            queued_after: Some(Header::queued_between(sent.queued_after, sent.queued_by)),
+        };
+        let Some(envelope) = envelop(tx, directory, header, sent)? else { return Ok(false) };
+        let envelope = envelope.bytes().clone();
+        tx.records
+            .put(&entry_key(grant, place.seq), &Entry { copy, run: place.run, seq: place.seq, envelope })?;
+        let sending = self.sending.get_mut(grant);
+        (sending.tip, sending.horizon) = (place, horizon.max(header.expires_at));
+        self.own_tips.insert(grant, place);
+        self.unaccepted.insert(grant);
+        Ok(true)
+    }
+}

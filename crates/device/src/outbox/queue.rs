@@ -1,0 +1,75 @@
+//! Seals a new bundle and stores it.
+
+use postern_seal::PayloadKey;
+use postern_wire::Hash;
+use postern_wire::limits::CHUNK_BYTES;
+
+use super::Outbox;
+use super::repeats::repeat;
+use crate::directory::Directory;
+use crate::records::{self, Addressee, CopyId, SentBundle};
+use crate::transaction::Transaction;
+use crate::{Error, Outgoing, Result, Sent, State};
+
+/// The records that each recipient's copy takes.
+const COPY_BYTES: usize = 512;
+
+impl Outbox {
+    pub(crate) fn queue(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        outgoing: &Outgoing,
+    ) -> Result<Sent> {
+        if !directory.has_joined() {
+            return Err(Error::NotJoined);
+        } else if directory.is_revoked() {
+            return Err(Error::Revoked);
+        }
+        let idempotency = outgoing.idempotency_key.map(|key| tx.me.blind(key));
+        let (key, body) = PayloadKey::seal(outgoing.payload, &mut tx.entropy);
+        if let Some(hash) = idempotency
+            && let Some(bundle) = tx.records.find(&records::idempotency().id(&hash.0))?
+        {
+            return repeat(tx, bundle, outgoing, body.len());
+        }
+        let names = outgoing.names();
+        if tx.records.0.room()? < (body.len() + names.len() * COPY_BYTES) as u64 {
+            return Err(Error::DiskFull);
+        }
+
+        tx.counters.sent += 1;
+        let sent = SentBundle {
+            number: tx.counters.sent,
+            queued_after: tx.clock.passed(tx.now),
+            queued_by: tx.clock.latest(tx.now),
+            expires_at: tx.clock.estimate(tx.now) + outgoing.valid_for,
+            body_bytes: body.len() as u32,
+            body_hash: Hash::of(&[&body]),
+            key: Some(*key.as_bytes()),
+            recipients: names.len() as u16,
+            queued: names.len() as u16,
+            unsettled: names.len() as u16,
+            idempotency,
+        };
+        let bundle = sent.summary().id;
+        tx.records.put(&records::sent_bundles().id(&bundle.0), &sent)?;
+        for (index, chunk) in (0u32..).zip(body.chunks(CHUNK_BYTES)) {
+            tx.records.put(&records::bodies().id(&bundle.0).number(index), &body.slice_ref(chunk))?;
+        }
+        if let Some(hash) = idempotency {
+            tx.records.put(&records::idempotency().id(&hash.0), &bundle)?;
+            tx.records.put(&records::intents().id(&bundle.0), &outgoing.intent())?;
+        }
+        if !tx.clock.can_date() {
+            let undated = (tx.clock.moment(tx.now), outgoing.valid_for);
+            tx.records.put(&records::undated().id(&bundle.0), &undated)?;
+        }
+        for (index, name) in (0..).zip(names) {
+            let copy = CopyId { bundle, index };
+            tx.records.put(&copy.key(), &Addressee { name: name.into(), state: State::Queued })?;
+            self.place_or_wait(tx, directory, &sent, copy, name)?;
+        }
+        Ok(sent.summary())
+    }
+}

@@ -1,0 +1,70 @@
+//! Keeps track of the copies that have no position.
+
+use std::collections::BTreeSet;
+
+use postern_wire::Time;
+
+use crate::Result;
+use crate::records::{self, Key, SentBundle, Waiting};
+use crate::transaction::Transaction;
+
+#[derive(Default)]
+pub(super) struct Unplaced {
+    names: BTreeSet<String>,
+    /// A copy lacks a grant, and only a newer checkpoint can tell whether the directory merely lags.
+    pub needs_checkpoint: bool,
+    next_expiry: Option<Time>,
+    changed: bool,
+}
+
+impl Unplaced {
+    pub(super) fn reload(&mut self, waiting: Vec<Waiting>) {
+        self.names = waiting.into_iter().map(|waiting| waiting.name).collect();
+        self.look_again();
+    }
+
+    pub(super) fn wait(&mut self, tx: &mut Transaction, sent: &SentBundle, waiting: Waiting) -> Result<()> {
+        tx.records.put(&waiting_key(tx, &waiting.name).number(sent.number), &waiting)?;
+        self.names.insert(waiting.name);
+        self.expect_expiry(sent.expires_at);
+        Ok(())
+    }
+
+    /// The names to decide on, if anything has happened that could decide a copy. Each counts as done
+    /// unless it is [kept](Self::keep).
+    pub(super) fn take_due(&mut self, passed: Time) -> BTreeSet<String> {
+        if !std::mem::take(&mut self.changed) && self.next_expiry.is_none_or(|at| at > passed) {
+            return BTreeSet::new();
+        }
+        (self.needs_checkpoint, self.next_expiry) = (false, None);
+        std::mem::take(&mut self.names)
+    }
+
+    pub(super) fn keep(&mut self, name: String) {
+        self.names.insert(name);
+    }
+
+    pub(super) fn expect_expiry(&mut self, at: Time) {
+        self.next_expiry = Some(self.next_expiry.map_or(at, |next| next.min(at)));
+    }
+
+    pub(super) fn look_again(&mut self) {
+        self.changed = true;
+    }
+
+    pub(super) fn contains(&self, name: &str) -> bool {
+        self.names.contains(name)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    pub(super) fn next_expiry(&self) -> Option<Time> {
+        self.next_expiry
+    }
+}
+
+pub(super) fn waiting_key(tx: &Transaction, name: &str) -> Key<Waiting> {
+    records::waiting().id(&tx.me.blind(name).first_half())
+}

@@ -1,0 +1,79 @@
+//! Repairs the edges that release 0.1.0 blocked with an expiry from a clock that was far ahead.
+
+use std::time::Duration;
+
+use postern_wire::limits::{VALIDITY_CLOCK_SLACK, VALIDITY_MAX};
+use postern_wire::{Envelope, GrantId, Header, Time, WRAPPED_KEY_BYTES};
+
+use super::Outbox;
+use super::bundles::{entry_key, envelop, sent_bundle};
+use crate::directory::Directory;
+use crate::records::{self, Entry, SentBundle};
+use crate::transaction::Transaction;
+use crate::{Error, Result};
+
+impl Outbox {
+    /// Format 1 signed whatever the wall clock said, and an expiry that no relay takes blocks its edge.
+    /// As no relay has that envelope, its position can be signed again.
+    pub(crate) fn unblock_edges(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+        let limit = tx.clock.latest(tx.now) + VALIDITY_MAX + VALIDITY_CLOCK_SLACK;
+        let is_blocked = |grant: &GrantId| self.sending.get(*grant).horizon > limit;
+        for grant in Vec::from_iter(self.unaccepted.iter().copied().filter(is_blocked)) {
+            let first = entry_key(grant, self.sending.get(grant).accepted + 1);
+            let mut horizon = None;
+            for entry in tx.records.between(&first, &records::entries().id(&grant.0), usize::MAX)? {
+                horizon = Some(sign_again(tx, directory, grant, entry, horizon, limit)?);
+            }
+            self.sending.get_mut(grant).horizon = horizon.unwrap_or(limit);
+        }
+        Ok(())
+    }
+}
+
+/// Returns the horizon of the next position.
+fn sign_again(
+    tx: &mut Transaction,
+    directory: &Directory,
+    grant: GrantId,
+    entry: Entry,
+    horizon: Option<Time>,
+    limit: Time,
+) -> Result<Time> {
+    let old = Envelope::parse(entry.envelope).map_err(Error::damaged)?;
+    let mut sent = sent_bundle(tx, entry.copy.bundle)?;
+    if sent.expires_at > limit {
+        date_by_neighbours(tx, directory, &mut sent, grant)?;
+    }
+    let header = Header {
+        expires_at: sent.expires_at,
+        horizon: horizon.unwrap_or(old.header().horizon.min(limit)),
+        queued_after: Some(Header::queued_between(sent.queued_after, sent.queued_by)),
+        ..*old.header()
+    };
+    if (header.expires_at, header.horizon) != (old.header().expires_at, old.header().horizon) {
+        let whole = if old.wrapped_key().is_some() { envelop(tx, directory, header, &sent)? } else { None };
+        let shrunk =
+            || Envelope::sign(header, &[0; WRAPPED_KEY_BYTES], tx.me.network, &tx.me.signing).shrunk();
+        let envelope = whole.unwrap_or_else(shrunk).bytes().clone();
+        tx.records.put(&entry_key(grant, entry.seq), &Entry { envelope, ..entry })?;
+    }
+    Ok(header.horizon.max(header.expires_at))
+}
+
+/// Its validity counts from the earliest that it can have been queued, so that it is not lengthened.
+fn date_by_neighbours(
+    tx: &mut Transaction,
+    directory: &Directory,
+    sent: &mut SentBundle,
+    grant: GrantId,
+) -> Result<()> {
+    let latest = tx.clock.latest(tx.now);
+    let earlier = tx.records.all(&records::sent_bundles())?.into_iter();
+    let earlier = earlier.filter(|other| other.number < sent.number && other.queued_after <= latest);
+    let queued_after =
+        earlier.map(|other| other.queued_after).fold(directory.edge(grant).not_before, Time::max);
+    let valid_for = Some(sent.expires_at - sent.queued_by).filter(|span| *span <= VALIDITY_MAX);
+    sent.expires_at = queued_after + valid_for.unwrap_or(Duration::ZERO);
+    (sent.queued_after, sent.queued_by) = (Time(0), latest);
+    tx.records.put(&records::sent_bundles().id(&sent.summary().id.0), sent)
+}

@@ -1,0 +1,44 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use postern_wire::GrantId;
+
+/// One part's share of each edge's record, which knows what is to be saved.
+#[derive(Default)]
+pub(crate) struct PerEdge<T> {
+    /// Boxed, as most devices have few edges, and a map has room for eleven at the least.
+    rows: BTreeMap<GrantId, Box<T>>,
+    changed: BTreeSet<GrantId>,
+    /// Stands for every edge on which the part has done nothing.
+    blank: T,
+}
+
+impl<T: Default + PartialEq> PerEdge<T> {
+    /// Takes a share as it is in the store.
+    pub(crate) fn load(&mut self, grant: GrantId, row: T) {
+        if row != self.blank {
+            self.rows.insert(grant, Box::new(row));
+        }
+    }
+
+    pub(crate) fn find(&self, grant: GrantId) -> Option<&T> {
+        self.rows.get(&grant).map(Box::as_ref)
+    }
+
+    pub(crate) fn get(&self, grant: GrantId) -> &T {
+        self.find(grant).unwrap_or(&self.blank)
+    }
+
+    /// The change is saved with the transaction.
+    pub(crate) fn get_mut(&mut self, grant: GrantId) -> &mut T {
+        self.changed.insert(grant);
+        self.rows.entry(grant).or_default()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (GrantId, &T)> {
+        self.rows.iter().map(|(grant, row)| (*grant, &**row))
+    }
+
+    pub(crate) fn take_changed(&mut self) -> BTreeSet<GrantId> {
+        std::mem::take(&mut self.changed)
+    }
+}

@@ -1,0 +1,253 @@
+//! Every stored record. Changing a layout here needs a new store version.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::{self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Place, PublicKey, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{Bundle, Sent, Skipped, State};
+
+/// Fixed from `create` on, but for an invite that was never redeemed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub root: PublicKey,
+    pub id: DeviceId,
+    pub signing_seed: [u8; 32],
+    pub sealing_key: [u8; 32],
+    pub names_key: [u8; 32],
+    pub enrolment: Bytes,
+    pub addresses: Vec<String>,
+}
+
+/// What the device knows of the network. The signed objects were verified before they were stored.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct KnownNetwork {
+    pub card: Option<Bytes>,
+    pub signers: Vec<Bytes>,
+    pub bulletin: Bytes,
+    pub directory: u64,
+    /// The custodians, then those of earlier days.
+    pub relays: Vec<Relay>,
+    pub anchor: Option<Anchor>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    pub address: String,
+    pub key: PublicKey,
+    pub zone: String,
+    pub custodian: bool,
+    /// How long a handshake took. Set only once the relay has shown a lease for its key.
+    pub handshake: Option<Duration>,
+}
+
+/// Authority time, and the machine's own clocks at that moment.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    pub bounds: wire::TimeBounds,
+    /// How long before `since_boot` the relay may have read the bounds.
+    pub lag: Duration,
+    pub since_boot: Duration,
+    pub boot: Option<BootId>,
+    pub wall: Time,
+}
+
+#[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub sent: u64,
+    pub inbox: u64,
+    pub receipts: u64,
+}
+
+/// The device at the other end of an edge.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Peer {
+    pub id: DeviceId,
+    pub number: u64,
+    pub name: String,
+    /// Its signing and sealing keys, once it has joined.
+    pub keys: Option<(PublicKey, [u8; 32])>,
+    pub key_epoch: u8,
+    pub revoked: bool,
+    pub replaced: bool,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Edge {
+    pub grant: GrantId,
+    pub number: u64,
+    pub sender: DeviceId,
+    pub recipient: DeviceId,
+    pub recipient_partition: u32,
+    pub not_before: Time,
+    /// The last grant before it to the same name, and a time by which that was revoked.
+    pub follows: Option<(GrantId, Time)>,
+    pub revoked: bool,
+}
+
+/// `settled <= accepted <= tip.seq`, and an [`Entry`] exists for each position after `settled`.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sending {
+    #[serde(with = "PlaceLayout")]
+    pub tip: Place,
+    pub horizon: Time,
+    /// No later position has ever left this store.
+    pub submitted: u64,
+    pub accepted: u64,
+    pub settled: u64,
+    /// A relay has said that the edge is revoked, perhaps ahead of the directory.
+    pub refused: bool,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Receiving {
+    /// The run that moved last. The others have records of their own.
+    pub current: Run,
+    pub highest: u64,
+    /// The highest sequence number and latest expiry among the ancestors that headers have stood for.
+    pub expired_prefix: (u64, Time),
+    /// Set once the device is found to have been restored. Up to here, runs that it collected may be missing.
+    pub forgotten: Option<u64>,
+    pub end_noticed: bool,
+}
+
+/// How far a run has been received, and what the application missed on the way there.
+#[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    #[serde(with = "PlaceLayout")]
+    pub tip: Place,
+    pub skips: Vec<SkipRange>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SkipRange(#[serde(with = "SkipLayout")] pub wire::Skip);
+
+/// A bundle that this device sent.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SentBundle {
+    pub number: u64,
+    /// The earliest and the latest that it can have been queued.
+    pub queued_after: Time,
+    pub queued_by: Time,
+    pub expires_at: Time,
+    pub body_bytes: u32,
+    pub body_hash: Hash,
+    /// Erased with the body, once no recipient is queued.
+    pub key: Option<[u8; 32]>,
+    pub recipients: u16,
+    pub queued: u16,
+    pub unsettled: u16,
+    pub idempotency: Option<Hash>,
+}
+
+/// What the clocks said of a moment at which authority time was unknown.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub boot: BootId,
+    pub since_boot: Duration,
+    pub wall: Time,
+    /// The last authority time before it.
+    pub floor: Time,
+    /// That, and what the wall clock had counted since, unless it had gone back.
+    pub by_wall: Option<Time>,
+}
+
+/// What a send with an idempotency key asked for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub payload: Hash,
+    pub valid_for: Duration,
+}
+
+/// The end of a sent copy, which the application has not confirmed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub number: u64,
+    pub at: Time,
+    pub id: BundleId,
+    pub to: String,
+    pub state: State,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Addressee {
+    pub name: String,
+    pub state: State,
+}
+
+/// Names a bundle's copy for one [`Addressee`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CopyId {
+    pub bundle: BundleId,
+    pub index: u16,
+}
+
+/// A copy that has a position.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub copy: CopyId,
+    pub run: u64,
+    pub seq: u64,
+    /// Empty once accepted.
+    pub envelope: Bytes,
+}
+
+/// A copy that has no position yet.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Waiting {
+    pub copy: CopyId,
+    pub name: String,
+    /// The grant that was in force when it was queued.
+    pub meant_for: Option<GrantId>,
+    /// If there was none: the last one, which the device knew to have ended.
+    pub known_dead: Option<GrantId>,
+    /// It went out under the grant that it was meant for, and so may have been delivered.
+    pub was_submitted: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum InboxItem {
+    Bundle(Bundle),
+    Skipped(Skipped),
+}
+
+/// A body of which the first chunks have come.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Partial {
+    pub bundle: BundleId,
+    pub chunks: u32,
+    pub expires_at: Time,
+}
+
+impl SentBundle {
+    pub(crate) fn summary(&self) -> Sent {
+        Sent { id: BundleId(self.body_hash.first_half()), number: self.number, expires_at: self.expires_at }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Place")]
+struct PlaceLayout {
+    first: u64,
+    run: u64,
+    seq: u64,
+    parent: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "wire::Skip")]
+struct SkipLayout {
+    from: u64,
+    to: u64,
+    #[serde(with = "SkipReasonLayout")]
+    reason: wire::SkipReason,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "wire::SkipReason")]
+enum SkipReasonLayout {
+    Unknown,
+    Expired,
+    Unopenable,
+}

@@ -1,0 +1,58 @@
+//! What the outbox, the inbox and the directory all borrow.
+
+use std::collections::VecDeque;
+
+use postern_wire::{BootTime, Entropy};
+
+use crate::clock::Clock;
+use crate::identity::Me;
+use crate::records::{Counters, Records};
+use crate::{Config, Event};
+
+/// The store, the time and the events of the present transaction. Between two, it serves for reading.
+pub(crate) struct Transaction {
+    pub records: Records,
+    pub me: Me,
+    pub config: Config,
+    pub entropy: Entropy,
+    pub clock: Clock,
+    /// When it began.
+    pub now: BootTime,
+    pub counters: Counters,
+    pub events: Events,
+    /// Plaintext or a payload key was deleted, and may linger in the store's log.
+    pub needs_scrub: bool,
+}
+
+impl Transaction {
+    /// The application sees it only if the transaction commits.
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.events.0.push_back((self.counters.inbox, event));
+    }
+}
+
+/// Those that the application has not read, each with the number of the inbox item that it follows.
+#[derive(Default)]
+pub(crate) struct Events(VecDeque<(u64, Event)>);
+
+impl Events {
+    pub(crate) fn next_follows(&self) -> Option<u64> {
+        self.0.front().map(|(item, _)| *item)
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<Event> {
+        self.0.pop_front().map(|(_, event)| event)
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn keep_earliest(&mut self, count: usize) {
+        self.0.truncate(count);
+    }
+
+    pub(crate) fn keep_latest(&mut self, count: usize) {
+        self.0.drain(..self.0.len().saturating_sub(count));
+    }
+}
