@@ -38,6 +38,8 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let (key, config, data) = (folder.key.public(), &folder.config, folder.data());
     let mut logic = Authority::new(&folder.genesis, key, Entropy::from_os())
         .map_err(|error| Error::bad_file(dir, format!("genesis.toml: {error}")))?;
+    // If no thread can be had, the job is dropped and its request fails.
+    logic.set_worker(|job| drop(std::thread::Builder::new().name("worker".into()).spawn(job)));
     let storage::Opened { log, snapshots, restored, damage } = storage::open(&data, folder.genesis.root)?;
     if let Some(restored) = restored {
         logic.restore(restored);

@@ -102,24 +102,24 @@ pub(crate) fn abandon(data: &Path) -> io::Result<()> {
 }
 
 pub(crate) struct Backup {
-    file: File,
+    snapshot: postern_authority::Snapshot,
     root: PublicKey,
     meta: SnapshotMeta,
 }
 
 pub(crate) fn check_backup(file: File, root: PublicKey) -> io::Result<Backup> {
-    let (meta, _) = snapshot_file::load(&file, root)?;
-    Ok(Backup { file, root, meta })
+    let (meta, restored) = snapshot_file::load(&file, root)?;
+    Ok(Backup { snapshot: restored.into_backup(), root, meta })
 }
 
 pub(crate) fn restore(
     data: &Path,
-    Backup { file, root, mut meta }: Backup,
+    Backup { snapshot, root, mut meta }: Backup,
     roster: &Roster,
 ) -> io::Result<()> {
     // The nodes may have been replaced since the backup was taken.
     meta.last_membership = Membership::new(*meta.last_membership.log_id(), roster.voters_by_id().into());
     abandon(data)?;
     log_file::replace(data, &Log { rejoining: true, ..Log::default() })?;
-    SnapshotFile::new(data, root, None).copy_in(&meta, &file)
+    SnapshotFile::new(data, root, None).save(&meta, |to| snapshot.write(to))
 }

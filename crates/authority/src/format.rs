@@ -77,6 +77,14 @@ impl Snapshot {
     }
 }
 
+impl Restored {
+    /// For a backup that takes the place of a node's data. Its next leader then knows that later entries are lost.
+    pub fn into_backup(mut self) -> Snapshot {
+        self.0.clearances.note_backup();
+        Snapshot(self.0.image())
+    }
+}
+
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
     match bytes.split_first() {
         Some((1..=VERSION, rest)) => Ok(postcard::from_bytes(rest)?),

@@ -37,6 +37,9 @@ use state::State;
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
 
+/// Work that needs no state, and would hold up checkpoints if a poll did it.
+pub type Job = Box<dyn FnOnce() + Send>;
+
 /// One authority node.
 pub struct Authority {
     state: State,
@@ -52,6 +55,7 @@ pub struct Authority {
     links: BTreeMap<LinkId, (Service, PublicKey)>,
     /// Links from before a change of leader, to be turned away at the next poll.
     outdated: Vec<(LinkId, Service)>,
+    worker: Box<dyn Fn(Job) + Send>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -90,7 +94,13 @@ impl Authority {
             leader_elsewhere: None,
             links: BTreeMap::new(),
             outdated: Vec::new(),
+            worker: Box::new(|job| job()),
         })
+    }
+
+    /// Says how to run a job on another thread. Until then each is run at once, within the poll.
+    pub fn set_worker(&mut self, worker: impl Fn(Job) + Send + 'static) {
+        self.worker = Box::new(worker);
     }
 
     pub fn take_proposals(&mut self) -> Vec<Command> {
@@ -238,6 +248,7 @@ impl Authority {
             members: self.members.as_deref(),
             was_in_use: self.was_in_use,
             oldest_signer: self.oldest_signer,
+            worker: &*self.worker,
             due: now + IDLE_POLL,
             ended: Vec::new(),
         };

@@ -65,6 +65,8 @@ pub const EXIT_TIME_MAX: Duration = Duration::from_millis(900);
 pub const LEASE_AGE_MAX: Duration = Duration::from_secs(10);
 /// How far two monotonic clocks may run apart, in hundredths.
 pub const CLOCK_DRIFT_PERCENT: u32 = 1;
+/// How far beyond a device's last word a clearance reaches.
+pub const CLEARANCE_SPAN: Duration = Duration::from_secs(60);
 /// How long the authority waits for a silent lease holder.
 pub const LEASE_WAIT_OUT: Duration = Duration::from_millis(10_200);
 

@@ -241,8 +241,11 @@ impl Hearing {
         let checkpoint = self.newest.number.max(time.0);
         let directory =
             (self.newest.directory + 1).max(time.0.saturating_mul(DIRECTORY_NUMBERS_A_MILLISECOND));
+        let is_old =
+            self.newest.number > turn.state.lead.checkpoint || turn.state.clearances.is_from_backup();
         self.newest.number = 0;
         let mut changes = vec![Change::SkipNumbers { checkpoint, directory }];
+        changes.extend(is_old.then_some(Change::Lapse { until: time }));
         // It is logged, since the relays that could tell a later leader are about to get new numbers.
         changes.extend(self.has_lost_numbers.then_some(Change::SetRecovering(true)));
         self.adopted = log.propose(turn.now, changes);

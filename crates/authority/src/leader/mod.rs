@@ -63,6 +63,7 @@ pub(crate) struct Turn<'a> {
     pub was_in_use: bool,
     /// As this node has noted it outside the log.
     pub oldest_signer: u32,
+    pub worker: &'a dyn Fn(crate::Job),
     pub due: BootTime,
     /// Links that the leader has closed.
     pub ended: Vec<LinkId>,

@@ -114,4 +114,8 @@ pub(crate) enum Change {
     RetireBefore(u32),
     Clear(Vec<Clearance>),
     SetAddress(RelayId, String),
+    /// What was logged between the last checkpoint and this time is lost.
+    Lapse {
+        until: Time,
+    },
 }

@@ -81,13 +81,11 @@ impl Keys {
         self.ring.is_retired(self.epoch)
     }
 
-    pub(crate) fn attest<T: Attestable>(&self, document: &T) -> Attested<T> {
-        Attested::by_signer(
-            document,
-            self.ring.network(),
-            &self.key,
-            &self.ring.signers_after(self.epoch - 1)[0],
-        )
+    /// Signs documents with the key in use, on any thread.
+    pub(crate) fn attester<T: Attestable>(&self) -> impl FnOnce(&T) -> Attested<T> + Send + use<T> {
+        let (network, key) = (self.ring.network(), SigningKey::from_seed(*self.key.seed()));
+        let card = self.ring.signers_after(self.epoch - 1).swap_remove(0);
+        move |document| Attested::by_signer(document, network, &key, &card)
     }
 
     /// Derived, so that a repeated request gets the same invite, and a new expiry voids the old one.

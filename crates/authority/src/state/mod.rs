@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
+pub(crate) use clearances::Lapse;
 pub(crate) use directory::*;
 use keys::KeyRecords;
 pub(crate) use keys::Keys;
@@ -178,6 +179,7 @@ impl State {
                 revocations.add_testimony(*revocation, *relay, testimony);
             }
             Change::Clear(new) => clearances.add(new, revocations.committed()),
+            Change::Lapse { until } => clearances.add_lapse(lead.time.early, *until, revocations.committed()),
             Change::Issue(batch) => directory.issue(batch),
             Change::Stage { import, batch } => directory.stage(*import, batch.clone()),
             Change::Activate { import } => directory.activate(*import),

@@ -1,6 +1,7 @@
 //! How custodians' testimony becomes a revocation's report.
 
 use postern_admin::*;
+use postern_authority::Snapshot;
 use postern_wire::pb::{self, feed_request};
 
 use crate::requests::{ask, device};
@@ -40,7 +41,7 @@ fn ten_bundles() -> pb::EdgeEvidence {
     }
 }
 
-/// Each relay's tenure is one more than its number.
+/// Each relay's tenure is one more than its number. One that is not `whole` has just started.
 fn testify(rig: &mut Rig, relay: usize, whole: bool, cleared: u64, edge: pb::EdgeEvidence) {
     let detail = rig.show("b");
     let mailbox = pb::MailboxEvidence {
@@ -50,7 +51,8 @@ fn testify(rig: &mut Rig, relay: usize, whole: bool, cleared: u64, edge: pb::Edg
     };
     let partitions = rig.relays[relay].partitions();
     let seats = pb::Seats { partitions, tenure: relay as u64 + 1, whole, ..Default::default() };
-    let evidence = pb::Evidence { seats: vec![seats], mailboxes: vec![mailbox], prompt: true };
+    let booted_by = if whole { 0 } else { rig.true_time().0 };
+    let evidence = pb::Evidence { seats: vec![seats], mailboxes: vec![mailbox], prompt: true, booted_by };
     let testimony = pb::Testimony { revocation: 1, evidence: Some(evidence), ..Default::default() };
     rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
     rig.run(seconds(1));
@@ -121,6 +123,41 @@ fn a_clearance_that_only_the_authority_has_counts() {
     (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, ten_bundles()));
     rig.take_over(Some(&rig.backup()));
     assert_eq!(counts(&mut rig), [2, 0, 8, 0]);
+}
+
+/// The restore may have lost a lone custodian's clearance, which then only that custodian's boot is sure to have.
+#[test]
+fn after_a_restore_never_handed_needs_custodians_that_ran_on() {
+    for (relays_saw_more, has_run_on) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut rig = revoked(|rig| {
+            rig.run(seconds(20));
+            let mut backup = rig.backup();
+            if relays_saw_more {
+                rig.run(seconds(2));
+            } else {
+                let marked = Snapshot::read(&std::mem::take(&mut backup)[..]).unwrap().into_backup();
+                marked.write(&mut backup).unwrap();
+            }
+            rig.take_over(Some(&backup));
+        });
+        (0..3).for_each(|relay| testify(&mut rig, relay, has_run_on || relay > 0, 2, ten_bundles()));
+        assert_eq!(counts(&mut rig), if has_run_on { [2, 0, 0, 8] } else { [2, 0, 8, 0] });
+    }
+}
+
+#[test]
+fn checkpoints_go_on_while_a_report_is_signed() {
+    let mut rig = revoked(|_| {});
+    let (jobs, waiting) = std::sync::mpsc::channel();
+    rig.authority.set_worker(move |job| jobs.send(job).unwrap());
+    let link = rig.send(rig.operator, Request::RevocationReport { number: 1 });
+    assert_eq!(rig.answer(link, seconds(3)), None);
+    let (job, before) = (waiting.try_recv().unwrap(), rig.authority.metrics(rig.now).checkpoint);
+    assert_eq!(rig.answer(link, seconds(3)), None);
+    assert!(rig.authority.metrics(rig.now).checkpoint >= before + 5);
+    job();
+    let Some(Step::Finished(Ok(Response::Report(signed)))) = rig.answer(link, seconds(1)) else { panic!() };
+    assert_eq!(signed.verify(rig.root.public()).unwrap().devices[0].name, "b");
 }
 
 #[test]

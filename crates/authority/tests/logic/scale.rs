@@ -53,7 +53,7 @@ fn testify(rig: &mut Rig, at: usize) {
     };
     let mailboxes = ended.map(mailbox).collect();
     let seats = vec![pb::Seats { partitions, whole: true, ..Default::default() }];
-    let evidence = Some(pb::Evidence { seats, mailboxes, prompt: true });
+    let evidence = Some(pb::Evidence { seats, mailboxes, prompt: true, booted_by: 0 });
     relay.ask_feed(pb::feed_request::Kind::Testimony(pb::Testimony {
         revocation: 1,
         evidence,

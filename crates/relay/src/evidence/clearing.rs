@@ -5,11 +5,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use postern_store::Mark;
+use postern_wire::limits::CLEARANCE_SPAN as SPAN;
 use postern_wire::{BootTime, DeviceId, IdMap, LinkId, RelayId, Time, pb};
 use smallvec::SmallVec;
 
-/// How far beyond a device's last word a clearance reaches.
-const SPAN: Duration = Duration::from_secs(60);
 const RENEW_AFTER: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const ZONES_NEEDED: usize = 2;

@@ -87,6 +87,7 @@ pub(crate) struct Witness {
     summoned: Vec<Summons>,
     draft: Option<Draft>,
     given: VecDeque<pb::Testimony>,
+    booted_by: Option<Time>,
 }
 
 fn ended(revocation: &pb::Revocation, kind: MeasureKind) -> impl Iterator<Item = [u8; 16]> {
@@ -145,6 +146,7 @@ impl Witness {
         let (mut finished, mut budget) = (Vec::new(), STEP_COST);
         // Only a fresh lease shows that no other custodians have taken over.
         let Ok(time) = sources.gate.open(sources.now) else { return finished };
+        let booted_by = *self.booted_by.get_or_insert(time.late);
         while budget > 0 {
             if self.draft.is_none() {
                 let ready =
@@ -157,7 +159,7 @@ impl Witness {
             else {
                 break;
             };
-            finished.push(draft.finish(sources));
+            finished.push(draft.finish(sources, booted_by));
         }
         self.given.extend(finished.iter().cloned());
         self.given.drain(..self.given.len().saturating_sub(TESTIMONIES_MAX));
@@ -219,7 +221,7 @@ impl Draft {
             evidence: pb::Evidence {
                 seats: summons.seats(sources),
                 prompt: summons.is_prompt(time),
-                mailboxes: Vec::new(),
+                ..Default::default()
             },
             named_max: (REPORT_BUNDLES_MAX / ended_count(&summons.revocation))
                 .min(REPORT_BUNDLES_A_DEVICE_MAX),
@@ -321,7 +323,7 @@ impl Draft {
         }
     }
 
-    fn finish(mut self, sources: &Sources) -> pb::Testimony {
+    fn finish(mut self, sources: &Sources, booted_by: Time) -> pb::Testimony {
         // A seat that has changed meanwhile may have taken its records along.
         let now = self.summons.seats(sources);
         for seats in &mut self.evidence.seats {
@@ -347,7 +349,7 @@ impl Draft {
             .retain(|mailbox| !(mailbox.edges.is_empty() && mailbox.clearances.is_empty()));
         pb::Testimony {
             revocation: self.summons.revocation.number,
-            evidence: Some(self.evidence),
+            evidence: Some(pb::Evidence { booted_by: booted_by.0, ..self.evidence }),
             ..Default::default()
         }
     }

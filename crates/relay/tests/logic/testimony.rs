@@ -103,6 +103,27 @@ fn what_comes_two_minutes_after_a_phone_fell_silent_is_cleared_whatever_restarts
 }
 
 #[test]
+fn fellows_with_full_disks_save_a_clearance_before_they_answer() {
+    let mut rig = Rig::new();
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    rig.run(50);
+    let old_disk = rig.members[0].disk.snapshot();
+    [1, 2].into_iter().for_each(|relay| rig.fill_disk_and_restart(relay));
+    rig.run(500);
+    start_collecting(&mut rig, 0);
+    assert_eq!(rig.report(0).handed, 1);
+    rig.members[0].disk.roll_back(&old_disk);
+    [1, 2, 0].into_iter().for_each(|relay| rig.restart(relay));
+    let restarted = rig.start + rig.now().0;
+    rig.run(500);
+    for evidence in revoke(&mut rig) {
+        assert_eq!(waiting(&evidence), (1, 0));
+        assert!(evidence.booted_by >= restarted.0);
+    }
+}
+
+#[test]
 fn a_clearance_that_was_lost_on_its_way_is_asked_for_again() {
     let mut rig = Rig::new();
     start_collecting(&mut rig, 0);

@@ -69,6 +69,11 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
     if report.all_named && left_out > excused {
         return Some(format!("claims to name all, but leaves out {left_out} that were handed over"));
     }
+    // A restore may have lost a lone custodian's clearance, and then nobody can say.
+    let mut faults = edge.context.timeline.faults.iter();
+    if report.in_doubt && faults.any(|it| it.action == "restore" && it.at < report.at) {
+        return None;
+    }
     let revocations = [&edge.recipient.orders, &edge.permission.orders].map(|it| it.revoked());
     let revoked = revocations.into_iter().min_by_key(|it| it.asked)?;
     // Where only the edge has ended, the device may come back before a late custodian has testified.

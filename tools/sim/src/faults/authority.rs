@@ -2,10 +2,11 @@ mod aftermath;
 
 use postern_admin::{Action, NewSigner, Request, Response, Status};
 use postern_device::Mode;
+use postern_history::Event;
 use postern_wire::SigningKey;
 
 use super::{Loss, disks, links, permissions, processes};
-use crate::clock::{MS, SECOND};
+use crate::clock::{MS, SECOND, unix};
 use crate::hosts::AUTHORITIES;
 use crate::orders::{LONG, Subject};
 use crate::trace;
@@ -148,6 +149,8 @@ fn restore_to(world: &mut World, entries: usize) -> bool {
         world.undo_after(span, move |world| world.start(host));
     }
     world.consensus.roll_back(entries);
+    let (at, action, target) = (unix(world.now()), "restore".into(), "authority".into());
+    world.observer.record(Event::Fault { at, t: 0.0, action, target, ms: None });
     if !std::mem::replace(&mut world.trouble.has_restored_authority, true) {
         aftermath::keep_watch(world);
     }

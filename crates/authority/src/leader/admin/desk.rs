@@ -1,6 +1,7 @@
 //! What a request's handler works with, and how it waits.
 
 use std::collections::BTreeSet;
+use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use postern_admin::{AuditEntry, Error, ErrorKind, Reply, Response, Role};
@@ -22,6 +23,7 @@ const SAVE_WAIT: Duration = Duration::from_secs(2);
 const REOPENING_GAP: Duration = Duration::from_secs(1);
 /// While the time is in doubt, the bounds do not show that the gap has passed.
 const REOPENING_WAIT_MAX: Duration = Duration::from_millis(1_500);
+const WORKER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A long answer pauses while its link has this many bytes unsent.
 pub(super) const BACKLOG_MAX: usize = 4 << 20;
 
@@ -34,6 +36,8 @@ pub(super) enum Step {
     /// Nothing to say yet. A task that waits for a time, or has more to do, calls `wake_at` first.
     Wait,
     Then(Task),
+    /// As `Done`, with a reply that is encoded already.
+    Encoded(Vec<u8>),
 }
 
 pub(super) fn done(response: Response) -> Outcome {
@@ -108,6 +112,22 @@ impl<'t> Desk<'_, 't> {
     /// Has the task called again at once.
     pub(super) fn go_on(&mut self) {
         self.turn.wake_at(self.turn.now);
+    }
+
+    /// Has the worker make and encode a response that takes too long for a turn.
+    pub(super) fn respond_aside(&mut self, respond: impl FnOnce() -> Response + Send + 'static) -> Outcome {
+        let (sender, encoded) = mpsc::channel();
+        (self.turn.worker)(Box::new(move || drop(sender.send(Reply::Done(respond()).encode()))));
+        repeat(move |desk| match encoded.try_recv() {
+            Ok(reply) => Ok(Step::Encoded(reply)),
+            Err(TryRecvError::Empty) => {
+                desk.turn.wake_at(desk.turn.now + WORKER_CHECK_INTERVAL);
+                Ok(Step::Wait)
+            }
+            Err(TryRecvError::Disconnected) => {
+                Err(Error::new(ErrorKind::Unavailable, "the leader could not start a thread for the answer"))
+            }
+        })
     }
 
     /// Whether the time has come. If not, the task is called again then at the latest.

@@ -232,7 +232,7 @@ impl Session {
                 self.go_on(turn, reign, link, operator, outcome);
             }
             Err(error) if is_rows => self.rows = Err(error),
-            Err(error) => self.answer(turn, reign, link, &Reply::Failed(error)),
+            Err(error) => self.answer(turn, reign, link, Reply::Failed(error).encode()),
         }
     }
 
@@ -250,24 +250,25 @@ impl Session {
                 turn.wake_at(turn.now);
                 self.phase = Phase::Working(operator, task);
             }
-            Ok(Step::Done(response)) => self.answer(turn, reign, link, &Reply::Done(*response)),
+            Ok(Step::Done(response)) => self.answer(turn, reign, link, Reply::Done(*response).encode()),
+            Ok(Step::Encoded(reply)) => self.answer(turn, reign, link, reply),
             Err(error) => {
                 let error =
                     lost::qualify(&Desk { turn, reign, link, operator, trail: &mut self.trail }, error);
-                self.answer(turn, reign, link, &Reply::Failed(error));
+                self.answer(turn, reign, link, Reply::Failed(error).encode());
             }
         }
     }
 
-    fn answer(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, reply: &Reply) {
+    fn answer(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, reply: Vec<u8>) {
         if let Some(import) = self.trail.staging.take() {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
         if self.trail.is_proven {
-            turn.net.send(link, &reply.encode());
+            turn.net.send(link, &reply);
             self.phase = Phase::Idle;
         } else {
-            self.phase = Phase::Proving(reign.log.next_ticket(), reply.encode());
+            self.phase = Phase::Proving(reign.log.next_ticket(), reply);
         }
     }
 }

@@ -87,7 +87,8 @@ impl Accounts {
                 .cloned()
                 .unwrap_or_else(|| state.roster.keepers(device.partition).map(relay_id).collect());
             let logged = state.clearances.before(number, device.id);
-            let standing = testimony.standing(&keepers, (device.id, device.partition), logged);
+            let lapses = state.clearances.lapses_before(number);
+            let standing = testimony.standing(&keepers, (device.id, device.partition), logged, lapses);
             account.silent_custodians.extend(standing.silent.iter().map(|relay| state.roster.name(*relay)));
             account.vouched &= standing.is_vouched;
             account.doubt_until = account.doubt_until.max(standing.bounds.doubt_until());

@@ -24,7 +24,7 @@ pub(super) fn report(desk: &mut Desk, number: u64) -> Outcome {
     with_accounts(desk, number, None, move |desk, committed_at, devices| {
         let state = desk.state();
         let revocation = find(state, number)?;
-        done(Response::Report(state.keys.attest(&RevocationReport {
+        let report = RevocationReport {
             network: state.keys.ring().network(),
             number,
             hash: revocation.hash,
@@ -34,7 +34,9 @@ pub(super) fn report(desk: &mut Desk, number: u64) -> Outcome {
             committed_at,
             reported_at: desk.time().late,
             devices,
-        })))
+        };
+        let attest = state.keys.attester();
+        desk.respond_aside(move || Response::Report(attest(&report)))
     })
 }
 

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use postern_admin::{Exposed, Tally};
-use postern_wire::{DeviceId, GrantId, IdMap, Partition, RelayId, pb};
+use postern_wire::limits::{CLEARANCE_SPAN, LEASE_WAIT_OUT};
+use postern_wire::{DeviceId, GrantId, IdMap, Partition, RelayId, Time, pb};
 
 use super::edge::{self, Bounds};
 use super::first_release::FirstRelease;
+use crate::state::Lapse;
 
 /// How one custodian stood in one partition.
 #[derive(Clone, Copy)]
@@ -15,6 +17,8 @@ struct Seat {
     epoch: u64,
     is_whole: bool,
     is_after_purge: bool,
+    /// No other boot or custodian has had the seat since this time.
+    unbroken_since: Time,
 }
 
 #[derive(Default)]
@@ -39,7 +43,9 @@ impl Testimony {
         let Some(evidence) = testimony.evidence else { return self.first_release.add(relay, testimony) };
         self.witnesses.insert(relay, evidence.prompt);
         for pb::Seats { partitions, tenure, epoch, whole, after_purge } in evidence.seats {
-            let seat = Seat { tenure, epoch, is_whole: whole, is_after_purge: after_purge };
+            // An epoch is a time. A replaced custodian may go on for one lease.
+            let unbroken_since = Time(evidence.booted_by).max(Time(epoch) + LEASE_WAIT_OUT);
+            let seat = Seat { tenure, epoch, is_whole: whole, is_after_purge: after_purge, unbroken_since };
             self.seats.extend(partitions.into_iter().map(|partition| ((relay, partition), seat)));
         }
         for mailbox in evidence.mailboxes {
@@ -62,12 +68,13 @@ impl Testimony {
             || (!keepers.is_empty() && keepers.iter().all(has_spoken))
     }
 
-    /// `logged` are the device's clearances in the authority's own log.
+    /// `logged` are the device's clearances in the authority's own log, which lacks those of the `lapses`.
     pub(super) fn standing(
         &self,
         keepers: &[RelayId],
         (device, partition): (DeviceId, Partition),
         logged: impl Iterator<Item = pb::Clearance>,
+        lapses: impl Iterator<Item = Lapse>,
     ) -> Standing {
         if self.is_first_release() {
             let silent: Vec<_> =
@@ -84,9 +91,19 @@ impl Testimony {
         // Clearances are never purged.
         let mut bounds =
             if self.is_enough(keepers, partition, |_| true) { Bounds::default() } else { Bounds::UNKNOWN };
-        for clearance in self.clearances.get(&device).into_iter().flatten().copied().chain(logged) {
+        // Any one custodian may have had the only other copy, and only its own boot is sure to have it still.
+        let is_spanned = |lapse: &Lapse| {
+            keepers.iter().all(|relay| seat(relay).is_some_and(|seat| seat.unbroken_since <= lapse.from))
+        };
+        let lost = lapses
+            .filter(|lapse| !is_spanned(lapse))
+            .map(|lapse| pb::Clearance { tenure: 0, until: (lapse.to + CLEARANCE_SPAN).0 });
+        for clearance in self.clearances.get(&device).into_iter().flatten().copied().chain(logged).chain(lost)
+        {
             bounds.cleared = bounds.cleared.max(clearance.until);
-            if !keepers.iter().filter_map(seat).any(|seat| seat.tenure == clearance.tenure) {
+            if clearance.tenure == 0
+                || !keepers.iter().filter_map(seat).any(|it| it.tenure == clearance.tenure)
+            {
                 bounds.doubt = bounds.doubt.max(clearance.until);
             }
         }
