@@ -3,6 +3,7 @@
 import base64
 import hmac
 import time
+from contextlib import suppress
 
 import device_pb2 as pb
 import signed_pb2 as signed
@@ -51,7 +52,7 @@ class Identity:
         self.signing_key = Ed25519PrivateKey.generate()
         self.sealing_key = X25519PrivateKey.generate()
         self.card: signed.Signed | None = None
-        self.signers: dict[int, bytes] = {}
+        self.signers: dict[int, set[bytes]] = {}
         self.bulletin = signed.Bulletin()
         self.cards: dict[bytes, signed.DeviceCard] = {}
         self.grants: dict[bytes, signed.Grant] = {}
@@ -86,8 +87,11 @@ class Identity:
             raise Invalid(f"a {kind} of unknown signer {item.signer}")
         if item.signer < self.bulletin.oldest_signer:
             raise Invalid(f"a {kind} of retired signer {item.signer}")
-        self.network.verify(self.signers[item.signer], kind, item.payload, item.signature)
-        return item.payload
+        for key in self.signers[item.signer]:
+            with suppress(Invalid):
+                self.network.verify(key, kind, item.payload, item.signature)
+                return item.payload
+        raise Invalid(f"a {kind} that no key of signer {item.signer} has signed")
 
     def take_joined(self, item: signed.Signed) -> None:
         card = self.take_card(item)
@@ -101,7 +105,7 @@ class Identity:
         for item in welcome.signers:
             self.network.verify(self.network.root_key, "signer", item.payload, item.signature)
             signer = signed.SignerCard.FromString(item.payload)
-            self.signers[signer.epoch] = signer.key
+            self.signers.setdefault(signer.epoch, set()).add(signer.key)
         if welcome.HasField("bulletin"):
             bulletin = signed.Bulletin.FromString(self.verified("bulletin", welcome.bulletin))
             if bulletin.oldest_signer > welcome.bulletin.signer:

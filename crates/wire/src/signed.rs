@@ -63,11 +63,13 @@ signable!(
 /// The pinned root key, the authority's signing keys that it has certified, and which of those are retired.
 ///
 /// It gives no signing key out, so [`Self::open`] is the only way to check the authority's signature.
+///
+/// An epoch has several keys if a restore lost a rotation and it was made again. They retire together.
 #[derive(Debug, Clone)]
 pub struct KeyRing {
     root: PublicKey,
     network: NetworkId,
-    signers: BTreeMap<u32, (PublicKey, pb::Signed)>,
+    signers: BTreeMap<u32, Vec<(PublicKey, pb::Signed)>>,
     oldest_signer: u32,
 }
 
@@ -86,11 +88,12 @@ impl KeyRing {
 
     /// Returns whether the signer is new.
     pub fn add_signer(&mut self, signed: &pb::Signed) -> Result<bool, WireError> {
-        if self.signers.values().any(|(_, known)| known == signed) {
+        if self.signers.values().flatten().any(|(_, known)| known == signed) {
             return Ok(false);
         }
         let card = pb::SignerCard::verify(signed, self.network, &self.root)?;
-        self.signers.insert(card.epoch, (PublicKey::parse(&card.key)?, signed.clone()));
+        let key = PublicKey::parse(&card.key)?;
+        self.signers.entry(card.epoch).or_default().push((key, signed.clone()));
         Ok(true)
     }
 
@@ -100,7 +103,22 @@ impl KeyRing {
     }
 
     pub fn signers_after(&self, epoch: u32) -> Vec<pb::Signed> {
-        self.signers.iter().filter(|(known, _)| **known > epoch).map(|(_, (_, card))| card.clone()).collect()
+        let later = self.signers.iter().filter(|(known, _)| **known > epoch);
+        later.flat_map(|(_, keys)| keys).map(|(_, card)| card.clone()).collect()
+    }
+
+    pub fn signer_count(&self) -> usize {
+        self.signers.values().map(Vec::len).sum()
+    }
+
+    pub fn has_twins(&self, epoch: u32) -> bool {
+        self.signers.get(&epoch).is_some_and(|keys| keys.len() > 1)
+    }
+
+    /// The epoch up to which someone needs no card, who has one for each up to `complete_through`. For any
+    /// other than the first and the retired ones, theirs may be of another key.
+    pub fn needless_through(&self, complete_through: u32) -> u32 {
+        complete_through.min(self.oldest_signer.max(2) - 1)
     }
 
     /// Keys with a lower epoch are retired.
@@ -136,8 +154,10 @@ impl KeyRing {
 
     /// Checks that the authority signed it, with a key that is not retired.
     pub fn open<T: Signable>(&self, signed: &pb::Signed) -> Result<T, WireError> {
-        let (key, _) = self.signers.get(&signed.signer).ok_or(WireError::UnknownSigner(signed.signer))?;
-        let opened = T::verify(signed, self.network, key)?;
+        let keys = self.signers.get(&signed.signer).ok_or(WireError::UnknownSigner(signed.signer))?;
+        let mut attempts = keys.iter().map(|(key, _)| T::verify(signed, self.network, key));
+        let bad = WireError::BadSignature(T::KIND);
+        let opened = attempts.find(|attempt| attempt.as_ref().err() != Some(&bad)).ok_or(bad)??;
         if self.is_retired(signed.signer) { Err(WireError::RetiredSigner(signed.signer)) } else { Ok(opened) }
     }
 
@@ -185,6 +205,21 @@ mod tests {
         assert_eq!(ring.open::<pb::Grant>(&signed(1, &grant)), Err(WireError::RetiredSigner(1)));
         assert!(ring.take_bulletin(&signed(1, &bulletin(6, 1)), &bulletin(5, 2)).is_err());
         assert!(ring.open::<pb::Grant>(&signed(2, &grant)).is_ok());
+    }
+
+    #[test]
+    fn two_keys_of_one_epoch_both_open_and_retire_together() {
+        let (mut ring, grant) = (ring(), pb::Grant::default());
+        let by_twin = grant.sign(ring.network(), 2, &key(7));
+        assert_eq!(ring.open::<pb::Grant>(&by_twin), Err(WireError::BadSignature("grant")));
+        ring.add_signer(&signed(0, &pb::SignerCard { epoch: 2, key: key(7).public().to_bytes() })).unwrap();
+        assert!(
+            ring.open::<pb::Grant>(&by_twin).is_ok() && ring.open::<pb::Grant>(&signed(2, &grant)).is_ok()
+        );
+        assert_eq!(ring.signers_after(ring.needless_through(2)).len(), 2);
+        ring.retire_before(3);
+        assert_eq!(ring.open::<pb::Grant>(&by_twin), Err(WireError::RetiredSigner(2)));
+        assert_eq!(ring.needless_through(2), 2);
     }
 
     #[test]

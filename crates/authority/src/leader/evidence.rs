@@ -35,12 +35,14 @@ pub(super) fn news_of_keys(turn: &Turn, by: &str, recalled: &pb::Recalled) -> Ve
     let mut ring = known.clone();
     for signed in &recalled.signers {
         let epoch = pb::SignerCard::unverified(signed).map_or(0, |card| card.epoch);
-        if epoch != ring.complete_through() + 1 {
+        if !(1..=ring.complete_through() + 1).contains(&epoch) {
             continue;
         }
-        // Stopping at the first bad one bounds the signature checks that a stranger can cause.
-        if ring.add_signer(signed) != Ok(true) {
-            break;
+        match ring.add_signer(signed) {
+            Ok(true) => {}
+            Ok(false) => continue,
+            // Stopping at the first bad one bounds the signature checks that a stranger can cause.
+            Err(_) => break,
         }
         changes.push(Change::AdoptSigner(Proto(signed.clone())));
         changes.push(audit(turn, by, "adopt key", format!("epoch {epoch}"), None));

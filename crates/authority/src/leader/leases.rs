@@ -52,7 +52,8 @@ pub(super) struct LeaseLink {
     nonce: Option<(Nonce, BootTime)>,
     /// What its last lease said, and when that one's nonce came.
     leased: Option<(News, BootTime)>,
-    sent_signer: u32,
+    /// How many keys the ring had when they were last sent.
+    sent_signers: usize,
     sent_revocation: u64,
     placement: Held,
     sent_bulletin: u64,
@@ -76,7 +77,7 @@ impl LeaseLink {
             saved: Marks::default(),
             nonce,
             leased: None,
-            sent_signer: hello.signer,
+            sent_signers: 0,
             sent_revocation: if has_forked { 0 } else { hello.revocation },
             placement: Held::from_hello(hello),
             sent_bulletin: 0,
@@ -100,11 +101,10 @@ impl LeaseLink {
         revocation: u64,
     ) {
         let ring = state.keys.ring();
-        if self.sent_signer < ring.complete_through() {
-            ring.signers_after(self.sent_signer)
-                .into_iter()
-                .for_each(|card| send(net, link, Kind::Signer(card)));
-            self.sent_signer = ring.complete_through();
+        // The relay's own word does not show whether it has every key of an epoch.
+        if self.sent_signers < ring.signer_count() {
+            ring.signers_after(0).into_iter().for_each(|card| send(net, link, Kind::Signer(card)));
+            self.sent_signers = ring.signer_count();
         }
         while self.sent_revocation < revocation
             && let Some(next) = state.revocations.get(self.sent_revocation + 1)

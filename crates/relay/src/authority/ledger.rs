@@ -8,7 +8,7 @@ use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{DeviceId, GrantId, Hash, Network, Signable, WireError};
 
 use crate::Relay;
-use crate::custody::{Custody, PaperKind};
+use crate::custody::{Custody, PaperKind, Papers};
 use crate::layout::Layout;
 
 /// How many bundles are freed in one tick, so that a mass revocation holds nobody up, nor its own commit.
@@ -64,8 +64,12 @@ impl Relay {
 
     pub(super) fn take_signer(&mut self, signed: &pb::Signed) -> Result<(), WireError> {
         if self.keys.add_signer(signed)? {
-            let epoch = pb::SignerCard::unverified(signed)?.epoch;
-            self.custody.papers.save(&mut self.custody.store, PaperKind::Signer, epoch.into(), signed);
+            self.custody.papers.save(
+                &mut self.custody.store,
+                PaperKind::Signer,
+                Papers::signer_number(signed)?,
+                signed,
+            );
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use postern_store::{Location, Store};
-use postern_wire::pb;
+use postern_wire::{PublicKey, Signable, WireError, pb};
 
 use super::record::{Paper, PaperKind};
 
@@ -12,6 +12,13 @@ use super::record::{Paper, PaperKind};
 pub(crate) struct Papers(BTreeMap<(PaperKind, u64), Paper>);
 
 impl Papers {
+    /// By epoch, and then by key, since an epoch can have several.
+    pub(crate) fn signer_number(signed: &pb::Signed) -> Result<u64, WireError> {
+        let card = pb::SignerCard::unverified(signed)?;
+        let PublicKey([a, b, c, d, ..]) = PublicKey::parse(&card.key)?;
+        Ok(u64::from(card.epoch) << 32 | u64::from(u32::from_be_bytes([a, b, c, d])))
+    }
+
     pub(crate) fn save(&mut self, store: &mut Store, kind: PaperKind, number: u64, signed: &pb::Signed) {
         let paper = Paper::write(store, kind, signed);
         self.put(store, kind, number, paper);

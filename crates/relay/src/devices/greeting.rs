@@ -12,7 +12,7 @@ use crate::custody::PaperKind;
 impl Relay {
     pub(super) fn greet(&mut self, net: &mut dyn Network, link: LinkId, hello: &pb::Hello) {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
-        session.has_seen = (hello.signer, hello.bulletin);
+        session.has_seen = (self.keys.needless_through(hello.signer), hello.bulletin);
         session.directory_through = hello.directory;
         let (key, served) = (session.key, session.served());
         let (device, partition) = match served

@@ -58,7 +58,13 @@ fn retire(desk: &mut Desk, epoch: u32) -> Outcome {
         changes.push(desk.audit("authority retire-keys", format!("epochs before {epoch}")));
     }
     let knows = move |report: &RelayReport| report.oldest_signer_saved >= epoch;
-    desk.log(changes, move |desk| await_relays(desk, PATIENCE, knows, |_| done(Response::Done)))
+    let conclude = move |desk: &mut Desk| match desk.state().keys.ring().has_twins(epoch) {
+        true => Err(check::refused(format!(
+            "a rotation that a restore lost has left a second key of epoch {epoch}; run this again to retire that too"
+        ))),
+        false => done(Response::Done),
+    };
+    desk.log(changes, move |desk| await_relays(desk, PATIENCE, knows, conclude))
 }
 
 /// Goes on once every relay in reach is ready, or after `patience`; but never without a majority.
