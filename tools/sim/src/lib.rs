@@ -3,21 +3,15 @@
 
 mod agenda;
 mod clock;
-mod consensus;
-mod dates;
 mod dice;
 mod faults;
 mod frames;
-mod hosts;
 mod marks;
 mod mix;
 mod net;
-mod observer;
-mod orders;
 mod reports;
 mod script;
 mod trace;
-mod traffic;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -60,7 +54,7 @@ pub fn run(seed: u64, trace: bool) -> Outcome {
         world.fail("panic", text.unwrap_or_default());
     }
     let simulated = Duration::from_micros(world.now());
-    let observer::Observer { history, mut failures, fingerprint, .. } = world.observer;
+    let world::observer::Observer { history, mut failures, fingerprint, .. } = world.observer;
     let report = check_events(&history, &Options::default());
     // A run that was cut short owes deliveries that it had no time for.
     if failures.is_empty() {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use crate::clock::{MS, Micros, SECOND};
 use crate::dice::Dice;
 use crate::faults::Fault;
-use crate::hosts::ZONES;
+use crate::world::hosts::ZONES;
 
 #[derive(Debug)]
 pub(crate) struct Mix {

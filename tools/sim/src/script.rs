@@ -10,9 +10,10 @@ use postern_history::Event;
 use postern_wire::SigningKey;
 
 use crate::clock::{MS, Micros, SECOND, true_time, unix};
-use crate::hosts::{AUTHORITIES, HostId, OPERATOR, Operator, Role, ZONES};
-use crate::orders::{Edge, LONG, Subject};
+use crate::faults;
 use crate::world::World;
+use crate::world::hosts::{AUTHORITIES, HostId, OPERATOR, Operator, Role, ZONES};
+use crate::world::orders::{Edge, LONG, Subject};
 
 /// For each stage that has no fault in its way.
 const PATIENCE: Micros = 150 * SECOND;
@@ -31,10 +32,10 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
     world.phones().into_iter().for_each(|host| world.come_and_go(host));
     world.record_trouble("cut");
     world.keep_sending();
-    world.keep_striking();
+    faults::keep_striking(world);
     world.run_for(world.mix.length).then_some(())?;
 
-    world.end_trouble();
+    faults::end_trouble(world);
     world.record_trouble("heal");
     settle(world)?;
     world.search_disks();
@@ -64,7 +65,7 @@ fn found(world: &mut World) {
     world.elect();
     world.tick_consensus();
     let zones = (0..ZONES.len()).flat_map(|zone| vec![zone; world.mix.relays[zone]]).collect();
-    world.add_relays(zones, |_| {});
+    faults::add_relays(world, zones, |_| {});
 }
 
 fn enrol_phones(world: &mut World) -> Option<()> {

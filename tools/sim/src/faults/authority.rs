@@ -5,12 +5,15 @@ use postern_device::Mode;
 use postern_history::Event;
 use postern_wire::SigningKey;
 
-use super::{Loss, disks, links, permissions, processes};
+use super::{
+    Loss, any_relay, disks, fault_span, links, may_lose, permissions, processes, strike_after, undo_after,
+    undo_later,
+};
 use crate::clock::{MS, SECOND, unix};
-use crate::hosts::AUTHORITIES;
-use crate::orders::{LONG, Subject};
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::AUTHORITIES;
+use crate::world::orders::{LONG, Subject};
 
 pub(super) fn elect(world: &mut World) -> bool {
     world.elect();
@@ -20,7 +23,7 @@ pub(super) fn elect(world: &mut World) -> bool {
 /// The leader is left alone with one relay.
 pub(super) fn depose(world: &mut World) -> bool {
     let Some(leader) = world.consensus.leader else { return false };
-    let (relay, span) = (world.any_relay(), world.fault_span());
+    let (relay, span) = (any_relay(world), fault_span(world));
     let others: Vec<_> = AUTHORITIES.into_iter().filter(|&node| node != leader).collect();
     links::cut(world, links::both_ways(&[leader, relay], &others), span);
     true
@@ -31,7 +34,7 @@ pub(super) fn snapshot(world: &mut World) -> bool {
     world.snapshot_authority(host);
     if world.dice.percent(50) {
         world.kill(host);
-        world.undo_later(move |world| world.start(host));
+        undo_later(world, move |world| world.start(host));
     }
     true
 }
@@ -52,7 +55,7 @@ fn try_restoring(world: &mut World, tries: u32) {
         _ => world.dice.within(0..length + 1),
     };
     if !restore_to(world, entries as usize) && tries > 0 {
-        world.strike_after(700 * MS, move |world| try_restoring(world, tries - 1));
+        strike_after(world, 700 * MS, move |world| try_restoring(world, tries - 1));
     }
 }
 
@@ -68,7 +71,7 @@ pub(super) fn restore_behind_revocation(world: &mut World) -> bool {
 
     world.set_mode(edge.to, Mode::Offline);
     world.send(edge.from, &[edge.to], LONG);
-    world.strike_after(SECOND, move |world| {
+    strike_after(world, SECOND, move |world| {
         if !permissions::is_restrictable(world, subject) {
             return;
         }
@@ -111,7 +114,7 @@ fn restore_behind_grant(world: &mut World) -> bool {
     }
     world.grant(index, LONG);
     let delay = world.dice.within(0..3 * SECOND);
-    world.strike_after(delay, move |world| {
+    strike_after(world, delay, move |world| {
         world.send(edge.from, &[edge.to], LONG);
         if !restore_to(world, entries.min(world.consensus.len())) {
             return;
@@ -129,7 +132,7 @@ fn restore_behind_grant(world: &mut World) -> bool {
 
 /// Any order may be at any stage.
 fn restore_to(world: &mut World, entries: usize) -> bool {
-    if !world.may_lose(Loss::Authority) {
+    if !may_lose(world, Loss::Authority) {
         return false;
     }
     tracing::info!("RESTORE the authority to {entries} of {} entries", world.consensus.len());
@@ -146,7 +149,7 @@ fn restore_to(world: &mut World, entries: usize) -> bool {
     for host in AUTHORITIES {
         world.kill(host);
         let span = world.dice.spread(100 * MS..15 * SECOND);
-        world.undo_after(span, move |world| world.start(host));
+        undo_after(world, span, move |world| world.start(host));
     }
     world.consensus.roll_back(entries);
     let (at, action, target) = (unix(world.now()), "restore".into(), "authority".into());

@@ -1,9 +1,11 @@
 use postern_store::MemoryDisk;
 
-use super::{Loss, links, processes};
+use super::{
+    Loss, any_nodes, any_relay, fault_span, links, may_lose, processes, strike_after, undo_after, undo_later,
+};
 use crate::clock::{MS, Micros, SECOND};
-use crate::hosts::{AUTHORITIES, HostId};
 use crate::world::World;
+use crate::world::hosts::{AUTHORITIES, HostId};
 
 pub(super) fn stick(world: &mut World) -> bool {
     hamper(world, "STUCK", set_stuck)
@@ -11,7 +13,7 @@ pub(super) fn stick(world: &mut World) -> bool {
 
 pub(super) fn stick_for(world: &mut World, relay: HostId, span: Micros) {
     set_stuck(world, relay, true);
-    world.undo_after(span, move |world| set_stuck(world, relay, false));
+    undo_after(world, span, move |world| set_stuck(world, relay, false));
 }
 
 fn set_stuck(world: &mut World, relay: HostId, stuck: bool) {
@@ -28,11 +30,11 @@ pub(super) fn fail_syncs(world: &mut World) -> bool {
 }
 
 fn hamper(world: &mut World, how: &'static str, set: fn(&mut World, HostId, bool)) -> bool {
-    let relays: Vec<_> = world.any_nodes().into_iter().filter(|host| !AUTHORITIES.contains(host)).collect();
+    let relays: Vec<_> = any_nodes(world).into_iter().filter(|host| !AUTHORITIES.contains(host)).collect();
     for &relay in &relays {
         tracing::info!("{how} disk at {}", world.name(relay));
         set(world, relay, true);
-        world.undo_later(move |world| {
+        undo_later(world, move |world| {
             tracing::info!("NO LONGER {how} disk at {}", world.name(relay));
             set(world, relay, false);
         });
@@ -41,18 +43,18 @@ fn hamper(world: &mut World, how: &'static str, set: fn(&mut World, HostId, bool
 }
 
 pub(super) fn wipe(world: &mut World) -> bool {
-    let relay = world.any_relay();
+    let relay = any_relay(world);
     lose(world, relay, "WIPE", MemoryDisk::wipe)
 }
 
 /// Takes a copy of a disk now, and later puts that or an older one back.
 pub(super) fn roll_back(world: &mut World) -> bool {
-    let (host, delay) = (world.any_relay(), world.fault_span());
+    let (host, delay) = (any_relay(world), fault_span(world));
     let relay = world.relay(host);
     relay.old_disks.push(relay.disk.snapshot());
     let copies = relay.old_disks.len();
     let copy = world.dice.index(copies);
-    world.strike_after(delay, move |world| {
+    strike_after(world, delay, move |world| {
         let old = world.relay(host).old_disks[copy].clone();
         lose(world, host, "ROLL BACK", |disk| disk.roll_back(&old));
     });
@@ -60,7 +62,7 @@ pub(super) fn roll_back(world: &mut World) -> bool {
 }
 
 pub(super) fn damage(world: &mut World) -> bool {
-    let relay = world.any_relay();
+    let relay = any_relay(world);
     let (flips, cuts) = world.dice.one_of([(1, 0), (4, 0), (20, 0), (0, 1)]);
     let harm = |disk: &MemoryDisk| {
         (0..flips).for_each(|_| _ = disk.flip_bit());
@@ -73,8 +75,8 @@ pub(super) fn damage(world: &mut World) -> bool {
 
 /// Only a read or the scrub can find it.
 pub(super) fn rot(world: &mut World) -> bool {
-    let relay = world.any_relay();
-    let struck = world.may_lose(Loss::Zone(world.hosts[relay].zone));
+    let relay = any_relay(world);
+    let struck = may_lose(world, Loss::Zone(world.hosts[relay].zone));
     if struck {
         tracing::info!("ROT on the disk of {}", world.name(relay));
         world.trouble.loss_is_lasting = true;
@@ -93,8 +95,8 @@ pub(super) fn lose_one_of_two(world: &mut World) -> bool {
     });
     let span = world.dice.spread(500 * MS..8 * SECOND);
     links::isolate(world, &away, span);
-    world.strike_after(span / 2, World::send_some);
-    world.strike_after(span - 1, move |world| {
+    strike_after(world, span / 2, World::send_some);
+    strike_after(world, span - 1, move |world| {
         losing.into_iter().for_each(|relay| _ = lose(world, relay, "WIPE", MemoryDisk::wipe));
         keeping.into_iter().for_each(|relay| processes::cut_power(world, relay));
     });
@@ -102,12 +104,12 @@ pub(super) fn lose_one_of_two(world: &mut World) -> bool {
 }
 
 fn lose(world: &mut World, relay: HostId, how: &str, harm: impl FnOnce(&MemoryDisk)) -> bool {
-    if world.relay(relay).retired || !world.may_lose(Loss::Zone(world.hosts[relay].zone)) {
+    if world.relay(relay).retired || !may_lose(world, Loss::Zone(world.hosts[relay].zone)) {
         return false;
     }
     world.kill(relay);
     tracing::info!("{how} the disk of {}", world.name(relay));
     harm(&world.relay(relay).disk);
-    world.undo_later(move |world| world.start(relay));
+    undo_later(world, move |world| world.start(relay));
     true
 }

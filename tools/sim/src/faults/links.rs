@@ -1,28 +1,29 @@
+use super::{any_nodes, any_relay, fault_span, undo_after};
 use crate::clock::{MS, Micros, SECOND};
-use crate::hosts::{AUTHORITIES, HostId};
 use crate::world::World;
+use crate::world::hosts::{AUTHORITIES, HostId};
 
 /// Some nodes against the rest. Phones reach both sides.
 pub(super) fn partition(world: &mut World) -> bool {
     let side = if world.dice.percent(70) {
-        world.any_nodes()
+        any_nodes(world)
     } else {
         world.nodes().into_iter().filter(|_| world.dice.percent(50)).collect()
     };
-    let span = world.fault_span();
+    let span = fault_span(world);
     isolate(world, &side, span);
     true
 }
 
 pub(super) fn cut_from_authority(world: &mut World) -> bool {
-    let relays: Vec<_> = world.any_nodes().into_iter().filter(|host| !AUTHORITIES.contains(host)).collect();
-    let span = world.fault_span();
+    let relays: Vec<_> = any_nodes(world).into_iter().filter(|host| !AUTHORITIES.contains(host)).collect();
+    let span = fault_span(world);
     cut(world, both_ways(&relays, &AUTHORITIES), span);
     !relays.is_empty()
 }
 
 pub(super) fn cut_paths(world: &mut World) -> bool {
-    let (paths, span) = (any_paths(world), world.fault_span());
+    let (paths, span) = (any_paths(world), fault_span(world));
     cut(world, paths, span);
     true
 }
@@ -30,8 +31,8 @@ pub(super) fn cut_paths(world: &mut World) -> bool {
 /// Long enough at times for a checkpoint to arrive after its lease has run out.
 pub(super) fn delay(world: &mut World) -> bool {
     let extra =
-        if world.dice.percent(50) { world.dice.spread(50 * MS..3 * SECOND) } else { world.fault_span() };
-    let (paths, span) = (any_paths(world), world.fault_span());
+        if world.dice.percent(50) { world.dice.spread(50 * MS..3 * SECOND) } else { fault_span(world) };
+    let (paths, span) = (any_paths(world), fault_span(world));
     slow(world, paths, extra.min(14 * SECOND), span);
     true
 }
@@ -45,7 +46,7 @@ pub(super) fn lose_silently(world: &mut World) -> bool {
 }
 
 fn break_links(world: &mut World, silently: bool) -> bool {
-    let relay = world.any_relay();
+    let relay = any_relay(world);
     tracing::info!("BREAK links of {}", world.name(relay));
     (0..world.dice.spread(1..8)).for_each(|_| world.net.break_a_link(relay, silently));
     true
@@ -53,7 +54,7 @@ fn break_links(world: &mut World, silently: bool) -> bool {
 
 /// One node's paths to some other hosts, from them, or both.
 fn any_paths(world: &mut World) -> Vec<(HostId, HostId)> {
-    let node = world.any_nodes().last().copied().unwrap_or(AUTHORITIES[0]);
+    let node = any_nodes(world).last().copied().unwrap_or(AUTHORITIES[0]);
     let (share, outward, inward) = match world.dice.one_of([25, 50, 100]) {
         share if world.dice.percent(33) => (share, true, true),
         share => world.dice.one_of([(share, true, false), (share, false, true)]),
@@ -79,7 +80,7 @@ pub(super) fn both_ways(side: &[HostId], others: &[HostId]) -> Vec<(HostId, Host
 pub(super) fn cut(world: &mut World, paths: Vec<(HostId, HostId)>, span: Micros) {
     tracing::info!("CUT for {span} µs: {}", listed(world, &paths));
     paths.iter().for_each(|&(from, to)| world.net.paths.cut(from, to));
-    world.undo_after(span, move |world| {
+    undo_after(world, span, move |world| {
         tracing::info!("MEND {}", listed(world, &paths));
         paths.iter().for_each(|&(from, to)| world.net.paths.mend(from, to));
         world.net.retransmit();
@@ -89,7 +90,7 @@ pub(super) fn cut(world: &mut World, paths: Vec<(HostId, HostId)>, span: Micros)
 pub(super) fn slow(world: &mut World, paths: Vec<(HostId, HostId)>, extra: Micros, span: Micros) {
     tracing::info!("DELAY by {extra} µs for {span} µs: {}", listed(world, &paths));
     paths.iter().for_each(|&(from, to)| world.net.paths.slow(from, to, extra));
-    world.undo_after(span, move |world| {
+    undo_after(world, span, move |world| {
         paths.iter().for_each(|&(from, to)| world.net.paths.slow(from, to, 0))
     });
 }

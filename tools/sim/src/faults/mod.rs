@@ -8,9 +8,11 @@ mod phones;
 mod placement;
 mod processes;
 
+pub(crate) use placement::add_relays;
+
 use crate::clock::{MS, Micros, NEVER, SECOND};
-use crate::hosts::{HostId, ZONES};
 use crate::trace;
+use crate::world::hosts::{HostId, ZONES};
 use crate::world::{Call, World};
 
 /// A fault's name, and a function that returns whether it could strike.
@@ -110,137 +112,129 @@ impl Trouble {
     }
 }
 
-impl World {
-    pub(crate) fn keep_striking(&mut self) {
-        if self.trouble.over {
-            return;
-        }
-        if let Some(Fault(name, strike)) = self.dice.weighted(&self.mix.faults) {
-            tracing::info!("FAULT {name}");
-            if strike(self) {
-                trace::count(name);
-            }
-        }
-        // Faults come in clusters, often right behind a send.
-        let gap = match self.dice.percent(25) {
-            true => self.dice.spread(100..SECOND),
-            false => self.dice.within(0..2 * self.mix.fault_gap),
-        };
-        let lead = self.dice.spread(100..300 * MS);
-        if self.dice.percent(30) {
-            self.after(gap.saturating_sub(lead), |world| {
-                if !world.trouble.over {
-                    world.send_some();
-                }
-            });
-        }
-        self.after(gap, Self::keep_striking);
+pub(crate) fn keep_striking(world: &mut World) {
+    if world.trouble.over {
+        return;
     }
-
-    /// Undoes every fault that can be undone.
-    pub(crate) fn end_trouble(&mut self) {
-        tracing::info!("HEAL");
-        self.trouble.over = true;
-        (0..self.trouble.undos.len()).for_each(|index| self.undo(index));
-        for host in 0..self.hosts.len() {
-            self.hosts[host].freeze_before_write = None;
-            self.resume(host);
-            self.start(host);
+    if let Some(Fault(name, strike)) = world.dice.weighted(&world.mix.faults) {
+        tracing::info!("FAULT {name}");
+        if strike(world) {
+            trace::count(name);
         }
     }
-
-    /// Brief, or about as long as a lease, or well beyond.
-    fn fault_span(&mut self) -> Micros {
-        let ranges =
-            [(MS, SECOND), (SECOND, 6 * SECOND), (6 * SECOND, 13 * SECOND), (13 * SECOND, 35 * SECOND)];
-        let (least, most) = self.dice.one_of(ranges);
-        self.dice.spread(least..most)
-    }
-
-    /// Calls `undo` after that span, or when the trouble ends if that is sooner.
-    fn undo_after(&mut self, span: Micros, undo: impl FnOnce(&mut Self) + 'static) {
-        if self.trouble.over {
-            return undo(self);
-        }
-        let index = self.trouble.undos.len();
-        self.trouble.undos.push(Some(Box::new(undo)));
-        if span < NEVER {
-            self.after(span, move |world| world.undo(index));
-        }
-    }
-
-    fn undo_later(&mut self, undo: impl FnOnce(&mut Self) + 'static) {
-        let span = self.fault_span();
-        self.undo_after(span, undo);
-    }
-
-    /// Strikes after that delay, unless the trouble has ended.
-    fn strike_after(&mut self, delay: Micros, strike: impl FnOnce(&mut Self) + 'static) {
-        self.after(delay, |world| {
+    // Faults come in clusters, often right behind a send.
+    let gap = match world.dice.percent(25) {
+        true => world.dice.spread(100..SECOND),
+        false => world.dice.within(0..2 * world.mix.fault_gap),
+    };
+    let lead = world.dice.spread(100..300 * MS);
+    if world.dice.percent(30) {
+        world.after(gap.saturating_sub(lead), |world| {
             if !world.trouble.over {
-                strike(world);
+                world.send_some();
             }
         });
     }
+    world.after(gap, keep_striking);
+}
 
-    fn undo(&mut self, index: usize) {
-        if let Some(undo) = self.trouble.undos[index].take() {
-            undo(self);
-        }
+/// Undoes every fault that can be undone.
+pub(crate) fn end_trouble(world: &mut World) {
+    tracing::info!("HEAL");
+    world.trouble.over = true;
+    (0..world.trouble.undos.len()).for_each(|index| undo_now(world, index));
+    for host in 0..world.hosts.len() {
+        world.hosts[host].freeze_before_write = None;
+        world.resume(host);
+        world.start(host);
     }
+}
 
-    fn any_relay(&mut self) -> HostId {
-        self.dice.pick(&self.relays()).expect("some relay is always left")
-    }
+/// Brief, or about as long as a lease, or well beyond.
+fn fault_span(world: &mut World) -> Micros {
+    let ranges = [(MS, SECOND), (SECOND, 6 * SECOND), (6 * SECOND, 13 * SECOND), (13 * SECOND, 35 * SECOND)];
+    let (least, most) = world.dice.one_of(ranges);
+    world.dice.spread(least..most)
+}
 
-    /// One relay, the leader, any node, a zone, the authority, or everything.
-    fn any_nodes(&mut self) -> Vec<HostId> {
-        let (nodes, zone) = (self.nodes(), self.dice.index(ZONES.len()));
-        match self.dice.within(0..20) {
-            0..10 => vec![self.any_relay()],
-            10..13 => Vec::from_iter(self.consensus.leader),
-            13..15 => Vec::from_iter(self.dice.pick(&nodes)),
-            15..17 => nodes.into_iter().filter(|&node| self.hosts[node].zone == zone).collect(),
-            17 => crate::hosts::AUTHORITIES.into(),
-            18 => self.relays(),
-            _ => nodes,
-        }
+/// Calls `undo` after that span, or when the trouble ends if that is sooner.
+fn undo_after(world: &mut World, span: Micros, undo: impl FnOnce(&mut World) + 'static) {
+    if world.trouble.over {
+        return undo(world);
     }
+    let index = world.trouble.undos.len();
+    world.trouble.undos.push(Some(Box::new(undo)));
+    if span < NEVER {
+        world.after(span, move |world| undo_now(world, index));
+    }
+}
 
-    /// Whether the promises still hold if that copy is lost now. If so, counts it as lost.
-    fn may_lose(&mut self, loss: Loss) -> bool {
-        let now = self.now();
-        if let Some((earlier, at)) = self.trouble.loss.filter(|(earlier, _)| *earlier != loss) {
-            if self.trouble.loss_is_lasting || !self.is_repaired_since(at) {
-                return false;
-            }
-            trace::count(if earlier == Loss::Authority {
-                "loss after a restore"
-            } else {
-                "loss after a repair"
-            });
-        }
-        self.trouble.loss = Some((loss, now));
-        if let Loss::Zone(zone) = loss {
-            self.trouble.lost_at[zone] = Some(now);
-        }
-        true
-    }
+fn undo_later(world: &mut World, undo: impl FnOnce(&mut World) + 'static) {
+    let span = fault_span(world);
+    undo_after(world, span, undo);
+}
 
-    /// Every relay has a checkpoint from after that time, and every partition three whole custodians.
-    fn is_repaired_since(&mut self, at: Micros) -> bool {
-        let epoch = self.observer.checkpoints.last().map_or(0, |(_, checkpoint)| checkpoint.placement_epoch);
-        let waited = self.now() - at;
-        let mut whole = 0;
-        for relay in self.relays() {
-            let Some(report) = self.relay_report(relay) else { return false };
-            let fresh =
-                report.checkpoint_age_ms.is_some_and(|age| age < 2_000 && (age + 2_000) * MS < waited);
-            if !fresh || report.placement_epoch != epoch || self.relay(relay).disk_stuck {
-                return false;
-            }
-            whole += report.partitions.iter().filter(|partition| partition.whole).count();
+/// Strikes after that delay, unless the trouble has ended.
+fn strike_after(world: &mut World, delay: Micros, strike: impl FnOnce(&mut World) + 'static) {
+    world.after(delay, |world| {
+        if !world.trouble.over {
+            strike(world);
         }
-        whole == ZONES.len() * self.mix.partitions as usize
+    });
+}
+
+fn undo_now(world: &mut World, index: usize) {
+    if let Some(undo) = world.trouble.undos[index].take() {
+        undo(world);
     }
+}
+
+fn any_relay(world: &mut World) -> HostId {
+    world.dice.pick(&world.relays()).expect("some relay is always left")
+}
+
+/// One relay, the leader, any node, a zone, the authority, or everything.
+fn any_nodes(world: &mut World) -> Vec<HostId> {
+    let (nodes, zone) = (world.nodes(), world.dice.index(ZONES.len()));
+    match world.dice.within(0..20) {
+        0..10 => vec![any_relay(world)],
+        10..13 => Vec::from_iter(world.consensus.leader),
+        13..15 => Vec::from_iter(world.dice.pick(&nodes)),
+        15..17 => nodes.into_iter().filter(|&node| world.hosts[node].zone == zone).collect(),
+        17 => crate::world::hosts::AUTHORITIES.into(),
+        18 => world.relays(),
+        _ => nodes,
+    }
+}
+
+/// Whether the promises still hold if that copy is lost now. If so, counts it as lost.
+fn may_lose(world: &mut World, loss: Loss) -> bool {
+    let now = world.now();
+    if let Some((earlier, at)) = world.trouble.loss.filter(|(earlier, _)| *earlier != loss) {
+        if world.trouble.loss_is_lasting || !is_repaired_since(world, at) {
+            return false;
+        }
+        trace::count(if earlier == Loss::Authority { "loss after a restore" } else { "loss after a repair" });
+    }
+    world.trouble.loss = Some((loss, now));
+    if let Loss::Zone(zone) = loss {
+        world.trouble.lost_at[zone] = Some(now);
+    }
+    true
+}
+
+/// Every relay has a checkpoint from after that time, and every partition three whole custodians.
+fn is_repaired_since(world: &mut World, at: Micros) -> bool {
+    let epoch = world.observer.checkpoints.last().map_or(0, |(_, checkpoint)| checkpoint.placement_epoch);
+    let waited = world.now() - at;
+    let mut whole = 0;
+    for relay in world.relays() {
+        let Some(report) = world.relay_report(relay) else { return false };
+        let fresh = report.checkpoint_age_ms.is_some_and(|age| age < 2_000 && (age + 2_000) * MS < waited);
+        if !fresh || report.placement_epoch != epoch || world.relay(relay).disk_stuck {
+            return false;
+        }
+        whole += report.partitions.iter().filter(|partition| partition.whole).count();
+    }
+    whole == ZONES.len() * world.mix.partitions as usize
 }

@@ -1,11 +1,11 @@
 use postern_admin::Action;
 use postern_device::Mode;
 
-use super::{links, processes};
+use super::{fault_span, links, processes, strike_after};
 use crate::clock::{MS, Micros, SECOND};
-use crate::hosts::{AUTHORITIES, HostId};
-use crate::orders::{Edge, LONG, Subject};
 use crate::world::World;
+use crate::world::hosts::{AUTHORITIES, HostId};
+use crate::world::orders::{Edge, LONG, Subject};
 
 pub(super) fn revoke(world: &mut World) -> bool {
     let Some(subject) = any_subject(world) else { return false };
@@ -15,8 +15,8 @@ pub(super) fn revoke(world: &mut World) -> bool {
 
 /// An edge is often granted again, and a sender's quarantine released up to some time.
 fn follow_up(world: &mut World, subject: Subject) {
-    let delay = if world.dice.percent(70) { world.fault_span() } else { return };
-    world.strike_after(delay, move |world| match subject {
+    let delay = if world.dice.percent(70) { fault_span(world) } else { return };
+    strike_after(world, delay, move |world| match subject {
         Subject::Edge(edge) if world.roster.is_free(subject) => world.grant(edge, LONG),
         Subject::Edge(_) => {}
         Subject::Device(device) => {
@@ -36,8 +36,8 @@ pub(super) fn grant(world: &mut World) -> bool {
 pub(super) fn suspend(world: &mut World) -> bool {
     let Some(subject) = any_subject(world) else { return false };
     world.restrict(Action::Suspend, subject, move |world| {
-        let span = world.fault_span();
-        world.strike_after(span, move |world| {
+        let span = fault_span(world);
+        strike_after(world, span, move |world| {
             if world.roster.is_free(subject) {
                 world.restrict(Action::Resume, subject, |_| {});
             }
@@ -51,7 +51,7 @@ pub(super) fn suspend(world: &mut World) -> bool {
 pub(super) fn revoke_with_bytes_queued(world: &mut World) -> bool {
     let Some((index, edge)) = queue_bytes(world, LONG) else { return false };
     let delay = SECOND + world.dice.spread(100 * MS..2 * SECOND);
-    world.strike_after(delay, move |world| {
+    strike_after(world, delay, move |world| {
         let whole_device = world.dice.percent(30) && revocable_phones(world).contains(&edge.to);
         let subject = if whole_device { Subject::Device(edge.to) } else { Subject::Edge(index) };
         if !is_restrictable(world, subject) {
@@ -82,14 +82,14 @@ pub(super) fn expire_with_bytes_queued(world: &mut World) -> bool {
     let Some((_, edge)) = queue_bytes(world, validity) else { return false };
     if world.dice.percent(50) {
         let delay = SECOND + world.dice.within(0..validity);
-        world.strike_after(delay, move |world| {
+        strike_after(world, delay, move |world| {
             near_relays(world, edge.to)
                 .into_iter()
                 .for_each(|relay| processes::pause_for(world, relay, validity));
         });
     }
     let delay = SECOND + validity - 300 * MS + world.dice.spread(MS..SECOND);
-    world.strike_after(delay, move |world| world.resume(edge.to));
+    strike_after(world, delay, move |world| world.resume(edge.to));
     true
 }
 
@@ -99,7 +99,7 @@ fn queue_bytes(world: &mut World, validity: Micros) -> Option<(usize, Edge)> {
     let edge = Some(world.roster.edges[index]).filter(|edge| edge.until > 0)?;
     world.set_mode(edge.to, Mode::Collect);
     world.net.stations[edge.to].receive_window = 300;
-    world.strike_after(SECOND, move |world| {
+    strike_after(world, SECOND, move |world| {
         processes::pause_for(world, edge.to, 40 * SECOND);
         (0..4).for_each(|_| world.send(edge.from, &[edge.to], validity));
     });

@@ -4,12 +4,12 @@ use postern_admin::Action;
 use postern_device::Mode;
 use postern_history::Event;
 
-use super::{permissions, processes};
+use super::{fault_span, permissions, processes, strike_after, undo_after, undo_later};
 use crate::clock::{MS, SECOND, unix};
-use crate::hosts::{HostId, Role, Thief};
-use crate::orders::{Edge, LONG, Subject};
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::{HostId, Role, Thief};
+use crate::world::orders::{Edge, LONG, Subject};
 
 /// At times between storing a bundle and acknowledging or showing it.
 pub(super) fn kill(world: &mut World) -> bool {
@@ -20,7 +20,7 @@ pub(super) fn kill(world: &mut World) -> bool {
         } else {
             world.kill(host)
         }
-        world.undo_later(move |world| world.start(host));
+        undo_later(world, move |world| world.start(host));
     };
     if world.dice.percent(50) {
         kill(world);
@@ -36,7 +36,7 @@ pub(super) fn boot_with_wrong_clock(world: &mut World) -> bool {
     let error_ms = world.dice.spread(1_000..1_000_000_000_000) as i64;
     let error_ms = world.dice.one_of([error_ms, -error_ms, i64::MIN]);
     world.power_off(host);
-    world.undo_later(move |world| {
+    undo_later(world, move |world| {
         world.hosts[host].clock.wall_error_ms = error_ms;
         world.start(host);
         if !world.trouble.is_over() {
@@ -47,7 +47,7 @@ pub(super) fn boot_with_wrong_clock(world: &mut World) -> bool {
                 world.send(host, &[to], validity);
             }
         }
-        world.undo_later(move |world| world.hosts[host].clock.wall_error_ms = 0);
+        undo_later(world, move |world| world.hosts[host].clock.wall_error_ms = 0);
     });
     true
 }
@@ -61,7 +61,7 @@ pub(super) fn fill_disk(world: &mut World) -> bool {
     };
     phone.leave_free(Some(free));
     tracing::info!("SMALL DISK at {} with {free} B free", world.name(host));
-    world.undo_later(move |world| world.phone(host).into_iter().for_each(|phone| phone.leave_free(None)));
+    undo_later(world, move |world| world.phone(host).into_iter().for_each(|phone| phone.leave_free(None)));
     true
 }
 
@@ -73,10 +73,10 @@ pub(super) fn restore(world: &mut World) -> bool {
     if anew || phone.backup.is_none() {
         back_up(world, host);
     }
-    let delay = world.fault_span();
-    world.strike_after(delay, move |world| {
+    let delay = fault_span(world);
+    strike_after(world, delay, move |world| {
         if roll_back(world, host) {
-            world.undo_later(move |world| world.start(host));
+            undo_later(world, move |world| world.start(host));
         }
     });
     true
@@ -103,7 +103,7 @@ fn grow_branch(world: &mut World, edge: Edge, rounds_left: u64) {
         world.send(edge.from, &[edge.to], validity);
     }
     let delay = world.dice.spread(10 * MS..SECOND);
-    world.strike_after(delay, move |world| {
+    strike_after(world, delay, move |world| {
         let host = if world.dice.percent(20) { edge.to } else { edge.from };
         if world.is_running(host) && world.phone(host).is_some_and(|phone| phone.joined) {
             match world.dice.within(0..5) {
@@ -157,13 +157,13 @@ pub(super) fn stall(world: &mut World) -> bool {
 }
 
 fn hinder(world: &mut World, host: HostId) {
-    let span = world.fault_span();
+    let span = fault_span(world);
     if world.dice.percent(50) {
         return processes::pause_for(world, host, span);
     }
     world.net.stations[host].bytes_a_second = world.dice.spread(1_000..50_000);
     tracing::info!("SLOW {} to {} B/s", world.name(host), world.net.stations[host].bytes_a_second);
-    world.undo_after(span, move |world| world.net.stations[host].bytes_a_second = 0);
+    undo_after(world, span, move |world| world.net.stations[host].bytes_a_second = 0);
 }
 
 /// A thief runs his own code on the phone, and the operator revokes it a little later.
@@ -178,9 +178,9 @@ pub(super) fn steal(world: &mut World) -> bool {
     world.start(host);
     let (at, devices) = (unix(world.now()), vec![world.name(host)]);
     world.observer.record(Event::Hostile { at, t: 0.0, devices, mode: "greedy".into() });
-    let (hindered_after, revoked_after) = (world.dice.spread(MS..5 * SECOND), world.fault_span());
-    world.strike_after(hindered_after, move |world| hinder(world, host));
-    world.undo_after(revoked_after, move |world| {
+    let (hindered_after, revoked_after) = (world.dice.spread(MS..5 * SECOND), fault_span(world));
+    strike_after(world, hindered_after, move |world| hinder(world, host));
+    undo_after(world, revoked_after, move |world| {
         if world.roster.is_free(Subject::Device(host)) {
             world.restrict(Action::Revoke, Subject::Device(host), move |world| world.resume(host));
         }

@@ -1,50 +1,45 @@
 use postern_admin::{AddRelay, Attested, RelayChange, RelayState, Request, Response, WriteOff};
 
-use super::{Loss, processes};
+use super::{Loss, any_relay, fault_span, may_lose, processes, strike_after, undo_after};
 use crate::clock::{MS, SECOND};
-use crate::hosts::{HostId, ZONES};
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::{HostId, ZONES};
 
 const RELAYS_NAMED_MAX: usize = 9;
 
-impl World {
-    /// Invites a relay for each of these zones, and starts them.
-    pub(crate) fn add_relays(&mut self, zones: Vec<usize>, then: impl FnOnce(&mut Self) + 'static) {
-        let rows = zones.iter().map(|&zone| {
-            self.trouble.relays_named += 1;
-            let name = format!("{}{}", ZONES[zone], self.trouble.relays_named);
-            AddRelay { address: format!("{name}.test:7000"), name, zone: ZONES[zone].into() }
-        });
-        let request = Request::AddRelays(rows.collect());
-        self.demand(request, move |world, response| {
-            let Response::RelayInvites(invites) = response else {
-                unreachable!("{response:?} answered for relays")
-            };
-            invites
-                .into_iter()
-                .zip(zones)
-                .for_each(|(it, zone)| world.add_relay_host(it.name, zone, &it.invite));
-            then(world);
-        });
-    }
+/// Invites a relay for each of these zones, and starts them.
+pub(crate) fn add_relays(world: &mut World, zones: Vec<usize>, then: impl FnOnce(&mut World) + 'static) {
+    let rows = zones.iter().map(|&zone| {
+        world.trouble.relays_named += 1;
+        let name = format!("{}{}", ZONES[zone], world.trouble.relays_named);
+        AddRelay { address: format!("{name}.test:7000"), name, zone: ZONES[zone].into() }
+    });
+    let request = Request::AddRelays(rows.collect());
+    world.demand(request, move |world, response| {
+        let Response::RelayInvites(invites) = response else {
+            unreachable!("{response:?} answered for relays")
+        };
+        invites.into_iter().zip(zones).for_each(|(it, zone)| world.add_relay_host(it.name, zone, &it.invite));
+        then(world);
+    });
 }
 
 pub(super) fn add(world: &mut World) -> bool {
     let (zone, room) = (world.dice.index(ZONES.len()), may_invite(world));
     if room {
-        world.add_relays(vec![zone], |_| {});
+        add_relays(world, vec![zone], |_| {});
     }
     room
 }
 
 /// A relay that is said to be drained is removed and its disk destroyed, which must lose nothing.
 pub(super) fn drain(world: &mut World) -> bool {
-    let relay = world.any_relay();
+    let relay = any_relay(world);
     if !claim(world, relay) {
         return false;
     }
-    world.add_relays(vec![world.hosts[relay].zone], move |world| {
+    add_relays(world, vec![world.hosts[relay].zone], move |world| {
         let request = Request::ChangeRelay { name: world.name(relay), change: RelayChange::Drain };
         world.ask(request, move |world, _| remove_when_drained(world, relay));
     });
@@ -52,7 +47,7 @@ pub(super) fn drain(world: &mut World) -> bool {
 }
 
 fn remove_when_drained(world: &mut World, relay: HostId) {
-    world.strike_after(SECOND, move |world| {
+    strike_after(world, SECOND, move |world| {
         world.demand(Request::ListRelays, move |world, response| {
             let Response::Relays(relays) = response else { unreachable!("{response:?} answered for relays") };
             let name = world.name(relay);
@@ -71,18 +66,18 @@ fn remove_when_drained(world: &mut World, relay: HostId) {
 
 /// The machine is gone for good, or seized. The operator adds another, and sooner or later writes it off.
 pub(super) fn destroy(world: &mut World) -> bool {
-    let relay = world.any_relay();
+    let relay = any_relay(world);
     let zone = world.hosts[relay].zone;
-    if !claim(world, relay) || !world.may_lose(Loss::Zone(zone)) {
+    if !claim(world, relay) || !may_lose(world, Loss::Zone(zone)) {
         return false;
     }
     retire(world, relay);
-    world.add_relays(vec![zone], |_| {});
+    add_relays(world, vec![zone], |_| {});
     if world.dice.percent(25) {
         world.ask(Request::RevokeRelay { name: world.name(relay), reason: "simulated".into() }, |_, _| {});
     }
-    let span = if world.dice.percent(50) { world.fault_span() } else { 100 * SECOND };
-    world.undo_after(span, move |world| write_off(world, relay));
+    let span = if world.dice.percent(50) { fault_span(world) } else { 100 * SECOND };
+    undo_after(world, span, move |world| write_off(world, relay));
     true
 }
 
@@ -128,7 +123,7 @@ fn preview(world: &World, relay: HostId) -> WriteOff {
 }
 
 pub(super) fn maintain(world: &mut World) -> bool {
-    let (relay, span) = (world.any_relay(), world.fault_span());
+    let (relay, span) = (any_relay(world), fault_span(world));
     if world.relay(relay).leaving {
         return false;
     }
@@ -141,10 +136,10 @@ pub(super) fn maintain(world: &mut World) -> bool {
 
 /// Long enough to be replaced. It returns with its disk.
 pub(super) fn long_outage(world: &mut World) -> bool {
-    let relay = world.any_relay();
+    let relay = any_relay(world);
     world.power_off(relay);
     let span = world.dice.within(62 * SECOND..80 * SECOND);
-    world.undo_after(span, move |world| world.start(relay));
+    undo_after(world, span, move |world| world.start(relay));
     true
 }
 

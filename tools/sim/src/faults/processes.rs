@@ -1,35 +1,35 @@
-use super::phones;
+use super::{any_nodes, fault_span, phones, undo_after, undo_later};
 use crate::clock::{MS, Micros, SECOND};
-use crate::hosts::{AUTHORITIES, HostId};
 use crate::world::World;
+use crate::world::hosts::{AUTHORITIES, HostId};
 
 pub(super) fn kill(world: &mut World) -> bool {
-    for host in world.any_nodes() {
+    for host in any_nodes(world) {
         world.kill(host);
-        world.undo_later(move |world| world.start(host));
+        undo_later(world, move |world| world.start(host));
     }
     true
 }
 
 pub(super) fn lose_power(world: &mut World) -> bool {
-    world.any_nodes().into_iter().for_each(|host| cut_power(world, host));
+    any_nodes(world).into_iter().for_each(|host| cut_power(world, host));
     true
 }
 
 pub(super) fn cut_power(world: &mut World, host: HostId) {
     world.power_off(host);
-    world.undo_later(move |world| world.start(host));
+    undo_later(world, move |world| world.start(host));
 }
 
 pub(super) fn pause(world: &mut World) -> bool {
-    let span = world.fault_span();
-    world.any_nodes().into_iter().for_each(|host| pause_for(world, host, span));
+    let span = fault_span(world);
+    any_nodes(world).into_iter().for_each(|host| pause_for(world, host, span));
     true
 }
 
 pub(super) fn pause_before_write(world: &mut World) -> bool {
-    let span = world.fault_span();
-    for host in world.any_nodes() {
+    let span = fault_span(world);
+    for host in any_nodes(world) {
         world.hosts[host].freeze_before_write = Some(Box::new(move |world| pause_for(world, host, span)));
     }
     true
@@ -37,7 +37,7 @@ pub(super) fn pause_before_write(world: &mut World) -> bool {
 
 pub(super) fn pause_for(world: &mut World, host: HostId, span: Micros) {
     world.pause(host);
-    world.undo_after(span, move |world| world.resume(host));
+    undo_after(world, span, move |world| world.resume(host));
 }
 
 /// The authority needs most of its nodes' to be right.
@@ -48,14 +48,14 @@ pub(super) fn jump_wall_clock(world: &mut World) -> bool {
         _ => *world.trouble.skewed_authority.get_or_insert(authority),
     };
     let error_ms = world.dice.spread(SECOND..200_000 * SECOND) as i64 / 1_000 * world.dice.one_of([-1, 1]);
-    let span = world.fault_span();
+    let span = fault_span(world);
     skew(world, host, error_ms, span);
     true
 }
 
 /// A large step forward may delay releases, but must delete nothing.
 pub(super) fn jump_most_wall_clocks(world: &mut World) -> bool {
-    let (error_ms, span) = (world.dice.within(2..48) as i64 * 3_600_000, world.fault_span());
+    let (error_ms, span) = (world.dice.within(2..48) as i64 * 3_600_000, fault_span(world));
     let spared = world.dice.index(AUTHORITIES.len() + 1);
     AUTHORITIES.into_iter().filter(|&host| host != spared).for_each(|host| skew(world, host, error_ms, span));
     true
@@ -63,7 +63,7 @@ pub(super) fn jump_most_wall_clocks(world: &mut World) -> bool {
 
 /// The authority's wall clocks or the relays' may all come back wrong by the same amount, but not both.
 pub(super) fn reboot_all(world: &mut World) -> bool {
-    let (outage, lasting) = (world.fault_span(), world.fault_span());
+    let (outage, lasting) = (fault_span(world), fault_span(world));
     let error_ms = world.dice.spread(10 * SECOND..7_000 * SECOND) as i64 / 1_000 * world.dice.one_of([-1, 1]);
     let is_right = |hosts: &[HostId]| hosts.iter().all(|host| world.hosts[*host].clock.wall_error_ms == 0);
     let (relays, nodes) = (world.relays(), Vec::from(AUTHORITIES));
@@ -77,7 +77,7 @@ pub(super) fn reboot_all(world: &mut World) -> bool {
     for host in world.nodes() {
         world.power_off(host);
         let span = outage + world.dice.spread(MS..3 * SECOND);
-        world.undo_after(span, move |world| world.start(host));
+        undo_after(world, span, move |world| world.start(host));
     }
     true
 }
@@ -88,5 +88,5 @@ fn skew(world: &mut World, host: HostId, error_ms: i64, span: Micros) {
     if world.phones().contains(&host) {
         phones::record(world, host, "skew");
     }
-    world.undo_after(span, move |world| world.hosts[host].clock.wall_error_ms = 0);
+    undo_after(world, span, move |world| world.hosts[host].clock.wall_error_ms = 0);
 }

@@ -6,7 +6,7 @@ use postern_wire::{PublicKey, Service};
 use super::socket::{Hold, Socket};
 use super::{Incoming, Internet, Presence, SocketId, Step};
 use crate::clock::{MS, Micros, SECOND};
-use crate::hosts::HostId;
+use crate::world::hosts::HostId;
 
 impl Internet {
     pub(super) fn dial(

@@ -16,7 +16,7 @@ use postern_wire::{LinkId, PublicKey, Service};
 use crate::agenda::Agenda;
 use crate::clock::{MS, Micros, SECOND};
 use crate::dice::Dice;
-use crate::hosts::HostId;
+use crate::world::hosts::HostId;
 pub(crate) use paths::Paths;
 pub(crate) use port::Port;
 pub(crate) use socket::Incoming;

@@ -2,7 +2,7 @@
 
 use crate::clock::{MS, Micros};
 use crate::dice::Dice;
-use crate::hosts::{HostId, ZONES};
+use crate::world::hosts::{HostId, ZONES};
 
 #[derive(Clone, Copy, Default)]
 struct Path {

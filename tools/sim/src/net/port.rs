@@ -4,7 +4,7 @@ use postern_wire::{LinkId, Network, PublicKey, Service};
 use super::socket::{Hold, Socket};
 use super::{Internet, Step};
 use crate::clock::{Micros, SECOND};
-use crate::hosts::HostId;
+use crate::world::hosts::HostId;
 
 const CLOSE_TIME_MAX: Micros = 3 * SECOND;
 

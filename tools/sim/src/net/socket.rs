@@ -5,7 +5,7 @@ use postern_wire::{PublicKey, Service};
 
 use super::SocketId;
 use crate::clock::Micros;
-use crate::hosts::HostId;
+use crate::world::hosts::HostId;
 
 pub(crate) enum Incoming {
     Opened(PublicKey),

@@ -3,9 +3,9 @@
 use postern_admin::{AddRelay, Attested, RelayInfo, RelayState, Request, Response, WriteOff};
 
 use crate::clock::SECOND;
-use crate::hosts::{HostId, Role, ZONES};
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::{HostId, Role, ZONES};
 
 pub(super) fn keep_watch(world: &mut World) {
     world.after(3 * SECOND, |world| {

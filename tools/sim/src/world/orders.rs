@@ -12,9 +12,9 @@ use postern_history::{Event, Subjects};
 use postern_wire::{RequestId, SigningKey};
 
 use crate::clock::{MS, Micros, SECOND, true_time, unix};
-use crate::hosts::HostId;
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::HostId;
 
 /// Longer than any run.
 pub(crate) const LONG: Micros = 100_000 * SECOND;

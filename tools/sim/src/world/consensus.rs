@@ -9,10 +9,10 @@ use std::collections::VecDeque;
 use postern_authority::{Authority, Command, Genesis, Snapshot};
 
 use crate::clock::{MS, Micros, SECOND};
-use crate::hosts::{AUTHORITIES, HostId, Role};
 use crate::net::Presence;
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::{AUTHORITIES, HostId, Role};
 
 const TICK: Micros = 250 * MS;
 

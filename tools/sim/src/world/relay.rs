@@ -6,7 +6,7 @@ use postern_relay::{DeadMan, Identity, Relay};
 use postern_store::{Config, MemoryDisk};
 use postern_wire::{BootTime, SigningKey, pb};
 
-use super::{HostId, Role};
+use super::hosts::{HostId, Role};
 use crate::clock::{MS, Micros, SECOND};
 use crate::net::Presence;
 use crate::trace;

@@ -1,21 +1,16 @@
 //! The machines, and the life and death of the one process on each.
 
-mod operator;
-mod phone;
-mod relay;
-mod thief;
-
 use postern_authority::Authority;
 use postern_wire::{Node, SigningKey};
 
+pub(crate) use super::operator::Operator;
+pub(crate) use super::phone::Phone;
+pub(crate) use super::relay::RelayHost;
+pub(crate) use super::thief::Thief;
 use crate::clock::{Clock, Micros};
 use crate::net::Presence;
 use crate::trace;
 use crate::world::{Call, World};
-pub(crate) use operator::Operator;
-pub(crate) use phone::Phone;
-pub(crate) use relay::RelayHost;
-pub(crate) use thief::Thief;
 
 pub(crate) const ZONES: [&str; 3] = ["north", "south", "west"];
 

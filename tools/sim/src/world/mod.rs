@@ -1,21 +1,32 @@
 //! The event loop, and the shell that each host's logic runs in.
 
+mod consensus;
+mod dates;
+pub(crate) mod hosts;
+pub(crate) mod observer;
+mod operator;
+pub(crate) mod orders;
+mod phone;
+mod relay;
+mod thief;
+mod traffic;
+
 use std::fmt::Display;
 
 use postern_wire::SigningKey;
 
 use crate::agenda::Agenda;
 use crate::clock::{Clock, Micros, NEVER};
-use crate::consensus::Consensus;
-use crate::dates::Undated;
 use crate::dice::Dice;
 use crate::faults::Trouble;
-use crate::hosts::{Host, HostId, Role};
 use crate::mix::Mix;
 use crate::net::{Incoming, Internet, Paths, Port, Presence, Reading};
-use crate::observer::Observer;
-use crate::orders::Roster;
 use crate::trace;
+use crate::world::consensus::Consensus;
+use crate::world::dates::Undated;
+use crate::world::hosts::{Host, HostId, Role};
+use crate::world::observer::Observer;
+use crate::world::orders::Roster;
 
 /// Far more than any sound run takes.
 const STEPS_MAX: u64 = 5_000_000;

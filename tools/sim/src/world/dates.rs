@@ -6,9 +6,9 @@ use postern_wire::pb::to_device::Kind;
 use postern_wire::{BootId, BundleId, IdMap, Message, Service, Time, pb};
 
 use crate::clock::{MS, Micros, SECOND, true_time};
-use crate::hosts::HostId;
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::HostId;
 
 const DOUBT_MAX_MS: u64 = 300_000;
 

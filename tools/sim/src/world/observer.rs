@@ -17,9 +17,9 @@ use postern_wire::{
 };
 
 use crate::clock::{Micros, true_time, unix};
-use crate::hosts::{HostId, Role, ZONES};
 use crate::net::Departure;
 use crate::world::World;
+use crate::world::hosts::{HostId, Role, ZONES};
 use crate::{frames, trace};
 
 /// Every payload starts with it.

@@ -8,11 +8,11 @@ use postern_wire::Hash;
 use postern_wire::limits::CHUNK_PLAIN_BYTES;
 
 use crate::clock::{MS, Micros, SECOND};
-use crate::hosts::HostId;
-use crate::observer::MARKER;
-use crate::orders::LONG;
 use crate::trace;
 use crate::world::World;
+use crate::world::hosts::HostId;
+use crate::world::observer::MARKER;
+use crate::world::orders::LONG;
 
 impl World {
     pub(crate) fn keep_sending(&mut self) {

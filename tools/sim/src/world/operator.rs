@@ -7,7 +7,7 @@ use postern_admin::{Error, ErrorKind, Exchange, Request, Response, Step};
 use postern_authority::Contact;
 use postern_wire::{BootTime, LinkId, Network, Node, PublicKey, Service};
 
-use super::{HostId, OPERATOR, Role};
+use super::hosts::{HostId, OPERATOR, Role};
 use crate::world::World;
 
 const PATIENCE: Duration = Duration::from_secs(4);

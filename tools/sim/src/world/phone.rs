@@ -4,7 +4,7 @@ use postern_device::{Clocks, Config, Delay, Delivery, Device, Event, MemoryStore
 use postern_history::Event as Line;
 use postern_wire::{BundleId, Hash, SigningKey, pb};
 
-use super::{HostId, Role};
+use super::hosts::{HostId, Role};
 use crate::clock::{Micros, unix};
 use crate::trace;
 use crate::world::World;
