@@ -40,6 +40,9 @@ pub struct Options {
     /// A relay also leaves itself time to fence. So it need not release this long before a bundle's
     /// or a grant's end.
     pub release_margin: Duration,
+    /// Bundles that a backup held undated, and that were dated more than once. The history has the earliest
+    /// expiry of each. This is the latest, by id, until which it may be handed over.
+    pub latest_expiries: Vec<(String, Micros)>,
 }
 
 impl Default for Options {
@@ -49,6 +52,7 @@ impl Default for Options {
             transit: Duration::ZERO,
             expiry_margin: Duration::from_secs(2),
             release_margin: Duration::from_millis(2900),
+            latest_expiries: Vec::new(),
         }
     }
 }

@@ -196,6 +196,24 @@ fn expiry() {
 }
 
 #[test]
+fn a_bundle_that_was_dated_twice_may_go_until_the_later_expiry() {
+    let options = Options { latest_expiries: vec![("x".into(), micros(20.0))], ..Options::default() };
+    let report = |id, at| {
+        check_events(
+            &Story::new()
+                .sent(5.0, id, 10.0)
+                .got(at, id)
+                .line("settled", 60.0, json!({"timed_out": false}))
+                .0,
+            &options,
+        )
+    };
+    expect(&report("x", 19.999), &[]);
+    expect(&report("x", 20.001), &["P3"]);
+    expect(&report("y", 10.001), &["P3"]);
+}
+
+#[test]
 fn freshness() {
     let waiting = || Story::new().sent(5.0, "x", FAR);
     for (action, target) in

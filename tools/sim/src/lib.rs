@@ -55,7 +55,10 @@ pub fn run(seed: u64, trace: bool) -> Outcome {
     }
     let simulated = Duration::from_micros(world.now());
     let world::observer::Observer { history, mut failures, fingerprint, .. } = world.observer;
-    let report = check_events(&history, &Options::default());
+    let report = check_events(
+        &history,
+        &Options { latest_expiries: world.undated.latest_expiries(), ..Options::default() },
+    );
     // A run that was cut short owes deliveries that it had no time for.
     if failures.is_empty() {
         let evidence = report.broken().map(|finding| format!("{}: {}", finding.check, finding.evidence[0]));

@@ -20,7 +20,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use crate::edge::Edge;
-use crate::names::{Name, Names};
+use crate::names::{Id, Name, Names};
 use crate::records::{Ends, Records, Word};
 use crate::timeline::{NEVER, Permission, Timeline};
 use crate::{Finding, Micros, Options, Report, isolation};
@@ -60,6 +60,7 @@ pub(crate) struct Context {
     pub(crate) transit: Micros,
     pub(crate) expiry_margin: Micros,
     pub(crate) release_margin: Micros,
+    pub(crate) latest_expiries: HashMap<Id, Micros>,
     /// For each relay, when it could get no checkpoint.
     isolated: HashMap<Name, Vec<Range<Micros>>>,
     /// Whether the recorder kept what senders heard of their bundles' ends.
@@ -89,6 +90,7 @@ impl Context {
             transit: micros(options.transit),
             expiry_margin: micros(options.expiry_margin),
             release_margin: micros(options.release_margin),
+            latest_expiries: options.latest_expiries.iter().map(|(id, at)| (Id::of(id), *at)).collect(),
             isolated: relays
                 .map(|(name, text)| (name, isolation::isolated(text, &timeline.faults)))
                 .collect(),

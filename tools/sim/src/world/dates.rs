@@ -31,6 +31,14 @@ struct Late {
     expiries: Vec<Time>,
 }
 
+impl Undated {
+    /// The history has only the earliest.
+    pub(crate) fn latest_expiries(&self) -> Vec<(String, postern_history::Micros)> {
+        let latest = |late: &Late| Some((late.id.to_string(), late.expiries.iter().max()?.0 * MS));
+        self.bundles.iter().filter(|late| late.expiries.len() > 1).filter_map(latest).collect()
+    }
+}
+
 impl World {
     /// For the bundle that the history has just recorded.
     pub(crate) fn note_date(&mut self, sender: HostId, id: BundleId, expiry: Time, validity: Micros) {
@@ -67,15 +75,6 @@ impl World {
             self.correct_history(late.line, late.expiries.iter().min().copied());
         }
         self.undated.bundles = all;
-    }
-
-    /// The history has one expiry for a bundle: the earliest that it had not passed when it was delivered.
-    pub(crate) fn note_delivery(&mut self, id: BundleId, expiry: Time) {
-        let late = self.undated.bundles.iter().find(|late| late.id == id && late.expiries.contains(&expiry));
-        let now = true_time(self.now());
-        if let Some(late) = late.filter(|late| late.expiries.iter().any(|other| *other <= now)) {
-            self.correct_history(late.line, Some(expiry));
-        }
     }
 
     fn correct_history(&mut self, line: usize, expiry: Option<Time>) {

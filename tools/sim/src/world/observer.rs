@@ -16,7 +16,7 @@ use postern_wire::{
     BundleId, Envelope, GrantId, Header, IdMap, IdSet, LinkId, Message, Receipt, Service, pb,
 };
 
-use crate::clock::{Micros, true_time, unix};
+use crate::clock::{MS, Micros, true_time, unix};
 use crate::net::Departure;
 use crate::world::World;
 use crate::world::hosts::{HostId, Role, ZONES};
@@ -162,6 +162,12 @@ impl World {
                 if envelope.wrapped_key().is_some() || !parcel.body.is_empty() {
                     let header = envelope.header();
                     self.observer.handed_places.insert((header.grant, header.place.run, header.place.seq));
+                    if header.expires_at.0 * MS < unix(self.now()) {
+                        self.fail(
+                            "P3 expiry",
+                            format!("{} left past its envelope's expiry", header.bundle()),
+                        );
+                    }
                     self.observe_handover(departure, header.bundle());
                 }
             }

@@ -123,7 +123,6 @@ impl World {
         let mut confirmed = None;
         match event {
             Event::Bundle(bundle) => {
-                self.note_delivery(bundle.id, bundle.expires_at);
                 let (id, digest) = (bundle.id.to_string(), Hash::of(&[&bundle.payload]).to_string());
                 self.observer.record(Line::Delivered { at, id, device, from: bundle.from, digest });
                 confirmed = Some(bundle.number);
