@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use rustls::ServerConfig;
 use socket2::{Domain, Socket, Type};
 
-use crate::descriptors::grow_descriptor_table;
+use crate::descriptors::grow_to_limit;
 use crate::strangers::Strangers;
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -48,7 +48,7 @@ impl Listener {
         socket.set_tcp_nodelay(true)?;
         socket.bind(&address.into())?;
         socket.listen(ACCEPT_QUEUE)?;
-        let descriptors = grow_descriptor_table();
+        let descriptors = grow_to_limit();
         let links_max = descriptors - DESCRIPTORS_RESERVED.min(descriptors / 4);
         Ok(Self {
             socket: TcpListener::from_std(socket.into()),
