@@ -1,12 +1,6 @@
 //! Many runs on one edge: each command starts one, and a copy of a sender starts a branch.
 
-use std::process::Command;
-
-use crate::support::{Desk, Ran, eventually};
-
-fn copy(desk: &Desk, from: &str, to: &str) {
-    Ran::of(Command::new("cp").arg("-a").arg(desk.path(from)).arg(desk.path(to))).exits(0);
-}
+use crate::support::{Desk, eventually};
 
 fn queued(desk: &Desk) -> Option<u64> {
     let why = desk.json("why a b");
@@ -21,7 +15,7 @@ fn what_copies_of_a_sender_send_arrives_in_the_order_of_sending() {
     let desk = Desk::with_devices(&["a", "b"]);
     desk.send("a", "b", "0");
     let homes = ["a", "second", "third"];
-    homes[1..].iter().for_each(|home| copy(&desk, "a", home));
+    homes[1..].iter().for_each(|home| desk.copy("a", home));
     for (number, home) in (1..).zip([0, 0, 1, 0, 2, 1, 2, 0]) {
         desk.send(homes[home], "b", &number.to_string());
     }
@@ -31,10 +25,10 @@ fn what_copies_of_a_sender_send_arrives_in_the_order_of_sending() {
 #[test]
 fn a_restored_recipient_gets_the_rest_of_each_of_many_branches() {
     let desk = Desk::with_devices(&["a", "b"]);
-    copy(&desk, "b", "restored");
+    desk.copy("b", "restored");
     let homes: Vec<_> = (0..10).map(|index| format!("a{index}")).collect();
     for home in &homes {
-        copy(&desk, "a", home);
+        desk.copy("a", home);
         desk.send(home, "b", "collected");
     }
     assert_eq!(desk.collect("b").len(), homes.len());

@@ -14,6 +14,7 @@ pub(crate) const POSTERN: &str = env!("CARGO_BIN_EXE_postern");
 pub(crate) struct Desk {
     cluster: Option<Cluster>,
     dir: TempDir,
+    program: PathBuf,
 }
 
 #[derive(Debug)]
@@ -31,13 +32,18 @@ pub(crate) struct Running {
 
 impl Desk {
     pub(crate) fn bare() -> Self {
-        Self { cluster: None, dir: tempfile::tempdir().unwrap() }
+        Self { cluster: None, dir: tempfile::tempdir().unwrap(), program: POSTERN.into() }
     }
 
     /// Three relays, and these devices of the mission `red`, joined and allowed to send to each other.
     pub(crate) fn with_devices(names: &[&str]) -> Self {
-        let mut desk = Self::bare();
-        desk.cluster = Some(Cluster::launch(&desk.path("net"), &Plan::new(POSTERN)).unwrap());
+        Self::with_program(POSTERN.as_ref(), names)
+    }
+
+    /// The nodes and the commands are that `program`.
+    pub(crate) fn with_program(program: &Path, names: &[&str]) -> Self {
+        let mut desk = Self { program: program.into(), ..Self::bare() };
+        desk.cluster = Some(Cluster::launch(&desk.path("net"), &Plan::new(program)).unwrap());
         names.iter().for_each(|name| desk.enrol(name));
         if names.len() > 1 {
             desk.run("grant add --mission red --for 1d").exits(0);
@@ -61,9 +67,17 @@ impl Desk {
         std::fs::read_to_string(self.path(name)).unwrap()
     }
 
+    pub(crate) fn copy(&self, from: &str, to: &str) {
+        Ran::of(Command::new("cp").arg("-a").arg(self.path(from)).arg(self.path(to))).exits(0);
+    }
+
     /// The line is split at spaces.
     pub(crate) fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(POSTERN);
+        self.command_of(&self.program, line)
+    }
+
+    pub(crate) fn command_of(&self, program: &Path, line: &str) -> Command {
+        let mut command = Command::new(program);
         command.args(line.split(' ')).current_dir(self.dir.path());
         command.env("POSTERN_ADMIN", "net/admin.toml").env_remove("POSTERN_HOME");
         command
