@@ -119,13 +119,13 @@ impl Clock {
             since_boot: now.0,
             wall,
             floor: self.saved.map_or(Time(0), |saved| saved.bounds.early).max(self.passed(now)),
-            by_wall: unturned.map(|saved| likeliest(saved.bounds) + (wall - saved.wall)),
+            by_wall: unturned.map(|saved| saved.bounds.early + (wall - saved.wall)),
         }
     }
 
     /// When a moment certainly was, and when most likely. Only for a clock that [can date](Self::can_date).
     pub(crate) fn date(&self, now: BootTime, moment: &Moment) -> (TimeBounds, Time) {
-        let present = self.estimate(now);
+        let present = self.counted(now);
         if moment.boot == self.boot && moment.since_boot <= now.0 {
             let age = now.0 - moment.since_boot;
             let span = TimeBounds::default().after(age, age);
@@ -136,7 +136,8 @@ impl Clock {
         // With a reboot on either side, only the wall clock connects it to the contacts before and after.
         // If those two readings differ it was set in between, and the earlier possible one lengthens nothing.
         let floor = moment.floor.min(present);
-        let ceiling = ago(present, if self.start.boot.is_some() { now.0 } else { now - self.start.now });
+        let ceiling =
+            ago(self.estimate(now), if self.start.boot.is_some() { now.0 } else { now - self.start.now });
         let counted_back =
             (moment.wall <= self.wall(now)).then(|| ago(present, self.wall(now) - moment.wall));
         let agree = moment.by_wall.zip(counted_back).is_some_and(|(a, b)| (a - b).max(b - a) <= WALL_SLACK);
@@ -149,7 +150,16 @@ impl Clock {
         self.start.wall + (now - self.start.now)
     }
 
-    /// For dating bundles.
+    /// Whether no backup can hold the moment, and have been restored since.
+    pub(crate) fn is_from_this_process(&self, moment: &Moment) -> bool {
+        moment.boot == self.boot && moment.since_boot >= self.start.now.0
+    }
+
+    /// For dating bundles. It is the early bound's time, so that no doubt lengthens a validity.
+    pub(crate) fn counted(&self, now: BootTime) -> Time {
+        self.bounds.early + (now - self.at)
+    }
+
     pub(crate) fn estimate(&self, now: BootTime) -> Time {
         likeliest(self.bounds) + (now - self.at)
     }

@@ -45,7 +45,7 @@ pub struct Header {
     pub horizon: Time,
     pub body_bytes: u32,
     pub body_hash: Hash,
-    /// An authority time that had certainly passed when the bundle was queued, from [`Self::queued_between`].
+    /// An authority time that had passed, by its sender's count, when it was queued. From [`Self::queued_between`].
     /// `None` in version 1.
     pub queued_after: Option<Time>,
 }

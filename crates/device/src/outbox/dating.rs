@@ -1,11 +1,32 @@
 //! Dates the bundles that were queued while the time was unknown, or by a clock that was far ahead.
 
-use postern_wire::BundleId;
+use std::time::Duration;
+
+use postern_wire::{BundleId, Header, Time};
 
 use super::bundles::sent_bundle;
 use crate::Result;
 use crate::records::{self, SentBundle};
 use crate::transaction::Transaction;
+
+/// A signed time that is no further behind is not worth a record.
+const LAG_MAX: Duration = Duration::from_secs(10);
+
+/// `queued_after` allows for the worst drift, so it falls behind by 1% of the time offline. A report holds for
+/// any signed time, provided that no later copy of the bundle has a later one.
+pub(super) fn note_counted_time(tx: &mut Transaction, sent: &SentBundle, counted: Time) -> Result<()> {
+    if counted - sent.queued_after <= LAG_MAX {
+        return Ok(());
+    }
+    tx.records.put(&records::counted_times().id(&sent.summary().id.0), &counted)
+}
+
+/// For the header's `queued_after`.
+pub(super) fn signed_time(tx: &mut Transaction, sent: &SentBundle) -> Result<Time> {
+    let counted = tx.records.find(&records::counted_times().id(&sent.summary().id.0))?;
+    let time = counted.unwrap_or(sent.queued_after);
+    Ok(Header::queued_between(time, time + (sent.queued_by - sent.queued_after)))
+}
 
 /// A waiting bundle with its true dates, unless they are still unknown.
 pub(super) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundle>> {
@@ -19,6 +40,10 @@ pub(super) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
         (sent.queued_after, sent.queued_by) = (bounds.early, bounds.late);
         sent.expires_at = likeliest + valid_for;
         tx.records.delete(&undated)?;
+        // Another process may be a restored backup's, whose original has signed an earlier time.
+        if tx.clock.is_from_this_process(&moment) {
+            note_counted_time(tx, &sent, likeliest)?;
+        }
     } else if tx.clock.is_anchored() && sent.queued_by > latest {
         // No checkpoint would ever follow it.
         sent.queued_by = latest;

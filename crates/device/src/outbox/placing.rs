@@ -4,7 +4,7 @@ use postern_wire::{GrantId, Header, Place, SUITE};
 
 use super::Outbox;
 use super::bundles::{entry_key, envelop, expired, sent_bundle, state_on_dead_edge};
-use super::dating::dated;
+use super::dating::{dated, signed_time};
 use super::unplaced::waiting_key;
 use crate::directory::Directory;
 use crate::records::{CopyId, Edge, Entry, SentBundle, Waiting};
@@ -146,7 +146,7 @@ impl Outbox {
             horizon,
             body_bytes: sent.body_bytes,
             body_hash: sent.body_hash,
-            queued_after: Some(Header::queued_between(sent.queued_after, sent.queued_by)),
+            queued_after: Some(signed_time(tx, sent)?),
         };
         let Some(envelope) = envelop(tx, directory, header, sent)? else { return Ok(false) };
         let envelope = envelope.bytes().clone();

@@ -5,6 +5,7 @@ use postern_wire::Hash;
 use postern_wire::limits::CHUNK_BYTES;
 
 use super::Outbox;
+use super::dating::note_counted_time;
 use super::repeats::repeat;
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, SentBundle};
@@ -43,7 +44,7 @@ impl Outbox {
             number: tx.counters.sent,
             queued_after: tx.clock.passed(tx.now),
             queued_by: tx.clock.latest(tx.now),
-            expires_at: tx.clock.estimate(tx.now) + outgoing.valid_for,
+            expires_at: tx.clock.counted(tx.now) + outgoing.valid_for,
             body_bytes: body.len() as u32,
             body_hash: Hash::of(&[&body]),
             key: Some(*key.as_bytes()),
@@ -61,7 +62,9 @@ impl Outbox {
             tx.records.put(&records::idempotency().id(&hash.0), &bundle)?;
             tx.records.put(&records::intents().id(&bundle.0), &outgoing.intent())?;
         }
-        if !tx.clock.can_date() {
+        if tx.clock.can_date() {
+            note_counted_time(tx, &sent, tx.clock.counted(tx.now))?;
+        } else {
             let undated = (tx.clock.moment(tx.now), outgoing.valid_for);
             tx.records.put(&records::undated().id(&bundle.0), &undated)?;
         }

@@ -30,7 +30,7 @@ pub(super) fn repeat(
 ) -> Result<Sent> {
     let (sent, deliveries) = (sent_bundle(tx, first)?, deliveries(tx, first)?);
     let names = BTreeSet::from_iter(deliveries.iter().map(|delivery| &delivery.to[..]));
-    let deadline = tx.clock.estimate(tx.now) + outgoing.valid_for;
+    let deadline = tx.clock.counted(tx.now) + outgoing.valid_for;
     let has_same_deadline = (deadline - sent.expires_at).max(sent.expires_at - deadline) <= DEADLINE_SLACK;
     // Format 1 kept no intent, which leaves the recipients and the size to go by.
     let has_same_intent = tx.records.find(&records::intents().id(&first.0))?.is_none_or(|intent| {

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::{BundleId, GrantId};
+use postern_wire::{BundleId, GrantId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -71,6 +71,8 @@ tables! {
     intents = b"j": Intent;
     /// When a bundle was queued and how long it is valid, by bundle, until it can be dated.
     undated = b"u": (Moment, Duration);
+    /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
+    counted_times = b"q": Time;
     /// By number.
     outcomes = b"m": Outcome;
     /// By bundle and the name's hash.

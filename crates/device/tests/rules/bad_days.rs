@@ -20,9 +20,13 @@ fn assert_near(time: Time, expected: Time) {
     assert!(time.0.abs_diff(expected.0) < 100, "{time:?} is not {expected:?}");
 }
 
-fn expiry(parcel: &Down) -> Time {
+fn header(parcel: &Down) -> postern_wire::Header {
     let Down::Parcel(parcel) = parcel else { panic!("not a parcel") };
-    postern_wire::Header::parse(&parcel.envelope).unwrap().expires_at
+    postern_wire::Header::parse(&parcel.envelope).unwrap()
+}
+
+fn expiry(parcel: &Down) -> Time {
+    header(parcel).expires_at
 }
 
 #[test]
@@ -75,6 +79,40 @@ fn a_bundle_waits_while_the_authority_doubts_its_time() {
     assert_eq!(alice.device.outbox().unwrap()[0].waits_for, Wait::Retry(Reason::TimeUncertain));
     alice.set_mode(Mode::Offline);
     assert_near(expiry(&alice.post(&authority)[0]), EPOCH + HOUR);
+}
+
+#[test]
+fn a_small_doubt_of_the_authority_lengthens_no_validity() {
+    for is_sent_before_contact in [false, true] {
+        let (authority, mut alice, _, _) = pair();
+        reboot(&mut alice, Duration::ZERO, EPOCH);
+        if is_sent_before_contact {
+            alice.send("1");
+        }
+        alice.set_mode(Mode::SendOnly);
+        let welcome = pb::Welcome { time_late: (EPOCH + 4 * MINUTE).0, ..authority.welcome("north", EPOCH) };
+        alice.answer(Down::Welcome(welcome));
+        if !is_sent_before_contact {
+            alice.send("1");
+        }
+        assert_near(envelope(&alice.submits()[0]).header().expires_at, EPOCH + HOUR);
+    }
+}
+
+/// A revocation's report goes by it, and must know it to within a minute.
+#[test]
+fn the_signed_time_does_not_fall_behind_while_a_phone_is_offline() {
+    for has_rebooted in [false, true] {
+        let (authority, mut alice, _, _) = pair();
+        match has_rebooted {
+            true => reboot(&mut alice, DAY, Time(0)),
+            false => alice.wait(DAY),
+        }
+        let sent_at = alice.time();
+        alice.send_for(&["bob"], b"1", 10 * DAY);
+        alice.wait(DAY);
+        assert_near(header(&alice.post(&authority)[0]).queued_after.unwrap(), sent_at);
+    }
 }
 
 #[test]
