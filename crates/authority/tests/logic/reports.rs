@@ -105,7 +105,9 @@ fn a_receipt_cannot_pass_off_what_was_handed_over_as_expired() {
     let mut rig = revoked(|_| {});
     let mut edge = ten_bundles();
     edge.settled = Some(pb::Settled { expired: 2, ..Default::default() });
-    (edge.expired, edge.named[1].handed_at) = (vec![pb::Stretch { run: 0, ..stretch(1, 2) }], 1);
+    (edge.expired, edge.named[1].handed_at) = (vec![stretch(1, 2)], 1);
+    // The highest receipt, of another branch, says otherwise of the same numbers.
+    edge.forgotten = vec![pb::Stretch { run: 0, ..stretch(1, 2) }];
     (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, edge.clone()));
     let account = account(&mut rig);
     assert_eq!(account.total, Tally { maybe_handed: 1, never_handed: 8, expired: 1, ..Tally::default() });

@@ -55,7 +55,8 @@ impl Handover {
 struct Page {
     id: u64,
     handovers: Box<[u8]>,
-    at: Location,
+    /// `None` if the disk was full.
+    at: Option<Location>,
 }
 
 impl Page {
@@ -109,7 +110,7 @@ impl Logbook {
         page > self.dropped_through && self.pages.binary_search_by_key(&page, |page| page.id).is_err()
     }
 
-    fn add_page(&mut self, store: &mut Store, page: &pb::Page, at: Location, share: usize) {
+    fn add_page(&mut self, store: &mut Store, page: &pb::Page, at: Option<Location>, share: usize) {
         let page = Page { id: page.id, handovers: page.handovers[..].into(), at };
         self.weight += page.weight();
         self.handovers += page.handovers.len() / HANDOVER_BYTES;
@@ -121,7 +122,7 @@ impl Logbook {
             self.weight -= oldest.weight();
             self.handovers -= oldest.handovers.len() / HANDOVER_BYTES;
             self.dropped_through = oldest.id;
-            store.free(oldest.at);
+            oldest.at.into_iter().for_each(|at| store.free(at));
         }
     }
 
@@ -143,9 +144,9 @@ impl Logbook {
             self.save_clearances(store, device);
         }
         for index in 0..self.pages.len() {
-            if picked(self.pages[index].at) {
-                let moved = self.save_page(store, device, self.pages[index].to_wire());
-                store.free(std::mem::replace(&mut self.pages[index].at, moved));
+            if let Some(old) = self.pages[index].at.filter(|at| picked(*at)) {
+                self.pages[index].at = Some(self.save_page(store, device, self.pages[index].to_wire()));
+                store.free(old);
             }
         }
     }
@@ -186,14 +187,14 @@ impl Logbooks {
         self.clear(store, device, partition, pb::Clearance { tenure: ANY_TENURE, until: 1 });
     }
 
-    /// A full disk takes no pages: they only name what the report counts anyway.
+    /// On a full disk, pages stay in memory alone.
     pub(crate) fn merge(&mut self, store: &mut Store, theirs: &pb::Logbook) -> Result<(), WireError> {
         let device = DeviceId::parse(&theirs.device)?;
         theirs.clearances.iter().for_each(|new| self.clear(store, device, theirs.partition, *new));
         let (book, share) = self.open(device, theirs.partition);
         for page in &theirs.pages {
-            if book.lacks(page.id) && store.room() != Room::Full {
-                let at = book.save_page(store, device, page.clone());
+            if book.lacks(page.id) {
+                let at = (store.room() != Room::Full).then(|| book.save_page(store, device, page.clone()));
                 book.add_page(store, page, at, share);
             }
         }
@@ -224,7 +225,7 @@ impl Logbooks {
         for (at, found) in pages {
             let (book, share) = self.open(DeviceId::parse(&found.device)?, found.partition);
             match found.pages.first().filter(|page| book.lacks(page.id)) {
-                Some(page) => book.add_page(store, page, at, share),
+                Some(page) => book.add_page(store, page, Some(at), share),
                 None => store.free(at),
             }
         }
@@ -287,7 +288,11 @@ impl Logbooks {
     pub(super) fn keep_only(&mut self, store: &mut Store, kept: &dyn Fn(Partition) -> bool) {
         self.shelves.retain(|partition, _| kept(*partition));
         for (_, book) in self.books.extract_if(|_, book| !kept(book.partition)) {
-            book.pages.iter().map(|page| page.at).chain(book.clearances_at).for_each(|at| store.free(at));
+            book.pages
+                .iter()
+                .filter_map(|page| page.at)
+                .chain(book.clearances_at)
+                .for_each(|at| store.free(at));
         }
     }
 }

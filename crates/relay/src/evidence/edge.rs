@@ -127,14 +127,20 @@ impl<'a> Examined<'a> {
     }
 
     fn add_receipts(&self, scope: &Scope, evidence: &mut pb::EdgeEvidence) {
-        let latest = self.queue.receipts.iter().rev().take(scope.stretches_max);
-        evidence.acknowledged = latest.map(|((first, run), held)| stretch(run, first, held.seq)).collect();
-        for skip in highest_skips(self.queue) {
-            match skip.reason {
-                SkipReason::Expired => evidence.expired.push(stretch(0, skip.from, skip.to)),
-                SkipReason::Unknown => evidence.forgotten.push(stretch(0, skip.from, skip.to)),
-                SkipReason::Unopenable => {}
+        let mut add_skips = |span: pb::Stretch, skips: &[Skip]| {
+            for skip in skips {
+                let skipped = stretch(span.run, skip.from.max(span.from), skip.to.min(span.to));
+                match skip.reason {
+                    SkipReason::Expired => evidence.expired.push(skipped),
+                    SkipReason::Unknown => evidence.forgotten.push(skipped),
+                    SkipReason::Unopenable => {}
+                }
             }
+        };
+        add_skips(stretch(0, 0, u64::MAX), &highest_skips(self.queue));
+        for (key @ (first, run), held) in self.queue.receipts.iter().rev().take(scope.stretches_max) {
+            evidence.acknowledged.push(stretch(run, first, held.seq));
+            add_skips(stretch(run, first, held.seq), self.queue.receipts.own_skips(key));
         }
     }
 

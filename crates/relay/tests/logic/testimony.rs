@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use postern_wire::{Envelope, Header, Place, Time, pb};
+use postern_wire::{Envelope, GrantId, Header, Place, Receipt, Skip, SkipReason, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
-use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed};
+use crate::rig::{
+    Device, NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed, signed_receipt,
+};
 
 const EDGE: u8 = RECIPIENTS[0];
 const STEPS_A_SECOND: u64 = 100;
@@ -239,4 +241,41 @@ fn a_receipt_for_one_branch_does_not_hide_a_handover_on_another() {
     let named = &evidence.mailboxes[0].edges[0].named;
     let unacknowledged: Vec<_> = named.iter().filter(|it| !it.acknowledged).map(|it| it.run).collect();
     assert_eq!(unacknowledged, [branch.run]);
+}
+
+/// Without the handover's name, the device could pass it off as expired.
+#[test]
+fn a_handover_is_named_although_every_disk_is_full() {
+    let mut rig = Rig::new();
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    rig.run(50);
+    (0..3).for_each(|relay| rig.fill_disk_and_restart(relay));
+    rig.run(500);
+    start_collecting(&mut rig, 0);
+    rig.run(6 * STEPS_A_SECOND);
+    rig.authority.revoke_edge(EDGE);
+    // A full disk merges nothing, so each waits in vain to be whole.
+    rig.run(21 * STEPS_A_SECOND);
+    for member in &rig.members {
+        let evidence = member.testimony.clone().unwrap().evidence.unwrap();
+        assert!(evidence.mailboxes[0].edges[0].named.iter().any(|it| it.handed_at > 0));
+    }
+}
+
+#[test]
+fn each_branchs_own_receipt_says_what_had_expired() {
+    let mut rig = Rig::new();
+    let recipient = rig.connect(0, EDGE);
+    let skips = vec![Skip { from: 1, to: 1, reason: SkipReason::Expired }];
+    let place_on_branch = Place { first: 1, run: 8, seq: 1, parent: 0 };
+    let grant = GrantId([EDGE; 16]);
+    let receipt = Receipt { grant, place: place_on_branch, serial: 1, expires_at: Some(NEXT_DAY), skips };
+    let receipts = vec![signed_receipt(EDGE, &receipt)];
+    rig.send(recipient, pb::from_device::Kind::Acknowledge(pb::Receipts { receipts }));
+    rig.send(recipient, acknowledge(EDGE, place(2)));
+    rig.run(50);
+    let [evidence, ..] = revoke(&mut rig);
+    let expired = &evidence.mailboxes[0].edges[0].expired;
+    assert_eq!(expired.iter().map(|it| (it.run, it.from, it.to)).collect::<Vec<_>>(), [(8, 1, 1)]);
 }

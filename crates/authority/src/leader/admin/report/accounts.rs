@@ -96,6 +96,8 @@ impl Accounts {
                 let Some((tally, named)) = testimony.take_tally(grant.id, &standing) else { continue };
                 let from = &devices[grant.sender].name;
                 account.total = account.total.plus(tally);
+                let unnamed = tally.exposed().saturating_sub(named.len() as u64);
+                account.unnamed = account.unnamed.saturating_add(unnamed);
                 account.edges.push(EdgeAccount { from: from.to_string(), grant: grant.id, tally });
                 account
                     .bundles
@@ -105,7 +107,6 @@ impl Accounts {
         account.silent_custodians.sort_unstable();
         account.silent_custodians.dedup();
         account.bundles.sort_by_key(|bundle| bundle.sent_at);
-        account.unnamed = account.total.exposed().saturating_sub(account.bundles.len() as u64);
         account
     }
 }

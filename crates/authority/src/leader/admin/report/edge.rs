@@ -55,15 +55,17 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> (Tally, Vec<(Named
     let known = Known::new(said, &named, furthest.highest, bounds);
     let settled =
         said.iter().max_by_key(|it| settled_count(it)).and_then(|it| it.settled).unwrap_or_default();
-    let (expired, forgotten) =
-        (Positions::of(furthest.expired.iter().copied()), Positions::of(furthest.forgotten.iter().copied()));
+    let [listed, expired, forgotten] = [&furthest.acknowledged, &furthest.expired, &furthest.forgotten]
+        .map(|it| Positions::of(it.iter().copied()));
 
     let (mut disputed, mut exposed) = (0, Vec::new());
     for bundle in named {
         let (run, seq) = (bundle.run, bundle.seq);
+        // Branches share numbers, so the highest receipt speaks only where a run's own is gone.
+        let receipt = if listed.contains(run, seq) { run } else { 0 };
         let fate = match known.acknowledged.contains(run, seq) {
-            true if forgotten.contains(0, seq) => Exposed::Unknown,
-            true if !expired.contains(0, seq) => Exposed::Acknowledged,
+            true if forgotten.contains(receipt, seq) => Exposed::Unknown,
+            true if !expired.contains(receipt, seq) => Exposed::Acknowledged,
             // A thief can sign that what he has read had expired.
             true if bundle.handed_at > 0 && disputed < settled.expired => {
                 disputed += 1;
