@@ -114,16 +114,11 @@ def order(history: History) -> Findings:
 
 
 def branches(history: History) -> Findings:
-    """What a sender had had accepted before it was restored comes ahead of what it sends afterwards.
-
-    Once a node has been under a fault, a custodian may hold only one of the two.
-    """
-    faults = (each["at"] for each in history.events["fault"] if not each["target"].startswith("device:"))
-    calm_until = min(faults, default=NEVER)
+    """What a sender had had accepted before it was restored comes ahead of what it sends afterwards."""
     youngest: dict[Edge, int] = defaultdict(int)
     for event in history.events["delivered"]:
         copy = history.copy_of(event)
-        if copy and history.rollbacks[event["from"]] and event["at"] == copy.deliveries[0] < calm_until:
+        if copy and history.rollbacks[event["from"]] and event["at"] == copy.deliveries[0]:
             later = youngest[copy.edge]
             if history.life(event["from"], copy.sent["at"]) < history.life(event["from"], later):
                 yield unless(later <= copy.accepted + EXPIRY_MARGIN, copy, "came after one that was sent at", later)

@@ -257,7 +257,7 @@ fn order_with_restored_devices() {
     restored("device:a").sent(11.0, "y", FAR).got(12.0, "x").got(13.0, "y").passes();
     restored("device:a").sent(11.0, "y", FAR).got(12.0, "y").got(13.0, "x").breaks(&["P5"]);
     let apart = restored("device:a").fault(4.0, "cut", "relay:west:0").sent(11.0, "y", FAR);
-    apart.got(12.0, "y").got(13.0, "x").passes();
+    apart.got(12.0, "y").got(13.0, "x").breaks(&["P5"]);
     // Nobody can tell that closely which branch's bundle was sent first.
     let close = restored("device:a").sent(9.5, "y", FAR).sent(10.5, "z", FAR);
     close.got(12.0, "x").got(13.0, "z").got(14.0, "y").passes();

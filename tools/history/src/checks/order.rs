@@ -71,7 +71,6 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 }
 
 /// A bundle that was already waiting when another was sent comes first, on whichever branch it is.
-/// While a node is under a fault, a custodian may hold only one of the two.
 fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
     let doubt = edge.context.clock_error + edge.context.expiry_margin;
     let honest_until = edge.recipient.hostile_since.unwrap_or(NEVER);
@@ -80,10 +79,7 @@ fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
         let Some(parcel) = edge.parcel(delivery.id).filter(|it| it.delivered_at == delivery.at) else {
             continue;
         };
-        let is_calm =
-            |until| !edge.context.troubled.iter().any(|it| it.start <= until && parcel.sent.at <= it.end);
-        let overtaker = youngest
-            .filter(|it| parcel.accepted_at.saturating_add(doubt) < it.sent.at && is_calm(it.delivered_at));
+        let overtaker = youngest.filter(|it| parcel.accepted_at.saturating_add(doubt) < it.sent.at);
         if let Some(later) = overtaker.filter(|later| edge.sender.forgot(parcel.sent.at, later.sent.at)) {
             finding.violation(|| {
                 format!("{} came after the later {}", edge.describe(parcel), edge.describe(later))
