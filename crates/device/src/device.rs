@@ -333,7 +333,7 @@ impl Node for Device {
         self.traffic_bytes += bytes as u64;
         let input = match pb::ToDevice::decode(frame).map(|frame| frame.kind) {
             Ok(Some(Frame::Parcel(parcel))) => match Envelope::parse(parcel.envelope) {
-                Ok(envelope) => Input::Parcel(Parcel::new(envelope, parcel.body), bytes),
+                Ok(envelope) => Input::Parcel(Parcel::new(envelope, parcel.body, parcel.turn), bytes),
                 Err(_) => Input::Garbage,
             },
             Ok(Some(frame)) => Input::Frame(frame, bytes),

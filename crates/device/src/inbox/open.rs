@@ -14,6 +14,8 @@ const SHARE_MIN: usize = 16;
 pub(crate) struct Parcel {
     pub envelope: Envelope,
     pub body: Bytes,
+    /// The relay's rank for it among the branches of its edge, or 0 if there are none.
+    pub turn: u64,
     opened: Option<Opened>,
 }
 
@@ -28,8 +30,8 @@ pub(super) enum Opened {
 }
 
 impl Parcel {
-    pub(crate) fn new(envelope: Envelope, body: Bytes) -> Self {
-        Self { envelope, body, opened: None }
+    pub(crate) fn new(envelope: Envelope, body: Bytes, turn: u64) -> Self {
+        Self { envelope, body, turn, opened: None }
     }
 
     pub(super) fn open(&mut self, me: &Me, sender: &PublicKey) -> Opened {

@@ -189,7 +189,8 @@ impl Link {
             Some(collector) if self.intake.admits(tx, directory, inbox, &parcel.envelope)? => {
                 collector.take_parcel(tx, directory, inbox, parcel)
             }
-            _ => Ok(()),
+            Some(collector) => collector.postpone(tx, inbox, &parcel),
+            None => Ok(()),
         }
     }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use postern_device::{Clocks, Config, Device, Event, MemoryStore, Mode, Outgoing, Sent, Skip, State, Store};
 use postern_seal::NamesKey;
 pub(crate) use postern_wire::pb::from_device::Kind as Up;
@@ -482,11 +481,15 @@ pub(crate) fn envelope(submit: &pb::Submit) -> Envelope {
 }
 
 pub(crate) fn parcel(submit: &pb::Submit) -> Down {
-    Down::Parcel(pb::Parcel { envelope: submit.envelopes[0].envelope.clone(), body: submit.body.clone() })
+    Down::Parcel(pb::Parcel {
+        envelope: submit.envelopes[0].envelope.clone(),
+        body: submit.body.clone(),
+        turn: 0,
+    })
 }
 
 pub(crate) fn shrunk(parcel: &Down) -> Down {
     let Down::Parcel(parcel) = parcel else { panic!("not a parcel") };
     let envelope = Envelope::parse(parcel.envelope.clone()).unwrap().shrunk().bytes().clone();
-    Down::Parcel(pb::Parcel { envelope, body: Bytes::new() })
+    Down::Parcel(pb::Parcel { envelope, ..Default::default() })
 }

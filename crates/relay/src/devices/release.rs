@@ -19,6 +19,7 @@ use super::turns::{Turn, Turns};
 use crate::Relay;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
 use crate::evidence::Handed;
+use crate::peers::Openings;
 
 /// What is read or queued ahead. On a slow link it is all that a new order has to wait behind.
 const WINDOW_BYTES_MIN: usize = CHUNK_BYTES;
@@ -70,8 +71,10 @@ pub(super) struct Stream {
     filled_at: Option<BootTime>,
     /// For some bodies, how many chunks the device has.
     pub(super) partials: BTreeMap<BundleId, u32>,
-    /// A custodian that is not whole hears its peers first, since the device may have acknowledged much.
+    /// A custodian that is not whole may lack what is due first, and so waits for a conclusive comparison.
     pub(super) is_paused: bool,
+    /// A new run waits, and no peer has vouched for it.
+    pub(super) wants_comparison: bool,
     /// The newest that the device can read.
     pub(super) envelope_version: u32,
 }
@@ -82,6 +85,7 @@ struct Context<'a> {
     now: BootTime,
     link: LinkId,
     gate: &'a Gate,
+    openings: &'a Openings,
     custody: &'a mut Custody,
     outlet: &'a mut Outlet,
     handed: &'a mut u64,
@@ -91,7 +95,7 @@ struct Context<'a> {
 }
 
 impl Stream {
-    pub(super) fn new(is_paused: bool) -> Self {
+    pub(super) fn new() -> Self {
         Self {
             flows: IdMap::default(),
             turns: VecDeque::new(),
@@ -101,7 +105,8 @@ impl Stream {
             window: WINDOW_BYTES_FIRST,
             filled_at: None,
             partials: BTreeMap::new(),
-            is_paused,
+            is_paused: true,
+            wants_comparison: false,
             envelope_version: 1,
         }
     }
@@ -213,6 +218,10 @@ impl Stream {
             }
             None => {}
         }
+        if let Some(at) = context.openings.compare_at(grant, turn.place.run) {
+            self.wants_comparison |= at <= context.now;
+            return self.block(grant, Reason::NotWhole);
+        }
         let is_edges_last = edge.queue.as_ref().and_then(|queue| flow.order.last(queue)) == Some(turn);
         let body =
             entry.body().map(|body| context.custody.bodies.get(body)).filter(|body| body.chunks.len() > 1);
@@ -260,14 +269,14 @@ impl Stream {
             flow.open = Some(Stamp { expires_at, received_at: *received_at });
         }
         let Some(stamp) = flow.open else { return };
-        let mut is_done = piece.is_last;
+        let (mut is_done, turn) = (piece.is_last, piece.turn.time.0);
         match (context.gate.check(context.now, &edge.terms, stamp), bundle, piece.chunk) {
             (Verdict::Release(permit), Some(StoredBundle { envelope, body, .. }), _) => {
                 *context.handed += 1;
                 let time = context.gate.time(context.now).unwrap_or_default().late;
                 context.on_record.note(context.now, edge, envelope.header(), stamp.received_at, time);
                 let body = if chunk_count(envelope.header().body_bytes) == 1 { body } else { Bytes::new() };
-                let parcel = pb::Parcel { envelope: envelope.bytes().clone(), body };
+                let parcel = pb::Parcel { envelope: envelope.bytes().clone(), body, turn };
                 context.outlet.hand_over(context.net, context.now, permit, ToDevice::Parcel(parcel));
             }
             (Verdict::Release(permit), None, Some((bundle, index))) => {
@@ -280,8 +289,11 @@ impl Stream {
                 context.outlet.hand_over(context.net, context.now, permit, ToDevice::Download(download));
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
-                let parcel =
-                    pb::Parcel { envelope: bundle.envelope.shrunk().bytes().clone(), body: Bytes::new() };
+                let parcel = pb::Parcel {
+                    envelope: bundle.envelope.shrunk().bytes().clone(),
+                    body: Bytes::new(),
+                    turn,
+                };
                 context.outlet.hand_over(context.net, context.now, permit, ToDevice::Parcel(parcel));
                 is_done = true;
             }
@@ -378,12 +390,15 @@ impl Relay {
         else {
             return;
         };
+        let Some(share) = self.shares.get(mailbox.1) else { return };
+        stream.is_paused &= !share.is_whole();
         if !stream.is_paused {
             stream.pump(&mut Context {
                 net,
                 now: self.now,
                 link,
                 gate: &self.gate,
+                openings: &share.openings,
                 custody: &mut self.custody,
                 outlet,
                 handed: &mut self.counters.handed,

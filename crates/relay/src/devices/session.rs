@@ -141,6 +141,10 @@ impl Sessions {
         self.wake_collector(device);
     }
 
+    pub(crate) fn unblock(&mut self, device: DeviceId) {
+        self.wake_collector(device).into_iter().for_each(Stream::unblock);
+    }
+
     pub(crate) fn directory_changed(&mut self, device: DeviceId) {
         for link in self.links_of(device).to_vec() {
             self.wake(link).into_iter().for_each(|session| session.is_directory_due = true);

@@ -11,7 +11,7 @@ use crate::custody::{Entry, Queue, after};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Turn {
     /// 0 on an edge without branches.
-    time: Time,
+    pub(super) time: Time,
     pub(super) place: Place,
 }
 

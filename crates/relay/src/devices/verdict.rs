@@ -37,11 +37,14 @@ enum Step {
     Comparing {
         round: u64,
         version: u64,
+        began: BootTime,
         awaited: Vec<RelayId>,
         answers: Vec<(RelayId, bool)>,
         /// It began before the request, and so proves nothing. The next one waits for it, so that a flood of
         /// requests does not become a flood of summaries.
         is_outdated: bool,
+        /// Where the request had got to, if only a new run calls for this comparison.
+        resume: Option<Box<Step>>,
     },
     /// Each edge must be written as far as it was queued.
     Streaming {
@@ -80,16 +83,8 @@ impl Relay {
             }
         }
         let Some(session) = self.sessions.wake(link) else { return Ok(()) };
-        // What this relay is known to lack may be due before what it has.
-        let is_current = session.served().is_some_and(|(_, partition)| {
-            let mut fellows = self.layout.fellows(partition, self.identity.id);
-            self.shares.get(partition).is_some_and(|share| {
-                share.is_whole()
-                    && !fellows.any(|peer| share.is_behind(peer) && self.peers.is_healthy(peer, self.now))
-            })
-        });
         let stream = session.stream.get_or_insert_with(|| {
-            let mut stream = Stream::new(!is_current);
+            let mut stream = Stream::new();
             for (grant, queue) in self.custody.directory.waiting_for(device) {
                 stream.start(grant, queue);
             }
@@ -104,8 +99,8 @@ impl Relay {
             .map(|partial| Ok((BundleId::parse(&partial.bundle)?, partial.chunks)));
         stream.partials = partials.collect::<Result<_, WireError>>()?;
         let step = match session.request.take().map(|earlier| earlier.step) {
-            Some(Step::Comparing { round, version, awaited, answers, .. }) => {
-                Step::Comparing { round, version, awaited, answers, is_outdated: true }
+            Some(Step::Comparing { round, version, began, awaited, answers, .. }) => {
+                Step::Comparing { round, version, began, awaited, answers, is_outdated: true, resume: None }
             }
             _ => Step::Pending { at: self.now, reason: None },
         };
@@ -143,10 +138,10 @@ impl Relay {
             .all
             .values_mut()
             .filter(|session| session.served().is_some_and(|(_, own)| own == partition));
-        sessions
-            .filter_map(|session| session.request.as_mut())
-            .filter(|request| !request.is_met())
-            .for_each(|request| request.restart(self.now));
+        for session in sessions {
+            session.stream.iter_mut().for_each(|stream| stream.is_paused = true);
+            session.request.iter_mut().for_each(|request| request.restart(self.now));
+        }
     }
 
     /// `outcome` says whether the peer was whole, if it answered in full.
@@ -174,15 +169,11 @@ impl Relay {
         let (Some(mut request), Some(mut stream)) = (session.request.take(), session.stream.take()) else {
             return;
         };
-        let was_paused = stream.is_paused;
         let verdict = match self.advance(net, link, (device, partition), &mut request, &mut stream) {
             Ok(None) => None,
             Ok(Some(held)) => Some((Reason::Unspecified, held)),
             Err(reason) => (request.told != Some(reason)).then(|| (reason, Vec::new())),
         };
-        if was_paused && !stream.is_paused {
-            self.sessions.wake(link);
-        }
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         if let Some((reason, held)) = verdict {
             request.told = Some(reason);
@@ -215,22 +206,30 @@ impl Relay {
         loop {
             request.step = match &mut request.step {
                 Step::Met if self.is_isolated(partition) => Step::Pending { at: self.now, reason: None },
+                step @ (Step::Met | Step::Streaming { .. }) if stream.wants_comparison => {
+                    let resume = Box::new(std::mem::replace(step, Step::Met));
+                    self.start_comparing(net, link, (device, partition), Some(resume))
+                }
                 Step::Met => return Ok(None),
                 Step::Pending { at, reason } if self.now < *at => return reason.map_or(Ok(None), Err),
-                Step::Pending { .. } => self.start_comparing(net, link, device, partition),
+                Step::Pending { .. } => self.start_comparing(net, link, (device, partition), None),
                 Step::Comparing { version, .. } | Step::Streaming { version, .. }
                     if *version != self.layout.version(partition) =>
                 {
                     Step::Pending { at: self.now, reason: None }
                 }
-                Step::Comparing { version, awaited, answers, is_outdated, .. } => {
+                Step::Comparing { version, began, awaited, answers, is_outdated, resume, .. } => {
                     let is_hopeless = !awaited.iter().any(|peer| self.peers.is_healthy(*peer, self.now));
                     let is_conclusive = self.is_conclusive(partition, answers);
-                    stream.is_paused &= !is_conclusive && !is_hopeless;
+                    if is_conclusive {
+                        self.release_what_is_compared(link, (device, partition), *began, stream);
+                    }
                     if *is_outdated && (is_hopeless || !answers.is_empty()) {
                         Step::Pending { at: self.now, reason: None }
                     } else if *is_outdated {
                         return Ok(None);
+                    } else if let Some(step) = resume.take_if(|_| is_conclusive) {
+                        *step
                     } else if is_conclusive {
                         let owed = self.custody.directory.waiting_for(device).map(|(grant, queue)| {
                             stream.flows.entry(grant).or_default().owe(queue);
@@ -247,6 +246,8 @@ impl Relay {
                             Reason::NotWhole
                         });
                         if !awaited.is_empty() {
+                            // A device that has been told of a delay needs a new verdict.
+                            *resume = None;
                             return Err(reason);
                         }
                         let at = self.now + request.retry_delay;
@@ -270,12 +271,28 @@ impl Relay {
         }
     }
 
+    fn release_what_is_compared(
+        &mut self,
+        link: LinkId,
+        (device, partition): (DeviceId, Partition),
+        began: BootTime,
+        stream: &mut Stream,
+    ) {
+        if let Some(share) = self.shares.get_mut(partition) {
+            let grants = self.custody.directory.incoming(device);
+            grants.iter().for_each(|grant| share.openings.edge_compared(*grant, began));
+        }
+        (stream.is_paused, stream.wants_comparison) = (false, false);
+        stream.unblock();
+        self.sessions.wake(link);
+    }
+
     fn start_comparing(
         &mut self,
         net: &mut dyn Network,
         session: LinkId,
-        device: DeviceId,
-        partition: Partition,
+        (device, partition): (DeviceId, Partition),
+        resume: Option<Box<Step>>,
     ) -> Step {
         self.sessions.rounds += 1;
         let round = self.sessions.rounds;
@@ -286,9 +303,11 @@ impl Relay {
         Step::Comparing {
             round,
             version: self.layout.version(partition),
+            began: self.now,
             awaited,
             answers: Vec::new(),
             is_outdated: false,
+            resume,
         }
     }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{
-    DeviceId, Envelope, GrantId, IdMap, LinkId, Message, Network, Partition, Receipt, RelayId, WireError, pb,
+    BootTime, DeviceId, Envelope, GrantId, IdMap, LinkId, Message, Network, Partition, Receipt, RelayId,
+    WireError, pb,
 };
 
 use super::copies::arrival_of;
@@ -38,6 +39,7 @@ pub(super) struct Merge {
     pub(super) peer: RelayId,
     pub(super) partition: Partition,
     pub(super) purpose: Purpose,
+    pub(super) began: BootTime,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
     /// The edges of which more than the recent receipts are listed, and how many.
@@ -69,7 +71,7 @@ impl Relay {
     ) -> bool {
         self.send_summary(
             net,
-            Merge { peer, partition, purpose, is_spoiled: false, listed: IdMap::default() },
+            Merge { peer, partition, purpose, began: self.now, is_spoiled: false, listed: IdMap::default() },
         )
     }
 
@@ -183,11 +185,10 @@ impl Relay {
                     &envelope,
                     &Arrival { repeat: true, ..arrival_of(copy) },
                 ) {
-                    Ok(Kept::New) => {
-                        self.counters.repaired += 1;
-                        self.stream(envelope.header());
+                    Ok(kept) => {
+                        self.counters.repaired += u64::from(kept != Kept::Known);
+                        self.offer(envelope.header(), kept, Duration::ZERO);
                     }
-                    Ok(Kept::Known) => {}
                     Err(_) => return Ok(false),
                 }
             }

@@ -135,6 +135,12 @@ impl Relay {
             link.ask(net, Request::Taken(partition));
         }
         self.note_merged(partition, peer, peer_is_whole);
+        if peer_is_whole
+            && self.is_surely_fellow(partition, peer)
+            && let Some(share) = self.shares.get_mut(partition)
+        {
+            share.openings.all_compared(merge.began);
+        }
         if let Some(share) =
             self.shares.get_mut(partition).filter(|_| self.layout.seat(partition, peer).is_some())
         {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use postern_wire::{BootTime, IdSet, Partition, RelayId};
 
+use super::Openings;
 use super::hand_off::HandOff;
 use crate::Relay;
 use crate::evidence::Watch;
@@ -40,6 +41,7 @@ pub(crate) struct Share {
     pub(super) running: Option<Due>,
     pub(crate) directory_through: u64,
     pub(crate) watch: Watch,
+    pub(crate) openings: Openings,
 }
 
 impl Share {

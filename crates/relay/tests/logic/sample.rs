@@ -53,7 +53,7 @@ fn a_version_1_store_opens() {
     rig.run(20);
     let told = rig.told(recipient);
     let parcel = |envelope: Envelope, body: &'static [u8]| {
-        ToDevice::Parcel(pb::Parcel { envelope: envelope.bytes().clone(), body: body.into() })
+        ToDevice::Parcel(pb::Parcel { envelope: envelope.bytes().clone(), body: body.into(), turn: 0 })
     };
     let sent = |seq| signed(Header { queued_after: None, ..*sent(seq).header() });
     let first = Receipt { expires_at: None, ..Receipt::parse(&receipt(EDGE, place(1))).unwrap() };

@@ -70,11 +70,17 @@ fn nothing_is_released_until_a_second_zone_has_the_clearance() {
 fn a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared() {
     let mut rig = Rig::new();
     let old_disk = rig.members[0].disk.snapshot();
-    start_collecting(&mut rig, 0);
-    let order = queued_now(&rig, 1);
+    let recipient = start_collecting(&mut rig, 0);
+    // A run's first bundle waits for a peer.
+    let opening = queued_now(&rig, 1);
+    submit(&mut rig, 0, opening);
+    rig.run(20);
+    rig.send(recipient, acknowledge(EDGE, place(1)));
+    rig.run(50);
+    let order = queued_now(&rig, 2);
     submit(&mut rig, 0, order.clone());
     (0..10).for_each(|_| rig.turn_alone(0));
-    assert_eq!((rig.report(0).handed, rig.report(1).bundles), (1, 0));
+    assert_eq!((rig.report(0).handed, rig.report(1).bundles), (2, 0));
     rig.members[0].disk.roll_back(&old_disk);
     rig.restart(0);
     // It comes again long after, and not marked as a repeat.
