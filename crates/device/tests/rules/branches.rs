@@ -60,6 +60,34 @@ fn both_branches_of_a_restored_sender_arrive() {
     assert_eq!(alice.state(new), State::Delivered);
 }
 
+/// As a relay streams an edge that has branches.
+fn in_turn(parcel: &Down, turn: u64) -> Down {
+    let Down::Parcel(parcel) = parcel else { panic!("not a parcel") };
+    Down::Parcel(pb::Parcel { turn, ..parcel.clone() })
+}
+
+#[test]
+fn a_gap_holds_up_later_branches_until_it_closes_or_no_relay_can_close_it() {
+    for (closes, story) in
+        [(true, &["1", "2", "0 branched", "new", "CaughtUp"][..]), (false, &["new", "CaughtUp"])]
+    {
+        let (authority, mut alice, mut bob, _) = pair();
+        let backup = alice.store.snapshot();
+        alice.send("1");
+        send_in_new_run(&mut alice, "2");
+        let mut parcels = alice.post(&authority);
+        alice.restore(backup);
+        alice.send("new");
+        parcels.extend(alice.post(&authority));
+        let parcels = Vec::from_iter(parcels.iter().zip(1..).map(|(parcel, turn)| in_turn(parcel, turn)));
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels[1..].to_vec());
+        assert!(bob.receipts().receipts.is_empty());
+        serve(&mut bob, &parcels[usize::from(!closes)..]);
+        assert_eq!(bob.story(), story);
+    }
+}
+
 #[test]
 fn a_bundle_on_two_branches_is_delivered_once() {
     let mut authority = Authority::default();

@@ -192,6 +192,41 @@ fn branches_are_streamed_by_the_time_of_sending() {
 }
 
 #[test]
+fn a_new_run_waits_for_a_branch_that_only_the_other_custodians_have() {
+    let mut rig = Rig::new();
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, collect(1));
+    rig.run(30);
+    rig.unreached = Some(0);
+    let [advance, retreat] = [9, 3].map(|run| Place { first: 1, run, seq: 1, parent: 0 });
+    let lost_phone = rig.connect(1, SENDER);
+    rig.submit(lost_phone, &[signed(header(advance, NEXT_DAY))], BODY);
+    rig.run(5);
+    submit(&mut rig, [header(retreat, NEXT_DAY)]);
+    assert_eq!((queued(&rig), streamed(&rig.told(recipient))), ([1, 2, 2], vec![]));
+    rig.unreached = None;
+    rig.run(50);
+    assert_eq!(streamed(&rig.told(recipient)), [advance, retreat]);
+}
+
+#[test]
+fn a_sender_that_only_restarts_costs_no_comparison() {
+    for collector in 0..3 {
+        let mut rig = Rig::new();
+        submit(&mut rig, (1..20).map(|seq| header(alone(seq), NEXT_DAY)));
+        let (before, recipient) = (rig.summaries, rig.connect(collector, EDGE));
+        rig.send(recipient, collect(1));
+        rig.run(30);
+        assert!(is_caught_up(&rig.told(recipient), 1));
+        for seq in 20..25 {
+            submit(&mut rig, [header(alone(seq), NEXT_DAY)]);
+            assert_eq!(streamed(&rig.told(recipient)), [alone(seq)]);
+        }
+        assert_eq!(rig.summaries - before, 2, "one to each peer, for the verdict");
+    }
+}
+
+#[test]
 fn a_phone_that_reads_only_version_1_gets_that_and_the_rest_waits_for_its_update() {
     let mut rig = Rig::new();
     submit(

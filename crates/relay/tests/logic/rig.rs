@@ -130,6 +130,9 @@ pub(crate) struct Rig {
     pub summaries: usize,
     /// The bytes of those, and of their answers.
     pub merge_bytes: usize,
+    /// What its peers send this relay stays on the way.
+    pub unreached: Option<u8>,
+    on_the_way: Vec<(usize, LinkId, Bytes)>,
     store: Config,
     steps: u64,
     told: BTreeMap<LinkId, Vec<ToDevice>>,
@@ -156,6 +159,8 @@ impl Rig {
             start: START,
             summaries: 0,
             merge_bytes: 0,
+            unreached: None,
+            on_the_way: Vec::new(),
             store,
             steps: 0,
             told: BTreeMap::new(),
@@ -264,6 +269,9 @@ impl Rig {
     pub(crate) fn run(&mut self, steps: u64) {
         for _ in 0..steps {
             self.steps += 1;
+            for (from, link, frame) in std::mem::take(&mut self.on_the_way) {
+                self.carry_frame(from, link, frame);
+            }
             (0..self.members.len()).for_each(|relay| self.turn_alone(relay));
             (0..self.members.len()).for_each(|relay| self.carry(relay));
             if self.steps.is_multiple_of(STEPS_PER_CHECKPOINT) {
@@ -316,6 +324,7 @@ impl Rig {
     fn carry_frame(&mut self, from: usize, link: LinkId, frame: Bytes) {
         let (now, member) = (self.now(), &mut self.members[from]);
         match member.ends.get(&link).copied() {
+            Some(End::Peer(to)) if self.unreached == Some(to) => self.on_the_way.push((from, link, frame)),
             Some(End::Peer(to)) => {
                 let request = pb::PeerRequest::decode(frame.clone()).ok().and_then(|request| request.kind);
                 let reply = pb::PeerReply::decode(frame.clone()).ok().and_then(|reply| reply.kind);
