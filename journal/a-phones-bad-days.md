@@ -22,8 +22,16 @@ by a possible amount at the send alone cannot be noticed by anyone.
 I had missed a consequence until the simulator's history needed one expiry for each bundle: a backup can hold a bundle undated, so
 two branches date it differently, and the recipient's memory of delivered bundles was keyed by expiry. It is now filed by day.
 
-While the authority doubts its time by under 5 minutes, a bundle is dated by the late bound and can gain that much (53 s in one
-simulated restore). The early bound would stop short-lived orders at the gate, and waiting would stop the edge until an operator came.
+That last case cannot be both safe and lossless. A phone has contact on Monday and on Friday, with a reboot on both sides of a send, and its
+clock is right at both contacts. Either it sent on Thursday, or it sent on Tuesday with a clock that was two days ahead until it was set.
+Every byte on the phone and in the network is the same. Counting from Monday is safe in the second world, and in the first expires a
+fresh order of a phone with a right clock. Where the system names no boot, each restart of the application counts as a reboot, so the first world is
+routine. The second needs the clock to be set twice: after one setting, the earlier of the two readings is never late. I kept the wall clock.
+
+While the authority doubts its time by under 5 minutes, a bundle was first dated by the late bound. That is exact while the doubt
+lasts, as the gate goes by that bound too, but once it narrows the bundle gains that much (53 s in one simulated restore). Now it is dated by
+the early bound. An order that is shorter-lived than the doubt then stops at the gate, where nobody could show that it is still valid. Waiting
+for a better time would stop the whole edge until an operator came.
 
 **Edges that 0.1.0 blocked.** A new branch from the last accepted position would strand what relays had already stored behind the
 bad one. Signing the same position again is sound, because no relay can have taken the first envelope. Its age is unknown, so its

@@ -36,15 +36,54 @@ dropped unread, and merges and testimony would need reads. Ids in receipts would
 
 **Bounds.** Waiting bundles that no clearance covers are one count for each edge. With 3,000 devices, 2.06 million bundles waiting and 113,000 named,
 the signed report is 24 MB. The leader took 2.3 s for it with a longest turn of 1.2 s, in a debug build on the same busy machine
-(`scale::a_fleet_of_40_000_devices`). Signing is one turn, and is the next thing to shorten.
+(`scale::a_fleet_of_40_000_devices`). That turn was encoding and signing, which cannot be cut into steps: Ed25519 reads the whole text twice.
+So the logic hands them to a worker, which is a thread in a node and a plain call in the simulator. On a quieter day the longest turn fell from 227 to 20 ms
+(one run each, beside other builds, so only a guide).
 
 **What the simulator found.**
 
 - A lost request for a clearance was never repeated for a device that was caught up already, so its next bundle waited for good (2 of 1,500 seeds).
 - I took any handover below the highest receipt for acknowledged, since old receipts are dropped. One on a restored sender's other branch
   then vanished from the report (1 of 3,000). Now only numbers that no kept receipt covers are taken so.
+- The highest receipt's skips were applied to every branch. A handover that another branch's receipt called expired was then not counted as maybe read,
+  or hid a missing name on another edge (3 of about 490,000).
+- Relays with full disks dropped their pages, so a device could sign away as expired what it had been sent (1 of those). Pages now stay in memory then.
 
 A test of another rule showed that a verdict on a blocked edge could overtake parcels that were still being read. The wait for a clearance only made that likely.
+
+## A restore can lose a lone custodian's clearance
+
+**Problem.** A lone custodian hands a bundle over and loses its disk, and the authority is restored to before the clearance. The report said *never handed*.
+
+No trace of that handover is left anywhere. The survivors hold what they would hold had the phone never come. So of three wishes only two can be had: a lone
+custodian releases, the report is never wrong, and *never handed* survives a restore together with a restart.
+
+| option | verdict |
+| --- | --- |
+| A lone custodian stops releasing | Keeps the other two, but phones get nothing while two custodians are dead, which is far likelier than a restore |
+| Other relays witness the clearance | A network of three has no others |
+| Doubt only after an empty disk | An old disk loses it too, and looks like a restart |
+| Doubt after every gap in the log | A power cut would then put everything in doubt |
+| Doubt after a known restore, unless all three custodians ran on through the lost span | Chosen |
+
+A restore is known if it came by `authority restore`, or if a relay in the hearing has a later checkpoint than the log. If the authority's disks are rolled back
+unannounced, and the lone custodian's is lost, and no relay that is heard saw anything later, that is two zones' copies lost in silence, as with two custodians' disks.
+The history checker waives its two-minute rule for an account in doubt after a restore.
+
+**A full disk** needs no veto on a clearance. The veto keeps one sender from crowding a disk. A clearance is one record for each device, goes to the
+reserve, and is answered only once it is fsynced. With the reserve spent there is no answer, so it can cost time and never truth.
+
+## The signed time of a sender that was long offline
+
+**Problem.** The signed time allowed for the worst drift. After a day offline it was 864 s behind, so a bundle that came 10 minutes after the phone had left was *unknown*.
+
+I had taken for granted that it must be a lower bound. The proof needs less: a relay releases only what a clearance covers by that same number, so any number will do, provided
+that no later copy of the bundle has a later one. A sender now signs its own count, with no allowance. That is safe where the number is stored with the send. It is also safe where
+the process that queued the bundle dates it. Any other process may be a restored backup's, whose original has sent the bundle already, so that one still signs the lower bound.
+
+**A relay's time of arrival** would cover the rest only if no earlier arrival could have been handed over and lost. A relay streams before a second zone has the bundle, and a
+restored sender cannot say that it repeats. It would take holding such bundles until they are accepted, and merging arrivals by minimum. Or a clearance could name each edge's
+position, at a round trip for each such bundle. Neither is built. These bundles stay *unknown*, which is true.
 
 ## Before: one boot's memory
 
