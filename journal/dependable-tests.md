@@ -52,3 +52,39 @@ of those busy cores, which took 26 minutes.
 The first outage at 5,000 failed: only about 1,900 a second were accepted, and the rest once the sends had ended. The devices had two
 threads, which got under one core between them at a load of 120. With ten threads and a load of 55 to 80 it passed. The
 relays used 0.4 cores in the failed run, so I blame the driver, but both things changed at once.
+
+## Tests that changed after 0.1.0
+
+A model that had written none of these changes compared each with its form in the release, or with its first form. *Follows* means that the behaviour changed on purpose.
+
+| test | verdict | why |
+| --- | --- | --- |
+| The authority rig's `ask_as` | **Weaker; restored** | It repeated any request that was turned away, so no test noticed a leader that started afresh. Only the model's wait after a restore needs that |
+| `queue_tests`: receipts | **Weaker; restored** | Version 1 receipts were no longer tried on queues with holes. Version 2's test is exact |
+| The authority's report tests | **Weaker; restored** | The names of silent custodians were no longer checked. The test of boots' ages went with its rule |
+| The Python `reports` check | **Weaker; mended** | It judges far more, but passed any report that was not vouched for. That now needs a fault. The excuse for what only a lost relay had follows |
+| The simulator's `dates.rs` | **Tightened** | It excused the error of either bound in both directions. Now only the early bound's, in its own direction |
+| The simulator's `reports.rs` | Follows | A count is no longer a position. In doubt it checks less than before, and the history checker covers the accepted bundles |
+| `full_disks_refuse_bundles…` | Follows | No sender can fill a disk now. Every check stands, and `fence/full_disk.rs` still fills real ones |
+| The gate's lapsed grant | Follows | Notices are held too. It checks three cases for one |
+| The snapshot that rots | As strict | It keeps the file's date, or the new check for replaced files would repair it first |
+| The flood | Stricter | It overlaps by construction, and checks refusals, handovers, kills and leases |
+| The forgetful voter, `two_wiped_nodes…` | As strict | They wait for the probes that the sleep stood for |
+| `authority_failures.rs` | Follows | Relays now give operators back, so the probe must be something that they cannot. Counts fell by the first operator |
+| `a_revoked_relay_that_runs_on…` | As strict | It waits for handovers, where it slept. The checks are the same |
+| The fence's gangs | Stricter | The sockets are seen to be backed up |
+| The hoarders, and `links.rs` | Stricter | Also as trusted devices. The test of arrival times moved to the fleet with its code |
+| The authority's clock | Follows | A short gap now needs no slewing. Clocks that went back, or differ, give no time at all, which `reboot.rs` tests |
+| The simulator's `reboot_all` | New | It makes either set of clocks wrong, never both, which is what is promised |
+| The rig's stand-in relay | As strict | It still verifies each revocation on arrival, and now feeds the real gate |
+| The twin grant | Stricter | It keeps the old case, and adds the one in which no twin arises |
+| `a_resumption_that_a_restore…` | Follows | The old story no longer empties the resumption, and has its own test |
+| `a_wall_clock_does_not_prove…` | Follows | One reboot now allows a proof. The old answer is kept for two |
+| `a_sender_hears_each_end_once` | New | It has not changed since it was added |
+| The relays' testimony | Follows | Each of the three old stories is told again in clearances |
+| `branches.rs`, `floods`, `restores` | Follows | No receipt is evicted, so each expects more: *delivered* for *unknown*, and every run's receipt |
+| The three tests of marks | Follows | No relay refuses for a missing predecessor, and no sender marks. Reading an old mark has new tests |
+| `histories.rs` | Stricter | Real relays, and order is judged. The pinned seeds meant something only under the old dice and the evictions. Expiry gained the relays' own 3 s margin |
+| `merges` | Stricter | A receipt frees only its own run, so it sends that one, and buries it under 19 more |
+| `sample.rs`, `round_trips` | As strict | The stored samples are unchanged. Both versions are tried |
+| `planted::order_with_restored_devices` | Stricter | An order that passed now fails. Its excuse after a cut was the checkers' own narrowing |

@@ -247,6 +247,9 @@ def report_on_edge(history: History, report: Event, sent: list[Copy], got: list[
     about = edge, "in report", report["number"], dict(said)
     yield unless(said["never_handed"] <= len(sent) - len(got), len(got), "of", len(sent), "were handed over:", *about)
     yield unless(said["acknowledged"] <= len(got) or device in history.hostile, "only", len(got), "came:", *about)
+    # Or a report could escape the rest by always pleading a fault.
+    is_calm = all(each["target"].startswith("device:") for each in history.events["fault"])
+    yield unless(report["vouched"] or not is_calm, "nothing failed, yet nobody vouches:", *about)
     if not report["vouched"]:
         return
     # What a lost relay alone had is lost with it, and so is its word against a receipt that says "expired".

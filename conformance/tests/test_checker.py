@@ -71,9 +71,9 @@ def carried(queued_at):
     return {"more": [sent(4, queued_at)[0], *REGRANTED, sent(4, 32)[1], handed(4, 33), delivered(4, 33.1)]}
 
 
-def reported(named, **counts):
+def reported(named, vouched=True, **counts):
     """The device collects 1 and 3 and leaves. Long after that 4 comes, and the device is revoked."""
-    account = {"vouched": True, "in_doubt": False, "all_named": True, "bundles": [[each, "a"] for each in named]}
+    account = {"vouched": vouched, "in_doubt": False, "all_named": True, "bundles": [[each, "a"] for each in named]}
     report = event("reported", 210, number=1, edges=[{"from": "a", "expired": 1, **counts}], **account)
     return {
         "more": [event("offline", 23), *sent(4, 150), *request("revoke", 200, devices=["b"], number=1), report],
@@ -128,6 +128,7 @@ PLANTED = {
     "understated report": ("report", reported("1", acknowledged=1, never_handed=2)),
     "expired counted as collected": ("report", reported("13", acknowledged=3, expired=0, never_handed=1)),
     "a read bundle is not named": ("report", reported("1", acknowledged=2, never_handed=1)),
+    "nobody vouches": ("report", reported("13", vouched=False, acknowledged=2, never_handed=1)),
     "doubt long after it left": ("report", reported("134", acknowledged=2, unknown=1)),
     "never answered": ("progress", {"more": sent(4, 30)[:1]}),
     "unsettled": ("progress", {"end": [event("settled", 100, timed_out=True)]}),

@@ -15,8 +15,8 @@ const DOUBT_MAX_MS: u64 = 300_000;
 #[derive(Default)]
 pub(crate) struct Undated {
     bundles: Vec<Late>,
-    /// For each phone, how far from true time the bounds that it was told have been at most.
-    told_errors_ms: IdMap<HostId, u64>,
+    /// For each phone, how far behind and ahead of true time the early bounds that it was told have been at most.
+    told_errors_ms: IdMap<HostId, (u64, u64)>,
 }
 
 struct Late {
@@ -94,15 +94,17 @@ impl World {
                 && welcome.time_late - welcome.time_early <= DOUBT_MAX_MS
             {
                 let now = true_time(reply.queued_at).0;
-                let worst = self.undated.told_errors_ms.entry(reply.to).or_default();
-                *worst = welcome.time_early.abs_diff(now).max(welcome.time_late.abs_diff(now)).max(*worst);
+                let (behind, ahead) = self.undated.told_errors_ms.entry(reply.to).or_default();
+                *behind = now.saturating_sub(welcome.time_early).max(*behind);
+                *ahead = welcome.time_early.saturating_sub(now).max(*ahead);
             }
         }
     }
 
     /// A phone can be no better than the time that relays have told it, and its own monotonic clock since.
     fn check_date(&mut self, host: HostId, id: BundleId, expiry: Time, true_expiry: Time) {
-        let told_error_ms = self.undated.told_errors_ms.get(&host).copied().unwrap_or(0);
+        let (behind, ahead) = self.undated.told_errors_ms.get(&host).copied().unwrap_or_default();
+        let told_error_ms = if expiry < true_expiry { behind } else { ahead };
         let allowed_ms = told_error_ms + (3 * SECOND + self.now() / 25) / MS;
         if expiry.0.abs_diff(true_expiry.0) > allowed_ms {
             self.fail("dates", format!("{id} was to expire at {true_expiry:?}, and is dated {expiry:?}"));
