@@ -7,7 +7,7 @@
 use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::fs::OpenOptions;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::ptr;
 use std::sync::Once;
 
@@ -32,6 +32,7 @@ pub fn erasing_vfs() -> &'static CStr {
     // SAFETY: the default VFS is a static of SQLite's, and ours is leaked.
     REGISTER.call_once(|| unsafe {
         let inner = sqlite3_vfs_find(ptr::null());
+        assert!(!inner.is_null(), "SQLite could not start");
         let ours = sqlite3_vfs {
             szOsFile: (methods_offset(inner) + size_of::<Wrapped<sqlite3_io_methods>>()) as c_int,
             pNext: ptr::null_mut(),
@@ -97,8 +98,11 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, size: i64) -> c_int {
 unsafe extern "C" fn delete(vfs: *mut sqlite3_vfs, name: *const c_char, sync_folder: c_int) -> c_int {
     // SAFETY: SQLite passes a terminated path.
     let path = OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes());
-    if let Ok(file) = OpenOptions::new().write(true).open(path) {
-        let length = file.metadata().map_or(0, |metadata| metadata.len());
+    // Deleting a link frees nothing, and the file behind it is somebody else's.
+    if let Ok(file) =
+        OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
+    {
+        let length = file.metadata().ok().filter(|file| file.nlink() == 1).map_or(0, |file| file.len());
         erase(0..length, |zeros, at| file.write_all_at(zeros, at).is_ok(), || file.sync_data().is_ok());
     }
     // SAFETY: `vfs` is the one above.

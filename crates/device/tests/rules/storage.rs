@@ -142,3 +142,16 @@ fn nothing_is_acknowledged_or_shown_that_the_disk_did_not_take() {
     assert_eq!(bob.story(), [SECRET]);
     assert_eq!(bob.wires.acknowledgements, 1);
 }
+
+#[test]
+fn a_link_in_the_place_of_a_log_is_removed_and_its_target_left_alone() {
+    for is_symbolic in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let [other, log, db] = ["other", "db-wal", "db"].map(|name| folder.path().join(name));
+        std::fs::write(&other, SECRET).unwrap();
+        if is_symbolic { std::os::unix::fs::symlink(&other, log) } else { std::fs::hard_link(&other, log) }
+            .unwrap();
+        SqliteStore::open(&db, None).unwrap();
+        assert_eq!(std::fs::read_to_string(other).unwrap(), SECRET);
+    }
+}
