@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use postern_admin::{Error, ErrorKind, Exchange, Leader, NodeRequest, Request, Response, Step};
-use postern_wire::{Service, SigningKey};
+use postern_wire::{PublicKey, Service, SigningKey};
 
 use crate::answer::Answer;
 use crate::{Contact, Profile};
@@ -23,6 +23,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// passes with no sign of progress, the error's kind is [`ErrorKind::Unavailable`].
 pub struct Client {
     profile: Profile,
+    /// How many of the profile's nodes it came with. Only those have a say in who leads.
+    listed: usize,
     timeout: Duration,
     leader: Option<Link>,
 }
@@ -34,10 +36,9 @@ struct Link {
 
 #[allow(clippy::large_enum_variant)]
 enum Probed {
-    Leads(Link),
+    /// It says that it leads. A leader ends the link of a key that it does not accept.
+    Claims(Result<Link, Error>),
     Follows(Option<Leader>),
-    /// The leader ends the link of a key that it does not accept.
-    Refuses(Error),
     Failed(io::Error),
 }
 
@@ -55,7 +56,7 @@ struct Call<'a> {
 
 impl Client {
     pub fn new(profile: Profile) -> Self {
-        Self { profile, timeout: TIMEOUT_DEFAULT, leader: None }
+        Self { listed: profile.authorities.len(), profile, timeout: TIMEOUT_DEFAULT, leader: None }
     }
 
     /// From an `admin.toml`.
@@ -191,6 +192,9 @@ impl Client {
     }
 
     /// Asks all nodes at once, so that a frozen one costs nothing.
+    ///
+    /// A replaced node may still be listed, and in a thief's hands. So one that says that it leads is believed
+    /// once most listed nodes agree, or else if none of them says otherwise.
     fn find_leader(&mut self, except: Option<&Contact>, call: &mut Call) -> Option<Link> {
         let (results, probes) = mpsc::channel();
         for contact in self.profile.authorities.iter().filter(|contact| Some(*contact) != except) {
@@ -201,31 +205,49 @@ impl Client {
             });
         }
         drop(results);
-        let (mut until, mut followers) = (call.deadline, 0);
-        while let Ok((contact, probed)) = probes.recv_timeout(until.saturating_duration_since(Instant::now()))
-        {
-            match probed {
-                Probed::Leads(link) => return Some(link),
-                Probed::Refuses(refusal) => {
-                    call.refusal = Some(refusal);
-                    return None;
+        let (mut until, mut votes, mut claims) = (call.deadline, Vec::new(), Vec::new());
+        let count =
+            |votes: &[Option<PublicKey>], key| votes.iter().filter(|vote| **vote == Some(key)).count();
+        let mut needed = self.listed / 2 + 1;
+        while claims.iter().all(|(key, _)| count(&votes, *key) < needed) {
+            // A claim that nobody has denied waits for every other node to answer or fail.
+            let is_undenied = claims.iter().any(|(key, _)| count(&votes, *key) == votes.len());
+            let wait =
+                if is_undenied { call.deadline } else { until }.saturating_duration_since(Instant::now());
+            let (contact, probed) = match probes.recv_timeout(wait) {
+                Ok(answer) => answer,
+                Err(mpsc::RecvTimeoutError::Timeout) => return None,
+                Err(mpsc::RecvTimeoutError::Disconnected) => {
+                    needed = votes.len();
+                    break;
+                }
+            };
+            let vote = match probed {
+                Probed::Claims(outcome) => {
+                    claims.push((contact.key, outcome));
+                    call.trouble = format!("no other node confirms that {} leads", contact.address);
+                    Some(contact.key)
                 }
                 Probed::Follows(leader) => {
-                    followers += 1;
                     call.trouble = "the authority has no leader in reach: two of its nodes must be up".into();
                     let named = leader.map(|Leader { address, key }| Contact { address, key });
                     let known = &mut self.profile.authorities;
-                    known.extend(named.filter(|named| !known.contains(named)));
-                    // The one that is still out may be frozen, and the others about to elect.
-                    until = until.min(Instant::now() + SILENCE);
+                    known.extend(named.clone().filter(|named| !known.contains(named)));
+                    named.map(|named| named.key)
                 }
-                Probed::Failed(error) if followers == 0 => {
-                    call.trouble = format!("no authority node answered ({}: {error})", contact.address);
+                Probed::Failed(error) => {
+                    if votes.is_empty() {
+                        call.trouble = format!("no authority node answered ({}: {error})", contact.address);
+                    }
+                    continue;
                 }
-                Probed::Failed(_) => {}
-            }
+            };
+            votes.extend(self.profile.authorities[..self.listed].contains(&contact).then_some(vote));
+            // The one that is still out may be frozen, and the others about to elect.
+            until = until.min(Instant::now() + SILENCE);
         }
-        None
+        let (_, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed)?;
+        outcome.map_err(|refusal| call.refusal = Some(refusal)).ok()
     }
 }
 
@@ -246,8 +268,8 @@ fn probe(contact: &Contact, key: &SigningKey) -> io::Result<Probed> {
     Request::Node(NodeRequest::List).into_frames().iter().try_for_each(|frame| socket.send(frame))?;
     Ok(match Exchange::default().take(&socket.receive()?)? {
         Step::Redirect(leader) => Probed::Follows(leader),
-        Step::Finished(Err(error)) if error.kind == ErrorKind::Forbidden => Probed::Refuses(error),
-        _ => Probed::Leads(Link { contact: contact.clone(), socket }),
+        Step::Finished(Err(error)) if error.kind == ErrorKind::Forbidden => Probed::Claims(Err(error)),
+        _ => Probed::Claims(Ok(Link { contact: contact.clone(), socket })),
     })
 }
 

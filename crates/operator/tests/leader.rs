@@ -1,0 +1,68 @@
+//! Which node an operator's requests go to.
+
+use std::time::Duration;
+
+use postern_admin::{Leader, Reply, Request, Response};
+use postern_net::{Event, Reactor, Routes};
+use postern_operator::{Client, Contact, Profile};
+use postern_wire::{BootTime, Network, Service, SigningKey};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+fn key(seed: u8) -> SigningKey {
+    SigningKey::from_seed([seed; 32])
+}
+
+/// A node that gives one answer to everything, after a delay.
+fn node(seed: u8, delay_ms: u64, reply: Reply) -> Contact {
+    let (told, address) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let mut reactor = Reactor::new(&key(seed), Routes::new()).unwrap();
+        told.send(reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Admin]).unwrap()).unwrap();
+        loop {
+            reactor.wait(BootTime::now() + TIMEOUT).unwrap();
+            while let Some(event) = reactor.next_event() {
+                if let Event::Frame { link, .. } = event {
+                    std::thread::sleep(Duration::from_millis(delay_ms));
+                    reactor.send(link, &reply.encode());
+                }
+            }
+            reactor.flush();
+        }
+    });
+    Contact { address: address.recv().unwrap().to_string(), key: key(seed).public() }
+}
+
+fn follower_of(seed: u8, leader: Option<&Contact>) -> Contact {
+    node(seed, 50, Reply::NotLeader(leader.cloned().map(|Contact { address, key }| Leader { address, key })))
+}
+
+fn answer(listed: Vec<Contact>) -> Option<Response> {
+    let mut client = Client::new(Profile::new(key(0).public(), &key(9), listed));
+    client.set_timeout(TIMEOUT);
+    client.ask(Request::WhoAmI).ok()
+}
+
+#[test]
+fn a_replaced_node_that_says_it_leads_is_not_believed_against_the_others() {
+    let replaced = node(1, 0, Reply::Done(Response::Members(Vec::new())));
+    let leader = node(2, 50, Reply::Done(Response::Done));
+    let [follower, other] = [3, 4].map(|seed| follower_of(seed, Some(&leader)));
+    let accomplice = node(5, 0, Reply::Done(Response::Members(Vec::new())));
+    let pointer = follower_of(6, Some(&accomplice));
+    for stolen in [replaced.clone(), pointer] {
+        for last in [leader.clone(), other.clone()] {
+            assert_eq!(answer(vec![stolen.clone(), follower.clone(), last]), Some(Response::Done));
+        }
+    }
+    assert_eq!(answer(vec![replaced, follower_of(7, None), follower_of(8, None)]), None);
+}
+
+#[test]
+fn one_listed_node_is_enough_while_the_others_are_gone() {
+    let leader = node(1, 0, Reply::Done(Response::Done));
+    let gone = Contact { key: key(7).public(), ..leader.clone() };
+    for left in [leader.clone(), follower_of(2, Some(&leader))] {
+        assert_eq!(answer(vec![gone.clone(), gone.clone(), left]), Some(Response::Done));
+    }
+}
