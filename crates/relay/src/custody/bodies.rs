@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_store::{Location, Store};
-use postern_wire::limits::{CHUNK_BYTES, CHUNKS_MAX, LOOSE_UPLOAD_BYTES_MAX, LOOSE_UPLOAD_TIME_MAX};
+use postern_wire::limits::{
+    BODY_BYTES_MAX, CHUNK_BYTES, CHUNKS_MAX, LOOSE_UPLOAD_BYTES_MAX, LOOSE_UPLOAD_TIME_MAX,
+};
 use postern_wire::{BootTime, DeviceId, IdMap};
 use slab::Slab;
 
@@ -60,6 +62,23 @@ impl Bodies {
 
     pub(crate) fn may_upload(&self, sender: DeviceId) -> bool {
         self.loose_bytes(sender) + CHUNK_BYTES as u64 <= LOOSE_UPLOAD_BYTES_MAX
+    }
+
+    /// Call it before a chunk is admitted. Uploads that take turns could use up the limit with none complete, so
+    /// one that goes on pushes out the sender's least advanced others, until a whole body fits.
+    pub(crate) fn make_way(&mut self, store: &mut Store, key: BodyKey, chunk: u32) {
+        if chunk == 0 || self.may_upload(key.0) || !self.is_next(&key, chunk) {
+            return;
+        }
+        let loose = self.loose.keys().map(|index| &self.all[*index]);
+        let others = loose.filter(|body| body.key.0 == key.0 && body.key != key);
+        let mut others: Vec<_> = others.map(|body| (body.chunks.len(), body.key)).collect();
+        others.sort_unstable();
+        for (_, other) in others {
+            if self.loose_bytes(key.0) + BODY_BYTES_MAX as u64 > LOOSE_UPLOAD_BYTES_MAX {
+                self.abandon(store, &other);
+            }
+        }
     }
 
     /// A short chunk counts as a full one, since it costs as much memory.

@@ -1,6 +1,7 @@
 //! What an enrolled device can send cheaply must not be dear for the relay.
 
 use bytes::Bytes;
+use postern_store::{Config, MemoryDisk};
 use postern_wire::limits::{CHUNK_BYTES, LOOSE_UPLOAD_BYTES_MAX};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
@@ -64,6 +65,36 @@ fn tiny_uploads_count_as_whole_chunks() {
     }
     rig.run(5);
     assert_eq!(next_chunk_after_one(&mut rig, &[2; CHUNK_BYTES + 1]), 0);
+}
+
+#[test]
+fn uploads_that_take_turns_past_the_limit_all_finish() {
+    const CHUNKS: usize = 512;
+    let mut rig = Rig::cold(MemoryDisk::new(0), Config::default());
+    rig.run(100);
+    let sender = rig.connect(0, SENDER);
+    let count = LOOSE_UPLOAD_BYTES_MAX / (CHUNKS * CHUNK_BYTES) as u64 + 2;
+    let video = |seq| envelope(EDGE, place(seq), &vec![seq as u8; CHUNKS * CHUNK_BYTES], NEXT_DAY);
+    let mut left: Vec<_> = (1..=count).map(video).collect();
+    for _ in ["first attempt", "second attempt"] {
+        for index in 0..CHUNKS as u32 {
+            for header in left.iter().map(|envelope| envelope.header()) {
+                let (data, grants) = (vec![header.place.seq as u8; CHUNK_BYTES], vec![vec![EDGE; 16].into()]);
+                let upload =
+                    pb::Upload { bundle: header.bundle().to_bytes(), index, data: data.into(), grants };
+                rig.send(sender, FromDevice::Upload(upload));
+            }
+            rig.run(2);
+        }
+        left.iter().for_each(|envelope| rig.submit(sender, std::slice::from_ref(envelope), &[]));
+        rig.run(100);
+        for frame in rig.told(sender) {
+            if let ToDevice::Answers(answers) = frame {
+                left.retain(|envelope| !answers.stored.contains(&envelope.header().place.seq));
+            }
+        }
+    }
+    assert_eq!(left.len(), 0);
 }
 
 #[test]
