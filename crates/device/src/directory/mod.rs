@@ -159,6 +159,7 @@ impl Directory {
             signer: self.keys.complete_through(),
             bulletin: self.bulletin.number,
             receipt_serial,
+            retirement: None,
         }
     }
 

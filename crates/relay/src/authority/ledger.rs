@@ -90,11 +90,11 @@ impl Relay {
             if checkpoint.is_some_and(|signed| self.keys.is_retired(signed.signer)) {
                 self.void_lease(net);
             }
-            self.dismiss_unlisted(net);
             if self.custody.directory.retire_before(self.keys.oldest_signer()) {
                 self.fence_all(net);
                 self.fetch_directory_again(net);
             }
+            self.dismiss_unlisted(net);
         }
         self.welcome_again(net, &|_| true);
         Ok(())
@@ -104,6 +104,12 @@ impl Relay {
     pub(crate) fn retirement(&self) -> pb::Retirement {
         let bulletin = self.custody.papers.newest(PaperKind::Bulletin);
         pb::Retirement { signers: self.keys.signers_after(0), bulletin }
+    }
+
+    /// By its own word, so that the usual Hello costs no signature check.
+    pub(crate) fn is_later_retirement(&self, told: &pb::Retirement) -> bool {
+        let bulletin = told.bulletin.as_ref().and_then(|signed| pb::Bulletin::unverified(signed).ok());
+        bulletin.is_some_and(|bulletin| bulletin.oldest_signer > self.keys.oldest_signer())
     }
 
     pub(crate) fn take_retirement(

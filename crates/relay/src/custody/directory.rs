@@ -23,7 +23,7 @@ pub(crate) struct Edge {
 pub(crate) struct Card {
     pub(crate) number: u64,
     pub(crate) partition: Partition,
-    /// `None` until the device has joined.
+    /// `None` until the device has joined, and while the card is under a retired key.
     pub(crate) key: Option<PublicKey>,
     pub(crate) is_revoked: bool,
     pub(crate) paper: Paper,
@@ -60,13 +60,15 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    /// A grant under a retired key may have been planted, so it counts as lapsed until the authority has
-    /// signed it again. Returns whether any card or grant waits for that.
+    /// A paper under a retired key may have been planted. Until the authority has signed it again, a grant
+    /// counts as lapsed and a card names no key. Returns whether any waits for that.
     pub(crate) fn retire_before(&mut self, oldest_signer: u32) -> bool {
         self.oldest_signer = self.oldest_signer.max(oldest_signer);
         let is_retired = |paper: &Paper| paper.signed().signer < oldest_signer;
-        let mut cards = self.devices.values().filter_map(|device| device.card.as_ref());
-        let mut any = cards.any(|card| is_retired(&card.paper));
+        let (cards, mut any) = (self.devices.values_mut().filter_map(|device| device.card.as_mut()), false);
+        for card in cards.filter(|card| is_retired(&card.paper)) {
+            (card.key, any) = (None, true);
+        }
         for edge in self.edges.values_mut().filter(|edge| is_retired(&edge.paper)) {
             (edge.terms.not_after, any) = (Time(0), true);
         }
@@ -77,7 +79,7 @@ impl Directory {
         self.oldest_signer
     }
 
-    pub(super) fn is_in_force(&self, signed: &pb::Signed) -> bool {
+    pub(crate) fn is_in_force(&self, signed: &pb::Signed) -> bool {
         signed.signer >= self.oldest_signer
     }
 
@@ -195,7 +197,7 @@ impl Directory {
         let card = Card {
             number: card.number,
             partition: card.partition,
-            key: PublicKey::parse(&card.signing_key).ok(),
+            key: PublicKey::parse(&card.signing_key).ok().filter(|_| signed.signer >= self.oldest_signer),
             is_revoked: card.standing() != pb::Standing::Good,
             paper: paper(store),
         };

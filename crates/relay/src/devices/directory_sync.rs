@@ -32,6 +32,8 @@ impl Relay {
         let mut news: Vec<_> = cards.chain(grants).filter(|(number, _)| *number > had).collect();
         news.sort_by_key(|(number, _)| *number);
 
+        // A device leaves a relay that sends it a paper under a retired key.
+        let in_force = |signed| directory.is_in_force(&signed).then_some(signed);
         let (mut frame, mut carded) = (pb::Directory::default(), IdSet::default());
         for (number, item) in news {
             if frame.cards.len() + frame.grants.len() >= PAPERS_PER_FRAME {
@@ -41,13 +43,12 @@ impl Relay {
             let end = match item {
                 News::Card(end) => end,
                 News::Grant(edge) => {
-                    frame.grants.push(edge.paper.signed());
+                    frame.grants.extend(in_force(edge.paper.signed()));
                     edge.other_end(device)
                 }
             };
-            frame
-                .cards
-                .extend(directory.card(end).filter(|_| carded.insert(end)).map(|card| card.paper.signed()));
+            let card = directory.card(end).filter(|_| carded.insert(end));
+            frame.cards.extend(card.and_then(|card| in_force(card.paper.signed())));
         }
         frame.through = through;
         session.outlet.tell(net, ToDevice::Directory(frame));

@@ -11,6 +11,11 @@ use crate::custody::PaperKind;
 
 impl Relay {
     pub(super) fn greet(&mut self, net: &mut dyn Network, link: LinkId, hello: &pb::Hello) {
+        if let Some(told) = hello.retirement.as_ref().filter(|told| self.is_later_retirement(told))
+            && self.take_retirement(net, told).is_err()
+        {
+            return self.dismiss_for(net, link, Reason::Malformed);
+        }
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         session.has_seen = (self.keys.needless_through(hello.signer), hello.bulletin);
         session.directory_through = hello.directory;

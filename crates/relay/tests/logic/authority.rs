@@ -64,13 +64,19 @@ pub(crate) fn signed_again<T: Signable>(signed: &pb::Signed) -> pb::Signed {
     T::sign_payload(signed.payload.clone(), root().public().network(), 2, &key(NEXT_SIGNER))
 }
 
-fn under_the_second_key(reply: Reply) -> Vec<Reply> {
+pub(crate) fn retirement() -> pb::Retirement {
     let next = pb::SignerCard { epoch: 2, key: key(NEXT_SIGNER).public().to_bytes() };
     let retiring = sign(pb::Bulletin { number: 2, oldest_signer: 2, ..Default::default() });
+    let signers = vec![next.sign(root().public().network(), 0, &root())];
+    pb::Retirement { signers, bulletin: Some(signed_again::<pb::Bulletin>(&retiring)) }
+}
+
+fn under_the_second_key(reply: Reply) -> Vec<Reply> {
+    let pb::Retirement { mut signers, bulletin } = retirement();
     match reply {
-        Reply::Signer(_) => vec![reply, Reply::Signer(next.sign(root().public().network(), 0, &root()))],
+        Reply::Signer(_) => vec![reply, Reply::Signer(signers.remove(0))],
         Reply::Placement(signed) => vec![Reply::Placement(signed_again::<pb::Placement>(&signed))],
-        Reply::Bulletin(_) => vec![Reply::Bulletin(signed_again::<pb::Bulletin>(&retiring))],
+        Reply::Bulletin(_) => vec![Reply::Bulletin(bulletin.unwrap())],
         Reply::Revocation(signed) => vec![Reply::Revocation(signed_again::<pb::Revocation>(&signed))],
         Reply::Lease(lease) => {
             let checkpoint = lease.checkpoint.as_ref().map(signed_again::<pb::Checkpoint>);

@@ -1,9 +1,10 @@
 //! A relay takes nothing under a retired key, whoever tells it of the retirement.
 
 use postern_wire::pb;
+use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 
-use crate::authority::{Authority, POSER, RECIPIENTS, SENDER, card, grant, signed_again};
+use crate::authority::{Authority, POSER, RECIPIENTS, SENDER, card, grant, retirement, signed_again};
 use crate::rig::{NEXT_DAY, Rig, collect, envelope, place};
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -33,6 +34,14 @@ fn collected(rig: &mut Rig, relay: usize) -> Vec<ToDevice> {
 
 fn has_parcel(told: &[ToDevice]) -> bool {
     told.iter().any(|frame| matches!(frame, ToDevice::Parcel(_)))
+}
+
+fn signers_of_papers(told: &[ToDevice]) -> Vec<u32> {
+    let papers = told.iter().flat_map(|frame| match frame {
+        ToDevice::Directory(directory) => [&directory.cards[..], &directory.grants].concat(),
+        _ => Vec::new(),
+    });
+    papers.map(|signed| signed.signer).collect()
 }
 
 #[test]
@@ -69,11 +78,7 @@ fn a_phone_with_an_old_card_gets_its_bundle_and_papers_under_the_new_key() {
     rig.restart(0);
     rig.run(100);
     let told = collected(&mut rig, 0);
-    let papers = told.iter().flat_map(|frame| match frame {
-        ToDevice::Directory(directory) => [&directory.cards[..], &directory.grants].concat(),
-        _ => Vec::new(),
-    });
-    assert_eq!(papers.map(|signed| signed.signer).collect::<Vec<_>>(), [2; 3]);
+    assert_eq!(signers_of_papers(&told), [2; 3]);
     assert!(has_parcel(&told));
 }
 
@@ -147,5 +152,43 @@ fn a_session_that_began_with_a_forged_card_ends_with_its_key() {
         rig.run(100);
         assert!(!has_parcel(&rig.told(thief)));
         assert!(has_parcel(&collected(&mut rig, 0)));
+    }
+}
+
+#[test]
+fn a_planted_card_collects_nothing_while_the_genuine_one_is_on_its_way() {
+    let mut rig = with_a_bundle();
+    rig.directory.cards.push(card(POSER));
+    (0..3).for_each(|relay| rig.feed(relay));
+    rig.directory.cards.clear();
+    retire(&mut rig);
+    let thief = rig.connect(0, POSER);
+    rig.send(thief, collect(1));
+    rig.run(50);
+    assert!(!has_parcel(&rig.told(thief)));
+}
+
+#[test]
+fn a_planted_paper_is_not_passed_on_to_devices() {
+    let mut rig = Rig::new();
+    rig.directory.cards.push(card(THIEF));
+    rig.directory.grants.push(grant(THIEF, (SENDER, THIEF), 15, u64::MAX));
+    rig.feed(0);
+    rig.directory = crate::authority::directory();
+    retire(&mut rig);
+    let sender = rig.connect(0, SENDER);
+    rig.run(5);
+    assert_eq!(signers_of_papers(&rig.told(sender)), [2; 5]);
+}
+
+#[test]
+fn a_relay_that_hears_only_an_impostor_learns_of_the_retirement_from_a_device() {
+    let unproven = pb::Retirement { signers: Vec::new(), ..retirement() };
+    for (told, is_believed) in [(retirement(), true), (unproven, false)] {
+        let mut rig = with_a_bundle();
+        let sender = rig.connect(0, SENDER);
+        rig.send(sender, FromDevice::Hello(pb::Hello { retirement: Some(told), ..Default::default() }));
+        rig.run(100);
+        assert_eq!(has_parcel(&collected(&mut rig, 0)), !is_believed);
     }
 }
