@@ -16,6 +16,9 @@ pub struct Status {
     pub time: TimeBounds,
     /// The epoch of the present signing key.
     pub signer: u32,
+    /// Keys with a lower epoch are retired. An authority of release 0.1.0 does not say.
+    #[serde(default)]
+    pub oldest_signer: Option<u32>,
     pub revocation: u64,
     pub revocation_committed: u64,
     pub placement_epoch: u64,

@@ -75,7 +75,7 @@ pub(super) fn verify(Verify { file, root, all }: Verify, context: &Context) -> R
     context.out.result(&Record { report: &report, signed: &signed }, text)
 }
 
-/// A report under an earlier key stands only if the authority says the same today. Returns whether it could be asked.
+/// A report under a retired key stands only if the authority says the same today. Returns whether it could be asked.
 fn check_retirement(
     admin: &mut Client,
     signed: &Attested<RevocationReport>,
@@ -83,10 +83,11 @@ fn check_retirement(
 ) -> Result<bool> {
     admin.set_timeout(RETIREMENT_WAIT);
     let Ok(status) = admin.status() else { return Ok(false) };
-    let Some(epoch) = signed.signer().filter(|epoch| *epoch < status.signer) else { return Ok(true) };
+    let oldest_signer = status.oldest_signer.unwrap_or(status.signer);
+    let Some(epoch) = signed.signer().filter(|epoch| *epoch < oldest_signer) else { return Ok(true) };
     let retired = || {
         format!(
-            "the report is signed with key {epoch}, which is no longer in use and may be retired, and the authority does not confirm it; \
+            "the report is signed with key {epoch}, which is retired, and the authority does not confirm it; \
              `postern revocation report {}` makes a new one",
             report.number
         )

@@ -30,6 +30,7 @@ pub(super) fn status(desk: &Desk) -> Status {
         checkpoint: state.lead.checkpoint,
         time: desk.time(),
         signer: state.keys.ring().complete_through(),
+        oldest_signer: Some(state.roster.oldest_signer),
         revocation: state.revocations.latest(),
         revocation_committed: state.revocations.committed(),
         placement_epoch: roster.epoch(),

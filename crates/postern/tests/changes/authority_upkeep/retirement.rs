@@ -158,3 +158,19 @@ fn a_report_under_a_retired_key_stands_only_if_the_authority_confirms_it() {
         "{output:?}"
     );
 }
+
+#[test]
+fn a_report_under_an_earlier_key_that_is_not_retired_needs_no_confirmation() {
+    let (cluster, _dir) = idle_cluster();
+    let rotate = RETIRE.replace(" --retire-older", "");
+    for words in ["device add a --mission m", "revoke --device a --yes", &rotate] {
+        postern(&cluster, words);
+    }
+    // As one that was saved before all custodians had testified, it differs from today's.
+    let report = postern(&cluster, "revocation report 1").remove(0);
+    let report = RevocationReport { devices: Vec::new(), ..serde_json::from_value(report).unwrap() };
+    let (network, key, card) = first_signer(&cluster);
+    let early = serde_json::to_vec(&Attested::by_signer(&report, network, &key, &card)).unwrap();
+    std::fs::write(cluster.dir().join("early.json"), early).unwrap();
+    postern(&cluster, "revocation verify early.json");
+}
