@@ -1,4 +1,4 @@
-use postern_wire::{RequestId, Time};
+use postern_wire::{DeviceId, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::*;
@@ -24,6 +24,9 @@ pub enum Request {
         request: RequestId,
         name: String,
         reason: String,
+        /// The phone that the operator was asked about. It is refused if the name has another by now.
+        #[serde(default)]
+        shown: Option<DeviceId>,
     },
     /// `DevicesAdded`: new phones for those of the names that are revoked, and the open invites of all.
     ReplaceRevoked {

@@ -7,7 +7,7 @@ use postern_wire::pb::lease_request::Kind;
 use postern_wire::{BootId, BootTime, LinkId, Message, Nonce, PublicKey, RelayId, Service, pb};
 
 use super::evidence::audit;
-use super::hearing::{recall_for, recall_for_stranger};
+use super::hearing::{recall_for, recall_for_stranger, tells_of_retirement};
 use super::leases::{LeaseLink, send};
 use super::proposer::Ticket;
 use super::{Reign, Turn};
@@ -85,9 +85,12 @@ impl Reign {
 
     fn greet(&mut self, turn: &mut Turn, link: LinkId, key: PublicKey, hello: pb::RelayHello) -> Option<()> {
         let (relay, boot) = (RelayId::parse(&hello.relay).ok()?, BootId::parse(&hello.boot).ok()?);
+        self.hearing.note_if_misled(turn, &mut self.log, &hello);
         let (said_at, stage) = (turn.now, Stage::Heard);
         let mut applicant = Applicant { relay, boot, key, hello, said_at, stage, nonce: None, confirm: None };
-        if is_enrolled(turn, &applicant) {
+        let is_refused = turn.state.roster.refusal(relay).is_some();
+        if is_enrolled(turn, &applicant) && !(is_refused && tells_of_retirement(turn.state, &applicant.hello))
+        {
             self.question(turn, link, applicant);
             return Some(());
         }

@@ -7,7 +7,14 @@ use postern_wire::{DeviceId, Hash, KeyRing, RequestId, Signable, WireError, pb};
 
 use super::Turn;
 use crate::format::Proto;
-use crate::state::{Change, subjects};
+use crate::state::{Change, State, subjects};
+
+pub(super) const ADOPT_PLACEMENT: &str = "adopt placement";
+pub(super) const ADOPT_REVOCATION: &str = "adopt revocation";
+const ADOPT_DIRECTORY: &str = "adopt directory";
+const ADOPT_RETIREMENT: &str = "adopt retirement";
+pub(super) const MISLED: &str =
+    "the restored log took papers under a retired key, which may be forged; restore it once more";
 
 /// An entry for a change that no operator asked for. `by` says who brought it about.
 pub(super) fn audit(
@@ -57,8 +64,21 @@ pub(super) fn news_of_keys(turn: &Turn, by: &str, recalled: &pb::Recalled) -> Ve
     changes
 }
 
+/// Whether the log took a relay's word while its own key was retired, and before it learnt of that. A
+/// checkpoint under a later key shows until when the lost log ran.
+pub(super) fn was_misled(state: &State, hello: &pb::RelayHello) -> bool {
+    if !state.keys.is_retired() {
+        return false;
+    }
+    let Ok(checkpoint) = checkpoint_in(hello, state.keys.ring()) else { return false };
+    let since = state.audit.iter().rev().take_while(|entry| entry.at.0 > checkpoint.time_late);
+    let actions: Vec<_> = since.map(|entry| &entry.action[..]).collect();
+    let mut unawares = actions.into_iter().rev().take_while(|action| *action != ADOPT_RETIREMENT);
+    unawares.any(|action| [ADOPT_PLACEMENT, ADOPT_REVOCATION, ADOPT_DIRECTORY].contains(&action))
+}
+
 pub(super) fn audit_retirement(turn: &Turn, by: &str, oldest_signer: u32) -> Change {
-    audit(turn, by, "adopt retirement", format!("epochs before {oldest_signer}"), None)
+    audit(turn, by, ADOPT_RETIREMENT, format!("epochs before {oldest_signer}"), None)
 }
 
 pub(super) fn checkpoint_in(hello: &pb::RelayHello, ring: &KeyRing) -> Result<pb::Checkpoint, WireError> {
@@ -113,5 +133,5 @@ pub(super) fn audit_papers(turn: &Turn, changes: &[Change]) -> Change {
     let names: BTreeSet<_> = changes.iter().filter_map(name).collect();
     let grants = changes.iter().filter_map(grant).collect::<BTreeSet<_>>().len();
     let parts: Vec<_> = names.into_iter().chain((grants > 0).then(|| format!("grants: {grants}"))).collect();
-    audit(turn, "relays", "adopt directory", parts.join(", "), None)
+    audit(turn, "relays", ADOPT_DIRECTORY, parts.join(", "), None)
 }

@@ -50,6 +50,8 @@ pub(super) struct Hearing {
     adopted: Ticket,
     directory_adopted: Ticket,
     concluded: bool,
+    /// Whether this reign has proposed [`Change::Misled`].
+    is_misled: bool,
     /// Whether a relay has shown a directory number from a lost log.
     has_lost_numbers: bool,
     pub recovery: Recovery,
@@ -73,7 +75,7 @@ pub(super) fn recall_for(state: &State, hello: &pb::RelayHello) -> Option<pb::Re
         || has_lost_items
         || hello.placement_epoch > state.roster.epoch()
         || hello.signer > state.keys.ring().complete_through()
-        || hello.oldest_signer > state.roster.oldest_signer;
+        || tells_of_retirement(state, hello);
     knows_more.then(|| pb::Recall {
         // Its list may have forked anywhere.
         revocations_after: if has_more_revocations { 0 } else { hello.revocation },
@@ -83,6 +85,11 @@ pub(super) fn recall_for(state: &State, hello: &pb::RelayHello) -> Option<pb::Re
     })
 }
 
+/// Anyone is heard on this, since a forgery may have made strangers of the true relays, or revoked them.
+pub(super) fn tells_of_retirement(state: &State, hello: &pb::RelayHello) -> bool {
+    hello.oldest_signer > state.roster.oldest_signer
+}
+
 fn has_lost_numbers(state: &State, hello: &pb::RelayHello) -> bool {
     [hello.directory, hello.followed].into_iter().any(|number| state.directory.never_gave(number))
 }
@@ -90,7 +97,8 @@ fn has_lost_numbers(state: &State, hello: &pb::RelayHello) -> bool {
 /// What to ask a relay that the log does not know, but that a lost placement may name.
 pub(super) fn recall_for_stranger(state: &State, hello: &pb::RelayHello) -> Option<pb::Recall> {
     let placement_after = state.roster.epoch();
-    (hello.placement_epoch > placement_after).then_some(pb::Recall { placement_after, ..NOTHING })
+    (hello.placement_epoch > placement_after || tells_of_retirement(state, hello))
+        .then_some(pb::Recall { placement_after, ..NOTHING })
 }
 
 impl Hearing {
@@ -100,6 +108,15 @@ impl Hearing {
             let audit = evidence::audit_retirement(turn, "authority", turn.oldest_signer);
             self.adopted = log.propose(turn.now, vec![Change::RetireBefore(turn.oldest_signer), audit]);
             (self.learning, self.reopening) = (Some(self.adopted), Some(self.adopted));
+        }
+    }
+
+    /// Then no new key may be put in, since it would sign the forgeries again as the authority's own.
+    pub(super) fn note_if_misled(&mut self, turn: &Turn, log: &mut Proposer, hello: &pb::RelayHello) {
+        if !turn.state.is_misled && !self.is_misled && evidence::was_misled(turn.state, hello) {
+            self.is_misled = true;
+            let audit = audit(turn, "authority", "distrust log", evidence::MISLED.to_owned(), None);
+            self.adopted = log.propose(turn.now, vec![Change::Misled, audit]);
         }
     }
 
@@ -157,7 +174,8 @@ impl Hearing {
             && bulletin.number > state.roster.bulletin_number
             && bulletin.oldest_signer == state.roster.oldest_signer
         {
-            self.adopted = log.propose(turn.now, vec![Change::AdoptBulletin(Proto(bulletin))]);
+            let audit = audit(turn, "relays", "adopt bulletin", format!("number {}", bulletin.number), None);
+            self.adopted = log.propose(turn.now, vec![Change::AdoptBulletin(Proto(bulletin)), audit]);
         }
         let directory = recalled.directory.unwrap_or_default();
         self.cards.extend(directory.cards);
@@ -247,7 +265,10 @@ impl Hearing {
         let mut changes = vec![Change::SkipNumbers { checkpoint, directory }];
         changes.extend(is_old.then_some(Change::Lapse { until: time }));
         // It is logged, since the relays that could tell a later leader are about to get new numbers.
-        changes.extend(self.has_lost_numbers.then_some(Change::SetRecovering(true)));
+        if self.has_lost_numbers {
+            let audit = audit(turn, "authority", "recovery begins", String::new(), None);
+            changes.extend([Change::SetRecovering(true), audit]);
+        }
         self.adopted = log.propose(turn.now, changes);
         self.concluded = true;
     }
@@ -273,7 +294,8 @@ impl Hearing {
             && self.is_directory_adopted(log)
         {
             tracing::info!("the custodians are heard, and the directory is whole again");
-            self.directory_adopted = log.propose(turn.now, vec![Change::SetRecovering(false)]);
+            let audit = audit(turn, "authority", "recovery ends", String::new(), None);
+            self.directory_adopted = log.propose(turn.now, vec![Change::SetRecovering(false), audit]);
         }
     }
 
@@ -313,9 +335,11 @@ impl Hearing {
         }
         let Some((epoch, by, signed)) = self.offered.take() else {
             let effect = Change::AdoptEffectiveEpoch(self.newest.effective_epoch);
-            return self.adopted = log.propose(turn.now, vec![effect]);
+            let subject = format!("epoch {}", self.newest.effective_epoch);
+            let audit = audit(turn, "relays", "adopt placement in effect", subject, None);
+            return self.adopted = log.propose(turn.now, vec![effect, audit]);
         };
-        let audit = audit(turn, &by, "adopt placement", format!("epoch {epoch}"), None);
+        let audit = audit(turn, &by, evidence::ADOPT_PLACEMENT, format!("epoch {epoch}"), None);
         self.adopted = log.propose(turn.now, vec![Change::Place(Proto(signed)), audit]);
         self.reopening = self.concluded.then_some(self.adopted);
     }
@@ -328,7 +352,8 @@ impl Hearing {
                 revocations.into_iter().filter(|(request, _)| self.proposed.insert(*request))
             {
                 tracing::warn!(%request, "adopting a revocation that a relay has and the log lacks");
-                let audit = audit(turn, &by, "adopt revocation", evidence::describe(&signed), Some(request));
+                let audit =
+                    audit(turn, &by, evidence::ADOPT_REVOCATION, evidence::describe(&signed), Some(request));
                 // The hash chain may be all that has proven it.
                 let signed = turn.state.keys.sign_again::<pb::Revocation>(&signed);
                 self.adopted = log.propose(turn.now, vec![Change::AdoptRevocation(Proto(signed)), audit]);

@@ -7,6 +7,7 @@ use postern_placement::{Situation, Traffic, plan};
 use postern_wire::{BootTime, RelayId, Time, pb};
 
 use super::Turn;
+use super::evidence::audit;
 use super::leases::Leases;
 use super::proposer::{Proposer, Ticket};
 use super::runs::Runs;
@@ -95,7 +96,8 @@ impl Watch {
         {
             number_by_time(&mut next, time);
             tracing::info!(epoch = next.epoch, relays = next.relays.len(), "new placement");
-            self.proposed = log.propose(now, vec![Change::Place(Proto(state.keys.sign(&next)))]);
+            let audit = audit(turn, "planner", "place", describe(state, &next), None);
+            self.proposed = log.propose(now, vec![Change::Place(Proto(state.keys.sign(&next))), audit]);
         }
     }
 
@@ -133,6 +135,17 @@ impl Watch {
             invited_for: roster.relays.iter().any(is_expected).then(|| now - self.placeable.1),
         })
     }
+}
+
+/// Names the relays that take on copies, each with how many.
+fn describe(state: &State, placement: &pb::Placement) -> String {
+    let mut gains = BTreeMap::<_, usize>::new();
+    let seats = placement.partitions.iter().flat_map(|custody| custody.custodians.iter().zip(&custody.since));
+    for (relay, _) in seats.filter(|(_, since)| **since == placement.epoch) {
+        *gains.entry(relay_id(&placement.relays[*relay as usize])).or_default() += 1;
+    }
+    let gains = gains.into_iter().map(|(relay, count)| format!(", {} +{count}", state.roster.name(relay)));
+    format!("epoch {}{}", placement.epoch, gains.collect::<String>())
 }
 
 fn card(id: RelayId, relay: &Relay) -> pb::RelayCard {

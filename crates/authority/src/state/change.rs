@@ -112,6 +112,8 @@ pub(crate) enum Change {
     VoidInvites,
     /// Retires the signing keys with a lower epoch.
     RetireBefore(u32),
+    /// The log has believed relays under a key that, unknown to it, was retired already.
+    Misled,
     Clear(Vec<Clearance>),
     SetAddress(RelayId, String),
     /// What was logged between the last checkpoint and this time is lost.

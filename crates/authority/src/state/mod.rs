@@ -50,6 +50,8 @@ pub(crate) struct State {
     pub revocations: Revocations,
     pub directory: Directory,
     pub audit: Table<AuditEntry>,
+    /// See [`Change::Misled`].
+    pub is_misled: bool,
     pub clearances: Clearances,
 }
 
@@ -69,6 +71,7 @@ pub(crate) struct Image {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Additions {
     directory: DirectoryAdditions,
+    is_misled: bool,
     clearances: Clearances,
 }
 
@@ -110,6 +113,7 @@ impl State {
             revocations: Revocations::open(image.revocations),
             directory: Directory::open(image.directory, additions.directory),
             audit: image.audit,
+            is_misled: additions.is_misled,
             clearances: additions.clearances,
         })
     }
@@ -126,7 +130,11 @@ impl State {
         };
         (
             image,
-            Additions { directory: self.directory.additions().clone(), clearances: self.clearances.clone() },
+            Additions {
+                directory: self.directory.additions().clone(),
+                is_misled: self.is_misled,
+                clearances: self.clearances.clone(),
+            },
         )
     }
 
@@ -159,7 +167,8 @@ impl State {
     }
 
     fn change(&mut self, change: &Change) {
-        let Self { lead, keys, operators, roster, revocations, directory, audit, clearances } = self;
+        let Self { lead, keys, operators, roster, revocations, directory, audit, is_misled, clearances } =
+            self;
         match change {
             Change::SkipNumbers { checkpoint, directory: number } => {
                 lead.checkpoint = lead.checkpoint.max(*checkpoint);
@@ -233,6 +242,7 @@ impl State {
                     roster.new_bulletin(lead.time.late);
                 }
             }
+            Change::Misled => *is_misled = true,
             Change::VoidInvites => keys.renew_invite_key(),
             Change::RetireBefore(epoch) => {
                 roster.oldest_signer = roster.oldest_signer.max(*epoch);

@@ -149,8 +149,7 @@ fn a_discard_takes_a_revoker_outlives_a_restore_and_leaves_a_new_phone_its_edges
         assert!(ask!(rig, list => Quarantine).items.is_empty());
     }
     let (request, name) = (RequestId([2; 16]), "b".into());
-    let replaced =
-        ask!(rig, Request::ReplaceDevice { request, name, reason: String::new() } => DeviceReplaced);
+    let replaced = ask!(rig, Request::ReplaceDevice { request, name, reason: String::new(), shown: None } => DeviceReplaced);
     assert_eq!(replaced.grants, 2);
 }
 

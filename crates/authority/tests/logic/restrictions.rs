@@ -22,8 +22,12 @@ fn restrict(rig: &mut Rig, action: Action, target: Target) -> Restricted {
 fn an_edge_is_closed_to_the_phone_whose_replacement_is_still_in_the_log() {
     for (action, state) in [(Action::Suspend, GrantState::Suspended), (Action::Revoke, GrantState::Revoked)] {
         let mut rig = network();
-        let replace =
-            Request::ReplaceDevice { request: RequestId([1; 16]), name: "b".into(), reason: String::new() };
+        let replace = Request::ReplaceDevice {
+            request: RequestId([1; 16]),
+            name: "b".into(),
+            reason: String::new(),
+            shown: None,
+        };
         let restrict = Request::Restrict(rig.restriction(action, vec![edge("a", "b")]));
         let links = [replace, restrict].map(|request| rig.send(rig.operator, request));
         for link in links {
@@ -118,4 +122,33 @@ fn a_write_off_that_risks_more_than_its_preview_showed_is_refused() {
     let root_order = Some(Attested::by_root(&preview.order, &rig.root));
     let confirmed = Request::WriteOff(WriteOff { root_order, shown_at_risk: Some(0), ..write_off });
     assert!(rig.ask(confirmed).unwrap_err().message.contains("preview"));
+}
+
+#[test]
+fn a_sync_closes_a_revoked_phones_edge_and_keeps_its_quarantine() {
+    let mut rig = network();
+    rig.add_devices("m", &["c"]);
+    rig.revoke(device("a"));
+    let sync = |rig: &mut Rig| {
+        let (from, to, validity) = ("b".into(), "c".into(), Validity::ForMs(3_600_000));
+        let (rows, sync) =
+            (vec![GrantRow { line: 1, from, to, validity }], Some(RequestId(rig.entropy.bytes())));
+        ask!(rig, Request::AddGrants(AddGrants { rows, sync, ..Default::default() }) => GrantsAdded).withdrawn
+    };
+    assert_eq!([sync(&mut rig), sync(&mut rig)], [1, 0]);
+    let (request, devices) = (RequestId([1; 16]), vec!["a".into()]);
+    let discard = DiscardQuarantine { request, devices, ..Default::default() };
+    assert_eq!(ask!(rig, Request::DiscardQuarantine(discard) => Restricted).edges, 1);
+    assert_eq!([sync(&mut rig), sync(&mut rig)], [1, 0]);
+}
+
+#[test]
+fn a_confirmed_replacement_revokes_only_the_phone_that_was_shown() {
+    let mut rig = network();
+    let shown = Some(rig.show("b").device.id);
+    let outcomes = [1, 1, 2].map(|id| {
+        let (request, name, reason) = (RequestId([id; 16]), "b".into(), String::new());
+        rig.ask(Request::ReplaceDevice { request, name, reason, shown }).err().map(|error| error.kind)
+    });
+    assert_eq!(outcomes, [None, None, Some(ErrorKind::Refused)]);
 }

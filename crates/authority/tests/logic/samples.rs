@@ -57,7 +57,7 @@ fn write_samples() {
     ask!(rig, Request::AddOperator(AddOperator { name: "second".into(), key, role: Role::Viewer, valid_ms: 1 }) => Operator);
     rig.revoke(edge("a", "c"));
     rig.revoke(device("c"));
-    ask!(rig, Request::ReplaceDevice { request: RequestId([1; 16]), name: "b".into(), reason: "lost".into() } => DeviceReplaced);
+    ask!(rig, Request::ReplaceDevice { request: RequestId([1; 16]), name: "b".into(), reason: "lost".into(), shown: None } => DeviceReplaced);
     rig.run(seconds(1));
     let folder = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"));
     std::fs::write(folder.join("snapshot"), rig.backup()).unwrap();

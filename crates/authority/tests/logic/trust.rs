@@ -181,3 +181,45 @@ fn a_key_retires_only_once_most_relays_have_its_papers_anew_and_one_relay_cannot
     assert_eq!(rig.ask(retire), Ok(Response::Done));
     assert!(rig.relays.iter().all(|relay| relay.bulletin.oldest_signer == 3));
 }
+
+#[test]
+fn a_log_that_believed_a_retired_key_gets_no_new_key_until_it_is_restored_again() {
+    for is_wiped in [false, true] {
+        let mut leak = Leak::new();
+        let stranger = leak.stranger();
+        rotate(&mut leak.rig, true);
+        let (rig, backup) = (&mut leak.rig, (!is_wiped).then(|| leak.backup.clone()));
+        rig.take_over(backup.as_deref());
+        rig.authority.note_use();
+        rig.relays.iter_mut().for_each(|relay| relay.silent = true);
+        for _ in 0..4 {
+            leak.rig.run(seconds(3));
+            leak.hear(stranger.clone());
+        }
+        let rig = &mut leak.rig;
+        rig.relays.iter_mut().for_each(|relay| relay.silent = false);
+        rig.run(seconds(5));
+        assert_eq!(rig.authority.oldest_signer(), 3);
+        let signer = NewSigner::certify(&rig.root, 4, &SigningKey::generate(&mut rig.entropy));
+        let rotated = rig.ask(Request::RotateSigner { signer, retire_older: false });
+        assert_eq!(rotated.map_err(|error| error.kind), Err(ErrorKind::Refused));
+
+        rig.take_over(backup.as_deref());
+        rig.authority.note_use();
+        rig.authority.note_retirement(3);
+        rig.run(seconds(5));
+        rotate(rig, false);
+        leak.assert_as_it_was();
+    }
+}
+
+#[test]
+fn the_planners_placements_and_a_recovery_are_in_the_audit() {
+    let Leak { mut rig, backup, .. } = Leak::new();
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    let audit = audited(&mut rig);
+    for action in ["place", "recovery begins", "recovery ends"] {
+        assert!(audit.iter().any(|entry| entry == action), "no {action} in {audit:?}");
+    }
+}

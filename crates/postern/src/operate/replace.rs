@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use postern_admin::{DeviceInvite, DeviceReplaced, DevicesAdded, Request};
+use postern_admin::{DeviceDetail, DeviceInvite, DeviceReplaced, DevicesAdded, Request};
 use postern_operator::new_request_id;
 use serde_json::json;
 
@@ -51,9 +51,14 @@ fn one(
     context: &Context,
 ) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
+    let DeviceDetail { device, .. } = admin.ask(Request::ShowDevice { name: name.clone() })?;
     out.confirm(&format!("Revoke {name}'s present phone for good, and drop what waits for it?"), yes)?;
-    let DeviceReplaced { invite, revocation, grants, suspended } =
-        admin.ask(Request::ReplaceDevice { request: new_request_id(), name, reason })?;
+    let DeviceReplaced { invite, revocation, grants, suspended } = admin.ask(Request::ReplaceDevice {
+        request: new_request_id(),
+        name,
+        reason,
+        shown: Some(device.id),
+    })?;
     let status = revocation::follow_number(&mut admin, revocation, context)?;
     let DeviceInvite { name, id, invite: text, expires_at } = &invite;
     let replaced = json!({

@@ -36,7 +36,9 @@ pub(super) fn dispatch(
         }
         Request::AddDevices(add) => devices::add(desk, std::mem::take(&mut rows.devices), add),
         Request::Reinvite { name, invite_valid_ms } => devices::reinvite(desk, &name, invite_valid_ms),
-        Request::ReplaceDevice { request, name, reason } => replace::one(desk, request, name, reason),
+        Request::ReplaceDevice { request, name, reason, shown } => {
+            replace::one(desk, request, name, reason, shown)
+        }
         Request::ReplaceRevoked { request, names, reason } => {
             replace::revoked(desk, request, &names, &reason)
         }

@@ -14,6 +14,7 @@ use postern_wire::{GrantId, Hash, Partition, RequestId, Time};
 use super::check::{self, Faults};
 use super::desk::{Desk, Outcome, Step, done, repeat, when};
 use super::import::import;
+use super::quarantine::is_quarantined;
 use super::selection::{check_as_shown, check_subject_count};
 use crate::state::{DeviceIndex, Edge, GrantIndex, NewGrant, Rows, State, measure};
 
@@ -83,6 +84,8 @@ struct Plan {
     /// For a sync: the next grant to look for among the listed edges.
     scanned: GrantIndex,
     withdrawn: BTreeSet<GrantId>,
+    /// Withdrawn by a suspension, since a revocation would purge their quarantine.
+    held: BTreeSet<GrantId>,
     withdrawals: Vec<GrantChange>,
     added: GrantsAdded,
 }
@@ -227,8 +230,11 @@ impl Plan {
         let grant = &directory.grants()[index];
         let ends = (grant.sender, grant.recipient);
         let is_kept = self.listed.contains(&directory.edge_key(grant.sender, grant.recipient));
-        if !is_kept && !grant.restriction.is_revoked() && directory.is_latest(index) {
-            self.withdrawn.extend(directory.grants_in_force(index).map(|grant| directory.grants()[grant].id));
+        let is_held = is_quarantined(state, index);
+        let is_closed = grant.restriction.is_revoked() || (is_held && grant.restriction.is_suspended());
+        if !is_kept && !is_closed && directory.is_latest(index) {
+            let grants = if is_held { &mut self.held } else { &mut self.withdrawn };
+            grants.extend(directory.grants_in_force(index).map(|grant| directory.grants()[grant].id));
             self.added.withdrawn += 1;
             check::push_listed(&mut self.withdrawals, || {
                 describe(state, ends, ChangeKind::Withdrawn, grant.not_after)
@@ -242,11 +248,12 @@ impl Plan {
     }
 
     fn carry_out(self, desk: &mut Desk) -> Outcome {
-        let Self { faults, sync, new, partitions, withdrawn, withdrawals, mut added, .. } = self;
+        let Self { faults, sync, new, partitions, withdrawn, held, withdrawals, mut added, .. } = self;
         faults.into_result()?;
-        check_subject_count(withdrawn.len())?;
+        check_subject_count(withdrawn.len() + held.len())?;
         let withdrawal = measure(MeasureKind::RevokeGrant, withdrawn.iter().map(|grant| grant.0));
-        added.fingerprint = Hash::of(&[&withdrawal.subjects]);
+        let hold = measure(MeasureKind::SuspendGrant, held.iter().map(|grant| grant.0));
+        added.fingerprint = Hash::of(&[&Hash::of(&[&withdrawal.subjects]).0, &hold.subjects]);
         let mut changes = match (&new[..], added.changes.first()) {
             ([], _) => Vec::new(),
             ([_], Some(only)) => vec![desk.audit("grant add", format!("{} to {}", only.from, only.to))],
@@ -256,12 +263,12 @@ impl Plan {
         if self.dry_run {
             return done(Response::GrantsAdded(added));
         }
-        if let Some(request) = sync.filter(|_| !withdrawn.is_empty()) {
+        if let Some(request) = sync.filter(|_| added.withdrawn > 0) {
             check_as_shown(self.shown, added.fingerprint)?;
             if desk.state().revocations.number_of(request).is_some() {
                 return Err(check::refused("edges have been granted since this sync was done; sync again"));
             }
-            let (measures, subject) = (vec![withdrawal], check::count(added.withdrawn, "edge"));
+            let (measures, subject) = (vec![withdrawal, hold], check::count(added.withdrawn, "edge"));
             changes.extend(desk.order(
                 request,
                 measures,

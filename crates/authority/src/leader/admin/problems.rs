@@ -36,7 +36,9 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
             mend,
         ));
     }
-    if view.state.keys.epoch() < roster.oldest_signer {
+    if view.state.is_misled {
+        problems.push(problem("signer_retired", crate::leader::evidence::MISLED, None));
+    } else if view.state.keys.epoch() < roster.oldest_signer {
         let message = "the restored signing key is retired, so relays refuse its checkpoints";
         problems.push(problem(
             "signer_retired",

@@ -10,13 +10,20 @@ use postern_wire::{DeviceId, Hash, RequestId};
 use super::check::{self, Faults};
 use super::desk::{Desk, Outcome, done, when};
 use super::devices::{hand_out_invites, invite, invite_expiry};
+use super::selection::check_as_shown;
 use crate::state::{Change, DeviceIndex, measure};
 
 /// Each takes its grants along, and one entry must not hold a checkpoint up.
 const DEVICES_AN_ENTRY: usize = 100;
 const ID_DOMAIN: &[u8] = b"postern/1/replacement";
 
-pub(super) fn one(desk: &mut Desk, request: RequestId, name: String, reason: String) -> Outcome {
+pub(super) fn one(
+    desk: &mut Desk,
+    request: RequestId,
+    name: String,
+    reason: String,
+    shown: Option<DeviceId>,
+) -> Outcome {
     check::reason(&reason)?;
     check::request_id(request)?;
     let state = desk.state();
@@ -25,7 +32,9 @@ pub(super) fn one(desk: &mut Desk, request: RequestId, name: String, reason: Str
     let new = DeviceId(Hash::of(&[ID_DOMAIN, &request.0]).first_half());
     let mut changes = Vec::new();
     if state.revocations.number_of(request).is_none() {
-        let subject = [state.directory.devices()[old].id.0].into_iter();
+        let present = state.directory.devices()[old].id;
+        check_as_shown(shown, present)?;
+        let subject = [present.0].into_iter();
         changes = desk.order(
             request,
             vec![measure(MeasureKind::RevokeDevice, subject)],

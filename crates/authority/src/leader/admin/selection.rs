@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_admin::limits::SUBJECTS_MAX;
 use postern_admin::{Action, Error, Restricted, Selection, Target};
-use postern_wire::{Hash, Partition};
+use postern_wire::Partition;
 
 use super::check::{self, Faults};
 use super::lost;
@@ -23,7 +23,7 @@ pub(super) fn check_subject_count(subjects: usize) -> Result<(), Error> {
 }
 
 /// What an operator agreed to must still be what the request would do.
-pub(super) fn check_as_shown(shown: Option<Hash>, present: Hash) -> Result<(), Error> {
+pub(super) fn check_as_shown<T: PartialEq>(shown: Option<T>, present: T) -> Result<(), Error> {
     if shown.is_some_and(|shown| shown != present) {
         return Err(check::refused("what this would hit has changed since the preview; nothing was changed"));
     }

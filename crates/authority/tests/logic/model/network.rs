@@ -81,7 +81,7 @@ impl Network {
             }
             Command::Replace(name) => {
                 named.push(name);
-                Request::ReplaceDevice { request, name: name.into(), reason }
+                Request::ReplaceDevice { request, name: name.into(), reason, shown: None }
             }
             Command::ReplaceRevoked(names) => {
                 named.extend(&names);

@@ -41,6 +41,8 @@ struct Edge {
     standing: Standing,
     until_day: u64,
     issue: Issue,
+    /// The last two phones that it was open between, unless what they sent is discarded.
+    phones: Option<[PhoneId; 2]>,
 }
 
 #[derive(Clone)]
@@ -115,8 +117,26 @@ impl Model {
     pub(super) fn obey(&mut self, operator: Name, command: &Command, step: Step) -> Result<(), Refusal> {
         let mut next = self.clone();
         next.carry_out(command, Issue { by: operator, step })?;
+        next.note_phones();
         *self = next;
         Ok(())
+    }
+
+    fn note_phones(&mut self) {
+        for ends in self.edges.keys().copied().collect::<Vec<_>>() {
+            let phones = [ends.0, ends.1].map(|name| self.phone_of(name).unwrap());
+            if self.edges[&ends].standing == Standing::Good && self.revoked(phones) == [false; 2] {
+                self.edges.get_mut(&ends).unwrap().phones = Some(phones);
+            }
+        }
+    }
+
+    fn revoked(&self, phones: [PhoneId; 2]) -> [bool; 2] {
+        phones.map(|phone| self.standing(phone).is_revoked())
+    }
+
+    fn has_quarantine(&self, ends: Ends) -> bool {
+        self.edges[&ends].phones.is_some_and(|phones| self.revoked(phones) == [true, false])
     }
 
     fn carry_out(&mut self, command: &Command, issue: Issue) -> Result<(), Refusal> {
@@ -182,11 +202,13 @@ impl Model {
                 Some(edge) => edge.standing,
                 None => Standing::Good,
             };
-            self.edges.insert(ends, Edge { standing, until_day, issue });
+            let phones = known.and_then(|edge| edge.phones);
+            self.edges.insert(ends, Edge { standing, until_day, issue, phones });
         }
         let unlisted = self.edges.keys().filter(|ends| is_sync && !listed.contains(ends));
         for ends in unlisted.copied().collect::<Vec<_>>() {
-            self.restrict_edge(ends, Action::Revoke, issue.step);
+            let action = if self.has_quarantine(ends) { Action::Suspend } else { Action::Revoke };
+            self.restrict_edge(ends, action, issue.step);
         }
         Ok(())
     }
@@ -248,6 +270,11 @@ impl Model {
         let is_present_revoked = self.standing(present).is_revoked();
         for bundle in self.bundles.iter_mut().filter(|bundle| bundle.from.0 == name) {
             bundle.is_purged |= bundle.from != present || is_present_revoked;
+        }
+        for ends in self.edges.keys().copied().filter(|ends| ends.0 == name).collect::<Vec<_>>() {
+            if self.has_quarantine(ends) {
+                self.edges.get_mut(&ends).unwrap().phones = None;
+            }
         }
         Ok(())
     }

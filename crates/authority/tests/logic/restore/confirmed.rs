@@ -23,7 +23,12 @@ fn a_change_is_pending_until_two_custodians_have_it() {
         Request::AddGrants(grant_rows(&[("b", "c")])),
         Request::AddDevices(device_rows("m", &["d"])),
         Request::Reinvite { name: "b".into(), invite_valid_ms: None },
-        Request::ReplaceDevice { request: RequestId([1; 16]), name: "d".into(), reason: String::new() },
+        Request::ReplaceDevice {
+            request: RequestId([1; 16]),
+            name: "d".into(),
+            reason: String::new(),
+            shown: None,
+        },
         Request::AddOperator(AddOperator { name: "olga".into(), key, role: Role::Viewer, valid_ms: DAY_MS }),
     ];
     silence(&mut rig, &[1, 2]);

@@ -128,8 +128,12 @@ fn relays_keep_their_names_duties_and_invites() {
 #[test]
 fn a_name_stays_with_its_last_phone() {
     with_each_loss(|rig, lose| {
-        let replace =
-            Request::ReplaceDevice { request: RequestId([1; 16]), name: "b".into(), reason: String::new() };
+        let replace = Request::ReplaceDevice {
+            request: RequestId([1; 16]),
+            name: "b".into(),
+            reason: String::new(),
+            shown: None,
+        };
         let second = ask!(rig, replace => DeviceReplaced).invite.id;
         let number = rig.revoke(device("b"));
         rig.await_commit(number);

@@ -10,6 +10,7 @@ use postern_wire::pb::RelayReport;
 
 use crate::leader::admin::check;
 use crate::leader::admin::desk::{Desk, Outcome, Step, done, repeat};
+use crate::leader::evidence::MISLED;
 use crate::state::Change;
 
 /// How long a slow relay is waited for. A seized one must not put a retirement off for good.
@@ -22,6 +23,9 @@ pub(in crate::leader::admin) fn rotate_signer(
     signer: NewSigner,
     retire_older: bool,
 ) -> Outcome {
+    if desk.state().is_misled {
+        return Err(check::refused(MISLED));
+    }
     let keys = &desk.state().keys;
     let unproven =
         |error| Error::new(ErrorKind::Forbidden, format!("the root key has not certified this key: {error}"));
