@@ -194,7 +194,7 @@ impl Client {
     /// Asks all nodes at once, so that a frozen one costs nothing.
     ///
     /// A replaced node may still be listed, and in a thief's hands. So one that says that it leads is believed
-    /// once most listed nodes agree, or else if none of them says otherwise.
+    /// once most listed nodes agree, or else if none of those that answer says otherwise.
     fn find_leader(&mut self, except: Option<&Contact>, call: &mut Call) -> Option<Link> {
         let (results, probes) = mpsc::channel();
         for contact in self.profile.authorities.iter().filter(|contact| Some(*contact) != except) {
@@ -218,7 +218,8 @@ impl Client {
                 Ok(answer) => answer,
                 Err(mpsc::RecvTimeoutError::Timeout) => return None,
                 Err(mpsc::RecvTimeoutError::Disconnected) => {
-                    needed = votes.len();
+                    // A replaced node that still runs knows no leader, so one such answer denies nothing.
+                    needed = votes.len() - usize::from(votes.contains(&None));
                     break;
                 }
             };
@@ -246,7 +247,7 @@ impl Client {
             // The one that is still out may be frozen, and the others about to elect.
             until = until.min(Instant::now() + SILENCE);
         }
-        let (_, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed)?;
+        let (_, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed.max(1))?;
         outcome.map_err(|refusal| call.refusal = Some(refusal)).ok()
     }
 }

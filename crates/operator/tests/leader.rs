@@ -63,6 +63,6 @@ fn one_listed_node_is_enough_while_the_others_are_gone() {
     let leader = node(1, 0, Reply::Done(Response::Done));
     let gone = Contact { key: key(7).public(), ..leader.clone() };
     for left in [leader.clone(), follower_of(2, Some(&leader))] {
-        assert_eq!(answer(vec![gone.clone(), gone.clone(), left]), Some(Response::Done));
+        assert_eq!(answer(vec![gone.clone(), follower_of(3, None), left]), Some(Response::Done));
     }
 }
