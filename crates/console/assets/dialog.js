@@ -114,8 +114,7 @@ export function openDialog({ action, title, consequence, fields, read }) {
     outcome,
     el("div.pager", cancel, proceed),
   );
-  const oncancel = (event) => isSent && event.preventDefault();
-  const dialog = el("dialog", { onclose: () => dialog.remove(), oncancel, onkeydown }, form);
+  const dialog = el("dialog", { onclose: () => dialog.remove(), oncancel: () => !isSent, onkeydown }, form);
   document.body.append(dialog);
   dialog.showModal();
 }

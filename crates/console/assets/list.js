@@ -29,7 +29,9 @@ export function pagedList(page, { placeholder, load, headings, cells, empty, pau
     placeholder,
     ariaLabel: placeholder,
     oninput: () => go(0),
-    onkeydown: ({ key }) => key === "Enter" && go(0).then(() => results.querySelector("a")?.focus()),
+    onkeydown({ key }) {
+      if (key === "Enter") go(0).then(() => results.querySelector("a")?.focus());
+    },
   });
   const previous = el("button", { onclick: () => offset > 0 && go(offset - PAGE_ROWS) }, "Previous");
   const next = el("button", { onclick: () => offset + PAGE_ROWS < total && go(offset + PAGE_ROWS) }, "Next");

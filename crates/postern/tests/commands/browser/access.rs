@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::driver::{Browser, ENTER, TAB};
+use super::driver::{Browser, ENTER, ESCAPE, TAB};
 use crate::support::{Desk, Running, eventually};
 
 /// Lists the words that reach past the screen's edge, or that are broken although they would fit a line.
@@ -38,7 +38,7 @@ fn every_page_fits_a_narrow_screen() {
         ("missions/red", "paramedic"),
         ("quarantine", "Release"),
         ("revocations/1", "Handed over"),
-        ("audit", "grant add"),
+        ("audit", "grant import"),
         ("revocations", "revoke 1 device"),
     ] {
         browser.go(page);
@@ -78,6 +78,10 @@ fn a_keyboard_is_enough_and_a_refresh_keeps_focus_and_scrolling() {
 
     browser.press(ENTER);
     tab_to("Revoke…");
+    browser.press(ENTER);
+    browser.shows("dialog", "cannot be undone");
+    browser.press(ESCAPE);
+    browser.sees("dialog", &[]);
     browser.press(&format!("{ENTER}stolen{ENTER}"));
     browser.sees(".outcome .chip", &["unit40"]);
     browser.press(ENTER);
