@@ -3,7 +3,7 @@
 import { LoggedOut, ask, logIn, logOut } from "./api.js";
 import { auditPage } from "./audit.js";
 import { devicePage, devicesPage, missionsPage } from "./devices.js";
-import { el, fill } from "./dom.js";
+import { el, fill, sentence } from "./dom.js";
 import { HEALTH, overviewPage } from "./overview.js";
 import { Page } from "./page.js";
 import { pulse, takePulse } from "./pulse.js";
@@ -46,7 +46,7 @@ function showPulse() {
   const { status, doubt } = current ? pulse() : {};
   const [tone, word] = HEALTH[(!doubt && status?.diagnosis.health) || "unknown"];
   fill(health, current && el(`span.badge.${tone}`, word));
-  fill(doubts, doubt);
+  fill(doubts, doubt && sentence(doubt));
   main.classList.toggle("doubted", Boolean(doubt));
   current?.onPulse?.();
 }

@@ -6,7 +6,7 @@ import { pagedList } from "./list.js";
 
 export function auditPage(page) {
   const list = pagedList(page, {
-    placeholder: "Search devices, missions, operators, actions and reasons",
+    placeholder: "Search names, missions and reasons",
     load: (search, paging) => ask({ audit: { search, paging } }),
     headings: ["When", "Operator", "Action", "Subject", "Number", "Reason"],
     cells: (entry) => [

@@ -55,13 +55,15 @@ function summary({ authority, copies, revocation, ...status }) {
   const relays = status.relays.filter(inService);
   const reporting = relays.filter((relay) => relay.reporting);
   const voting = authority.filter((node) => NODE_TONES[node.state] === "good");
-  const share = (label, part, all, note, isKnown) =>
+  const share = (label, part, all, note, isKnown, tone = part < all ? "warn" : "good") =>
     isKnown
-      ? tile(label, `${number(part)} of ${number(all)}`, note, part < all ? "warn" : "good")
+      ? tile(label, `${number(part)} of ${number(all)}`, note, tone)
       : tile(label, "?", "not known yet");
-  const repair =
+  const repair = [
+    copies.moving > 0 && `, ${number(copies.moving)} moving`,
     copies.repair_bundles_done > 0 &&
-    `, repair at ${Math.floor((100 * copies.repair_bundles_done) / copies.repair_bundles_total)}%`;
+      `, repair at ${Math.floor((100 * copies.repair_bundles_done) / copies.repair_bundles_total)}%`,
+  ];
   const pending = revocation - status.revocation_committed;
   const connected = number(sum(reporting, "devices_connected"));
   return [
@@ -80,11 +82,12 @@ function summary({ authority, copies, revocation, ...status }) {
       copies.known,
     ),
     share(
-      "Partitions with three copies",
-      copies.partitions - copies.short_of_copies,
+      "Partitions in service",
+      copies.partitions - copies.delayed,
       copies.partitions,
-      [`${number(copies.delayed)} delayed, ${number(copies.moving)} moving`, repair],
+      [copies.short_of_copies ? `${number(copies.short_of_copies)} short of copies` : "three copies each", repair],
       copies.known,
+      copies.delayed ? "bad" : copies.short_of_copies ? "warn" : "good",
     ),
     tile(
       "Latest revocation",

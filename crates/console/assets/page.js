@@ -1,7 +1,7 @@
 // One visit to a page: its refreshes, and saying so when they fail or hang.
 
 import { LoggedOut } from "./api.js";
-import { el, fill } from "./dom.js";
+import { el, fill, sentence } from "./dom.js";
 
 const SLOW_MS = 3000;
 
@@ -9,7 +9,7 @@ export class Page {
   root = el("div.page");
   isOpen = true;
   #troubles = new Map();
-  #notice = el("p.trouble", { role: "alert" });
+  #notice = el("div.trouble", { role: "alert" });
 
   constructor(main, onLoggedOut) {
     this.onLoggedOut = onLoggedOut;
@@ -42,7 +42,7 @@ export class Page {
   #note(work, trouble) {
     if (trouble) this.#troubles.set(work, trouble);
     else this.#troubles.delete(work);
-    fill(this.#notice, [...new Set(this.#troubles.values())].join("\n"));
+    fill(this.#notice, [...new Set(this.#troubles.values())].map((text) => el("p", sentence(text))));
     this.root.classList.toggle("outdated", this.#troubles.size > 0);
   }
 }

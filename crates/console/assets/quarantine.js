@@ -7,9 +7,16 @@ import { pagedList } from "./list.js";
 import { roleNote } from "./restrict.js";
 
 export function quarantinePage(page, device = null) {
-  const list = pagedList(page, {
+  const list = quarantineList(page, { device });
+  const title = el("h1", "Quarantine", device && [" of ", el("bdi", device)]);
+  page.root.append(el("div.bar", title, roleNote()), list.results, list.pager);
+}
+
+/** `of` may name a `device` or a `revocation`. */
+export function quarantineList(page, of) {
+  return pagedList(page, {
     pause: 5000,
-    load: (_, paging) => ask({ list_quarantine: { device, paging } }),
+    load: (_, paging) => ask({ list_quarantine: { ...of, paging } }),
     headings: ["From", "To", "Bundles", "Revocation", "Released before", ""],
     cells: (edge) => [
       link("quarantine", edge.from),
@@ -24,8 +31,6 @@ export function quarantinePage(page, device = null) {
     ],
     empty: "Nothing that a revoked device sent is waiting.",
   });
-  const title = el("h1", "Quarantine", device && [" of ", el("bdi", device)]);
-  page.root.append(el("div.bar", title, roleNote()), list.results, list.pager);
 }
 
 function release(name) {

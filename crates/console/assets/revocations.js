@@ -10,7 +10,7 @@ import { restrictButtons } from "./restrict.js";
 
 export function revocationsPage(page) {
   const list = pagedList(page, {
-    placeholder: "Search devices, missions, operators and reasons",
+    placeholder: "Search names, missions and reasons",
     load: (search, paging) => ask({ list_revocations: { search, ...paging } }),
     headings: ["Number", "State", "What", "Who", "By", "Issued", "Reason"],
     cells: (entry) => [
@@ -42,7 +42,10 @@ export function revocationPage(page, argument) {
   let entry;
   page.onPulse = () => {
     if (!entry) return;
-    const relays = (pulse().status?.relays ?? []).filter(inService).map((relay) => standing(relay, entry));
+    // A status from before the commit would count too few.
+    const { status } = pulse();
+    const isCurrent = status && (entry.state !== "committed" || status.revocation_committed >= entry.number);
+    const relays = (isCurrent ? status.relays : []).filter(inService).map((relay) => standing(relay, entry));
     fill(progress, heading(entry, relays));
     fill(zones, byZone(relays).map(zone));
   };

@@ -186,7 +186,8 @@ fn the_report_pages_and_exports_and_the_quarantine_is_released_or_discarded() {
     browser.sees("tbody td:first-child", &["lost"]);
     browser.click("button.release");
     let revoked_at = desk.json("revocation status 1")["issued_at"].as_u64().unwrap();
-    let before = revoked_at.next_multiple_of(1_000);
+    // What came in the last second or so before that time may stay behind.
+    let before = (revoked_at + 2_000).next_multiple_of(1_000);
     eventually("that second has come", || desk.json("status")["time"]["early"].as_u64() > Some(before));
     browser.run("document.querySelector('[name=before]').valueAsNumber = +arguments[0]", &before.to_string());
     browser.click("button.proceed");
