@@ -2,7 +2,10 @@
 
 mod restrictions;
 
+use std::time::Duration;
+
 use postern_faults::Faults;
+use postern_wire::Time;
 use serde_json::{Value, json};
 
 use crate::support::{Desk, column, text};
@@ -15,7 +18,7 @@ fn revoked(desk: &Desk) -> Vec<String> {
 fn a_revoked_phone_gets_nothing_and_the_report_says_what_it_had() {
     let desk = Desk::with_devices(&[]);
     // A bundle that had to be submitted twice is in doubt, unless its edge is surely younger than the relays.
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    desk.await_relay_dates();
     ["a", "b", "c"].into_iter().for_each(|name| desk.enrol(name));
     desk.json("grant add --mission red");
     desk.send("a", "b", "early");
@@ -112,9 +115,7 @@ fn what_a_revoked_phone_sent_waits_for_an_operator() {
     let desk = Desk::with_devices(&["a", "b"]);
     desk.send("a", "b", "owner");
     // Relays know the time only within bounds, and release only what is surely earlier.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let theft = jiff::Timestamp::now();
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    let theft = jiff::Timestamp::from_millisecond(desk.await_relay_dates().0 as i64).unwrap();
     desk.send("a", "b", "thief");
     desk.json("revoke --device a --yes");
     assert_eq!(desk.collect("b"), [""; 0]);
@@ -141,7 +142,7 @@ fn a_whole_list_is_released_and_comes_back_on_new_phones() {
     desk.send("a", "c", "owner");
     desk.write("lost.csv", "a\nb\n");
     desk.json("revoke --file lost.csv --yes");
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    desk.await_time(desk.await_relay_dates() + Duration::from_secs(1));
     assert_eq!(desk.json("quarantine release --file lost.csv --before 1s --yes")["edges"], 2);
 
     desk.write("lost.csv", "a\nb\nc\n");
@@ -178,7 +179,8 @@ fn a_lost_operator_key_and_all_that_it_issued_are_revoked() {
     issue("before");
     let issued_at =
         |name: &str| desk.json(&format!("device show {name}"))["device"]["issued_at"].as_i64().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    // Leaves a millisecond between the two for the loss.
+    desk.await_time(Time(issued_at("before") as u64 + 1));
     let planted: Value = issue("planted");
     let lost = jiff::Timestamp::from_millisecond(issued_at("before").midpoint(issued_at("planted"))).unwrap();
     desk.run("--admin kim.toml revoke --device a --yes").exits(1);

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use postern_cluster::{Cluster, Plan};
+use postern_wire::Time;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -107,6 +108,22 @@ impl Desk {
 
     pub(crate) fn send(&self, from: &str, to: &str, payload: &str) {
         assert_eq!(self.json(&format!("--home {from} send --to {to} {payload}"))["state"], "accepted");
+    }
+
+    /// Returns once that time has surely passed.
+    pub(crate) fn await_time(&self, time: Time) {
+        let mut admin = self.cluster().admin();
+        eventually("the time has passed", || admin.status().unwrap().time.early > time);
+    }
+
+    /// A relay dates what happens by its late bound, which is ahead by about one checkpoint.
+    /// Returns a time that has passed, and is after all such dates so far.
+    pub(crate) fn await_relay_dates(&self) -> Time {
+        let mut admin = self.cluster().admin();
+        let mut status = || admin.status().unwrap();
+        let first = status().checkpoint;
+        eventually("six more checkpoints are signed", || status().checkpoint >= first + 6);
+        status().time.early
     }
 
     /// The payloads that come before the device is caught up.

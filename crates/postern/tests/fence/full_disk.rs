@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use postern_admin::Action;
 use postern_cluster::Node;
-use postern_device::{Client, Event, Outgoing, State, Wait};
+use postern_device::{Client, Event, Outgoing, Pending, State, Wait};
 use postern_faults::Faults;
 use postern_wire::pb::Reason;
 
@@ -62,7 +62,8 @@ fn two_zones_out_of_space_accept_nothing_keep_a_revocation_and_recover() {
     let sent_before = sent;
     (sent..sent + 10).for_each(|number| send_report(&a, number));
     sent += 10;
-    thread::sleep(Duration::from_secs(2));
+    let is_refused = |each: &Pending| matches!(each.waits_for, Wait::Retry(_));
+    eventually("the reports are refused", || a.outbox().unwrap().last().is_some_and(is_refused));
     let accepted = sent - queued(&a);
     assert!(accepted <= sent_before, "a bundle was accepted with two zones full");
 
@@ -86,6 +87,7 @@ fn two_zones_out_of_space_accept_nothing_keep_a_revocation_and_recover() {
 
     // The two full relays are the only witnesses.
     scene.await_commit(scene.restrict(Action::Revoke, gang.devices()));
+    assert!(sent - queued(&a) <= sent_before, "a bundle was accepted on a later try");
     gang.assert_gets_nothing_more(|| {
         scene.cluster.kill(&south.name).unwrap();
         scene.cluster.start(&south.name).unwrap();

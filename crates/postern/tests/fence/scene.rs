@@ -154,13 +154,14 @@ impl Gang {
     }
 
     /// From now on all read as fast as they can, during `meanwhile` and a second more. None may get a byte.
+    /// That second only lengthens the watch: it ends when each relay has answered or hung up.
     pub(crate) fn assert_gets_nothing_more(self, meanwhile: impl FnOnce()) {
-        let marks: Vec<_> = self.thieves.iter().map(|(_, thief)| thief.mark()).collect();
+        let counts: Vec<_> = self.thieves.iter().map(|(_, thief)| thief.arrived()).collect();
         self.thieves.iter().for_each(|(_, thief)| thief.set_pace(Pace::Greedy));
         meanwhile();
         thread::sleep(Duration::from_secs(1));
-        for ((pace, thief), mark) in self.thieves.into_iter().zip(marks) {
-            let haul = thief.haul(mark);
+        for ((pace, thief), count) in self.thieves.into_iter().zip(counts) {
+            let haul = thief.haul(count);
             println!("{pace:?}: {haul:?}");
             assert_eq!(haul.late, 0, "{pace:?} reader");
             assert!(pace == Pace::Greedy || haul.in_time < BUNDLE_BYTES, "nothing was left to withhold");

@@ -1,7 +1,7 @@
 //! A stolen phone that runs hostile code: it acknowledges nothing, ignores every refusal, and reads at
 //! whatever pace keeps bytes waiting in the relay. It keeps what it gets, byte for byte, to be judged later.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -18,6 +18,7 @@ use crate::scene::eventually;
 
 /// The first byte of a `ToDevice` frame that is a `Parcel` or a `Download`.
 const BUNDLE_TAGS: [u8; 2] = [5 << 3 | 2, 6 << 3 | 2];
+const PONG_TAG: u8 = 12 << 3 | 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pace {
@@ -39,9 +40,10 @@ struct Tap {
     socket: TcpStream,
     pace: Pace,
     bytes: Vec<u8>,
+    has_ended: bool,
 }
 
-/// Bytes of bundles that came before a mark, and after.
+/// Bytes of bundles that came before some moment, and after.
 #[derive(Debug)]
 pub(crate) struct Haul {
     pub(crate) in_time: usize,
@@ -61,15 +63,15 @@ impl Thief {
         let mut tls = Identity::new(device.signing_key()).client(Service::Device).unwrap();
         let hello = pb::Hello { card: device.card().cloned(), ..Default::default() };
         for kind in [Kind::Hello(hello), Kind::Collect(pb::Collect::new(1))] {
-            let frame = pb::FromDevice { kind: Some(kind) }.encode_to_vec();
-            tls.writer().write_all(&[&(frame.len() as u32).to_be_bytes()[..], &frame].concat()).unwrap();
+            tls.writer().write_all(&frame(kind)).unwrap();
         }
         while tls.is_handshaking() || tls.wants_write() {
             tls.complete_io(&mut socket).unwrap();
         }
         socket.set_nonblocking(true).unwrap();
 
-        let tap = Arc::new(Mutex::new(Tap { socket, pace: Pace::Stalled, bytes: Vec::new() }));
+        let tap =
+            Arc::new(Mutex::new(Tap { socket, pace: Pace::Stalled, bytes: Vec::new(), has_ended: false }));
         let mut thief = Self { tls, tap, plain: Vec::new(), decrypted: 0 };
         eventually("a first bundle comes", || {
             let count = thief.tap.lock().unwrap().read(16 << 10);
@@ -101,22 +103,35 @@ impl Thief {
     }
 
     /// Counts what has reached this side of the connection so far, read or not.
-    pub(crate) fn mark(&self) -> usize {
+    pub(crate) fn arrived(&self) -> usize {
         let tap = self.tap.lock().unwrap();
         tap.bytes.len() + rustix::io::ioctl_fionread(&tap.socket).unwrap() as usize
     }
 
-    pub(crate) fn haul(mut self, mark: usize) -> Haul {
+    /// Waits for all that the relay still had for this side. `arrived` is the count at the moment in question.
+    pub(crate) fn haul(mut self, arrived: usize) -> Haul {
+        self.drain();
+        self.decrypt_to(arrived);
+        let (in_time, plain_in_time) = (self.bundle_bytes(), self.plain.len());
+        // A link that has ended shows when reading.
+        let _ = self.tls.writer().write_all(&frame(Kind::Ping(pb::Ping::default())));
+        let _ = self.tls.write_tls(&mut self.tap.lock().unwrap().socket);
+        eventually("the relay has answered a ping, or hung up", || {
+            let (total, has_ended) = self.drain();
+            self.decrypt_to(total);
+            has_ended || self.frames().any(|frame| frame.first() == Some(&PONG_TAG))
+        });
+        // Late bytes that complete no TLS record cannot be told apart, so they count too.
+        let unopened =
+            if self.plain.len() == plain_in_time && !self.is_closed() { self.decrypted - arrived } else { 0 };
+        Haul { in_time, late: self.bundle_bytes() - in_time + unopened }
+    }
+
+    /// Returns how many bytes have come in all, and whether the connection has ended.
+    fn drain(&self) -> (usize, bool) {
         let mut tap = self.tap.lock().unwrap();
         while tap.read(64 << 10) > 0 {}
-        let total = tap.bytes.len();
-        drop(tap);
-        self.decrypt_to(mark);
-        let (in_time, plain_in_time) = (self.bundle_bytes(), self.plain.len());
-        self.decrypt_to(total);
-        // Late bytes that complete no TLS record cannot be told apart, so they count too.
-        let unopened = if self.plain.len() == plain_in_time && !self.is_closed() { total - mark } else { 0 };
-        Haul { in_time, late: self.bundle_bytes() - in_time + unopened }
+        (tap.bytes.len(), tap.has_ended)
     }
 
     fn is_closed(&mut self) -> bool {
@@ -134,16 +149,26 @@ impl Thief {
         self.decrypted = end;
     }
 
-    /// An unfinished frame counts as far as it has come.
     fn bundle_bytes(&self) -> usize {
-        let (mut rest, mut count) = (&self.plain[..], 0);
-        while let Some((length, after)) = rest.split_first_chunk() {
+        let is_bundle = |frame: &&[u8]| frame.first().is_some_and(|tag| BUNDLE_TAGS.contains(tag));
+        self.frames().filter(is_bundle).map(<[u8]>::len).sum()
+    }
+
+    /// An unfinished frame counts as far as it has come.
+    fn frames(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.plain[..];
+        std::iter::from_fn(move || {
+            let (length, after) = rest.split_first_chunk()?;
             let frame;
             (frame, rest) = after.split_at(after.len().min(u32::from_be_bytes(*length) as usize));
-            count += if frame.first().is_some_and(|tag| BUNDLE_TAGS.contains(tag)) { frame.len() } else { 0 };
-        }
-        count
+            Some(frame)
+        })
     }
+}
+
+fn frame(kind: Kind) -> Vec<u8> {
+    let frame = pb::FromDevice { kind: Some(kind) }.encode_to_vec();
+    [&(frame.len() as u32).to_be_bytes()[..], &frame].concat()
 }
 
 impl Tap {
@@ -159,7 +184,9 @@ impl Tap {
 
     fn read(&mut self, at_most: usize) -> usize {
         let mut buffer = vec![0; at_most];
-        let count = self.socket.read(&mut buffer).unwrap_or(0);
+        let outcome = self.socket.read(&mut buffer).map_err(|error| error.kind());
+        self.has_ended |= !matches!(outcome, Ok(1..) | Err(ErrorKind::WouldBlock | ErrorKind::Interrupted));
+        let count = outcome.unwrap_or(0);
         self.bytes.extend_from_slice(&buffer[..count]);
         count
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use postern_device::{Client, Options, Outgoing};
+use postern_wire::Time;
 use serde_json::Value;
 
 use crate::support::{Desk, Running, column, eventually, payload, text};
@@ -23,7 +24,7 @@ fn queue(desk: &Desk, count: usize, payload: &[u8]) {
 #[test]
 fn a_sender_hears_each_end_once() {
     let desk = Desk::with_devices(&["a", "b", "c", "d"]);
-    desk.json("--home a send --to b --valid-for 3s brief");
+    let brief = desk.json("--home a send --to b --valid-for 3s brief");
     desk.send("a", "c", "stolen");
     desk.send("a", "d", "fine");
     RELAYS.iter().for_each(|relay| desk.cluster().kill(relay).unwrap());
@@ -31,8 +32,7 @@ fn a_sender_hears_each_end_once() {
     desk.cluster().start_all().unwrap();
     desk.collect("d");
     desk.json("revoke --device c --yes");
-    // No command shows that a bundle has expired without collecting it.
-    std::thread::sleep(Duration::from_secs(4));
+    desk.await_time(Time(brief["expires_at"].as_u64().unwrap()));
     assert_eq!(desk.collect("b"), [""; 0]);
 
     // Other commands learn of the ends, and leave them for `recv`.
