@@ -73,11 +73,6 @@ impl Node {
         self.data.parent().expect("the data folder is inside the node's folder")
     }
 
-    /// Where a test keeps an older copy of its data.
-    pub fn snapshot_dir(&self) -> PathBuf {
-        self.data.with_extension("snapshot")
-    }
-
     /// Changes `relay.toml` or `authority.toml`, which the node reads when it next starts.
     pub fn edit_config(&self, edit: impl FnOnce(&mut toml::Table)) -> Result<()> {
         let path = self.config_file();

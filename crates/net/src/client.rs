@@ -68,10 +68,6 @@ impl Client {
         Ok(self.frames.pop_front().expect("it waited for a frame"))
     }
 
-    pub fn receive_message<M: Message + Default>(&mut self) -> io::Result<M> {
-        M::decode(self.receive()?).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
-    }
-
     fn run_until(&mut self, done: impl Fn(&Self) -> bool) -> io::Result<()> {
         let deadline = BootTime::now() + self.timeout;
         let mut late = false;

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use postern_cluster::{Cluster, files_under};
+use postern_cluster::{Cluster, Node, files_under};
 use postern_wire::Entropy;
 use rustix::process::Signal;
 
@@ -18,6 +18,11 @@ use crate::tree::{copy, remove};
 
 const FLIPPED_BITS: usize = 4;
 const PAGE: u64 = 4096;
+
+/// Where an older copy of the node's data is kept.
+pub fn snapshot_dir(node: &Node) -> PathBuf {
+    node.data.with_extension("snapshot")
+}
 
 pub trait Faults {
     /// SIGSTOP. Returns once the node runs no further instruction of its own.
@@ -58,12 +63,12 @@ impl Faults for Cluster {
 
     fn snapshot(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
-        remove(&node.snapshot_dir())?;
+        remove(&snapshot_dir(&node))?;
         let was_paused = threads::any(node.pid, STOPPED);
         if self.signal(name, Signal::STOP)? {
             threads::await_none(node.pid, AWAKE_OR_WRITING);
         }
-        let copied = copy(&node.data, &node.snapshot_dir());
+        let copied = copy(&node.data, &snapshot_dir(&node));
         if !was_paused {
             self.resume(name)?;
         }
@@ -72,9 +77,9 @@ impl Faults for Cluster {
 
     fn rollback(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
-        ensure!(node.snapshot_dir().exists(), "{name} has no snapshot");
+        ensure!(snapshot_dir(&node).exists(), "{name} has no snapshot");
         self.wipe(name)?;
-        Ok(copy(&node.snapshot_dir(), &node.data)?)
+        Ok(copy(&snapshot_dir(&node), &node.data)?)
     }
 
     fn corrupt(&self, name: &str, seed: u64) -> Result<Vec<(PathBuf, u64)>> {

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use postern_cluster::{Cluster, Node};
+use postern_faults::snapshot_dir;
 
 use crate::support::*;
 
@@ -51,13 +52,13 @@ fn data_that_is_deleted_under_all_three_is_written_again() {
 fn a_folder_that_is_swapped_for_an_older_one_is_written_again() {
     nothing_confirmed_is_lost(|node| {
         fs::rename(&node.data, node.data.with_extension("away")).unwrap();
-        fs::rename(node.snapshot_dir(), &node.data).unwrap();
+        fs::rename(snapshot_dir(node), &node.data).unwrap();
     });
 }
 
 #[test]
 fn files_that_are_overwritten_in_place_are_written_again() {
-    nothing_confirmed_is_lost(|node| copy_over(&node.snapshot_dir(), &node.data));
+    nothing_confirmed_is_lost(|node| copy_over(&snapshot_dir(node), &node.data));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use postern_admin::{Attested, Request, RevocationReport};
+use postern_faults::snapshot_dir;
 use postern_history::{Event, check_folder};
 
 use super::Run;
@@ -66,7 +67,7 @@ impl Run<'_> {
         std::fs::write(&file, serde_json::to_string_pretty(&report)? + "\n")
             .with_context(|| format!("writing {}", file.display()))?;
         if report.passed && !self.options.keep_data {
-            for data in cluster_nodes.iter().flat_map(|node| [node.data.clone(), node.snapshot_dir()]) {
+            for data in cluster_nodes.iter().flat_map(|node| [node.data.clone(), snapshot_dir(node)]) {
                 let _ = std::fs::remove_dir_all(data);
             }
         }

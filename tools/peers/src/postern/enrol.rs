@@ -157,7 +157,7 @@ impl Member {
         client.send(&frame(FromDevice::Ping(pb::Ping::default())))?;
         let mut grants = Vec::new();
         loop {
-            match client.receive_message::<pb::ToDevice>()?.kind {
+            match pb::ToDevice::decode(client.receive()?)?.kind {
                 Some(ToDevice::Welcome(mut welcome)) => {
                     welcome.custodians.sort_by(|one, other| one.zone.cmp(&other.zone));
                     self.custodians =
@@ -192,7 +192,7 @@ impl Mailbox {
             enrolment: Some(enrolment.sign(network, 0, &invite.key()?)),
         })))?;
         loop {
-            match client.receive_message::<pb::ToDevice>()?.kind {
+            match pb::ToDevice::decode(client.receive()?)?.kind {
                 Some(ToDevice::Joined(pb::Joined { card: Some(card) })) => {
                     return Ok(Self {
                         member: Member::new(key, card),

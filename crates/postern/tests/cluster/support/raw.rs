@@ -12,7 +12,7 @@ use postern_wire::pb::from_device::Kind as Request;
 use postern_wire::pb::to_device::Kind as Reply;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, Entropy, Envelope, GrantId, Hash, Header, NetworkId, Place, SUITE, Service, Signable,
+    BootTime, Entropy, Envelope, GrantId, Hash, Header, Message, NetworkId, Place, SUITE, Service, Signable,
     SigningKey, Time,
 };
 
@@ -57,17 +57,17 @@ impl Raw {
 
     /// A link that the relay has closed shows when receiving.
     pub(crate) fn send(&mut self, request: Request) {
-        let _ = self.link.send_message(&pb::FromDevice { kind: Some(request) });
+        let _ = self.link.send(&pb::FromDevice { kind: Some(request) }.encode_to_vec());
     }
 
     /// `None` once the relay has closed the link.
     fn receive(&mut self) -> Option<Reply> {
-        let frame = self.link.receive_message::<pb::ToDevice>();
+        let frame = self.link.receive();
         assert!(
             !frame.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::TimedOut),
             "no answer"
         );
-        let reply = frame.ok()?.kind?;
+        let reply = pb::ToDevice::decode(frame.ok()?).unwrap().kind?;
         if let Reply::Directory(more) = &reply {
             self.directory.cards.extend(more.cards.clone());
             self.directory.grants.extend(more.grants.clone());
