@@ -58,7 +58,7 @@ pub(crate) struct Link {
     outbound: BytesMut,
     /// Encrypted, and not yet taken by the kernel.
     sealed_bytes: usize,
-    /// What the reactor has on its books for this link's unfinished frame.
+    /// What the reactor has counted for this link's unfinished frame.
     pub(crate) unfinished_bytes: usize,
     pub(crate) bytes_read: u64,
     begin_arrivals: Option<BeginArrivals>,

@@ -180,8 +180,8 @@ mod tests {
         SigningKey::from_seed([epoch as u8; 32])
     }
 
-    fn signed(epoch: u32, paper: &impl Signable) -> pb::Signed {
-        paper.sign(key(0).public().network(), epoch, &key(epoch))
+    fn signed(epoch: u32, object: &impl Signable) -> pb::Signed {
+        object.sign(key(0).public().network(), epoch, &key(epoch))
     }
 
     fn ring() -> KeyRing {

@@ -193,7 +193,11 @@ fn print(event: &Event, options: &Options, out: Output) -> Result<Option<u64>> {
         }
         Event::CaughtUp => out.result(&Line::CaughtUp, "Caught up.")?,
         Event::Delayed(delay) if options.follow => print_delay(*delay, out)?,
-        _ => {}
+        Event::Delayed(_)
+        | Event::Delivery(_)
+        | Event::Joined
+        | Event::JoinRefused { .. }
+        | Event::Revoked => {}
     }
     Ok(None)
 }
