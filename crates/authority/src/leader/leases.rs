@@ -306,9 +306,10 @@ impl Leases {
                 path: round.tree.path(leaf),
             };
             send(turn.net, link, Kind::Lease(lease));
+            // Each time, since a late Hello from an earlier boot may have unsaid it.
+            holders.set_saved(served.relay, served.saved);
             if served.leased.replace((news, came)).is_none() {
                 served.is_witness = true;
-                holders.set_saved(served.relay, served.saved);
                 self.leased.insert(served.relay);
             }
         }

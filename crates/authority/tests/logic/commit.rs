@@ -257,3 +257,19 @@ fn garbage_costs_only_its_own_link() {
     assert!(rig.await_commit(number) < seconds(1));
     assert_eq!(rig.relays[0].revocation(1).measures[0].kind(), pb::MeasureKind::RevokeDevice);
 }
+
+#[test]
+fn a_late_hello_from_an_earlier_boot_does_not_unsay_what_a_relay_has_saved() {
+    let mut rig = network(1);
+    let mut earlier = rig.relays[0].clone();
+    rig.relays[0].restart();
+    rig.run(seconds(1));
+    rig.relays[2].silent = true;
+    let number = rig.revoke(device("a"));
+    rig.run(seconds(1));
+    let link = rig.open(Service::Lease, earlier.key.public());
+    earlier.outbox.clear();
+    earlier.greet(rig.now);
+    earlier.outbox.into_iter().for_each(|(_, frame)| rig.deliver(link, frame));
+    rig.await_commit(number);
+}
