@@ -310,7 +310,10 @@ impl Reign {
     /// The first clock of a reign ends its hearing.
     fn set_clock(&mut self, turn: &mut Turn, clock: Clock) {
         if self.clock.is_none() {
-            self.hearing.conclude(turn, &mut self.log, clock.at(turn.now).late);
+            // Not the late bound, which can be lower in the next reign than it was in a lost one.
+            let TimeBounds { early, late } = clock.at(turn.now);
+            let likeliest = turn.agreed_wall().map_or(early, |wall| wall.early.min(late).max(early));
+            self.hearing.conclude(turn, &mut self.log, likeliest);
             self.hearing.adopt(turn, &mut self.log);
         }
         (self.clock, self.is_time_unknown) = (Some(clock), false);

@@ -133,3 +133,19 @@ fn wall_clocks_that_all_missed_the_outage_raise_the_late_bound_once_they_are_set
     assert!(rig.status().time.late >= rig.true_time());
     assert_asks_first_for_a_confirmation(&mut rig);
 }
+
+/// A phone may have seen such numbers, and would pass over all that is numbered lower.
+#[test]
+fn numbers_go_on_above_those_of_a_log_that_no_relay_remembers() {
+    let mut rig = Rig::new(1);
+    let (backup, disks) = (rig.backup(), rig.relays.clone());
+    // With only relays to go by, the late bound is seconds ahead.
+    rig.take_over(Some(&backup));
+    rig.run(seconds(1));
+    let lost = rig.relays[0].checkpoint().directory;
+    rig.relays = disks;
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    rig.take_over(Some(&backup));
+    rig.run(seconds(2));
+    assert!(rig.relays[0].checkpoint().directory > lost);
+}

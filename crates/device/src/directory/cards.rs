@@ -9,13 +9,15 @@ use crate::records::{self, Peer};
 use crate::transaction::Transaction;
 
 impl Directory {
-    /// Takes a card if it is this device's own, and newer. Returns whether it was.
+    /// Takes a card if it is this device's own, and newer or revoked. Returns whether it was.
     pub(crate) fn take_own_card(&mut self, me: &Me, signed: &pb::Signed) -> bool {
         let Ok(card) = self.keys.open::<pb::DeviceCard>(signed) else { return false };
         let joined = self.card.as_ref().map(|(_, card)| card.number);
         let has_my_keys =
             card.signing_key[..] == me.signing.public().0 && card.sealing_key[..] == me.sealing.public().0;
-        if card.device[..] != me.id.0 || !has_my_keys || joined >= Some(card.number) || self.is_revoked() {
+        // After a restore of the authority, the number may be below one from the log that was lost.
+        let is_news = joined < Some(card.number) || card.standing != pb::Standing::Good as i32;
+        if card.device[..] != me.id.0 || !has_my_keys || !is_news || self.is_revoked() {
             return false;
         }
         // Copied, so as not to pin the buffer that the frame came in.
@@ -37,7 +39,11 @@ impl Directory {
             return Ok(None);
         };
         let id = peer.id;
-        if self.peers.get(&id).is_none_or(|known| known.number < peer.number) {
+        if self
+            .peers
+            .get(&id)
+            .is_none_or(|known| known.number < peer.number || (peer.revoked && !known.revoked))
+        {
             tx.records.put(&records::peers().id(&id.0), &peer)?;
             self.peers.insert(id, peer);
         }

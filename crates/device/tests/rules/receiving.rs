@@ -214,3 +214,19 @@ fn only_a_signed_card_says_revoked() {
     bob.restart();
     assert!(bob.device.is_revoked());
 }
+
+#[test]
+fn a_revocation_counts_although_a_restored_authority_has_numbered_it_lower() {
+    let (mut authority, alice, mut bob, _) = pair();
+    let revoke = |card: &mut pb::DeviceCard| (card.number, card.standing) = (0, pb::Standing::Revoked.into());
+    authority.change_card(alice.device.id(), revoke);
+    bob.connect(&authority, Mode::Collect);
+    assert_eq!(bob.story(), ["0 quarantined"]);
+    let card = Some(authority.change_card(bob.device.id(), revoke));
+    bob.answer(Down::Dismissal(pb::Dismissal {
+        reason: Reason::SenderRevoked.into(),
+        card,
+        detail: String::new(),
+    }));
+    assert!(bob.device.is_revoked());
+}
