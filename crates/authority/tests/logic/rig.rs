@@ -273,14 +273,8 @@ impl Rig {
     }
 
     pub(crate) fn ask_as(&mut self, key: PublicKey, request: Request) -> Result<Response, Error> {
-        let link = self.send(key, request.clone());
-        let mut answer = self.answer(link, seconds(120));
-        // A leader that learns of a lost retirement starts afresh, and a client asks again.
-        if answer == Some(Step::Redirect(None)) {
-            let link = self.send(key, request);
-            answer = self.answer(link, seconds(120));
-        }
-        match answer {
+        let link = self.send(key, request);
+        match self.answer(link, seconds(120)) {
             Some(Step::Finished(outcome)) => outcome,
             other => panic!("no answer, but {other:?}"),
         }

@@ -201,6 +201,9 @@ impl Network {
             }
         }
         // This waits for the hearing. After it, the runbook has an admin do what `status` asks for.
+        // A leader that learns of a lost retirement starts afresh once, and turns its callers away.
+        let link = self.rig.send(self.rig.operator, Request::WhoAmI);
+        self.rig.answer(link, seconds(120));
         self.rig.ask(Request::WhoAmI).unwrap();
         if self.rig.has_problem("signer_retired") {
             self.rotate_key(self.rig.operator, true).unwrap();
