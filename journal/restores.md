@@ -37,8 +37,43 @@ So a change also waits for a majority of all relays to save its *number*, which 
 relays then shows whether the log is old, and only an old one waits for custodians. That it is waiting goes into the log,
 since the relays that showed it get new numbers at once. The price is one small fsync on each relay for each batch of changes.
 
-`relay add` and a change of duty wait only for the relays in reach. They are the cure for dead relays and full disks, and
-must not depend on them.
+## Common cards
+
+At first the cards of operators and relays were on three custodians, and `relay add` and a change of duty waited only for the relays
+in reach, since they are the cure for dead relays. That left four losses, each shown by a test in `restore/common.rs`: those two
+commands; a demoted admin who could revoke a relay until custodians were heard; a write-off under the root key; and the audit trail.
+
+The reason for not waiting was a wrong guess. No placement takes effect without a majority's fsync, so a new relay cures nothing
+while there is no majority. Waiting for one costs no cure.
+
+| option | |
+| --- | --- |
+| Audit entries on three custodians | Least space. But one dead partition would hold up unrelated commands, unless the leader moved unsaved entries. Not built |
+| The audit entry inside each revocation | Covers only revocations. Not built |
+| **The cards on every relay, done at a majority** | Chosen. It is the revocations' rule, so any hearing is enough. One card of some 300 bytes on each relay for each command |
+
+The wait is in one place, where a session answers, so a new command gets it without asking. It has its own number in the feed,
+because feeds call no directory complete during a recovery, and a write-off is what ends one.
+
+A commit does not wait for the feed. A revocation names its issuer and time, and stands in for an entry that no relay had.
+
+Entries come back in any order, so each has a rank. Times alone would not do: two entries can share one, and the late bound can recede.
+
+## Invites after a retirement
+
+The invite key came from the new signing key, which no relay may hold.
+
+| option | |
+| --- | --- |
+| Each invite's public key in its dossier | A key derivation for each unjoined card sent, and a new revision of all at each retirement. Not built |
+| Derive signing keys from the root key | A restored authority could be given a stolen key again. Not built |
+| **Derive the invite key from the root key and the retirement's epoch** | Chosen. Such a restore needs a rotation with the root key anyway |
+
+## Testimony
+
+After a wipe, revocations came back before their devices, so they named no custodians, and testimony was dropped. Worse, after
+a restore they named the *present* custodians, whose prompt word that they had nothing vouched for a mailbox that they may not have
+kept then. A recovered revocation now takes everyone's testimony, and only the rule of two whole custodians counts for it.
 
 ## Grant ids
 

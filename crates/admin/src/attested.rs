@@ -1,6 +1,6 @@
 use std::marker::PhantomData;
 
-use postern_wire::{KeyRing, Message, NetworkId, PublicKey, Signable, SigningKey, WireError, pb};
+use postern_wire::{Hash, KeyRing, Message, NetworkId, PublicKey, Signable, SigningKey, WireError, pb};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,28 @@ impl NewSigner {
         }
         ring.add_signer(&signed)?;
         Ok((card.epoch, key))
+    }
+}
+
+/// For each epoch from 1, the key that invites are made with once the epochs before it are retired. The root key
+/// derives them, so that it can give a restored authority the one that it has lost.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InviteKeys(Vec<Hash>);
+
+impl InviteKeys {
+    pub fn derive(root: &SigningKey, through: u32) -> Self {
+        let key = |epoch: u32| Hash::of(&[b"postern/1/invite-key", root.seed(), &epoch.to_be_bytes()]);
+        Self((1..=through).map(key).collect())
+    }
+
+    pub fn of(&self, epoch: u32) -> Option<[u8; 32]> {
+        Some(self.0.get(epoch.checked_sub(1)? as usize)?.0)
+    }
+}
+
+impl std::fmt::Debug for InviteKeys {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("InviteKeys").finish_non_exhaustive()
     }
 }
 

@@ -19,7 +19,7 @@ mod report;
 mod revocation;
 mod status;
 
-pub use attested::{Attestable, Attested, NewSigner};
+pub use attested::{Attestable, Attested, InviteKeys, NewSigner};
 pub use device::*;
 pub use error::{Error, ErrorKind, RowError};
 pub use exchange::{Exchange, Step};

@@ -1,4 +1,4 @@
-use postern_wire::{DeviceId, RequestId, Time};
+use postern_wire::{DeviceId, RequestId, SigningKey, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::*;
@@ -123,6 +123,8 @@ pub enum Request {
     RotateSigner {
         signer: NewSigner,
         retire_older: bool,
+        #[serde(default)]
+        invite_keys: InviteKeys,
     },
     /// `Done`: accepts the authority nodes' wall clocks after a large step, if they agree with `now`,
     /// the operator's own clock. A wrong step forward would delete bundles that are still valid.
@@ -190,6 +192,11 @@ pub enum Reply {
 }
 
 impl Request {
+    pub fn rotate_signer(root: &SigningKey, epoch: u32, key: &SigningKey, retire_older: bool) -> Self {
+        let (signer, invite_keys) = (NewSigner::certify(root, epoch, key), InviteKeys::derive(root, epoch));
+        Self::RotateSigner { signer, retire_older, invite_keys }
+    }
+
     /// The least role that may ask this.
     pub fn role(&self) -> Role {
         match self {

@@ -8,6 +8,8 @@ pub type IdSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 
 /// A share of the mailboxes that is placed and moved as a whole.
 pub type Partition = u32;
+/// Stands for the partition on a card that every relay keeps.
+pub const COMMON: Partition = Partition::MAX;
 
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $len:literal) => {

@@ -32,7 +32,7 @@ pub use envelope::{
 };
 pub use error::WireError;
 pub use ids::{
-    BootId, BundleId, DeviceId, GrantId, Hash, IdMap, IdSet, NetworkId, Nonce, OperatorId, Partition,
+    BootId, BundleId, COMMON, DeviceId, GrantId, Hash, IdMap, IdSet, NetworkId, Nonce, OperatorId, Partition,
     RelayId, RequestId,
 };
 pub use keys::{PublicKey, SigningKey};

@@ -78,7 +78,7 @@ impl Reign {
                     self.question(turn, link, applicant);
                     turn.wake_at(turn.now);
                 }
-                _ => self.refuse_stranger(turn, link),
+                _ => self.refuse_stranger(turn, link, applicant.relay),
             }
         }
     }
@@ -102,7 +102,7 @@ impl Reign {
             send(turn.net, link, ReplyKind::Recall(recall));
             applicant.stage = Stage::Stranger;
         } else {
-            self.refuse_stranger(turn, link);
+            self.refuse_stranger(turn, link, relay);
             return Some(());
         }
         self.applicants.insert(link, applicant);
@@ -123,10 +123,12 @@ impl Reign {
                 == Some(applicant.key)
     }
 
-    /// Before the hearing is over, the log may only have forgotten the relay.
-    fn refuse_stranger(&self, turn: &mut Turn, link: LinkId) {
+    /// Before the hearing is over, the log may only have forgotten the relay. A retired key can check no invite.
+    fn refuse_stranger(&self, turn: &mut Turn, link: LinkId, relay: RelayId) {
         let refusal = "this relay is not known to the authority, or its invite is used or has expired";
-        turn.refuse(link, Service::Lease, if self.is_open { refusal } else { "" });
+        let is_invited = turn.state.roster.relays.get(&relay).is_some_and(|it| it.key.is_none());
+        let is_certain = self.is_open && !(is_invited && turn.state.keys.is_retired());
+        turn.refuse(link, Service::Lease, if is_certain { refusal } else { "" });
     }
 
     fn question(&mut self, turn: &mut Turn, link: LinkId, mut applicant: Applicant) {

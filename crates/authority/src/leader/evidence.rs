@@ -7,7 +7,7 @@ use postern_wire::{DeviceId, Hash, KeyRing, RequestId, Signable, WireError, pb};
 
 use super::Turn;
 use crate::format::Proto;
-use crate::state::{Change, State, subjects};
+use crate::state::{Change, State};
 
 pub(super) const ADOPT_PLACEMENT: &str = "adopt placement";
 pub(super) const ADOPT_REVOCATION: &str = "adopt revocation";
@@ -71,9 +71,8 @@ pub(super) fn was_misled(state: &State, hello: &pb::RelayHello) -> bool {
         return false;
     }
     let Ok(checkpoint) = checkpoint_in(hello, state.keys.ring()) else { return false };
-    let since = state.audit.iter().rev().take_while(|entry| entry.at.0 > checkpoint.time_late);
-    let actions: Vec<_> = since.map(|entry| &entry.action[..]).collect();
-    let mut unawares = actions.into_iter().rev().take_while(|action| *action != ADOPT_RETIREMENT);
+    let since = state.audit.as_logged().filter(|entry| entry.at.0 > checkpoint.time_late);
+    let mut unawares = since.map(|entry| &entry.action[..]).take_while(|action| *action != ADOPT_RETIREMENT);
     unawares.any(|action| [ADOPT_PLACEMENT, ADOPT_REVOCATION, ADOPT_DIRECTORY].contains(&action))
 }
 
@@ -107,16 +106,6 @@ pub(super) fn proven_revocations(
     proven
 }
 
-/// What a revocation does, such as "suspend device: 2".
-pub(super) fn describe(signed: &pb::Signed) -> String {
-    let measures = pb::Revocation::unverified(signed).unwrap_or_default().measures;
-    let describe = |measure: &pb::Measure| {
-        let kind = measure.kind().as_str_name().trim_start_matches("MEASURE_KIND_").replace('_', " ");
-        format!("{}: {}", kind.to_lowercase(), subjects(measure).len())
-    };
-    measures.iter().map(describe).collect::<Vec<_>>().join(", ")
-}
-
 /// One entry for a batch of adopted cards and grants, with the devices' names.
 pub(super) fn audit_papers(turn: &Turn, changes: &[Change]) -> Change {
     let name = |change: &Change| match change {
@@ -132,6 +121,14 @@ pub(super) fn audit_papers(turn: &Turn, changes: &[Change]) -> Change {
     // Each custodian brings its own copy.
     let names: BTreeSet<_> = changes.iter().filter_map(name).collect();
     let grants = changes.iter().filter_map(grant).collect::<BTreeSet<_>>().len();
-    let parts: Vec<_> = names.into_iter().chain((grants > 0).then(|| format!("grants: {grants}"))).collect();
+    let nameless = |change: &Change| match change {
+        Change::AdoptCard(Proto(card)) if card.sealed_name.is_empty() => Some(card.device.clone()),
+        _ => None,
+    };
+    let others = changes.iter().filter_map(nameless).collect::<BTreeSet<_>>().len();
+    let counts = [("grants", grants), ("operators, relays and audit entries", others)];
+    let counts =
+        counts.iter().filter(|(_, count)| *count > 0).map(|(what, count)| format!("{what}: {count}"));
+    let parts: Vec<_> = names.into_iter().chain(counts).collect();
     audit(turn, "relays", ADOPT_DIRECTORY, parts.join(", "), None)
 }

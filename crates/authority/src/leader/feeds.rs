@@ -33,6 +33,7 @@ struct FeedLink {
     relay: RelayId,
     follower: Option<Follower>,
     followed: u64,
+    common_saved: u64,
     heard_at: BootTime,
     rests_until: BootTime,
 }
@@ -74,7 +75,8 @@ impl Reign {
                 .for_each(|(old, _)| turn.end(old));
         }
         let now = turn.now;
-        let fresh = FeedLink { relay, follower: None, followed: 0, heard_at: now, rests_until: now };
+        let fresh =
+            FeedLink { relay, follower: None, followed: 0, common_saved: 0, heard_at: now, rests_until: now };
         let feed = self.feeds.links.entry(link).or_insert(fresh);
         feed.heard_at = now;
         self.watch.hear(relay, now);
@@ -89,6 +91,7 @@ impl Reign {
                 }
             }
             Ok(Some(Kind::Followed(number))) => feed.followed = number,
+            Ok(Some(Kind::CommonSaved(number))) => feed.common_saved = number,
             Ok(Some(Kind::Report(report))) => {
                 self.watch.take_report(relay, report, now);
                 // Lets the relay tell a quiet link from a dead one.
@@ -111,7 +114,7 @@ impl Reign {
 
     fn log_testimony(&mut self, turn: &Turn, relay: RelayId, testimony: &pb::Testimony) {
         let revocation = testimony.revocation;
-        if turn.state.revocations.get(revocation).is_some_and(|logged| logged.awaits_testimony_of(relay))
+        if turn.state.revocations.awaits_testimony(revocation, relay)
             && self.feeds.testimony_proposed.insert((revocation, relay))
         {
             let testimony = testimony.encode_to_vec().into();
@@ -145,6 +148,13 @@ impl Feeds {
             // Before the first placement there is nobody to ask.
             state.roster.placed.is_none() || (saved.count() >= 2 && known_to_most >= number)
         }
+    }
+
+    /// Whether most relays have saved the common cards up to that number, so that any hearing brings them back.
+    pub(super) fn has_common_cards(&self, state: &State, number: u64) -> bool {
+        let saved = self.links.values().map(|feed| (feed.relay, feed.followed.max(feed.common_saved)));
+        let saved: BTreeMap<_, _> = saved.collect();
+        state.roster.majority_reached(|relay| saved.get(&relay).copied().unwrap_or(0)) >= number
     }
 
     pub(super) fn pump(&mut self, turn: &mut Turn, leases: &Leases) {

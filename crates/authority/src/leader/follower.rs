@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use postern_wire::{Partition, pb};
+use postern_wire::{COMMON, Partition, pb};
 
 use super::signatures::Signatures;
 use crate::state::{DeviceIndex, Item, State};
@@ -11,6 +11,8 @@ use crate::state::{DeviceIndex, Item, State};
 pub(super) struct Follower {
     /// For each partition, the number up to which all has been sent.
     cursors: Vec<(Partition, u64)>,
+    /// The same for the common cards.
+    common: u64,
     /// One bit for each device whose card has been sent. Later versions come through the history.
     cards_sent: Vec<u64>,
     /// The last `through` that was sent.
@@ -26,13 +28,15 @@ impl Follower {
             && follow.partitions.iter().all(|partition| *partition < directory.partitions());
         // A number beyond this log's is from a lost one, and says nothing about what the relay lacks.
         let after = follow.after.iter().map(|after| if *after > directory.number() { 0 } else { *after });
+        let common = if directory.never_gave(follow.common_after) { 0 } else { follow.common_after };
+        let common = common.max(earlier.as_ref().map_or(0, |earlier| earlier.common));
         let sent: BTreeMap<_, _> = earlier.into_iter().flat_map(|earlier| earlier.cursors).collect();
         let cursor = |(partition, after): (&Partition, u64)| {
             (*partition, after.max(*sent.get(partition).unwrap_or(&0)))
         };
         let mut cursors: Vec<_> = follow.partitions.iter().zip(after).map(cursor).collect();
         cursors.sort_unstable();
-        is_valid.then_some(Self { cursors, cards_sent: Vec::new(), announced: None })
+        is_valid.then_some(Self { cursors, common, cards_sent: Vec::new(), announced: None })
     }
 
     pub(super) fn has_partitions(&self) -> bool {
@@ -47,18 +51,27 @@ impl Follower {
         self.announced == Some(state.directory.number())
     }
 
-    /// Merges its partitions' histories until `signatures.cost` reaches `cost_max`.
+    /// Takes the common cards, and then merges its partitions' histories, until `signatures.cost` reaches `cost_max`.
     ///
     /// Only the frame that reaches the end has a `through`. An earlier one cannot promise its own
     /// highest number, because it passes over items that have since been given a higher one.
     pub(super) fn next(&mut self, state: &State, signatures: &mut Signatures, cost_max: usize) -> pb::Feed {
+        let mut directory = pb::Directory::default();
+        for &(number, item) in state.directory.history_after(COMMON, self.common) {
+            if signatures.cost >= cost_max {
+                return pb::Feed { directory: Some(directory), ..Default::default() };
+            } else if number == state.directory.number_of(item) {
+                self.add(state, signatures, item, &mut directory);
+            }
+            self.common = number;
+        }
         let history =
             |(partition, after): &(Partition, u64)| state.directory.history_after(*partition, *after);
         let mut rests: Vec<_> = self.cursors.iter().map(history).filter(|rest| !rest.is_empty()).collect();
         let mut heap: BinaryHeap<_> =
             rests.iter().enumerate().map(|(at, rest)| Reverse((rest[0], at))).collect();
         signatures.cost += 2 + self.cursors.len() / 32 + heap.len() / 8;
-        let (mut directory, mut reached) = (pb::Directory::default(), 0);
+        let mut reached = 0;
         while (signatures.cost < cost_max || reached == 0)
             && let Some(Reverse(((number, item), at))) = heap.pop()
         {
@@ -81,7 +94,8 @@ impl Follower {
             partitions.extend(self.cursors.iter().map(|(partition, _)| *partition));
         }
         self.cursors.iter_mut().for_each(|(_, after)| *after = reached.max(*after));
-        pb::Feed { directory: Some(directory), partitions }
+        let common_through = if directory.through == 0 { self.common } else { 0 };
+        pb::Feed { directory: Some(directory), partitions, common_through }
     }
 
     fn add(&mut self, state: &State, signatures: &mut Signatures, item: Item, directory: &mut pb::Directory) {

@@ -1,12 +1,14 @@
 //! A restored node cannot always tell that its log is old. So every leader hears a majority of the
 //! relays, and adopts what they know and it does not, before it signs or numbers anything.
 
+mod staff;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use postern_wire::{
-    BootTime, KeyRing, PublicKey, RelayId, RequestId, Signable, Time, TimeBounds, WireError, pb,
+    BootTime, KeyRing, OperatorId, PublicKey, RelayId, RequestId, Signable, Time, TimeBounds, WireError, pb,
 };
 
 use super::Turn;
@@ -15,7 +17,8 @@ use super::proposer::{Proposer, Ticket};
 use super::recovery::Recovery;
 use crate::clock::{Reading, RelayWalls};
 use crate::format::Proto;
-use crate::state::{Change, State};
+use crate::state::{Change, State, describe};
+use staff::LackedStaff;
 
 /// Each takes a signature check of about 30 µs.
 const ITEMS_A_POLL: usize = 128;
@@ -44,6 +47,7 @@ pub(super) struct Hearing {
     learning: Option<Ticket>,
     lists: Vec<Lacked>,
     proposed: BTreeSet<RequestId>,
+    staff: LackedStaff,
     cards: VecDeque<pb::Signed>,
     grants: VecDeque<pb::Signed>,
     /// The last proposal that must be applied before anyone gets a checkpoint.
@@ -178,6 +182,7 @@ impl Hearing {
             self.adopted = log.propose(turn.now, vec![Change::AdoptBulletin(Proto(bulletin)), audit]);
         }
         let directory = recalled.directory.unwrap_or_default();
+        self.staff.take(state, &directory.cards);
         self.cards.extend(directory.cards);
         self.grants.extend(directory.grants);
     }
@@ -232,9 +237,9 @@ impl Hearing {
         state.roster.short_of_hearing(&self.heard)
     }
 
-    /// Then the log may take a revoked operator for a valid one.
-    pub(super) fn has_unadopted_revocations(&self) -> bool {
-        !self.lists.is_empty()
+    /// Whether relays have told of something, not yet adopted, that may revoke or demote the operator.
+    pub(super) fn doubts(&self, operator: OperatorId) -> bool {
+        !self.lists.is_empty() || self.staff.has_operator(operator)
     }
 
     pub(super) fn must_reopen(&self, log: &Proposer) -> bool {
@@ -273,9 +278,10 @@ impl Hearing {
         self.concluded = true;
     }
 
-    /// Whether the log has all that was heard, but for cards and grants.
+    /// Whether the log has all that was heard, but for devices, grants and audit entries.
     pub(super) fn is_adopted(&self, log: &Proposer) -> bool {
-        log.is_applied(self.adopted) && self.offered.is_none() && (!self.concluded || self.lists.is_empty())
+        let is_all_proposed = !self.concluded || (self.lists.is_empty() && self.staff.is_empty());
+        log.is_applied(self.adopted) && self.offered.is_none() && is_all_proposed
     }
 
     pub(super) fn is_directory_adopted(&self, log: &Proposer) -> bool {
@@ -313,7 +319,8 @@ impl Hearing {
             // This may release the leader from hearing relays that have long been replaced.
             let takes_effect =
                 newest.effective_epoch.min(state.roster.epoch()) > state.roster.effective_epoch;
-            if self.offered.is_some() || takes_effect {
+            let drops_witnesses = !self.concluded && !self.staff.dropped_witnesses(state).is_empty();
+            if self.offered.is_some() || takes_effect || drops_witnesses {
                 self.adopt_placement(turn, log);
             } else if self.concluded && newest.number > state.lead.checkpoint {
                 let skip = Change::SkipNumbers { checkpoint: newest.number, directory: newest.directory };
@@ -321,12 +328,13 @@ impl Hearing {
             }
         }
         if self.concluded && self.reopening.is_none() {
+            self.adopt_staff(turn, log);
             self.adopt_revocations(turn, log);
             self.adopt_directory(turn, log);
         }
     }
 
-    /// Both changes decide who is a witness. So those that the log knows have their say first.
+    /// These changes decide who is a witness. So those that the log knows have their say first.
     fn adopt_placement(&mut self, turn: &mut Turn, log: &mut Proposer) {
         let doubt_ends = *self.doubt_ends.get_or_insert(turn.now + PLACEMENT_DOUBT);
         let is_heard = turn.state.roster.placed.is_some() && self.witnesses_missing(turn.state) == 0;
@@ -335,13 +343,22 @@ impl Hearing {
         }
         let Some((epoch, by, signed)) = self.offered.take() else {
             let effect = Change::AdoptEffectiveEpoch(self.newest.effective_epoch);
+            let dropped = Change::DropWitnesses(self.staff.dropped_witnesses(turn.state));
             let subject = format!("epoch {}", self.newest.effective_epoch);
             let audit = audit(turn, "relays", "adopt placement in effect", subject, None);
-            return self.adopted = log.propose(turn.now, vec![effect, audit]);
+            return self.adopted = log.propose(turn.now, vec![effect, dropped, audit]);
         };
         let audit = audit(turn, &by, evidence::ADOPT_PLACEMENT, format!("epoch {epoch}"), None);
         self.adopted = log.propose(turn.now, vec![Change::Place(Proto(signed)), audit]);
         self.reopening = self.concluded.then_some(self.adopted);
+    }
+
+    fn adopt_staff(&mut self, turn: &Turn, log: &mut Proposer) {
+        let mut changes = self.staff.drain();
+        if !changes.is_empty() {
+            changes.push(evidence::audit_papers(turn, &changes));
+            self.adopted = log.propose(turn.now, changes);
+        }
     }
 
     /// If lists have forked, the one under the newest checkpoint keeps its numbers.
@@ -352,8 +369,7 @@ impl Hearing {
                 revocations.into_iter().filter(|(request, _)| self.proposed.insert(*request))
             {
                 tracing::warn!(%request, "adopting a revocation that a relay has and the log lacks");
-                let audit =
-                    audit(turn, &by, evidence::ADOPT_REVOCATION, evidence::describe(&signed), Some(request));
+                let audit = audit(turn, &by, evidence::ADOPT_REVOCATION, describe(&signed), Some(request));
                 // The hash chain may be all that has proven it.
                 let signed = turn.state.keys.sign_again::<pb::Revocation>(&signed);
                 self.adopted = log.propose(turn.now, vec![Change::AdoptRevocation(Proto(signed)), audit]);

@@ -107,7 +107,7 @@ impl Signatures {
         Some(state.keys.sign(&pb::DeviceCard {
             number: card.number,
             device: subject.to_bytes(),
-            partition: state.directory.staff_partition(id),
+            partition: card.partition(id, state.directory.partitions()),
             sealed_dossier: state.keys.names.seal_dossier(subject, &card.dossier.0),
             revision: card.revision,
             ..Default::default()

@@ -120,4 +120,6 @@ pub(crate) enum Change {
     Lapse {
         until: Time,
     },
+    /// The one that the root key derives for the retirement at that epoch.
+    SetInviteKey(u32, [u8; 32]),
 }

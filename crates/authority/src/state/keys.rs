@@ -30,16 +30,18 @@ pub(crate) struct Keys {
     epoch: u32,
     key: SigningKey,
     pub names: NamesKey,
+    /// The epoch of the retirement that the invite key is for, or 0.
+    pub invite_epoch: u32,
 }
 
 impl Keys {
-    pub(super) fn open(records: KeyRecords) -> Result<Self, WireError> {
+    pub(super) fn open(records: KeyRecords, invite_epoch: u32) -> Result<Self, WireError> {
         let mut ring = KeyRing::new(records.root);
         for card in &records.cards {
             ring.add_signer(&card.0)?;
         }
         let (epoch, key) = records.signer.open(&mut ring)?;
-        Ok(Self { names: NamesKey::from_bytes(records.names_key), records, ring, epoch, key })
+        Ok(Self { names: NamesKey::from_bytes(records.names_key), records, ring, epoch, key, invite_epoch })
     }
 
     pub(super) fn records(&self) -> KeyRecords {
@@ -144,6 +146,12 @@ impl Keys {
     /// Whoever had the old signing key could derive invites too. This voids all that are open.
     pub(super) fn renew_invite_key(&mut self) {
         self.records.invite_key = Hash::of(&[b"postern/1/invite-key", self.key.seed()]).0;
+    }
+
+    pub(super) fn set_invite_key(&mut self, epoch: u32, key: [u8; 32]) {
+        if epoch <= self.epoch {
+            (self.invite_epoch, self.records.invite_key) = (epoch, key);
+        }
     }
 
     pub(super) fn adopt(&mut self, card: &pb::Signed) {

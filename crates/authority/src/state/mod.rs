@@ -1,5 +1,6 @@
 //! The replicated state. It depends on the log alone, so every node's is the same.
 
+mod audit;
 mod change;
 mod clearances;
 mod directory;
@@ -11,10 +12,13 @@ mod roster;
 mod staff;
 mod table;
 
+use std::collections::BTreeSet;
+
 use postern_admin::{AuditEntry, Role};
 use postern_wire::{Hash, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
+use audit::{Audit, AuditOrder};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
@@ -23,7 +27,7 @@ pub(crate) use directory::*;
 use keys::KeyRecords;
 pub(crate) use keys::Keys;
 pub(crate) use operators::{Operator, OperatorIndex, Operators, ROOT_OPERATOR};
-pub(crate) use revocations::{Order, Revocation, measure, subjects};
+pub(crate) use revocations::{Order, Revocation, describe, measure, subjects};
 use revocations::{RevocationRecords, Revocations};
 pub(crate) use roster::{Duty, Relay, Roster, relay_id};
 use table::Table;
@@ -49,7 +53,7 @@ pub(crate) struct State {
     pub roster: Roster,
     pub revocations: Revocations,
     pub directory: Directory,
-    pub audit: Table<AuditEntry>,
+    pub audit: Audit,
     /// See [`Change::Misled`].
     pub is_misled: bool,
     pub clearances: Clearances,
@@ -73,6 +77,9 @@ pub(crate) struct Additions {
     directory: DirectoryAdditions,
     is_misled: bool,
     clearances: Clearances,
+    audit: AuditOrder,
+    recovered_revocations: BTreeSet<u64>,
+    invite_epoch: u32,
 }
 
 impl State {
@@ -103,16 +110,18 @@ impl State {
 
     pub(crate) fn from_image(image: Image, additions: Additions) -> Result<Self, FormatError> {
         image.directory.check()?;
-        let mut keys = Keys::open(image.keys)?;
+        let audit = Audit { entries: image.audit, order: additions.audit };
+        audit.is_sound().then_some(()).ok_or(FormatError::Dangling)?;
+        let mut keys = Keys::open(image.keys, additions.invite_epoch)?;
         keys.retire_before(image.roster.oldest_signer);
         Ok(Self {
             lead: image.lead,
             keys,
             operators: image.operators,
             roster: image.roster,
-            revocations: Revocations::open(image.revocations),
+            revocations: Revocations::open(image.revocations, additions.recovered_revocations),
             directory: Directory::open(image.directory, additions.directory),
-            audit: image.audit,
+            audit,
             is_misled: additions.is_misled,
             clearances: additions.clearances,
         })
@@ -126,16 +135,17 @@ impl State {
             roster: self.roster.clone(),
             revocations: self.revocations.records.clone(),
             directory: self.directory.records().clone(),
-            audit: self.audit.clone(),
+            audit: self.audit.entries.clone(),
         };
-        (
-            image,
-            Additions {
-                directory: self.directory.additions().clone(),
-                is_misled: self.is_misled,
-                clearances: self.clearances.clone(),
-            },
-        )
+        let additions = Additions {
+            directory: self.directory.additions().clone(),
+            is_misled: self.is_misled,
+            clearances: self.clearances.clone(),
+            audit: self.audit.order.clone(),
+            recovered_revocations: self.revocations.recovered.clone(),
+            invite_epoch: self.keys.invite_epoch,
+        };
+        (image, additions)
     }
 
     /// Returns whether the entry counted.
@@ -167,8 +177,7 @@ impl State {
     }
 
     fn change(&mut self, change: &Change) {
-        let Self { lead, keys, operators, roster, revocations, directory, audit, is_misled, clearances } =
-            self;
+        let Self { lead, keys, operators, roster, revocations, directory, is_misled, clearances, .. } = self;
         match change {
             Change::SkipNumbers { checkpoint, directory: number } => {
                 lead.checkpoint = lead.checkpoint.max(*checkpoint);
@@ -219,7 +228,10 @@ impl State {
                 roster.set_address(*id, address);
                 self.witness_relay(*id);
             }
-            Change::DropWitnesses(relays) => roster.drop_witnesses(relays),
+            Change::DropWitnesses(relays) => {
+                roster.drop_witnesses(relays);
+                relays.iter().for_each(|relay| self.witness_relay(*relay));
+            }
             Change::Place(signed) => roster.place(&signed.0),
             Change::SetAuthorities(authorities) => {
                 roster.authorities.clone_from(authorities);
@@ -244,15 +256,13 @@ impl State {
             }
             Change::Misled => *is_misled = true,
             Change::VoidInvites => keys.renew_invite_key(),
+            Change::SetInviteKey(epoch, key) => keys.set_invite_key(*epoch, *key),
             Change::RetireBefore(epoch) => {
                 roster.oldest_signer = roster.oldest_signer.max(*epoch);
                 keys.retire_before(*epoch);
                 roster.new_bulletin(lead.time.late);
             }
-            Change::Audit(entry, request) => {
-                let revocation = request.and_then(|request| revocations.number_of(request));
-                audit.push(AuditEntry { revocation, ..entry.clone() });
-            }
+            Change::Audit(entry, request) => self.add_to_audit(entry, *request),
             Change::AdoptSigner(card) => keys.adopt(&card.0),
             Change::AdoptBulletin(bulletin) => {
                 roster.oldest_signer = roster.oldest_signer.max(bulletin.0.oldest_signer);

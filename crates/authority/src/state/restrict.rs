@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use postern_admin::AuditEntry;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb};
 
-use super::{Issue, Order, Revocation, State, relay_id, subjects};
+use super::{Issue, Order, Revocation, State, describe, relay_id, subjects};
 use crate::format::Proto;
 
 fn is_resumption(measure: &pb::Measure) -> bool {
@@ -54,7 +55,10 @@ impl State {
             reason: format!("recovered from a relay, where it was number {}", revocation.number),
             measures: revocation.measures.into_iter().map(Proto).collect(),
         };
-        if follows && self.revocations.number_of(request).is_none() {
+        if self.revocations.number_of(request).is_some() {
+            return;
+        }
+        if follows {
             self.append(&order, signed.clone());
         } else {
             // Out of its place in the order, a resumption might lift a suspension that came after it.
@@ -65,6 +69,19 @@ impl State {
                 order.measures.retain(|measure| !is_resumption(&measure.0));
             }
             self.restrict(&order);
+        }
+        if self.directory.is_upgraded() {
+            let number = self.revocations.latest();
+            self.revocations.recovered.insert(number);
+            let entry = AuditEntry {
+                at: order.issue.at,
+                operator: self.operators.name(order.issue.by).to_owned(),
+                action: "revocation".to_owned(),
+                subject: describe(signed),
+                reason: order.reason,
+                revocation: Some(number),
+            };
+            self.audit.stand_in(request, entry);
         }
     }
 

@@ -28,6 +28,16 @@ pub(crate) fn subjects(measure: &pb::Measure) -> impl ExactSizeIterator<Item = [
     measure.subjects.as_chunks().0.iter().copied()
 }
 
+/// What a revocation does, such as "suspend device: 2".
+pub(crate) fn describe(signed: &pb::Signed) -> String {
+    let measures = pb::Revocation::unverified(signed).unwrap_or_default().measures;
+    let describe = |measure: &pb::Measure| {
+        let kind = measure.kind().as_str_name().trim_start_matches("MEASURE_KIND_").replace('_', " ");
+        format!("{}: {}", kind.to_lowercase(), subjects(measure).len())
+    };
+    measures.iter().map(describe).collect::<Vec<_>>().join(", ")
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Revocation {
     pub request: RequestId,
@@ -52,10 +62,6 @@ impl Revocation {
         let discards = measures.iter().filter(|measure| measure.kind() == MeasureKind::DiscardQuarantine);
         discards.flat_map(subjects).map(GrantId).collect()
     }
-
-    pub(crate) fn awaits_testimony_of(&self, relay: RelayId) -> bool {
-        !self.testimony.contains_key(&relay) && self.custodians.values().any(|relays| relays.contains(&relay))
-    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -66,16 +72,33 @@ pub(super) struct RevocationRecords {
 
 pub(crate) struct Revocations {
     pub(super) records: RevocationRecords,
+    /// Those that came back from relays. Who their custodians were is not known.
+    pub(super) recovered: BTreeSet<u64>,
     requests: BTreeMap<RequestId, u64>,
     /// The edges whose quarantine is discarded.
     discarded: BTreeSet<GrantId>,
 }
 
 impl Revocations {
-    pub(super) fn open(records: RevocationRecords) -> Self {
+    pub(super) fn open(records: RevocationRecords, recovered: BTreeSet<u64>) -> Self {
         let requests = records.list.iter().map(|revocation| revocation.request).zip(1..).collect();
         let discarded = records.list.iter().flat_map(Revocation::discards).collect();
-        Self { records, requests, discarded }
+        Self { records, recovered, requests, discarded }
+    }
+
+    pub(crate) fn is_recovered(&self, number: u64) -> bool {
+        self.recovered.contains(&number)
+    }
+
+    pub(crate) fn awaits_testimony(&self, number: u64, relay: RelayId) -> bool {
+        self.get(number).is_some_and(|revocation| {
+            let is_custodian = revocation.custodians.values().any(|relays| relays.contains(&relay));
+            !revocation.testimony.contains_key(&relay) && (is_custodian || self.is_recovered(number))
+        })
+    }
+
+    pub(super) fn set_reason(&mut self, number: u64, reason: &str) {
+        reason.clone_into(&mut self.records.list[number as u32 - 1].reason);
     }
 
     pub(crate) fn is_discarded(&self, grant: GrantId) -> bool {

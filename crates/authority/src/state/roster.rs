@@ -136,6 +136,11 @@ impl Roster {
         self.witnesses.iter().any(|set| set.relays.contains(&id))
     }
 
+    /// Whether the root key has ordered that it is no witness.
+    pub(super) fn is_dropped(&self, id: RelayId) -> bool {
+        self.no_witnesses.contains(&id)
+    }
+
     /// The highest value that a majority of every set of witnesses has reached.
     pub(crate) fn majority_reached(&self, value: impl Fn(RelayId) -> u64) -> u64 {
         let reached = self.witnesses.iter().filter_map(|set| {

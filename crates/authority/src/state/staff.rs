@@ -1,9 +1,10 @@
-//! Operators and relays have cards too, with no keys, so that relays witness what is recorded about them.
+//! Operators, relays and audit entries have cards too, with no keys, so that relays witness what is recorded about them.
 
-use postern_admin::Role;
+use postern_admin::{AuditEntry, Role};
 use postern_wire::pb::dossier::Kind;
-use postern_wire::{DeviceId, PublicKey, RelayId, Time, pb};
+use postern_wire::{DeviceId, PublicKey, RelayId, RequestId, Time, pb};
 
+use super::audit::is_adoption;
 use super::{Duty, Operator, OperatorIndex, Relay, State};
 
 impl State {
@@ -23,6 +24,28 @@ impl State {
         let changed: Vec<_> = changed.map(|(index, _)| index).collect();
         changed.into_iter().for_each(|operator| self.witness_operator(operator));
         self.roster.relays.clone().keys().for_each(|relay| self.witness_relay(*relay));
+        for index in 0..self.audit.entries.len() as u32 {
+            let revocation = self.audit.entries[index].revocation.and_then(|it| self.revocations.get(it));
+            self.witness_entry(index, revocation.map(|it| it.request));
+        }
+    }
+
+    pub(super) fn add_to_audit(&mut self, entry: &AuditEntry, request: Option<RequestId>) {
+        let revocation = request.and_then(|request| self.revocations.number_of(request));
+        let index = self.audit.entries.push(AuditEntry { revocation, ..entry.clone() });
+        if self.directory.is_upgraded() {
+            self.witness_entry(index, request);
+        }
+    }
+
+    fn witness_entry(&mut self, index: u32, request: Option<RequestId>) {
+        let by_operator = !self.operators.named(&self.audit.entries[index].operator).is_empty();
+        let (id, dossier) = self.audit.rank_last(index, request, by_operator, &self.keys.names);
+        if is_adoption(&dossier) {
+            return;
+        }
+        // An entry never changes, so it has one revision.
+        self.directory.set_staff_card(id, pb::Dossier { kind: Some(Kind::Audit(dossier)) }, Some(1));
     }
 
     pub(super) fn witness_operator(&mut self, index: OperatorIndex) {
@@ -54,6 +77,7 @@ impl State {
             invite_expiry: relay.invite_expiry.0,
             duty: duty.into(),
             maintenance_until: until.0,
+            is_no_witness: self.roster.is_dropped(id),
         };
         self.witness(id.0, Kind::Relay(dossier));
     }
@@ -75,15 +99,37 @@ impl State {
         let adopted = match &opened.kind {
             Some(Kind::Operator(dossier)) => self.adopt_operator(dossier),
             Some(Kind::Relay(dossier)) => self.adopt_relay(RelayId(id.0), dossier),
+            Some(Kind::Audit(dossier)) => self.adopt_entry(id.0, dossier),
             Some(Kind::Device(dossier)) => {
                 return self.directory.adopt_card(card, Some(dossier), &self.keys.names, &mut self.operators);
             }
             None => return self.directory.adopt_card(card, None, &self.keys.names, &mut self.operators),
         };
-        if adopted.is_some() {
-            self.directory.skip_to(card.number);
-            self.directory.set_staff_card(id.0, opened, Some(card.revision));
+        if adopted.is_none() {
+            return;
         }
+        // A relay may have been written off during the hearing, which its card must go on saying.
+        let relay = RelayId(id.0);
+        let is_outdated = matches!(&opened.kind, Some(Kind::Relay(said))
+            if said.duty() != pb::Duty::WrittenOff && self.roster.relays[&relay].duty == Duty::WrittenOff);
+        self.directory.skip_to(card.number);
+        self.directory.set_staff_card(id.0, opened, Some(card.revision));
+        if is_outdated {
+            self.witness_relay(relay);
+        }
+    }
+
+    fn adopt_entry(&mut self, id: [u8; 16], dossier: &pb::AuditDossier) -> Option<()> {
+        if is_adoption(dossier) {
+            return None;
+        }
+        let request = RequestId::parse(&dossier.request).ok();
+        let revocation = request.and_then(|request| self.revocations.number_of(request));
+        self.audit.adopt(id, dossier, revocation);
+        if let Some(number) = revocation.filter(|_| dossier.by_operator) {
+            self.revocations.set_reason(number, &dossier.reason);
+        }
+        Some(())
     }
 
     fn adopt_operator(&mut self, dossier: &pb::OperatorDossier) -> Option<()> {
@@ -110,6 +156,9 @@ impl State {
         let pb::RelayDossier { name, zone, address, .. } = dossier.clone();
         let (key, invite_expiry) = (PublicKey::parse(&dossier.key).ok(), Time(dossier.invite_expiry));
         self.roster.adopt(id, Relay { name, zone, address, key, invite_expiry, duty, revoked: None });
+        if dossier.is_no_witness {
+            self.roster.drop_witnesses(&[id]);
+        }
         Some(())
     }
 }

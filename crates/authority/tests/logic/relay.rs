@@ -204,7 +204,10 @@ impl Relay {
         let partitions = self.partitions();
         let after =
             partitions.iter().map(|partition| self.cursors.get(partition).copied().unwrap_or(0)).collect();
-        self.ask_feed(feed_request::Kind::Follow(pb::Follow { partitions, after }));
+        let common = self.cards.values().filter(|(_, card)| card.partition == COMMON);
+        let common_after = common.map(|(_, card)| card.number).max().filter(|_| !self.cursors.is_empty());
+        let follow = pb::Follow { partitions, after, common_after: common_after.unwrap_or(0) };
+        self.ask_feed(feed_request::Kind::Follow(follow));
         self.report_at = BootTime::default();
     }
 
@@ -264,6 +267,8 @@ impl Relay {
                     && !self.ignores_rotation
                 {
                     (self.feed_link, self.cursors) = Default::default();
+                    // What was meant for the old link must not reach the new one.
+                    self.outbox.retain(|(service, _)| *service != Service::Feed);
                 }
                 (self.checkpoint, self.leased_at) =
                     (Some((lease.checkpoint.unwrap(), checkpoint)), Some(now));
@@ -332,7 +337,7 @@ impl Relay {
 
     pub(crate) fn feed_reply(&mut self, frame: &[u8]) {
         match pb::FeedReply::decode(frame).unwrap().kind.unwrap() {
-            feed_reply::Kind::Feed(pb::Feed { directory, partitions }) => {
+            feed_reply::Kind::Feed(pb::Feed { directory, partitions, common_through }) => {
                 let directory = directory.unwrap_or_default();
                 for signed in directory.cards {
                     let card = pb::DeviceCard::unverified(&signed).unwrap();
@@ -347,6 +352,9 @@ impl Relay {
                         );
                     }
                     self.grants.insert(GrantId::parse(&grant.grant).unwrap(), (signed, grant));
+                }
+                if common_through != 0 {
+                    self.ask_feed(feed_request::Kind::CommonSaved(common_through));
                 }
                 if directory.through != 0 && !self.ignores_rotation {
                     self.directory_signer = self.checkpoint.as_ref().map_or(0, |(signed, _)| signed.signer);

@@ -91,6 +91,33 @@ fn never_handed_needs_two_whole_custodians_or_all_three() {
 }
 
 #[test]
+fn custodians_testify_again_to_an_authority_that_has_lost_everything() {
+    let mut rig = revoked(|_| {});
+    rig.take_over(None);
+    rig.authority.note_use();
+    rig.await_commit(1);
+    assert!(!account(&mut rig).vouched);
+    (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, ten_bundles()));
+    // The lost log may have had clearances, so what waited is in doubt.
+    assert_eq!(counts(&mut rig), [2, 0, 8, 0]);
+    assert!(account(&mut rig).vouched);
+}
+
+/// The mailbox may have moved to them since, so their silence about it proves nothing.
+#[test]
+fn after_a_restore_relays_that_did_not_keep_the_mailbox_vouch_for_nothing() {
+    let mut backup = Vec::new();
+    let mut rig = revoked(|rig| backup = rig.backup());
+    rig.take_over(Some(&backup));
+    rig.await_commit(1);
+    let evidence = Some(pb::Evidence { prompt: true, ..Default::default() });
+    let testimony = pb::Testimony { revocation: 1, evidence, ..Default::default() };
+    rig.relays.iter_mut().for_each(|it| it.ask_feed(feed_request::Kind::Testimony(testimony.clone())));
+    rig.run(seconds(1));
+    assert!(!account(&mut rig).vouched);
+}
+
+#[test]
 fn a_custodian_that_is_behind_adds_nothing_to_the_counts() {
     let mut rig = revoked(|_| {});
     let behind = pb::EdgeEvidence { later: 10, later_after: 1, ..Default::default() };

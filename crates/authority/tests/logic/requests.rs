@@ -79,6 +79,16 @@ impl Rig {
         ask!(self, Request::ChangeRelay { name: name.into(), change: RelayChange::Drain } => Relay);
     }
 
+    pub(crate) fn rotation(&mut self, retire_older: bool) -> Request {
+        let (epoch, key) = (self.status().signer + 1, SigningKey::generate(&mut self.entropy));
+        Request::rotate_signer(&self.root, epoch, &key, retire_older)
+    }
+
+    pub(crate) fn rotate(&mut self, retire_older: bool) {
+        let rotation = self.rotation(retire_older);
+        assert_eq!(self.ask(rotation), Ok(Response::Done));
+    }
+
     pub(crate) fn show(&mut self, name: &str) -> DeviceDetail {
         ask!(self, Request::ShowDevice { name: name.into() } => Device)
     }

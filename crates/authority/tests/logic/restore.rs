@@ -1,5 +1,6 @@
 //! The authority's own failures: relays are the witnesses.
 
+mod common;
 mod confirmed;
 mod dossiers;
 
@@ -20,8 +21,7 @@ fn network() -> Rig {
 /// Rotates to a key of epoch 2, with which a test can sign what release 0.1.0 would have.
 fn known_signer(rig: &mut Rig) -> SigningKey {
     let key = SigningKey::generate(&mut rig.entropy);
-    let signer = NewSigner::certify(&rig.root, 2, &key);
-    rig.ask(Request::RotateSigner { signer, retire_older: false }).unwrap();
+    rig.ask(Request::rotate_signer(&rig.root, 2, &key, false)).unwrap();
     key
 }
 

@@ -17,8 +17,7 @@ struct Leak {
 fn rotate(rig: &mut Rig, retire_older: bool) -> SigningKey {
     let key = SigningKey::generate(&mut rig.entropy);
     let epoch = rig.status().signer + 1;
-    let signer = NewSigner::certify(&rig.root, epoch, &key);
-    assert_eq!(rig.ask(Request::RotateSigner { signer, retire_older }), Ok(Response::Done));
+    assert_eq!(rig.ask(Request::rotate_signer(&rig.root, epoch, &key, retire_older)), Ok(Response::Done));
     key
 }
 
@@ -172,7 +171,7 @@ fn a_relay_that_missed_a_retirement_is_a_witness_and_catches_up() {
 fn a_key_retires_only_once_most_relays_have_its_papers_anew_and_one_relay_cannot_prevent_it() {
     let mut rig = Leak::new().rig;
     let signer = NewSigner::certify(&rig.root, 3, &SigningKey::generate(&mut rig.entropy));
-    let retire = Request::RotateSigner { signer, retire_older: true };
+    let retire = Request::RotateSigner { signer, retire_older: true, invite_keys: InviteKeys::default() };
     rig.relays[..2].iter_mut().for_each(|relay| relay.ignores_rotation = true);
     assert_eq!(rig.ask(retire.clone()).unwrap_err().kind, ErrorKind::Unavailable);
     assert_eq!(rig.authority.oldest_signer(), 1);
@@ -201,7 +200,11 @@ fn a_log_that_believed_a_retired_key_gets_no_new_key_until_it_is_restored_again(
         rig.run(seconds(5));
         assert_eq!(rig.authority.oldest_signer(), 3);
         let signer = NewSigner::certify(&rig.root, 4, &SigningKey::generate(&mut rig.entropy));
-        let rotated = rig.ask(Request::RotateSigner { signer, retire_older: false });
+        let rotated = rig.ask(Request::RotateSigner {
+            signer,
+            retire_older: false,
+            invite_keys: InviteKeys::default(),
+        });
         assert_eq!(rotated.map_err(|error| error.kind), Err(ErrorKind::Refused));
 
         rig.take_over(backup.as_deref());

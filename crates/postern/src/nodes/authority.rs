@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use postern_admin::{Member, NewSigner, NodeRequest, Request};
+use postern_admin::{Member, NodeRequest, Request};
 use postern_authority_node::NewNode;
 use postern_operator::{Contact, authority_time};
 use postern_wire::{Entropy, PublicKey, SigningKey};
@@ -126,8 +126,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         Command::RotateKey { root_key, retire_older } => {
             let mut admin = context.admin()?;
             let (root, epoch) = (read_root(&root_key, &admin)?, admin.status()?.signer + 1);
-            let signer = NewSigner::certify(&root, epoch, &SigningKey::generate(&mut Entropy::from_os()));
-            admin.ask::<()>(Request::RotateSigner { signer, retire_older })?;
+            let key = SigningKey::generate(&mut Entropy::from_os());
+            admin.ask::<()>(Request::rotate_signer(&root, epoch, &key, retire_older))?;
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
         Command::ConfirmTime { root_key } => {

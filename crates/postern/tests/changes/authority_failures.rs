@@ -22,9 +22,13 @@ use crate::support::*;
 const WATCH: Duration = Duration::from_secs(6);
 const PROBE_ROUNDS: &str = "authority_probe_rounds_total";
 
-/// Those whose adding is in the audit trail.
+/// Those whose adding is in the audit trail, by the log alone: relays must have had nothing to give back.
 fn operators(cluster: &Cluster) -> Vec<String> {
     let audit = postern(cluster, "audit");
+    assert!(
+        !audit.iter().any(|entry| entry["action"] == "adopt directory"),
+        "the log lost entries: {audit:?}"
+    );
     let added = audit.iter().filter(|entry| entry["action"] == "operator add");
     added.map(|entry| entry["subject"].as_str().unwrap().trim_end_matches(" as viewer").into()).collect()
 }
@@ -297,12 +301,18 @@ fn a_forked_history_is_noticed_and_healed() {
     });
 
     nodes.iter().for_each(await_ready);
-    let agreed = operators(&cluster);
-    assert_eq!(agreed.len(), 1);
+    // A leader on another branch would show other adoptions, or make new ones.
+    let history = || {
+        let mut audit = postern(&cluster, "audit");
+        audit.retain(|entry| entry["action"] == "operator add" || entry["action"] == "adopt directory");
+        audit
+    };
+    let agreed = history();
+    assert_eq!(agreed.iter().filter(|entry| entry["action"] == "operator add").count(), 2);
     for _ in 0..3 {
         let [leader, ..] = authorities(&cluster);
         cluster.kill(&leader.name).unwrap();
-        assert_eq!(operators(&cluster), agreed);
+        assert_eq!(history(), agreed);
         assert_eq!(await_status(&cluster, "service", is_at_rest).revocation, 1);
         cluster.start(&leader.name).unwrap();
     }

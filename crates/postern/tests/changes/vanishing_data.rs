@@ -26,7 +26,6 @@ fn nothing_confirmed_is_lost(meddle: impl Fn(&Node)) {
 
     nodes.iter().for_each(meddle);
     add_operator(&cluster, "after");
-    // It is in the log alone: no relay can give it back.
     let audit = postern(&cluster, "audit");
     nodes.iter().for_each(|node| cluster.kill(&node.name).unwrap());
     let noticed = nodes.iter().filter(|node| has_logged(node, "while the node was running")).count();
@@ -34,6 +33,10 @@ fn nothing_confirmed_is_lost(meddle: impl Fn(&Node)) {
     assert_eq!(postern(&cluster, "operator list").len(), 22);
     let later = postern(&cluster, "audit");
     assert!(audit.len() > 20 && audit.iter().all(|entry| later.contains(entry)), "{later:?}");
+    assert!(
+        !later.iter().any(|entry| entry["action"] == "adopt directory"),
+        "relays had to give entries back"
+    );
     assert!(noticed > 0);
 }
 

@@ -24,6 +24,8 @@ pub(super) struct Feed {
     /// The leader's signing key when the link was dialled.
     signer: u32,
     followed: Followed,
+    /// The common cards, while the rest of the directory is not complete.
+    common: Followed,
 }
 
 impl Relay {
@@ -74,7 +76,8 @@ impl Relay {
             .iter()
             .map(|(partition, share)| (partition, if has_all { share.directory_through } else { 0 }))
             .unzip();
-        self.tell_feed(net, Request::Follow(pb::Follow { partitions, after }));
+        let common_after = if has_all { self.custody.directory.highest_common } else { 0 };
+        self.tell_feed(net, Request::Follow(pb::Follow { partitions, after, common_after }));
     }
 
     /// How far a holder of a retired key has said that the directory goes is worth nothing.
@@ -92,6 +95,9 @@ impl Relay {
         if let Some(number) = self.uplink.feed.followed.take_saved(self.custody.store.durable()) {
             self.tell_feed(net, Request::Followed(number));
         }
+        if let Some(number) = self.uplink.feed.common.take_saved(self.custody.store.durable()) {
+            self.tell_feed(net, Request::CommonSaved(number));
+        }
     }
 
     pub(super) fn feed_ended(&mut self, net: &mut dyn Network) {
@@ -106,9 +112,12 @@ impl Relay {
     ) -> Result<(), WireError> {
         self.uplink.feed.heard_at = self.now;
         match reply.kind {
-            Some(Reply::Feed(pb::Feed { directory, partitions })) => {
+            Some(Reply::Feed(pb::Feed { directory, partitions, common_through })) => {
                 let directory = directory.unwrap_or_default();
                 self.adopt_directory(&directory)?;
+                if common_through > 0 {
+                    self.uplink.feed.common.await_saved(&mut self.custody, common_through);
+                }
                 for partition in partitions {
                     if let Some(share) = self.shares.get_mut(partition) {
                         share.directory_through = share.directory_through.max(directory.through);

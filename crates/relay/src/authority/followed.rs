@@ -27,6 +27,10 @@ impl Followed {
             let paper = pb::Signed { payload: number.to_be_bytes().to_vec().into(), ..Default::default() };
             custody.papers.save(&mut custody.store, PaperKind::Followed, 0, &paper);
         }
+        self.await_saved(custody, number);
+    }
+
+    pub(super) fn await_saved(&mut self, custody: &mut Custody, number: u64) {
         self.saving.push_back((custody.store.mark(), number));
     }
 

@@ -56,6 +56,8 @@ pub(crate) struct Directory {
     pub(crate) devices: IdMap<DeviceId, Device>,
     pub(crate) shelves: IdMap<Partition, Shelf>,
     pub(crate) highest_number: u64,
+    /// Of the cards that every relay keeps. They come in the order of their numbers.
+    pub(crate) highest_common: u64,
     oldest_signer: u32,
 }
 
@@ -188,6 +190,9 @@ impl Directory {
         let card = pb::DeviceCard::unverified(signed)?;
         let id = DeviceId::parse(&card.device)?;
         self.highest_number = self.highest_number.max(card.number);
+        if card.partition == postern_wire::COMMON {
+            self.highest_common = self.highest_common.max(card.number);
+        }
         let slot = &mut self.devices.entry(id).or_default().card;
         if slot.as_ref().is_some_and(|known| {
             !supersedes(self.oldest_signer, (card.number, signed), (known.number, &known.paper))

@@ -210,7 +210,8 @@ impl Rig {
     pub(crate) fn feed(&mut self, relay: usize) {
         let (now, member) = (self.now(), &mut self.members[relay]);
         let (&link, _) = member.ends.iter().find(|(_, end)| matches!(end, End::Feed)).unwrap();
-        let feed = pb::Feed { directory: Some(self.directory.clone()), partitions: vec![0] };
+        let feed =
+            pb::Feed { directory: Some(self.directory.clone()), partitions: vec![0], common_through: 0 };
         member.deliver(now, link, &pb::FeedReply { kind: Some(pb::feed_reply::Kind::Feed(feed)) });
     }
 
@@ -349,8 +350,11 @@ impl Rig {
                 if let Some(pb::feed_request::Kind::Testimony(testimony)) = request {
                     member.testimony = Some(testimony);
                 }
-                let feed =
-                    pb::Feed { directory: is_follow.then(|| self.directory.clone()), partitions: vec![0] };
+                let feed = pb::Feed {
+                    directory: is_follow.then(|| self.directory.clone()),
+                    partitions: vec![0],
+                    common_through: 0,
+                };
                 member.deliver(now, link, &pb::FeedReply { kind: Some(pb::feed_reply::Kind::Feed(feed)) });
             }
             Some(End::Device) => {

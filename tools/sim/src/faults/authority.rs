@@ -1,6 +1,6 @@
 mod aftermath;
 
-use postern_admin::{Action, NewSigner, Request, Response, Status};
+use postern_admin::{Action, Request, Response, Status};
 use postern_device::Mode;
 use postern_history::Event;
 use postern_wire::SigningKey;
@@ -186,6 +186,5 @@ fn is_rotating(world: &mut World) -> bool {
 
 fn rotate(world: &mut World, status: &Status, retire_older: bool) {
     let key = SigningKey::from_seed(world.dice.bytes());
-    let signer = NewSigner::certify(&world.roster.root, status.signer + 1, &key);
-    world.ask(Request::RotateSigner { signer, retire_older }, |_, _| {});
+    world.ask(Request::rotate_signer(&world.roster.root, status.signer + 1, &key, retire_older), |_, _| {});
 }

@@ -2,7 +2,7 @@
 
 use postern_admin::{AuditEntry, AuditQuery, NodeRequest, Response};
 
-use super::desk::{Desk, Outcome, done};
+use super::desk::{Desk, Outcome, Step, done};
 use super::names::{is_found, names};
 use super::revocations::NAMES_IN_A_ROW;
 use super::search::Search;
@@ -16,7 +16,7 @@ pub(super) fn list(state: &State, query: &AuditQuery) -> Outcome {
             .and_then(|number| state.revocations.get(number))
             .map_or_else(Vec::new, |it| it.measures())
     };
-    let matches = state.audit.iter().rev().filter(|entry| {
+    let matches = state.audit.newest_first().filter(|entry| {
         query.operator.as_ref().is_none_or(|operator| entry.operator == *operator)
             && query.since.is_none_or(|since| entry.at >= since)
             && (search.is_empty()
@@ -37,13 +37,18 @@ pub(super) fn list(state: &State, query: &AuditQuery) -> Outcome {
     done(Response::Audit(query.paging.page(matches, describe)))
 }
 
-pub(super) fn note_node_request(desk: &mut Desk, request: &NodeRequest) {
-    let audit = match request {
-        NodeRequest::List => return,
+pub(super) fn pass_to_node(desk: &mut Desk, request: NodeRequest) -> Outcome {
+    match &request {
+        NodeRequest::List => {}
         NodeRequest::Replace { zone, address, .. } => {
-            desk.audit("authority replace", format!("{zone:.128} at {address:.260}"))
+            let audit = desk.audit("authority replace", format!("{zone:.128} at {address:.260}"));
+            return desk.log(vec![audit], |desk| desk.confirm(|_| Ok(Step::ToNode(request))));
         }
-        NodeRequest::Backup => desk.audit("authority backup", String::new()),
-    };
-    desk.reign.log.propose(desk.turn.now, vec![audit]);
+        // It changes nothing, and must work while relays are down.
+        NodeRequest::Backup => {
+            let audit = desk.audit("authority backup", String::new());
+            desk.reign.log.propose(desk.turn.now, vec![audit]);
+        }
+    }
+    Ok(Step::ToNode(request))
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
-use postern_admin::{AuditEntry, Error, ErrorKind, Reply, Response, Role};
-use postern_wire::{BootTime, LinkId, Partition, RequestId, Time, TimeBounds, pb};
+use postern_admin::{AuditEntry, Error, ErrorKind, NodeRequest, Reply, Response, Role};
+use postern_wire::{BootTime, COMMON, LinkId, Partition, RequestId, Time, TimeBounds, pb};
 
 use super::diagnosis::View;
 use crate::format::Proto;
@@ -38,6 +38,8 @@ pub(super) enum Step {
     Then(Task),
     /// As `Done`, with a reply that is encoded already.
     Encoded(Vec<u8>),
+    /// The node's process answers.
+    ToNode(NodeRequest),
 }
 
 pub(super) fn done(response: Response) -> Outcome {
@@ -65,6 +67,8 @@ pub(super) struct Trail {
     pub staging: Option<u64>,
     /// Whether its answer holds even if this node has been deposed without knowing it.
     pub is_proven: bool,
+    /// Whether it has made or repeated a change, whose answer must wait for [`Desk::confirm`].
+    pub is_unconfirmed: bool,
 }
 
 pub(super) struct Desk<'a, 't> {
@@ -170,8 +174,31 @@ impl<'t> Desk<'_, 't> {
     ) -> Outcome {
         super::authorize(self.turn, self.reign, self.operator, self.trail.role)?;
         (self.trail.staging, self.trail.is_proven) = (None, true);
+        self.trail.is_unconfirmed = self.trail.role != Role::Viewer;
         let ticket = self.reign.log.propose(self.turn.now, changes);
         when(move |desk| desk.reign.log.is_applied(ticket), then)
+    }
+
+    /// Goes on with `then` once most relays have saved the common cards as they are now: the operators, the
+    /// relays, and the request's entry in the audit trail. Any hearing then brings those back.
+    pub(super) fn confirm(&mut self, then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static) -> Outcome {
+        self.trail.is_unconfirmed = false;
+        let (deadline, mut number) = (self.turn.now + FOLLOW_WAIT + SAVE_WAIT, None);
+        // Cards get no numbers during the hearing.
+        let mut is_saved = move |desk: &Desk| {
+            let last = || desk.state().directory.last_number_in(COMMON);
+            desk.reign.is_open
+                && desk.reign.feeds.has_common_cards(desk.state(), *number.get_or_insert_with(last))
+        };
+        let mut then = Some(then);
+        repeat(move |desk| match then.take_if(|_| is_saved(desk)) {
+            Some(then) => then(desk),
+            None if desk.has_reached(deadline) => Err(Error::new(
+                ErrorKind::Unavailable,
+                "it is logged, but pending until most relays have saved it",
+            )),
+            None => Ok(Step::Wait),
+        })
     }
 
     /// Goes on with `then` once custodians have saved these partitions' cards and grants as they are now, so
@@ -182,11 +209,13 @@ impl<'t> Desk<'_, 't> {
         rows: usize,
         then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static,
     ) -> Outcome {
+        self.trail.is_unconfirmed = true;
         let directory = &self.state().directory;
-        let last = |partition| directory.history_after(partition, 0).last().map_or(0, |(number, _)| *number);
         let partitions: BTreeSet<_> = partitions.into_iter().collect();
-        let mut unsaved: Vec<_> =
-            partitions.into_iter().map(|partition| (partition, last(partition))).collect();
+        let mut unsaved: Vec<_> = partitions
+            .into_iter()
+            .map(|partition| (partition, directory.last_number_in(partition)))
+            .collect();
         let number = directory.number();
         let slowest_due = self.turn.now + FOLLOW_WAIT + FOLLOW_WAIT_A_ROW * rows as u32;
         let (mut report_at, mut then) = (self.turn.now + PROGRESS_INTERVAL, Some(then));

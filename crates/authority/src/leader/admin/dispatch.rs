@@ -1,7 +1,6 @@
 //! Which handler takes which request.
 
-use postern_admin::{NodeRequest, Request, Response};
-use postern_wire::LinkId;
+use postern_admin::{Request, Response};
 
 use super::desk::{Desk, Outcome, Step, done};
 use super::{
@@ -16,13 +15,8 @@ pub(super) struct RowsAhead {
     grants: grants::GrantRows,
 }
 
-pub(super) fn dispatch(
-    desk: &mut Desk,
-    request: Request,
-    rows: &mut RowsAhead,
-    node_requests: &mut Vec<(LinkId, NodeRequest)>,
-) -> Outcome {
-    let (state, operator, link) = (desk.state(), desk.operator, desk.link);
+pub(super) fn dispatch(desk: &mut Desk, request: Request, rows: &mut RowsAhead) -> Outcome {
+    let (state, operator) = (desk.state(), desk.operator);
     match request {
         Request::Status => done(Response::Status(status::status(desk))),
         Request::WhoAmI => done(Response::Operator(operators::describe(state, operator))),
@@ -66,12 +60,10 @@ pub(super) fn dispatch(
         Request::ChangeRelay { name, change } => relays::change(desk, &name, change),
         Request::RevokeRelay { name, reason } => relays::revoke(desk, &name, reason),
         Request::WriteOff(write_off) => write_off::write_off(desk, write_off),
-        Request::RotateSigner { signer, retire_older } => upkeep::rotate_signer(desk, signer, retire_older),
-        Request::ConfirmClocks { now } => upkeep::confirm_time(desk, now),
-        Request::Node(request) => {
-            audit::note_node_request(desk, &request);
-            node_requests.push((link, request));
-            Ok(Step::Wait)
+        Request::RotateSigner { signer, retire_older, invite_keys } => {
+            upkeep::rotate_signer(desk, signer, retire_older, &invite_keys)
         }
+        Request::ConfirmClocks { now } => upkeep::confirm_time(desk, now),
+        Request::Node(request) => audit::pass_to_node(desk, request),
     }
 }

@@ -8,7 +8,8 @@ use super::check::{self, Faults};
 use super::desk::Desk;
 use super::diagnosis::View;
 use super::problems::problem;
-use crate::state::{DeviceIndex, State, relay_id};
+use crate::leader::Reign;
+use crate::state::{DeviceIndex, OperatorIndex, State, relay_id};
 
 /// A card from release 0.1.0 does not say its device's mission or issuer. A selector by either might miss
 /// such a device, so it counts as a name that is not known, unless it is selected anyway.
@@ -54,10 +55,26 @@ pub(super) fn check_request(desk: &Desk, request: &Request) -> Result<(), Error>
                     | Request::ReplaceRevoked { .. }
                     | Request::AddGrants(_)
                     | Request::ReleaseQuarantine(_)
-                    | Request::AddOperator(_)
             ),
         };
-    if is_in_doubt { Err(unheard(desk.view())) } else { Ok(()) }
+    if is_in_doubt { Err(unheard(desk.view())) } else { check_invites(desk.state(), request) }
+}
+
+/// Only a retirement that relays know of has a restored authority ask the root key for its invite key.
+fn check_invites(state: &State, request: &Request) -> Result<(), Error> {
+    let invites = matches!(
+        request,
+        Request::AddDevices(_)
+            | Request::Reinvite { .. }
+            | Request::ReplaceDevice { .. }
+            | Request::ReplaceRevoked { .. }
+            | Request::AddRelays(_)
+    );
+    if invites && state.keys.invite_epoch > state.roster.oldest_signer {
+        let message = "no invite is made until `postern authority rotate-key --retire-older` has finished; if it was interrupted, repeat it";
+        return Err(Error::new(ErrorKind::Unavailable, message));
+    }
+    Ok(())
 }
 
 /// What the log does not have, an unheard custodian may.
@@ -69,6 +86,22 @@ pub(super) fn qualify(desk: &Desk, error: Error) -> Error {
         );
     }
     error
+}
+
+/// Until the hearing is over, the log may only have forgotten the caller's key or its renewal.
+pub(super) fn qualify_refusal(
+    state: &State,
+    reign: &Reign,
+    caller: Option<OperatorIndex>,
+    error: Error,
+) -> Error {
+    if reign.is_open || caller.is_some_and(|caller| state.operators.all[caller].revoked.is_some()) {
+        return error;
+    }
+    Error::new(
+        ErrorKind::Unavailable,
+        format!("{}, unless the relays know better, who are yet to be heard", error.message),
+    )
 }
 
 /// A phone can still be cut off by name, unless it is revoked: its name may then have a successor.

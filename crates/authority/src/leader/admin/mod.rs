@@ -35,7 +35,7 @@ mod write_off;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Role};
+use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
 use postern_wire::{LinkId, PublicKey, Service};
 
 use super::proposer::Ticket;
@@ -60,6 +60,7 @@ struct Session {
     frames: Queue,
     phase: Phase,
     trail: Trail,
+    for_node: Option<NodeRequest>,
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
 }
@@ -83,7 +84,8 @@ impl Sessions {
             operator: state.operators.by_key(key),
             frames: Queue::default(),
             phase: Phase::Idle,
-            trail: Trail { role: Role::Admin, staging: None, is_proven: false },
+            trail: Trail { role: Role::Admin, staging: None, is_proven: false, is_unconfirmed: false },
+            for_node: None,
             rows: Ok(RowsAhead::default()),
         });
     }
@@ -98,6 +100,8 @@ impl Sessions {
     ) {
         self.open(turn.state, link, key);
         let Some(session) = self.sessions.get_mut(&link) else { return };
+        // The hearing may have brought the key back since the link was opened.
+        session.operator = session.operator.or_else(|| turn.state.operators.by_key(key));
         let Some(operator) = session.vet(turn, reign) else { return };
         turn.net.trust(link);
         match queue::role_for_rows(&frame).map(|role| authorize(turn, reign, operator, role)) {
@@ -130,7 +134,8 @@ impl Sessions {
                 continue;
             }
             session.vet(turn, reign);
-            session.work(turn, reign, link, &mut self.node_requests);
+            session.work(turn, reign, link);
+            self.node_requests.extend(session.for_node.take().map(|request| (link, request)));
             match session.phase {
                 Phase::Idle if session.can_start(turn, link) => turn.wake_at(turn.now),
                 Phase::Proving(ticket, _) => wanted_proof = wanted_proof.max(Some(ticket)),
@@ -156,7 +161,10 @@ impl Session {
         (self.frames, self.rows) = (Queue::default(), Ok(RowsAhead::default()));
         // A change that was logged while the key was valid is still answered.
         if !(matches!(self.phase, Phase::Working(..)) && self.trail.is_proven) {
-            self.phase = Phase::Refusing(reign.log.next_ticket(), error);
+            self.phase = Phase::Refusing(
+                reign.log.next_ticket(),
+                lost::qualify_refusal(turn.state, reign, self.operator, error),
+            );
         }
         None
     }
@@ -167,13 +175,7 @@ impl Session {
     }
 
     /// Takes one step.
-    fn work(
-        &mut self,
-        turn: &mut Turn,
-        reign: &mut Reign,
-        link: LinkId,
-        node_requests: &mut Vec<(LinkId, NodeRequest)>,
-    ) {
+    fn work(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId) {
         let request = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
@@ -201,21 +203,14 @@ impl Session {
         if must_wait(&request, turn, reign) {
             self.phase = Phase::Parked(request);
         } else {
-            self.start(turn, reign, link, request, node_requests);
+            self.start(turn, reign, link, request);
         }
     }
 
-    fn start(
-        &mut self,
-        turn: &mut Turn,
-        reign: &mut Reign,
-        link: LinkId,
-        request: Request,
-        node_requests: &mut Vec<(LinkId, NodeRequest)>,
-    ) {
+    fn start(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, request: Request) {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.is_open || matches!(request, Request::Status | Request::ListRelays);
-        self.trail = Trail { role: request.role(), staging: None, is_proven };
+        self.trail = Trail { role: request.role(), staging: None, is_proven, is_unconfirmed: false };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.trail.role).map(|()| operator));
@@ -224,8 +219,8 @@ impl Session {
         match allowed.and_then(|operator| Ok((operator, rows?))) {
             Ok((operator, mut rows)) => {
                 let desk = &mut Desk { turn, reign, link, operator, trail: &mut self.trail };
-                let outcome = lost::check_request(desk, &request)
-                    .and_then(|()| dispatch(desk, request, &mut rows, node_requests));
+                let outcome =
+                    lost::check_request(desk, &request).and_then(|()| dispatch(desk, request, &mut rows));
                 if is_rows {
                     self.rows = Ok(rows);
                 }
@@ -249,6 +244,16 @@ impl Session {
             Ok(Step::Then(task)) => {
                 turn.wake_at(turn.now);
                 self.phase = Phase::Working(operator, task);
+            }
+            Ok(Step::ToNode(request)) => (self.phase, self.for_node) = (Phase::Idle, Some(request)),
+            // A revocation is answered at once, and is done when it is committed.
+            Ok(Step::Done(response))
+                if self.trail.is_unconfirmed
+                    && !matches!(*response, Response::Restricted(_) | Response::Revocation(_)) =>
+            {
+                let desk = &mut Desk { turn, reign, link, operator, trail: &mut self.trail };
+                let outcome = desk.confirm(|_| Ok(Step::Done(response)));
+                self.go_on(turn, reign, link, operator, outcome);
             }
             Ok(Step::Done(response)) => self.answer(turn, reign, link, Reply::Done(*response).encode()),
             Ok(Step::Encoded(reply)) => self.answer(turn, reign, link, reply),

@@ -77,10 +77,7 @@ pub(super) fn add(desk: &mut Desk, add: AddOperator) -> Outcome {
     let operator = Operator { name, key, role, expires_at, added_by: desk.operator, revoked: None };
     desk.log(vec![Change::SetOperator(operator), audit], move |desk| {
         let index = desk.state().operators.by_key(key).ok_or_else(super::unknown_key)?;
-        let added = describe(desk.state(), index);
-        desk.spread([desk.state().directory.staff_partition(added.id.0)], 1, |_| {
-            done(Response::Operator(added))
-        })
+        done(Response::Operator(describe(desk.state(), index)))
     })
 }
 

@@ -76,8 +76,7 @@ pub(super) fn add(desk: &mut Desk, relays: Vec<AddRelay>) -> Outcome {
         let invites = relays.iter().map(|added| invite(desk.state(), added)).collect::<Option<_>>();
         let invites =
             invites.ok_or_else(|| check::refused("another request has just taken one of the names"))?;
-        // It demands no partition, since it must work when the relays that it replaces are dead.
-        desk.spread([], 0, |_| done(Response::RelayInvites(invites)))
+        done(Response::RelayInvites(invites))
     })
 }
 
@@ -143,7 +142,7 @@ pub(super) fn change(desk: &mut Desk, name: &str, change: RelayChange) -> Outcom
         }
     };
     let changes = vec![Change::SetDuty(id, duty), desk.audit(action, name.to_owned())];
-    desk.log(changes, move |desk| desk.spread([], 0, move |desk| await_change(desk, id)))
+    desk.log(changes, move |desk| await_change(desk, id))
 }
 
 fn set_address(desk: &mut Desk, id: RelayId, address: String) -> Outcome {
@@ -155,9 +154,7 @@ fn set_address(desk: &mut Desk, id: RelayId, address: String) -> Outcome {
         return Err(check::refused(format!("another relay has the address {address}")));
     }
     let audit = desk.audit("relay set-address", format!("{} to {address}", roster.name(id)));
-    desk.log(vec![Change::SetAddress(id, address), audit], move |desk| {
-        desk.spread([], 0, move |desk| await_change(desk, id))
-    })
+    desk.log(vec![Change::SetAddress(id, address), audit], move |desk| await_change(desk, id))
 }
 
 /// A removed relay must keep running until the witnesses have changed, or it may cost them their majority.

@@ -17,8 +17,8 @@ pub(super) use rotation::rotate_signer;
 const OPERATOR_APART_MAX: Duration = Duration::from_secs(60);
 
 pub(super) fn confirm_time(desk: &mut Desk, own: Time) -> Outcome {
-    if desk.reign.hearing.has_unadopted_revocations() && desk.operator != ROOT_OPERATOR {
-        let message = "the authority was restored and cannot yet tell which operators are revoked; set the relays' clocks right, or add --root-key FILE";
+    if desk.reign.hearing.doubts(desk.state().operators.id(desk.operator)) && desk.operator != ROOT_OPERATOR {
+        let message = "the authority was restored and cannot yet tell which operators are revoked or demoted; set the relays' clocks right, or add --root-key FILE";
         return Err(check::refused(message));
     }
     let unread =

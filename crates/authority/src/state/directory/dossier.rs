@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use postern_wire::{Partition, Time, pb};
+use postern_wire::{Time, pb};
 
 use super::*;
 use crate::format::Proto;
@@ -113,11 +113,6 @@ impl Directory {
         self.added.staff.get(&id)
     }
 
-    /// Whose custodians keep the card of an operator or a relay.
-    pub(crate) fn staff_partition(&self, id: [u8; 16]) -> Partition {
-        (u128::from_be_bytes(id) % u128::from(self.partitions())) as Partition
-    }
-
     /// Without a `revision` the dossier is new.
     pub(in crate::state) fn set_staff_card(
         &mut self,
@@ -148,6 +143,6 @@ impl Directory {
     fn publish_staff_card(&mut self, id: [u8; 16]) {
         self.records.number += 1;
         Arc::make_mut(&mut self.added.staff).entry(id).and_modify(|card| card.number = self.records.number);
-        self.note_in_history(self.staff_partition(id), Item::Staff(id));
+        self.note_in_history(self.added.staff[&id].partition(id, self.partitions()), Item::Staff(id));
     }
 }

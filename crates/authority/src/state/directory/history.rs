@@ -1,10 +1,10 @@
 //! For each partition, the cards and grants that concern it, in the order of their numbers.
 
-use postern_wire::Partition;
+use postern_wire::{COMMON, Partition};
 
 use super::{Directory, Item};
 
-/// An item may appear under numbers that it has outgrown.
+/// An item may appear under numbers that it has outgrown. The last log is that of the common cards.
 #[derive(Default)]
 pub(super) struct History(Vec<Log>);
 
@@ -17,7 +17,7 @@ struct Log {
 impl History {
     pub(super) fn rebuild(directory: &Directory) -> Self {
         let records = directory.records();
-        let mut logs = vec![Log::default(); records.partitions as usize];
+        let mut logs = vec![Log::default(); records.partitions as usize + 1];
         for (index, device) in records.devices.indexed() {
             logs[device.partition as usize].entries.push((device.number, Item::Card(index)));
         }
@@ -31,7 +31,9 @@ impl History {
             }
         }
         for (id, card) in directory.additions().staff.iter() {
-            logs[directory.staff_partition(*id) as usize].entries.push((card.number, Item::Staff(*id)));
+            logs[card.partition(*id, records.partitions).min(records.partitions) as usize]
+                .entries
+                .push((card.number, Item::Staff(*id)));
         }
         for log in &mut logs {
             log.entries.sort_unstable();
@@ -43,7 +45,8 @@ impl History {
     }
 
     pub(super) fn push(&mut self, directory: &Directory, partition: Partition, item: Item) {
-        let (log, entry) = (&mut self.0[partition as usize], (directory.number(), item));
+        let at = self.position(partition);
+        let (log, entry) = (&mut self.0[at], (directory.number(), item));
         if log.entries.last() == Some(&entry) {
             return;
         }
@@ -54,8 +57,12 @@ impl History {
         }
     }
 
+    fn position(&self, partition: Partition) -> usize {
+        if partition == COMMON { self.0.len() - 1 } else { partition as usize }
+    }
+
     pub(super) fn after(&self, partition: Partition, number: u64) -> &[(u64, Item)] {
-        let entries = &self.0[partition as usize].entries;
+        let entries = &self.0[self.position(partition)].entries;
         if entries.last().is_none_or(|(last, _)| *last <= number) {
             return &[];
         }

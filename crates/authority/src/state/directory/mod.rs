@@ -187,6 +187,11 @@ impl Directory {
         self.history.after(partition, number)
     }
 
+    /// The number of what the partition was last given.
+    pub(crate) fn last_number_in(&self, partition: Partition) -> u64 {
+        self.history_after(partition, 0).last().map_or(0, |(number, _)| *number)
+    }
+
     pub(crate) fn number_of(&self, item: Item) -> u64 {
         match item {
             Item::Card(device) => self.devices()[device].number,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use postern_wire::{DeviceId, GrantId, Partition, PublicKey, Time, pb};
+use postern_wire::{COMMON, DeviceId, GrantId, Partition, PublicKey, Time, pb};
 use serde::{Deserialize, Serialize};
 
 use crate::format::Proto;
@@ -127,7 +127,7 @@ impl Grant {
 pub(crate) enum Item {
     Card(DeviceIndex),
     Grant(GrantIndex),
-    /// By the operator's or the relay's id.
+    /// By the id of the operator, the relay or the audit entry.
     Staff([u8; 16]),
 }
 
@@ -180,13 +180,25 @@ pub(crate) struct DirectoryRecords {
     pub(super) unmatched: Arc<BTreeMap<[u8; 16], Restriction>>,
 }
 
-/// The card of an operator or a relay.
+/// The card of an operator, a relay or an audit entry.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StaffCard {
     /// 0 until it is published.
     pub number: u64,
     pub revision: u64,
     pub dossier: Proto<pb::Dossier>,
+}
+
+impl StaffCard {
+    /// Every relay keeps what operators have done. Joins are too many for that.
+    pub(crate) fn partition(&self, id: [u8; 16], partitions: u32) -> Partition {
+        match &self.dossier.0.kind {
+            Some(pb::dossier::Kind::Audit(entry)) if !entry.by_operator => {
+                (u128::from_be_bytes(id) % u128::from(partitions)) as Partition
+            }
+            _ => COMMON,
+        }
+    }
 }
 
 /// What version 2 stores beyond [`DirectoryRecords`].

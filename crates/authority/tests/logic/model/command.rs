@@ -1,6 +1,6 @@
 //! What operators may try, and how a seed draws it. Most draws make sense, and some are meant to be refused.
 
-use postern_admin::{Action, Role};
+use postern_admin::{Action, RelayChange, Role};
 use postern_wire::Entropy;
 
 pub(super) type Name = &'static str;
@@ -38,6 +38,13 @@ pub(super) enum Command {
         retire_older: bool,
     },
     ReplaceNode,
+    ConfirmTime,
+    /// A relay is invited, and starts only after the next mishap.
+    AddRelay,
+    ChangeRelay {
+        relay: usize,
+        change: RelayChange,
+    },
     BackUp,
     /// Done at the machines, so it takes no role.
     Mishap(Mishap),
@@ -83,7 +90,7 @@ pub(super) enum Mishap {
 type Draw = fn(&mut Dice, Step) -> Command;
 
 /// Each kind of command, and how often it comes on average.
-const KINDS: [(usize, Draw); 15] = [
+const KINDS: [(usize, Draw); 18] = [
     (3, |dice, _| Command::AddDevices(dice.some(3, Dice::device_row))),
     (12, |dice, _| Command::Replace(dice.name())),
     (5, |dice, _| Command::ReplaceRevoked(dice.some(3, Dice::name))),
@@ -96,6 +103,9 @@ const KINDS: [(usize, Draw); 15] = [
     (2, |dice, _| Command::SetRole(dice.pick(&OPERATORS[1..]).0, dice.pick(&ROLES))),
     (2, |dice, _| Command::RotateKey { retire_older: dice.one_in(2) }),
     (1, |_, _| Command::ReplaceNode),
+    (1, |_, _| Command::ConfirmTime),
+    (1, |_, _| Command::AddRelay),
+    (3, |dice, step| Command::ChangeRelay { relay: dice.below(3), change: dice.relay_change(step) }),
     (4, |_, _| Command::BackUp),
     (4, |dice, _| Command::Mishap(Mishap::Restore { backup: dice.below(64) })),
     (2, |dice, _| {
@@ -172,6 +182,14 @@ impl Dice {
             selectors[0] = Selector::IssuedBy { operator: self.pick(&OPERATORS).0, since };
         }
         Command::Restrict(action, selectors)
+    }
+
+    fn relay_change(&mut self, step: Step) -> RelayChange {
+        match self.below(3) {
+            0 => RelayChange::Maintenance { for_ms: 3_600_000 },
+            1 => RelayChange::Address(format!("moved:{step}")),
+            _ => RelayChange::Activate,
+        }
     }
 
     fn name(&mut self) -> Name {

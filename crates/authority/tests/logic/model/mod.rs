@@ -1,8 +1,10 @@
-//! Plays random operators' commands on the real authority and on a model of who may collect what.
+//! Plays random operators' commands on the real authority and on a model of who may collect what,
+//! and checks that no restore changes what the authority remembers.
 //! `POSTERN_MODEL_SEEDS=FROM..TO` sets the seeds.
 
 mod command;
 mod gates;
+mod memory;
 mod network;
 mod rules;
 

@@ -7,6 +7,7 @@ use postern_admin::*;
 use postern_wire::{DeviceId, Entropy, PublicKey, RequestId, SigningKey, Time};
 
 use super::command::{Command, Edges, Ends, Mishap, Name, OPERATORS, Selector};
+use super::memory::Memory;
 use super::rules::PhoneId;
 use crate::relay::Relay;
 use crate::requests::{DAY_MS, device, edge};
@@ -20,6 +21,8 @@ pub(super) struct Network {
     moments: Vec<Time>,
     backups: Vec<Vec<u8>>,
     signer: u32,
+    /// Relays' invites that are open.
+    invites: Vec<String>,
 }
 
 impl Network {
@@ -31,8 +34,15 @@ impl Network {
         let mut keys = BTreeMap::from([(OPERATORS[0].0, rig.operator)]);
         keys.extend(OPERATORS[1..].iter().map(|(name, _)| (*name, rig.new_key())));
         let backups = vec![rig.backup()];
-        let mut network =
-            Self { rig, keys, phones: BTreeMap::new(), moments: Vec::new(), backups, signer: 1 };
+        let mut network = Self {
+            rig,
+            keys,
+            phones: BTreeMap::new(),
+            moments: Vec::new(),
+            backups,
+            signer: 1,
+            invites: Vec::new(),
+        };
         for (name, role) in &OPERATORS[1..] {
             network.carry_out(OPERATORS[0].0, &Command::SetRole(name, *role)).unwrap();
         }
@@ -122,6 +132,15 @@ impl Network {
             }),
             Command::RotateKey { retire_older } => return self.rotate_key(key, retire_older),
             Command::ReplaceNode => return self.replace_node(key),
+            Command::ConfirmTime => {
+                // It draws the late bound in, and the model's moments must rise.
+                self.rig.run(self.now() - self.rig.true_time());
+                Request::ConfirmClocks { now: self.rig.true_time() }
+            }
+            Command::AddRelay => return self.add_relay(key),
+            Command::ChangeRelay { relay, change } => {
+                Request::ChangeRelay { name: format!("r{relay}"), change }
+            }
             Command::BackUp => {
                 return self
                     .ask_node(key, NodeRequest::Backup)
@@ -162,10 +181,33 @@ impl Network {
 
     fn rotate_key(&mut self, operator: PublicKey, retire_older: bool) -> Result<(), Error> {
         let key = SigningKey::generate(&mut self.rig.entropy);
-        let signer = NewSigner::certify(&self.rig.root, self.signer + 1, &key);
-        self.rig.ask_as(operator, Request::RotateSigner { signer, retire_older })?;
+        self.rig
+            .ask_as(operator, Request::rotate_signer(&self.rig.root, self.signer + 1, &key, retire_older))?;
         self.signer += 1;
+        self.invites.retain(|_| !retire_older);
         Ok(())
+    }
+
+    fn add_relay(&mut self, operator: PublicKey) -> Result<(), Error> {
+        let name = format!("new{}", self.moments.len());
+        let row = AddRelay { address: format!("{name}:1"), name, zone: "west".into() };
+        let Response::RelayInvites(mut invites) = self.rig.ask_as(operator, Request::AddRelays(vec![row]))?
+        else {
+            panic!("no invites")
+        };
+        self.invites.push(invites.remove(0).invite);
+        Ok(())
+    }
+
+    fn try_invites(&mut self) {
+        for invite in std::mem::take(&mut self.invites) {
+            self.rig.relays.push(Relay::new(&invite, &mut self.rig.entropy));
+            let deadline = self.rig.now + seconds(5);
+            while self.rig.relays.last().is_some_and(|relay| relay.checkpoint.is_none()) {
+                assert!(self.rig.now < deadline, "a relay's invite is lost");
+                self.rig.step();
+            }
+        }
     }
 
     /// The new node gets the others' snapshot, and then leads.
@@ -179,7 +221,7 @@ impl Network {
     /// The logic only allows or refuses these, and leaves the rest to its process.
     fn ask_node(&mut self, operator: PublicKey, request: NodeRequest) -> Result<(), Error> {
         let link = self.rig.send(operator, Request::Node(request));
-        if let Some(Step::Finished(Err(error))) = self.rig.answer(link, Duration::from_millis(20)) {
+        if let Some(Step::Finished(Err(error))) = self.rig.answer(link, Duration::from_millis(100)) {
             return Err(error);
         }
         assert_eq!(self.rig.authority.take_node_requests().len(), 1);
@@ -187,6 +229,7 @@ impl Network {
     }
 
     fn suffer(&mut self, mishap: Mishap) {
+        let before = Memory::of(&mut self.rig);
         match mishap {
             Mishap::Restore { backup } => {
                 self.rig.take_over(Some(&self.backups[backup % self.backups.len()]))
@@ -205,9 +248,11 @@ impl Network {
         let link = self.rig.send(self.rig.operator, Request::WhoAmI);
         self.rig.answer(link, seconds(120));
         self.rig.ask(Request::WhoAmI).unwrap();
+        assert_eq!(Memory::of(&mut self.rig), before);
         if self.rig.has_problem("signer_retired") {
-            self.rotate_key(self.rig.operator, true).unwrap();
+            self.rotate_key(self.rig.operator, false).unwrap();
         }
+        self.try_invites();
     }
 
     fn settle(&mut self) {

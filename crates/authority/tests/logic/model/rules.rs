@@ -164,7 +164,13 @@ impl Model {
             Command::Release { name, before } => self.release(name, *before)?,
             Command::Discard(name) => self.discard(name)?,
             Command::SetRole(operator, role) => _ = self.roles.insert(operator, *role),
-            Command::RotateKey { .. } | Command::ReplaceNode | Command::BackUp | Command::Mishap(_) => {}
+            Command::RotateKey { .. }
+            | Command::ReplaceNode
+            | Command::ConfirmTime
+            | Command::AddRelay
+            | Command::ChangeRelay { .. }
+            | Command::BackUp
+            | Command::Mishap(_) => {}
         }
         Ok(())
     }

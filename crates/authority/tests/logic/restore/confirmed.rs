@@ -11,7 +11,7 @@ fn custodians(rig: &Rig, device: DeviceId) -> Vec<usize> {
     (0..rig.relays.len()).filter(|at| rig.relays[*at].cards.contains_key(&device)).collect()
 }
 
-fn silence(rig: &mut Rig, relays: &[usize]) {
+pub(super) fn silence(rig: &mut Rig, relays: &[usize]) {
     rig.relays.iter_mut().enumerate().for_each(|(at, relay)| relay.silent = relays.contains(&at));
 }
 

@@ -8,19 +8,25 @@ use crate::requests::{DAY_MS, ask, device, device_rows, enrolment, grant_rows};
 use crate::rig::{Rig, seconds};
 
 /// Runs the test with a restore of an early backup, and again with a wipe.
-fn with_each_loss(test: impl Fn(&mut Rig, &dyn Fn(&mut Rig))) {
+pub(super) fn with_each_loss(test: impl Fn(&mut Rig, &dyn Fn(&mut Rig))) {
     for is_wiped in [false, true] {
         let mut rig = network();
         let backup = (!is_wiped).then(|| rig.backup());
         test(&mut rig, &|rig| {
             rig.take_over(backup.as_deref());
             rig.authority.note_use();
+            // A leader that learns of a lost retirement starts afresh, and sends its callers away.
+            rig.run(seconds(1));
+            rig.ask(Request::WhoAmI).unwrap();
+            if rig.has_problem("signer_retired") {
+                rig.rotate(false);
+            }
             rig.await_ready();
         });
     }
 }
 
-fn add_operator(rig: &mut Rig, key: PublicKey, role: Role) -> Result<Response, Error> {
+pub(super) fn add_operator(rig: &mut Rig, key: PublicKey, role: Role) -> Result<Response, Error> {
     rig.ask(Request::AddOperator(AddOperator { name: "olga".into(), key, role, valid_ms: DAY_MS }))
 }
 

@@ -6,7 +6,7 @@ use postern_admin::{DeviceAccount, EdgeAccount, Exposed, ExposedBundle, Tally};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{BundleId, DeviceId, GrantId, Message, RelayId, Time, pb};
 
-use super::testimony::Testimony;
+use super::testimony::{Keepers, Testimony};
 use crate::state::{DeviceIndex, GrantIndex, Revocation, State, relay_id, subjects};
 
 /// In edges and bundles: a few milliseconds.
@@ -82,10 +82,11 @@ impl Accounts {
         for (&number, indexes) in ended {
             let testimony = self.testimony.entry(number).or_default();
             let keepers = state.revocations.get(number).and_then(|it| it.custodians.get(&device.partition));
-            // A revocation that came back before its device did has asked nobody.
-            let keepers = keepers
-                .cloned()
-                .unwrap_or_else(|| state.roster.keepers(device.partition).map(relay_id).collect());
+            let keepers = match keepers.filter(|_| !state.revocations.is_recovered(number)) {
+                Some(relays) => Keepers { relays: relays.clone(), are_all: true },
+                None => testimony
+                    .guess_keepers(device.partition, state.roster.keepers(device.partition).map(relay_id)),
+            };
             let logged = state.clearances.before(number, device.id);
             let lapses = state.clearances.lapses_before(number);
             let standing = testimony.standing(&keepers, (device.id, device.partition), logged, lapses);

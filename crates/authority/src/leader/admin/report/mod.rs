@@ -80,6 +80,7 @@ fn with_accounts(
         let is_complete = desk.state().revocations.get(number).is_none_or(|revocation| {
             revocation.custodians.values().flatten().all(|relay| revocation.testimony.contains_key(relay))
         });
+        let is_complete = is_complete && !desk.state().revocations.is_recovered(number);
         is_complete || desk.has_reached(deadline)
     };
     when(has_testimony, move |desk| {

@@ -1,6 +1,6 @@
 //! All that the custodians said of one revocation, and whether it is enough.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Exposed, Tally};
 use postern_wire::limits::{CLEARANCE_SPAN, LEASE_WAIT_OUT};
@@ -31,6 +31,13 @@ pub(super) struct Testimony {
     first_release: FirstRelease,
 }
 
+/// The relays that could have released from a mailbox.
+pub(super) struct Keepers {
+    pub relays: Vec<RelayId>,
+    /// A restore may have lost who they were.
+    pub are_all: bool,
+}
+
 /// What can be said of one mailbox.
 pub(super) struct Standing {
     pub silent: Vec<RelayId>,
@@ -58,24 +65,37 @@ impl Testimony {
         }
     }
 
+    /// The `present` ones, and those that say they kept the partition.
+    pub(super) fn guess_keepers(
+        &self,
+        partition: Partition,
+        present: impl Iterator<Item = RelayId>,
+    ) -> Keepers {
+        let kept =
+            self.witnesses.keys().copied().filter(|relay| self.seats.contains_key(&(*relay, partition)));
+        Keepers { relays: kept.chain(present).collect::<BTreeSet<_>>().into_iter().collect(), are_all: false }
+    }
+
     /// Whatever is on disk in two zones is with one of two whole custodians, or with one of all `keepers`,
     /// if they spoke at about the same time.
-    fn is_enough(&self, keepers: &[RelayId], partition: Partition, counts: impl Fn(&Seat) -> bool) -> bool {
+    fn is_enough(&self, keepers: &Keepers, partition: Partition, counts: impl Fn(&Seat) -> bool) -> bool {
+        let Keepers { relays: keepers, are_all } = keepers;
         let seat = |relay: &RelayId| self.seats.get(&(*relay, partition));
         let whole: Vec<_> = keepers.iter().filter_map(seat).filter(|it| it.is_whole && counts(it)).collect();
         let has_spoken = |relay| self.witnesses.get(relay) == Some(&true) && seat(relay).is_none_or(&counts);
         whole.iter().any(|one| whole.iter().filter(|other| other.epoch == one.epoch).count() > 1)
-            || (!keepers.is_empty() && keepers.iter().all(has_spoken))
+            || (*are_all && !keepers.is_empty() && keepers.iter().all(has_spoken))
     }
 
     /// `logged` are the device's clearances in the authority's own log, which lacks those of the `lapses`.
     pub(super) fn standing(
         &self,
-        keepers: &[RelayId],
+        known: &Keepers,
         (device, partition): (DeviceId, Partition),
         logged: impl Iterator<Item = pb::Clearance>,
         lapses: impl Iterator<Item = Lapse>,
     ) -> Standing {
+        let keepers = &known.relays;
         if self.is_first_release() {
             let silent: Vec<_> =
                 keepers.iter().copied().filter(|it| !self.first_release.vouches(*it, partition)).collect();
@@ -83,14 +103,14 @@ impl Testimony {
             return Standing { silent, is_vouched, bounds: Bounds::UNKNOWN };
         }
         let seat = |relay: &RelayId| self.seats.get(&(*relay, partition));
-        let is_vouched = self.is_enough(keepers, partition, |seat| !seat.is_after_purge);
+        let is_vouched = self.is_enough(known, partition, |seat| !seat.is_after_purge);
         let is_silent = |relay: &RelayId| match is_vouched {
             true => !self.witnesses.contains_key(relay),
             false => !seat(relay).is_some_and(|seat| seat.is_whole && !seat.is_after_purge),
         };
         // Clearances are never purged.
         let mut bounds =
-            if self.is_enough(keepers, partition, |_| true) { Bounds::default() } else { Bounds::UNKNOWN };
+            if self.is_enough(known, partition, |_| true) { Bounds::default() } else { Bounds::UNKNOWN };
         // Any one custodian may have had the only other copy, and only its own boot is sure to have it still.
         let is_spanned = |lapse: &Lapse| {
             keepers.iter().all(|relay| seat(relay).is_some_and(|seat| seat.unbroken_since <= lapse.from))

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use postern_admin::{Error, ErrorKind, NewSigner, Reply, Response};
+use postern_admin::{Error, ErrorKind, InviteKeys, NewSigner, Reply, Response};
 use postern_wire::pb::RelayReport;
 
 use crate::leader::admin::check;
@@ -22,6 +22,7 @@ pub(in crate::leader::admin) fn rotate_signer(
     desk: &mut Desk,
     signer: NewSigner,
     retire_older: bool,
+    invite_keys: &InviteKeys,
 ) -> Outcome {
     if desk.state().is_misled {
         return Err(check::refused(MISLED));
@@ -32,11 +33,18 @@ pub(in crate::leader::admin) fn rotate_signer(
     let (epoch, key) = signer.open(&mut keys.ring().clone()).map_err(unproven)?;
     let (public, next) = (key.public(), keys.ring().complete_through() + 1);
     let mut changes = Vec::new();
-    if keys.may_rotate_to(&signer) {
+    let (is_new, oldest) = (keys.may_rotate_to(&signer), desk.state().roster.oldest_signer);
+    let invite_epoch = match retire_older {
+        true => (is_new || keys.public() == public && oldest < epoch).then_some(epoch),
+        // A restore has brought back a retired key, and lost the invite key that replaced that one's.
+        false => (is_new && keys.is_retired()).then_some(oldest),
+    };
+    if is_new {
         changes.push(Change::RotateSigner { signer, retire_older: false });
         changes.extend(retire_older.then_some(Change::VoidInvites));
         changes.push(desk.audit("authority rotate-key", format!("epoch {epoch}")));
     }
+    changes.extend(invite_epoch.and_then(|epoch| Some(Change::SetInviteKey(epoch, invite_keys.of(epoch)?))));
     desk.log(changes, move |desk| {
         if desk.state().keys.public() != public {
             return Err(check::refused(format!(

@@ -1,0 +1,87 @@
+//! The audit trail. Each entry has a card, so that relays can give it back after a restore.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use postern_admin::AuditEntry;
+use postern_seal::NamesKey;
+use postern_wire::{Hash, Message, RequestId, Time, pb};
+use serde::{Deserialize, Serialize};
+
+use super::table::Table;
+
+const RANKS_A_MILLISECOND: u64 = 1024;
+/// Of a subject on a card. Only a list of very many names is longer.
+const SUBJECT_BYTES_MAX: usize = 4_096;
+
+/// Entries come back from relays in any order. This has their indexes by rank and id.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct AuditOrder(Arc<BTreeMap<(u64, [u8; 16]), u32>>);
+
+pub(crate) struct Audit {
+    pub(super) entries: Table<AuditEntry>,
+    pub(super) order: AuditOrder,
+}
+
+impl Audit {
+    pub(crate) fn newest_first(&self) -> impl Iterator<Item = &AuditEntry> {
+        self.order.0.values().rev().map(|index| &self.entries[*index])
+    }
+
+    /// What was adopted comes where it was adopted.
+    pub(crate) fn as_logged(&self) -> impl Iterator<Item = &AuditEntry> {
+        self.entries.iter()
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        self.order.0.values().all(|index| (*index as usize) < self.entries.len())
+    }
+
+    /// Puts an entry after all others. Returns the id and the dossier of its card.
+    pub(super) fn rank_last(
+        &mut self,
+        index: u32,
+        request: Option<RequestId>,
+        by_operator: bool,
+        names: &NamesKey,
+    ) -> ([u8; 16], pb::AuditDossier) {
+        let AuditEntry { at, operator, action, mut subject, reason, .. } = self.entries[index].clone();
+        subject.truncate(subject.floor_char_boundary(SUBJECT_BYTES_MAX));
+        let next = self.order.0.last_key_value().map_or(0, |((rank, _), _)| rank.saturating_add(1));
+        let (rank, request) = (next.max(rank_at(at)), request.map(|it| it.to_bytes()).unwrap_or_default());
+        let dossier =
+            pb::AuditDossier { rank, at: at.0, operator, by_operator, action, subject, reason, request };
+        let id = card_id(&dossier, names);
+        Arc::make_mut(&mut self.order.0).insert((rank, id), index);
+        (id, dossier)
+    }
+
+    /// A revocation says who made it and when. That stands in for its entry until the card is back.
+    pub(super) fn stand_in(&mut self, request: RequestId, entry: AuditEntry) {
+        Arc::make_mut(&mut self.order.0).insert((rank_at(entry.at), request.0), self.entries.push(entry));
+    }
+
+    pub(super) fn adopt(&mut self, id: [u8; 16], dossier: &pb::AuditDossier, revocation: Option<u64>) {
+        let pb::AuditDossier { rank, at, operator, action, subject, reason, .. } = dossier.clone();
+        let order = Arc::make_mut(&mut self.order.0);
+        if let Some(request) = RequestId::parse(&dossier.request).ok().filter(|_| dossier.by_operator) {
+            order.remove(&(rank_at(Time(at)), request.0));
+        }
+        let entry = AuditEntry { at: Time(at), operator, action, subject, reason, revocation };
+        order.insert((rank, id), self.entries.push(entry));
+    }
+}
+
+/// Such an entry tells what this log has believed, so it gets no card and no other log takes it.
+pub(super) fn is_adoption(dossier: &pb::AuditDossier) -> bool {
+    dossier.action.starts_with("adopt ")
+}
+
+fn rank_at(time: Time) -> u64 {
+    time.0.saturating_mul(RANKS_A_MILLISECOND)
+}
+
+/// Derived, so that an old backup gives the same cards each time it is restored. The key keeps relays from guessing.
+fn card_id(dossier: &pb::AuditDossier, names: &NamesKey) -> [u8; 16] {
+    Hash::of(&[b"postern/1/audit-id", names.as_bytes(), &dossier.encode_to_vec()]).first_half()
+}
