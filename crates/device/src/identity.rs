@@ -77,5 +77,6 @@ pub(crate) fn enrol(records: &mut Records, invite: &pb::Invite, entropy: &mut En
     };
     records.put(&records::identity(), &identity)?;
     records.delete(&records::known())?;
+    records.delete(&records::retirement())?;
     records.0.commit()
 }

@@ -12,7 +12,11 @@ impl Directory {
     /// Takes a card if it is this device's own, and newer or revoked. Returns whether it was.
     pub(crate) fn take_own_card(&mut self, me: &Me, signed: &pb::Signed) -> bool {
         let Ok(card) = self.keys.open::<pb::DeviceCard>(signed) else { return false };
-        let joined = self.card.as_ref().map(|(_, card)| card.number);
+        let joined = self
+            .card
+            .as_ref()
+            .filter(|(held, _)| !self.keys.is_retired(held.signer))
+            .map(|(_, card)| card.number);
         let has_my_keys =
             card.signing_key[..] == me.signing.public().0 && card.sealing_key[..] == me.sealing.public().0;
         // After a restore of the authority, the number may be below one from the log that was lost.

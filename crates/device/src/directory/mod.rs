@@ -1,6 +1,7 @@
 //! What the device knows of the network: its own card, its edges and their other ends, signers and relays.
 
 mod cards;
+mod distrust;
 mod relays;
 mod welcome;
 
@@ -23,6 +24,7 @@ pub(crate) struct Directory {
     /// These two are in `known` too, encoded.
     card: Option<(pb::Signed, pb::DeviceCard)>,
     bulletin: pb::Bulletin,
+    retirement: Option<pb::Retirement>,
     peers: BTreeMap<DeviceId, Peer>,
     edges: PerEdge<Edge>,
     /// The newest checkpoint's time and directory number.
@@ -38,6 +40,7 @@ impl Directory {
             known_changed: false,
             card: None,
             bulletin: pb::Bulletin::default(),
+            retirement: None,
             peers: BTreeMap::new(),
             edges: PerEdge::default(),
             checkpoint: (Time(0), 0),
@@ -54,6 +57,8 @@ impl Directory {
         let card = card.map(|card| Signable::unverified(&card).map(|opened| (card, opened))).transpose();
         let card = card.map_err(Error::damaged)?;
         let bulletin = pb::Bulletin::decode(known.bulletin.clone()).map_err(Error::damaged)?;
+        let retirement = records.find(&records::retirement())?.map(pb::Retirement::decode).transpose();
+        self.retirement = retirement.map_err(Error::damaged)?;
         self.peers = records.all(&records::peers())?.into_iter().map(|peer| (peer.id, peer)).collect();
         self.keys.retire_before(bulletin.oldest_signer);
         (self.known, self.known_changed) = (known, false);
@@ -138,6 +143,11 @@ impl Directory {
         self.checkpoint.0
     }
 
+    /// Every card and grant up to this number has been taken. It goes back if their source is distrusted.
+    pub(crate) fn through(&self) -> u64 {
+        self.known.directory
+    }
+
     /// Whether the newest checkpoint names cards or grants that may not have come yet.
     pub(crate) fn lags(&self) -> bool {
         self.known.directory < self.checkpoint.1
@@ -159,7 +169,7 @@ impl Directory {
             signer: self.keys.complete_through(),
             bulletin: self.bulletin.number,
             receipt_serial,
-            retirement: None,
+            retirement: self.retirement.clone(),
         }
     }
 

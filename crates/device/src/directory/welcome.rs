@@ -1,9 +1,9 @@
-//! Verifies and keeps what a relay's Welcome brings: signers, the bulletin, its lease and the time.
+//! Verifies the lease in a relay's Welcome, and takes the time from it.
 
 use std::time::Duration;
 
 use postern_wire::limits::LEASE_FENCE_AGE;
-use postern_wire::{Message, PublicKey, Time, TimeBounds, merkle, pb};
+use postern_wire::{PublicKey, Time, TimeBounds, merkle, pb};
 
 use super::Directory;
 use crate::transaction::Transaction;
@@ -30,17 +30,6 @@ impl Directory {
         round_trip: Duration,
         link_age: Duration,
     ) -> Option<ShownLease> {
-        for signer in &welcome.signers {
-            if self.keys.add_signer(signer) == Ok(true) {
-                self.known_mut().signers.push(signer.encode_to_vec().into());
-            }
-        }
-        if let Some(signed) = &welcome.bulletin
-            && let Ok(Some(bulletin)) = self.keys.take_bulletin(signed, &self.bulletin)
-        {
-            self.known_mut().bulletin = bulletin.encode_to_vec().into();
-            self.bulletin = pb::Bulletin::decode(self.known.bulletin.clone()).ok()?;
-        }
         let lease = welcome.lease.as_ref()?;
         if self.is_revoked_relay(relay) {
             return None;

@@ -42,6 +42,8 @@ pub(super) struct Link {
     pub collector: Option<Collector>,
     intake: Intake,
     greeted_at: Option<BootTime>,
+    /// How far the relay takes the device's directory to go.
+    directory_through: u64,
     refresh_at: Option<BootTime>,
     refreshes: u32,
     pub wants_welcome: bool,
@@ -69,6 +71,7 @@ impl Link {
             collector: None,
             intake: Intake::default(),
             greeted_at: None,
+            directory_through: 0,
             refresh_at: None,
             refreshes: 0,
             wants_welcome: false,
@@ -90,6 +93,11 @@ impl Link {
         } else {
             self.uplink.handshake
         }
+    }
+
+    /// Whether the relay would leave out papers that the device has since come to doubt.
+    pub(super) fn skips_papers(&self, parts: &Parts) -> bool {
+        self.directory_through > parts.directory.through()
     }
 
     pub(super) fn has_greeted(&self) -> bool {
@@ -173,6 +181,7 @@ impl Link {
         if !std::mem::take(&mut self.wants_welcome) && due.is_some_and(|due| due > parts.tx.now) {
             return due;
         }
+        self.directory_through = self.directory_through.max(parts.directory.through());
         self.uplink.send(Kind::Hello(parts.directory.hello(parts.tx.counters.receipts)));
         if self.greeted_at.is_none() {
             // The directory may take several frames, and this pong comes after the last.
@@ -205,7 +214,9 @@ impl Link {
                 if !update.grants.is_empty() {
                     self.submitter.retry_now();
                 }
-                return parts.take_directory(&update);
+                let is_sound = parts.take_directory(&update)?;
+                self.directory_through = parts.directory.through();
+                return Ok(is_sound);
             }
             (Frame::Answers(answers), _) => {
                 self.submitter.take_answers(tx, directory, outbox, &answers)?;

@@ -88,7 +88,10 @@ impl Links {
                 self.cancel_handshakes(parts, dialled_at);
             }
             Input::Closed | Input::Garbage => self.end(parts, id, Fault::Failed),
-            Input::Frame(Frame::Welcome(welcome), _) => self.take_welcome(parts, id, &welcome),
+            Input::Frame(Frame::Welcome(welcome), _) => {
+                parts.directory.take_bulletin(&mut parts.tx.records, &welcome)?;
+                self.take_welcome(parts, id, &welcome)
+            }
             Input::Frame(Frame::Joined(joined), _) => {
                 parts.take_own_card(&joined.card.unwrap_or_default())?;
                 if !parts.directory.has_joined() {
@@ -110,7 +113,7 @@ impl Links {
             }
             Input::Parcel(parcel, _) if link.serving => link.take_parcel(parts, parcel)?,
             Input::Frame(frame, _) if link.serving => {
-                if !link.take_frame(parts, frame)? {
+                if link.skips_papers(parts) || !link.take_frame(parts, frame)? {
                     self.end(parts, id, Fault::Failed);
                 }
             }
@@ -224,7 +227,8 @@ impl Links {
         let dead_at =
             link.uplink.silent_since().map(|since| since + SILENCE_MIN.max(2 * link.patience(at_least)));
         let is_distrusted = link.peer.is_some_and(|key| parts.directory.is_revoked_relay(key))
-            || link.lease.is_some_and(|lease| parts.directory.is_retired_signer(lease.signer));
+            || link.lease.is_some_and(|lease| parts.directory.is_retired_signer(lease.signer))
+            || link.skips_papers(parts);
         if dead_at.is_some_and(|at| at <= now) || is_distrusted {
             self.silences += 1;
             self.end(parts, link.id, Fault::Failed);

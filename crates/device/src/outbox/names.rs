@@ -13,7 +13,9 @@ use crate::transaction::Transaction;
 impl Outbox {
     pub(crate) fn index_names(&mut self, tx: &Transaction, directory: &Directory) {
         let mut outgoing: Vec<_> = directory.edges().filter(|edge| edge.sender == tx.me.id).collect();
-        outgoing.sort_by_key(|edge| (self.can_send_on(directory, edge.grant), edge.not_before));
+        // One with the number 0 is from before a retirement, and may have been planted.
+        outgoing
+            .sort_by_key(|edge| (edge.number > 0, self.can_send_on(directory, edge.grant), edge.not_before));
         let named = |edge: &Edge| Some((directory.find_peer(edge.recipient)?.name.clone(), edge.grant));
         // Inserted in turn, so that the last for each name wins.
         let mut grant_to = BTreeMap::new();

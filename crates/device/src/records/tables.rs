@@ -50,6 +50,8 @@ tables! {
     format = b"v": u8;
     identity = b"i": Identity;
     known = b"k": KnownNetwork;
+    /// The latest, encoded, as relays are told of it.
+    retirement = b"g": Bytes;
     counters = b"c": Counters;
     /// By device.
     peers = b"p": Peer;

@@ -288,3 +288,77 @@ fn a_device_stays_in_a_zone_that_is_as_near_as_its_own() {
     let (authority, mut bob) = abroad(5);
     assert_eq!(seconds_until_a_dial(&mut bob, |relay, time| authority.welcome(relay, time)), None);
 }
+
+mod distrust {
+    use postern_wire::Signable;
+
+    use super::*;
+
+    fn again<T: Signable>(signed: &pb::Signed) -> pb::Signed {
+        T::sign_payload(signed.payload.clone(), key("root").public().network(), 2, &key("next signer"))
+    }
+
+    /// Answers the newest link with a Welcome under the second key. Returns the Hello that it had carried.
+    fn welcome(phone: &mut Phone, authority: &Authority, bulletin: &pb::Bulletin) -> pb::Hello {
+        phone.link = phone.newest_link();
+        let Up::Hello(hello) = phone.said().remove(0) else { panic!("no Hello") };
+        let mut welcome = authority.welcome(&phone.wires.dialled[phone.link.0 as usize], phone.time());
+        let card = pb::SignerCard { epoch: 2, key: key("next signer").public().to_bytes() };
+        welcome.signers.push(card.sign(key("root").public().network(), 0, &key("root")));
+        welcome.bulletin = Some(again::<pb::Bulletin>(&sign(bulletin)));
+        let checkpoint = &mut welcome.lease.as_mut().unwrap().checkpoint;
+        *checkpoint = checkpoint.as_ref().map(again::<pb::Checkpoint>);
+        phone.answer(Down::Welcome(welcome));
+        hello
+    }
+
+    #[test]
+    fn what_a_leaked_key_had_planted_ends_with_that_key_and_relays_are_told() {
+        let (mut authority, mut alice, mut bob, _) = pair();
+        let Down::Directory(mut genuine) = authority.directory() else { unreachable!() };
+        let swapped = pb::DeviceCard {
+            number: 1 << 50,
+            sealing_key: vec![9; 32].into(),
+            ..Signable::unverified(&genuine.cards[1]).unwrap()
+        };
+        let twin = Phone::join(&mut authority, "bob");
+        authority.grant(alice.device.id(), twin.device.id(), EPOCH + HOUR);
+        alice.connect(&authority, Mode::SendOnly);
+        let planted = pb::Directory { cards: vec![sign(&swapped)], grants: Vec::new(), through: 1 << 50 };
+        alice.hear(Down::Directory(planted));
+        alice.restart();
+
+        let bulletin = pb::Bulletin { number: 1, oldest_signer: 2, ..Default::default() };
+        alice.set_mode(Mode::SendOnly);
+        welcome(&mut alice, &authority, &bulletin);
+        alice.hear(Down::Directory(pb::Directory { through: genuine.through, ..Default::default() }));
+        alice.restart();
+        alice.set_mode(Mode::SendOnly);
+        let hello = welcome(&mut alice, &authority, &bulletin);
+        assert_eq!(hello.directory, 0);
+        let told = hello.retirement.unwrap();
+        assert_eq!((told.signers.len(), told.bulletin), (1, Some(again::<pb::Bulletin>(&sign(&bulletin)))));
+
+        genuine.cards = genuine.cards.iter().map(again::<pb::DeviceCard>).collect();
+        genuine.grants = genuine.grants.iter().map(again::<pb::Grant>).collect();
+        alice.hear(Down::Directory(genuine));
+        alice.send("orders");
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(alice.submits().iter().map(parcel));
+        assert_eq!(bob.story()[0], "orders");
+    }
+
+    #[test]
+    fn the_directory_is_fetched_again_once_a_relay_that_was_used_is_revoked() {
+        for (revoked, is_fetched) in [("west", true), ("elsewhere", false)] {
+            let (authority, mut alice, _, _) = pair();
+            let revoked_relay_keys = vec![relay_key(revoked).to_bytes()];
+            let bulletin = pb::Bulletin { number: 1, revoked_relay_keys, ..Default::default() };
+            alice.set_mode(Mode::SendOnly);
+            welcome(&mut alice, &authority, &bulletin);
+            alice.restart();
+            alice.set_mode(Mode::SendOnly);
+            assert_eq!(welcome(&mut alice, &authority, &bulletin).directory == 0, is_fetched);
+        }
+    }
+}
