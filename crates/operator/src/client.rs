@@ -1,10 +1,11 @@
 //! Requests to the authority's leader, wherever it is and however often it changes.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind::TimedOut};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use postern_admin::{Error, ErrorKind, Exchange, Leader, NodeRequest, Request, Response, Step};
+use postern_admin::{Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step};
 use postern_wire::{PublicKey, Service, SigningKey};
 
 use crate::answer::Answer;
@@ -15,6 +16,8 @@ const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 const SILENCE: Duration = Duration::from_secs(1);
 /// For a node to connect, and again to say whether it leads.
 const PROBE_TIME_MAX: Duration = Duration::from_secs(10);
+/// Nodes that know no leader for longer than this are not electing one. They may have been replaced.
+const ELECTION_TIME_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A blocking admin client. It connects on first use.
@@ -23,8 +26,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// passes with no sign of progress, the error's kind is [`ErrorKind::Unavailable`].
 pub struct Client {
     profile: Profile,
-    /// How many of the profile's nodes it came with. Only those have a say in who leads.
-    listed: usize,
+    /// Who has a say in who leads: the profile's nodes, until a leader has been believed and has named its own.
+    voters: Vec<PublicKey>,
+    /// Since when some node has claimed to lead while others know no leader.
+    doubted_since: Option<Instant>,
     timeout: Duration,
     leader: Option<Link>,
 }
@@ -37,7 +42,7 @@ struct Link {
 #[allow(clippy::large_enum_variant)]
 enum Probed {
     /// It says that it leads. A leader ends the link of a key that it does not accept.
-    Claims(Result<Link, Error>),
+    Claims(Result<(Link, Vec<Member>), Error>),
     Follows(Option<Leader>),
     Failed(io::Error),
 }
@@ -56,7 +61,8 @@ struct Call<'a> {
 
 impl Client {
     pub fn new(profile: Profile) -> Self {
-        Self { listed: profile.authorities.len(), profile, timeout: TIMEOUT_DEFAULT, leader: None }
+        let voters = profile.authorities.iter().map(|node| node.key).collect();
+        Self { voters, doubted_since: None, profile, timeout: TIMEOUT_DEFAULT, leader: None }
     }
 
     /// From an `admin.toml`.
@@ -208,7 +214,8 @@ impl Client {
         let (mut until, mut votes, mut claims) = (call.deadline, Vec::new(), Vec::new());
         let count =
             |votes: &[Option<PublicKey>], key| votes.iter().filter(|vote| **vote == Some(key)).count();
-        let mut needed = self.listed / 2 + 1;
+        let mut unheard: BTreeSet<_> = self.voters.iter().copied().collect();
+        let mut needed = self.voters.len() / 2 + 1;
         while claims.iter().all(|(key, _)| count(&votes, *key) < needed) {
             // A claim that nobody has denied waits for every other node to answer or fail.
             let is_undenied = claims.iter().any(|(key, _)| count(&votes, *key) == votes.len());
@@ -218,8 +225,12 @@ impl Client {
                 Ok(answer) => answer,
                 Err(mpsc::RecvTimeoutError::Timeout) => return None,
                 Err(mpsc::RecvTimeoutError::Disconnected) => {
-                    // A replaced node that still runs knows no leader, so one such answer denies nothing.
-                    needed = votes.len() - usize::from(votes.contains(&None));
+                    let is_doubted = !claims.is_empty() && votes.contains(&None);
+                    self.doubted_since = is_doubted.then(|| self.doubted_since.unwrap_or_else(Instant::now));
+                    if self.doubted_since.is_some_and(|since| since.elapsed() >= ELECTION_TIME_MAX) {
+                        votes.retain(Option::is_some);
+                    }
+                    needed = votes.len().max(1);
                     break;
                 }
             };
@@ -243,12 +254,26 @@ impl Client {
                     continue;
                 }
             };
-            votes.extend(self.profile.authorities[..self.listed].contains(&contact).then_some(vote));
+            // A node may be known at two addresses.
+            votes.extend(unheard.remove(&contact.key).then_some(vote));
             // The one that is still out may be frozen, and the others about to elect.
             until = until.min(Instant::now() + SILENCE);
         }
-        let (_, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed.max(1))?;
-        outcome.map_err(|refusal| call.refusal = Some(refusal)).ok()
+        let (_, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed)?;
+        let (link, members) = outcome.map_err(|refusal| call.refusal = Some(refusal)).ok()?;
+        self.doubted_since = None;
+        self.take_members(members);
+        Some(link)
+    }
+
+    fn take_members(&mut self, mut members: Vec<Member>) {
+        members.retain(|member| member.voter);
+        if !members.is_empty() {
+            self.voters = members.iter().map(|member| member.key).collect();
+        }
+        let known = &mut self.profile.authorities;
+        members.retain(|member| known.iter().all(|node| node.key != member.key));
+        known.extend(members.into_iter().map(|Member { address, key, .. }| Contact { address, key }));
     }
 }
 
@@ -270,7 +295,11 @@ fn probe(contact: &Contact, key: &SigningKey) -> io::Result<Probed> {
     Ok(match Exchange::default().take(&socket.receive()?)? {
         Step::Redirect(leader) => Probed::Follows(leader),
         Step::Finished(Err(error)) if error.kind == ErrorKind::Forbidden => Probed::Claims(Err(error)),
-        _ => Probed::Claims(Ok(Link { contact: contact.clone(), socket })),
+        answer => {
+            let members =
+                if let Step::Finished(Ok(Response::Members(all))) = answer { all } else { Vec::new() };
+            Probed::Claims(Ok((Link { contact: contact.clone(), socket }, members)))
+        }
     })
 }
 

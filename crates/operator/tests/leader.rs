@@ -7,7 +7,8 @@ use postern_net::{Event, Reactor, Routes};
 use postern_operator::{Client, Contact, Profile};
 use postern_wire::{BootTime, Network, Service, SigningKey};
 
-const TIMEOUT: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(30);
+const ELECTION: Duration = Duration::from_secs(3);
 
 fn key(seed: u8) -> SigningKey {
     SigningKey::from_seed([seed; 32])
@@ -37,9 +38,9 @@ fn follower_of(seed: u8, leader: Option<&Contact>) -> Contact {
     node(seed, 50, Reply::NotLeader(leader.cloned().map(|Contact { address, key }| Leader { address, key })))
 }
 
-fn answer(listed: Vec<Contact>) -> Option<Response> {
+fn answer(listed: Vec<Contact>, timeout: Duration) -> Option<Response> {
     let mut client = Client::new(Profile::new(key(0).public(), &key(9), listed));
-    client.set_timeout(TIMEOUT);
+    client.set_timeout(timeout);
     client.ask(Request::WhoAmI).ok()
 }
 
@@ -52,17 +53,18 @@ fn a_replaced_node_that_says_it_leads_is_not_believed_against_the_others() {
     let pointer = follower_of(6, Some(&accomplice));
     for stolen in [replaced.clone(), pointer] {
         for last in [leader.clone(), other.clone()] {
-            assert_eq!(answer(vec![stolen.clone(), follower.clone(), last]), Some(Response::Done));
+            assert_eq!(answer(vec![stolen.clone(), follower.clone(), last], TIMEOUT), Some(Response::Done));
         }
     }
-    assert_eq!(answer(vec![replaced, follower_of(7, None), follower_of(8, None)]), None);
+    assert_eq!(answer(vec![replaced, follower_of(7, None), follower_of(8, None)], ELECTION), None);
 }
 
 #[test]
 fn one_listed_node_is_enough_while_the_others_are_gone() {
     let leader = node(1, 0, Reply::Done(Response::Done));
     let gone = Contact { key: key(7).public(), ..leader.clone() };
-    for left in [leader.clone(), follower_of(2, Some(&leader))] {
-        assert_eq!(answer(vec![gone.clone(), follower_of(3, None), left]), Some(Response::Done));
+    let replaced = [follower_of(3, None), follower_of(4, None), follower_of(2, Some(&leader))];
+    for listed in [[gone.clone(), gone, leader], replaced] {
+        assert_eq!(answer(listed.into(), TIMEOUT), Some(Response::Done));
     }
 }
