@@ -78,6 +78,7 @@ fn never_handed_needs_two_whole_custodians_or_all_three() {
         testify(&mut rig, 0, true, 3, ten_bundles());
         assert_eq!(counts(&mut rig), [2, 0, 8, 0]);
         assert!(account(&mut rig).lacks_testimony());
+        assert_eq!(account(&mut rig).silent_custodians, ["r1", "r2"]);
         testify(&mut rig, 1, is_second_whole, 3, ten_bundles());
         assert_eq!(counts(&mut rig), if is_second_whole { [2, 0, 4, 4] } else { [2, 0, 8, 0] });
 
@@ -228,5 +229,6 @@ fn the_first_releases_testimony_still_makes_a_report() {
         rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
         rig.run(seconds(1));
         assert_eq!(counts(&mut rig), expected[relay]);
+        assert_eq!(account(&mut rig).silent_custodians, ["r0", "r1", "r2"][relay + 1..]);
     }
 }
