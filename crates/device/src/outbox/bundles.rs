@@ -51,6 +51,7 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     }
     tx.needs_scrub = true;
     tx.records.delete(&records::counted_times().id(&bundle.0))?;
+    tx.records.delete(&records::inherited().id(&bundle.0))?;
     tx.records.delete(&records::undated().id(&bundle.0))?;
     tx.records.delete(&records::addressees().id(&bundle.0))?;
     tx.records.delete(&records::sent_bundles().id(&bundle.0))
@@ -59,6 +60,10 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
 impl CopyId {
     pub(super) fn key(self) -> records::Key<Addressee> {
         records::addressees().id(&self.bundle.0).number(self.index)
+    }
+
+    pub(super) fn inherited_key(self) -> records::Key<()> {
+        records::inherited().id(&self.bundle.0).number(self.index)
     }
 }
 

@@ -34,6 +34,7 @@ impl Outbox {
             return Ok(());
         }
         self.unplaced.needs_checkpoint |= meant_for.is_none() || !tx.clock.can_date();
+        self.unplaced.own.insert(sent.number);
         let known_dead = self.grant_to.get(name).copied().filter(|_| meant_for.is_none());
         self.unplaced.wait(
             tx,
@@ -58,13 +59,29 @@ impl Outbox {
                     }
                 };
                 let is_first = !self.unplaced.contains(&name);
+                let is_own = self.unplaced.own.contains(&sent.number);
+                let has_expired = sent.expires_at <= passed;
                 match self.decide(directory, &sent, &waiting) {
                     Decision::GiveUp(state) => self.settle(tx, waiting.copy, state)?,
-                    _ if sent.expires_at <= passed => {
+                    // No copy of this phone has sent it, if the recipient has still not joined.
+                    Decision::AwaitJoin if has_expired && !is_own => {
+                        if directory.checkpoint_time() < sent.expires_at || directory.lags() {
+                            self.unplaced.needs_checkpoint = true;
+                            self.unplaced.keep(name.clone());
+                            continue;
+                        }
                         self.settle(tx, waiting.copy, expired(waiting.was_submitted))?
                     }
+                    _ if has_expired => {
+                        self.settle(tx, waiting.copy, expired(waiting.was_submitted || !is_own))?
+                    }
                     Decision::Go(grant)
-                        if is_first && self.place(tx, directory, &sent, waiting.copy, grant)? => {}
+                        if is_first && self.place(tx, directory, &sent, waiting.copy, grant)? =>
+                    {
+                        if !is_own {
+                            tx.records.put(&waiting.copy.inherited_key(), &())?;
+                        }
+                    }
                     decision => {
                         self.unplaced.needs_checkpoint |= matches!(decision, Decision::AwaitCheckpoint);
                         self.unplaced.keep(name.clone());

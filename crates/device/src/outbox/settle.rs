@@ -29,7 +29,9 @@ impl Outbox {
             envelope = envelope.shrunk();
             entry.envelope = envelope.bytes().clone();
             tx.records.put(&entry_key(grant, seq), &entry)?;
-            let was_submitted = seq <= self.sending.get(grant).submitted;
+            // Another process's run may come from a backup, whose record of submissions is out of date.
+            let is_own = self.own_tips.get(&grant).is_some_and(|own| own.run == entry.run);
+            let was_submitted = seq <= self.sending.get(grant).submitted || !is_own;
             self.advance(tx, entry.copy, false, |_| expired(was_submitted))?;
         }
         Ok((envelope, sent_bundle(tx, entry.copy.bundle)?))
@@ -224,7 +226,10 @@ impl Outbox {
     ) -> Result<()> {
         let bundle = copy.bundle;
         let (mut addressee, mut sent) = (tx.records.get(&copy.key())?, sent_bundle(tx, bundle)?);
-        let (before, state) = (addressee.state, next(addressee.state));
+        let (before, mut state) = (addressee.state, next(addressee.state));
+        if state == State::Expired && tx.records.find(&copy.inherited_key())?.is_some() {
+            state = State::Unknown;
+        }
         if state != before {
             addressee.state = state;
             tx.records.put(&copy.key(), &addressee)?;

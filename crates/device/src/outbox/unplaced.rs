@@ -11,6 +11,8 @@ use crate::transaction::Transaction;
 #[derive(Default)]
 pub(super) struct Unplaced {
     names: BTreeSet<String>,
+    /// The numbers of the bundles among them that this process has queued.
+    pub own: BTreeSet<u64>,
     /// A copy lacks a grant, and only a newer checkpoint can tell whether the directory merely lags.
     pub needs_checkpoint: bool,
     next_expiry: Option<Time>,
@@ -37,6 +39,9 @@ impl Unplaced {
             return BTreeSet::new();
         }
         (self.needs_checkpoint, self.next_expiry) = (false, None);
+        if self.names.is_empty() {
+            self.own.clear();
+        }
         std::mem::take(&mut self.names)
     }
 

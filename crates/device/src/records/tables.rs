@@ -75,6 +75,9 @@ tables! {
     undated = b"u": (Moment, Duration);
     /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
     counted_times = b"q": Time;
+    /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up
+    /// can have sent them at a position of its own, of which no receipt tells this one.
+    inherited = b"g": ();
     /// By number.
     outcomes = b"m": Outcome;
     /// By bundle and the name's hash.

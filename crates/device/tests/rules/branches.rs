@@ -89,6 +89,30 @@ fn a_gap_holds_up_later_branches_until_it_closes_or_no_relay_can_close_it() {
 }
 
 #[test]
+fn a_restored_sender_does_not_call_expired_what_left_after_its_backup() {
+    for has_position in [true, false] {
+        let mut authority = Authority::default();
+        let (mut alice, mut bob) = (Phone::join(&mut authority, "alice"), Phone::join(&mut authority, "bob"));
+        authority.grant(alice.device.id(), bob.device.id(), EPOCH);
+        if has_position {
+            alice.post(&authority);
+        }
+        let sent = alice.send_for(&["bob"], b"brief", HOUR);
+        let backup = alice.store.snapshot();
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(alice.post(&authority));
+        assert_eq!(bob.story(), ["brief"]);
+        alice.wait(2 * HOUR);
+        alice.restore(backup);
+        alice.post(&authority);
+        assert_eq!(alice.state(sent), State::Unknown);
+        alice.connect(&authority, Mode::SendOnly);
+        alice.hear(Down::Receipts(bob.receipts()));
+        assert_eq!(alice.state(sent), if has_position { State::Delivered } else { State::Unknown });
+    }
+}
+
+#[test]
 fn a_bundle_on_two_branches_is_delivered_once() {
     let mut authority = Authority::default();
     let (mut alice, mut bob) = (Phone::join(&mut authority, "alice"), Phone::join(&mut authority, "bob"));

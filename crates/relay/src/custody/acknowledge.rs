@@ -78,3 +78,72 @@ impl Custody {
         freed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use postern_store::{Config, MemoryDisk};
+    use postern_wire::{BootTime, DeviceId, Hash, Header, Message, Place, TimeBounds, pb};
+
+    use super::super::Entry;
+    use super::super::record::{Paper, PaperKind};
+    use super::*;
+
+    const RECIPIENT: DeviceId = DeviceId([9; 16]);
+
+    fn receipt(edge: u8, run: u64, seq: u64) -> Receipt {
+        let place = Place { first: run, run, seq, parent: run - 1 };
+        Receipt {
+            grant: GrantId([edge; 16]),
+            place,
+            serial: seq,
+            expires_at: Some(Time(1)),
+            skips: Vec::new(),
+        }
+    }
+
+    /// A receipt for a bundle that waits.
+    fn for_waiting(custody: &mut Custody, edge: u8, run: u64, seq: u64) -> Receipt {
+        let receipt @ Receipt { grant, place, .. } = receipt(edge, run, seq);
+        let header = Header {
+            suite: 1,
+            sender_epoch: 0,
+            recipient_epoch: 0,
+            grant,
+            place,
+            expires_at: Time(1),
+            horizon: Time(1),
+            body_bytes: 1,
+            body_hash: Hash::of(&[]),
+            queued_after: None,
+        };
+        let at = record::append_receipt(&mut custody.store, &[0]);
+        custody.index(grant, place, Entry::new(at, &header, TimeBounds::default(), None, true), false);
+        receipt
+    }
+
+    #[test]
+    fn a_full_quota_stops_only_new_runs_on_edges_that_have_had_their_share() {
+        let opened = Custody::open(Box::new(MemoryDisk::new(0)), Config::default(), BootTime::default());
+        let mut custody = opened.unwrap().custody;
+        for edge in [1, 2] {
+            let (grant, recipient) = (GrantId([edge; 16]).to_bytes(), RECIPIENT.to_bytes());
+            let grant = pb::Grant { sender: grant.clone(), grant, recipient, ..Default::default() };
+            let signed = pb::Signed { payload: grant.encode_to_vec().into(), ..Default::default() };
+            let write = |store: &mut Store| Paper::write(store, PaperKind::Grant, &signed);
+            custody.directory.add_grant(&mut custody.store, &signed, write).unwrap();
+        }
+        let share = EDGE_RECEIPTS_ASSURED as u64;
+        (1..=share).for_each(|run| assert!(custody.acknowledge(&receipt(1, run, run), &[0])));
+        let count = &mut custody.directory.devices.get_mut(&RECIPIENT).unwrap().receipts;
+        assert_eq!(std::mem::replace(count, RECIPIENT_RECEIPTS_MAX - 1), EDGE_RECEIPTS_ASSURED);
+
+        let [last, over] = [1, 2].map(|more| for_waiting(&mut custody, 1, share + more, share + more));
+        assert!(custody.has_room_for(&last, Time(0)) && custody.acknowledge(&last, &[0]));
+        assert!(!custody.has_room_for(&over, Time(0)));
+        for assured in [for_waiting(&mut custody, 1, share, share + 1), for_waiting(&mut custody, 2, 1, 1)] {
+            assert!(custody.has_room_for(&assured, Time(0)));
+        }
+        custody.change_receipts(GrantId([1; 16]), |receipts| receipts.remove_if(|(first, _), _| first == 1));
+        assert!(custody.has_room_for(&over, Time(0)));
+    }
+}

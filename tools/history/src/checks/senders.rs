@@ -27,13 +27,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
                 && !edge.may_be_purged(parcel, end)
                 && !edge.sender.forgot(parcel.sent.at, end)
         };
-        // A sender that is restored with the bundle in its outbox cannot know that it had left.
-        let may_have_forgotten = edge.recipient.forgot(parcel.delivered_at, end)
-            || edge
-                .sender
-                .restores
-                .iter()
-                .any(|it| (parcel.sent.at..parcel.delivered_at).contains(&it.snapshot));
+        let may_have_forgotten = edge.recipient.forgot(parcel.delivered_at, end);
         let wrong = match parcel.told {
             Some(Word::Delivered) if !parcel.is_delivered() => {
                 "was not delivered, but its sender was told so"
