@@ -105,6 +105,10 @@ fn damage_to_any_kind_of_file_is_reported_and_repaired() {
             await_status(&cluster, &format!("{round:?} is reported and repaired"), |status| {
                 (harmless || relay_in(status, "north").damaged > 0)
                     && status.ready
+                    && status
+                        .relays
+                        .iter()
+                        .all(|relay| relay.connected && relay.partitions_whole == relay.partitions)
                     && status.relays.iter().all(|relay| relay.bundles == held)
             });
         }
