@@ -51,13 +51,54 @@ We first judged every simulated history by the strict rule: what was accepted 2 
 again and again, 7 in 1,646 broke it. In most of them the arrival had been the late bound, which can be seconds ahead. With the early bound, and a custodian that is
 behind waiting for a conclusive comparison, 3 in the first 2,000 did:
 
-| seeds | what happened | what would close it |
-| --- | --- | --- |
-| 1 | The only custodians in reach lacked the earlier bundle | Releasing nothing without a conclusive comparison, which would stop mail whenever two zones are apart |
-| 2 | The earlier bundle came first but was dropped behind a gap on its own branch, and the other branch went on | The device holding a whole edge behind a gap until a verdict has confirmed that. Not built |
+| seeds | what happened |
+| --- | --- |
+| 1 | The only custodians in reach lacked the earlier bundle |
+| 2 | The earlier bundle came first but was dropped behind a gap on its own branch, and the other branch went on |
 
-So both checkers apply the rule only while no node is under a fault, which in the simulator is seldom. `histories.rs` always applies it, on three
-real relays: 3,000 histories passed.
+We then had both checkers apply the rule only while no node was under a fault. That was a narrower test and no fix, so it was undone:
+4 of 5,449 such seeds failed.
+
+### What a custodian must know
+
+A fork can begin only with a run, and two whole custodians have every accepted bundle between them. Only the last of these was built:
+
+| before a new run is released | verdict |
+| --- | --- |
+| Always a conclusive comparison | A summary of the mailbox for every third bundle of a phone that restarts often |
+| A digest of the edge's heads in each copy | Receipts and copies in flight would make it differ on busy edges |
+| Heartbeats that say "you have had all my copies" | No wait at all, but it needs both peers, and rests on every rule for noticing a missed copy |
+| One bit in the copy or signal: "I am whole, and hold only this run's line" | **Chosen.** The recipient already keeps a line in order. Only a branched edge, a missed copy or a peer that is not whole takes a comparison |
+
+It adds no frame, and nothing to a reconnect (`a_sender_that_only_restarts_costs_no_comparison`). Where the first custodian is also the one that the
+recipient collects from, a run's first bundle now waits for a peer's signal. We have not timed that.
+
+The price is availability. With one zone down and another's custodian restarted, nobody can rule out that an earlier branch is only in the zone that is down:
+the restarted disk may be old. Runs that the whole custodian had vouched for go on, and new ones wait. A restarted custodian that is alone releases nothing.
+Vacating the absent seat would end the first, and a stored record of what was vouched for would ease the second.
+
+Two copies of a phone that run at once can still be misordered in the middle of a run, at a custodian that has missed one's copies. To close that, every live bundle would wait for a peer.
+
+### What a recipient must know
+
+It cannot tell a parcel that fills a gap from one that overtakes it, so each parcel of a branched edge carries its turn. A dropped parcel holds
+up later turns until it comes again, or a verdict confirms that its predecessor is at no relay. Holding without that exception would stop an edge for good
+behind a lost phone's last, unaccepted bundle.
+
+That left 1 seed in 5,449: a small disk had refused the earlier parcel, and the later one was already on its way when room came. A refused parcel now counts as dropped.
+
+### The time, again
+
+200,000 ordinary seeds then found 4 more. A relay that reads a lease late has an early bound that is 3 to 7 s behind, and stamped the new branch with it.
+The first custodian now raises that bound to the sender's signed one, and past all that waits on the edge, but never past the late bound.
+
+## What a restored sender may say
+
+A backup that shows a bundle as never sent proves nothing, and no process can tell that its store is a backup. So only the process that queued a bundle
+calls it *expired* by itself. Another says *unknown*, and the receipt corrects that. A copy that had no position may have been given another by the
+original, so for that one even a receipt's *expired* is *unknown*. The checkers' excuse for this is gone.
+
+Counts of expired bundles on a branched edge are still inexact. Exact ones need a header for every expired run, where there is now one for the edge. That is not built.
 
 ## Collected copies
 
@@ -72,8 +113,13 @@ one rule of inference is left (`inbox/version1.rs`), which only 8 version 1 remi
 
 Its library cannot read a version 2 envelope, and shows no text from a relay once it has joined. Sealing version 1 for such a recipient
 would keep the old cryptography in every sender. We let its mail wait instead. The phone says *delayed*, and only the operator is told why.
+We looked again for anything that it would show: it has fixed words for the reasons that it knows, none of which is true here, and prints a relay's text only for a refused invite.
+
+Version 1 receipts stay for good. A time of dropping would have to travel with them, or custodians would hand them back to each other, and a 0.1.0 peer refuses any other
+form. They stop growing when the phone is updated, and count against its quota.
 
 ## Wrong guesses
 
+- **That the early bound was close.** It is safe, and after a pause it is seconds behind.
 - **That the signed bound would be enough to order branches.** The most ordinary restore, to a new phone, has the loosest bound.
 - **That a relay's time of arrival was fit for ordering.** It was the late bound, which is seconds ahead after an outage of the authority.

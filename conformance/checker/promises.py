@@ -168,7 +168,7 @@ def senders_told(history: History) -> Findings:
             continue
         if told["state"] == "delivered":
             yield unless(copy.deliveries, copy, "never came, but its sender was told:", told)
-        elif told["state"] == "expired" and not any(history.rollbacks[device] for device in copy.edge):
+        elif told["state"] == "expired" and not history.rollbacks[copy.to]:
             yield unless(not copy.deliveries, copy, "came, but its sender was told:", told)
     if any(each["receipts"] for each in history.events["outcomes"]):
         yield from senders_left_waiting(history)

@@ -206,7 +206,9 @@ impl<'a> Parcel<'a> {
             }
         }
         let sender = &context.timeline.devices[sent.ends.0 as usize];
-        let ends = answers.iter().filter(|answer| matches!(answer.word, Word::Expired | Word::Barred));
+        let ends = answers
+            .iter()
+            .filter(|answer| matches!(answer.word, Word::Expired | Word::Barred | Word::Undelivered));
         let forgetful = ends.map(|answer| answer.at).filter(|at| sender.forgot(parcel.accepted_at, *at));
         parcel.given_up_at = forgetful.min().unwrap_or(NEVER);
         parcel.refused_at = parcel.refused_at.min(parcel.withheld_at).min(parcel.doubted_at);
