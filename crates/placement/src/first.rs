@@ -32,5 +32,11 @@ pub(crate) fn place(situation: &Situation) -> Option<pb::Placement> {
         }
     }
     let relays = listed.iter().map(|relay| relay.card.clone()).collect();
-    Some(pb::Placement { epoch: 1, relays, partitions, authorities: situation.authorities.to_vec() })
+    Some(pb::Placement {
+        epoch: 1,
+        relays,
+        partitions,
+        authorities: situation.authorities.to_vec(),
+        ..Default::default()
+    })
 }

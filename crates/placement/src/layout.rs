@@ -244,6 +244,7 @@ impl<'a> Layout<'a> {
             relays,
             partitions: partitions.collect(),
             authorities: authorities.to_vec(),
+            ..Default::default()
         }
     }
 }

@@ -71,7 +71,7 @@ mod tests {
             former: Vec::new(),
         };
         let (relays, partitions) = ((0..relays).map(card).collect(), (0..1_024).map(custody).collect());
-        pb::Placement { epoch, relays, partitions, authorities: Vec::new() }.sign(NETWORK, 1, &key())
+        pb::Placement { epoch, relays, partitions, ..Default::default() }.sign(NETWORK, 1, &key())
     }
 
     #[test]

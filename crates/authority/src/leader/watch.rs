@@ -95,6 +95,7 @@ impl Watch {
             && let Some(mut next) = self.plan(state, leases, now, time)
         {
             number_by_time(&mut next, time);
+            state.roster.hand_down_witnesses(&mut next);
             tracing::info!(epoch = next.epoch, relays = next.relays.len(), "new placement");
             let audit = audit(turn, "planner", "place", describe(state, &next), None);
             self.proposed = log.propose(now, vec![Change::Place(Proto(state.keys.sign(&next))), audit]);
@@ -108,7 +109,7 @@ impl Watch {
         // A relay is no witness before its first checkpoint, so it must not count as one yet.
         let is_placeable = |id: &RelayId| placed.contains(id) || leases.has_leased(*id);
         let known = roster.relays.iter().filter(|(id, _)| is_placeable(id));
-        let cards: Vec<_> = known.map(|(id, relay)| (*id, relay, card(*id, relay))).collect();
+        let cards: Vec<_> = known.map(|(id, relay)| (*id, relay, relay.card(*id))).collect();
         if self.placeable.0 != cards.len() {
             self.placeable = (cards.len(), now);
         }
@@ -146,11 +147,6 @@ fn describe(state: &State, placement: &pb::Placement) -> String {
     }
     let gains = gains.into_iter().map(|(relay, count)| format!(", {} +{count}", state.roster.name(relay)));
     format!("epoch {}{}", placement.epoch, gains.collect::<String>())
-}
-
-fn card(id: RelayId, relay: &Relay) -> pb::RelayCard {
-    let key = relay.key.unwrap_or_default().to_bytes();
-    pb::RelayCard { relay: id.to_bytes(), zone: relay.zone.clone(), address: relay.address.clone(), key }
 }
 
 fn duty(relay: &Relay, time: Time) -> postern_placement::Duty {

@@ -86,7 +86,11 @@ impl Keys {
     /// Signs documents with the key in use, on any thread.
     pub(crate) fn attester<T: Attestable>(&self) -> impl FnOnce(&T) -> Attested<T> + Send + use<T> {
         let (network, key) = (self.ring.network(), SigningKey::from_seed(*self.key.seed()));
-        let card = self.ring.signers_after(self.epoch - 1).swap_remove(0);
+        let is_own = |signed: &pb::Signed| {
+            pb::SignerCard::unverified(signed).is_ok_and(|card| card.key == key.public().0[..])
+        };
+        let card = self.ring.signers_after(self.epoch - 1).into_iter().find(is_own);
+        let card = card.expect("the key in use came with its card");
         move |document| Attested::by_signer(document, network, &key, &card)
     }
 
@@ -124,7 +128,7 @@ impl Keys {
     pub(crate) fn may_rotate_to(&self, signer: &NewSigner) -> bool {
         let (mut ring, newest) = (self.ring.clone(), self.ring.complete_through());
         signer.open(&mut ring).is_ok_and(|(epoch, _)| {
-            let is_known = ring.signers_after(0) == self.ring.signers_after(0);
+            let is_known = ring.signer_count() == self.ring.signer_count();
             epoch == newest + 1 || (epoch == newest && is_known && epoch > self.epoch)
         })
     }
@@ -155,8 +159,6 @@ impl Keys {
     }
 
     pub(super) fn adopt(&mut self, card: &pb::Signed) {
-        if pb::SignerCard::unverified(card).is_ok_and(|card| card.epoch > self.ring.complete_through()) {
-            _ = self.ring.add_signer(card);
-        }
+        _ = self.ring.add_signer(card);
     }
 }

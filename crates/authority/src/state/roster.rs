@@ -31,6 +31,11 @@ pub(crate) enum Duty {
 }
 
 impl Relay {
+    pub(crate) fn card(&self, id: RelayId) -> pb::RelayCard {
+        let key = self.key.unwrap_or_default().to_bytes();
+        pb::RelayCard { relay: id.to_bytes(), zone: self.zone.clone(), address: self.address.clone(), key }
+    }
+
     pub(crate) fn is_gone(&self) -> bool {
         self.revoked.is_some() || matches!(self.duty, Duty::Removed | Duty::WrittenOff)
     }
@@ -243,33 +248,63 @@ impl Roster {
         }
     }
 
-    /// Also learns the relays of a recovered placement that the log has lost.
+    /// Writes the present witnesses into the next placement. A restored log has missed the placements between
+    /// its own and that one, and would go on waiting for relays that have long left.
+    pub(crate) fn hand_down_witnesses(&self, next: &mut pb::Placement) {
+        let placed: Vec<_> = next.relays.iter().map(relay_id).collect();
+        let staying: BTreeSet<_> = placed.iter().copied().collect();
+        let describe = |set: &Witnesses| pb::Witnesses {
+            epoch: set.epoch,
+            without: (0..)
+                .zip(&placed)
+                .filter(|(_, id)| !set.relays.contains(id))
+                .map(|(at, _)| at)
+                .collect(),
+            departed: set.relays.difference(&staying).map(|id| self.relays[id].card(*id)).collect(),
+        };
+        (next.effective_epoch, next.witnesses) =
+            (self.effective_epoch, self.witnesses.iter().map(describe).collect());
+    }
+
+    /// Also learns the relays and witnesses of a recovered placement that the log has lost.
     pub(super) fn place(&mut self, signed: &pb::Signed) {
         let Ok(placement) = pb::Placement::unverified(signed) else { return };
-        if placement.epoch <= self.epoch() {
+        let (known, effective_epoch) = (self.epoch(), placement.effective_epoch);
+        if placement.epoch <= known {
             return;
         }
-        for card in &placement.relays {
-            let (id, key) = (relay_id(card), PublicKey::parse(&card.key).ok());
-            if self.relays.get(&id).is_none_or(|relay| relay.key.is_none()) {
-                let relay = Arc::make_mut(&mut self.relays).entry(id).or_insert_with(|| Relay {
-                    name: format!("recovered-{id:?}"),
-                    zone: card.zone.clone(),
-                    address: card.address.clone(),
-                    key,
-                    invite_expiry: Time(0),
-                    duty: Duty::Active,
-                    revoked: self.unmatched.remove(&id),
-                });
-                relay.key = key;
-            }
+        placement.relays.iter().for_each(|card| self.learn(card, Duty::Active));
+        for set in placement.witnesses.iter().filter(|set| set.epoch > known) {
+            set.departed.iter().for_each(|card| self.learn(card, Duty::Removed));
+            let staying = (0..).zip(&placement.relays).filter(|(at, _)| !set.without.contains(at));
+            self.add_witnesses(set.epoch, staying.map(|(_, card)| card).chain(&set.departed));
         }
-        let relays =
-            placement.relays.iter().map(relay_id).filter(|id| !self.no_witnesses.contains(id)).collect();
-        if self.witnesses.last().is_none_or(|last| last.relays != relays) {
-            self.witnesses.push(Witnesses { epoch: placement.epoch, relays });
-        }
+        self.add_witnesses(placement.epoch, placement.relays.iter());
         self.placed = Some(Arc::new(Placed { signed: Proto(signed.clone()), placement: Proto(placement) }));
+        self.take_effect(effective_epoch);
+    }
+
+    fn learn(&mut self, card: &pb::RelayCard, duty: Duty) {
+        let (id, key) = (relay_id(card), PublicKey::parse(&card.key).ok());
+        if self.relays.get(&id).is_none_or(|relay| relay.key.is_none()) {
+            let relay = Arc::make_mut(&mut self.relays).entry(id).or_insert_with(|| Relay {
+                name: format!("recovered-{id:?}"),
+                zone: card.zone.clone(),
+                address: card.address.clone(),
+                key,
+                invite_expiry: Time(0),
+                duty,
+                revoked: self.unmatched.remove(&id),
+            });
+            relay.key = key;
+        }
+    }
+
+    fn add_witnesses<'a>(&mut self, epoch: u64, cards: impl Iterator<Item = &'a pb::RelayCard>) {
+        let relays = cards.map(relay_id).filter(|id| !self.no_witnesses.contains(id)).collect();
+        if self.witnesses.last().is_none_or(|last| last.relays != relays) {
+            self.witnesses.push(Witnesses { epoch, relays });
+        }
     }
 
     pub(super) fn take_effect(&mut self, epoch: u64) {

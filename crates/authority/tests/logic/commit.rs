@@ -273,3 +273,28 @@ fn a_late_hello_from_an_earlier_boot_does_not_unsay_what_a_relay_has_saved() {
     earlier.outbox.into_iter().for_each(|(_, frame)| rig.deliver(link, frame));
     rig.await_commit(number);
 }
+
+#[test]
+fn a_restored_log_does_not_wait_for_witnesses_that_left_in_placements_that_it_has_lost() {
+    let mut rig = network(1);
+    let backup = rig.backup();
+    rig.add_relays(1);
+    rig.run(seconds(2));
+    for name in ["r0", "r1", "r2"] {
+        rig.drain(name);
+        rig.run(seconds(60));
+        ask!(rig, Request::ChangeRelay { name: name.into(), change: RelayChange::Remove } => Relay);
+    }
+    rig.relays[..3].iter_mut().for_each(|relay| relay.silent = true);
+    // A silent holder keeps the newest placement from taking effect before the restore.
+    rig.relays[3].silent = true;
+    rig.add_relays(1);
+    rig.run(seconds(2));
+    assert!(rig.relays[4].checkpoint().effective_epoch < rig.relays[4].epoch());
+    rig.take_over(Some(&backup));
+    rig.relays[3].restart();
+    rig.relays[3].silent = false;
+    rig.run(seconds(15));
+    let number = rig.revoke(device("a"));
+    rig.await_commit(number);
+}

@@ -226,3 +226,58 @@ fn the_planners_placements_and_a_recovery_are_in_the_audit() {
         assert!(audit.iter().any(|entry| entry == action), "no {action} in {audit:?}");
     }
 }
+
+/// Only the last relay has had the first key of epoch 2, and it is away while the second is made.
+fn lose_a_rotation() -> Rig {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["a", "b"]);
+    let backup = rig.backup();
+    rig.relays[..2].iter_mut().for_each(|relay| relay.silent = true);
+    let signer = NewSigner::certify(&rig.root, 2, &SigningKey::generate(&mut rig.entropy));
+    let pending =
+        rig.ask(Request::RotateSigner { signer, retire_older: false, invite_keys: InviteKeys::default() });
+    assert_eq!(pending.unwrap_err().kind, ErrorKind::Unavailable);
+    rig.revoke(device("b"));
+    rig.run(seconds(1));
+    rig.take_over(Some(&backup));
+    for relay in &mut rig.relays {
+        relay.restart();
+        relay.silent = !relay.silent;
+    }
+    rig.run(seconds(5));
+    assert_eq!(rig.status().signer, 1);
+    rig
+}
+
+#[test]
+fn a_relay_that_has_the_key_of_a_lost_rotation_is_believed_and_served() {
+    let mut rig = lose_a_rotation();
+    rotate(&mut rig, false);
+    rig.relays[2].silent = false;
+    rig.await_ready();
+    rig.run(seconds(15));
+    assert_eq!(rig.show("b").device.state, DeviceState::Revoked);
+    assert!(rig.relays.iter().all(|relay| relay.leased_at.is_some_and(|at| rig.now - at < seconds(2))));
+}
+
+#[test]
+fn a_retirement_that_spares_the_key_of_a_lost_rotation_says_so() {
+    let mut rig = lose_a_rotation();
+    let signer = NewSigner::certify(&rig.root, 2, &SigningKey::generate(&mut rig.entropy));
+    assert_eq!(
+        rig.ask(Request::RotateSigner {
+            signer: signer.clone(),
+            retire_older: false,
+            invite_keys: InviteKeys::default()
+        }),
+        Ok(Response::Done)
+    );
+    rig.relays[2].silent = false;
+    rig.run(seconds(15));
+    let refusal = rig
+        .ask(Request::RotateSigner { signer, retire_older: true, invite_keys: InviteKeys::default() })
+        .unwrap_err();
+    assert!(refusal.message.contains("run this again"), "{refusal:?}");
+    rotate(&mut rig, true);
+    assert_eq!(rig.authority.oldest_signer(), 3);
+}

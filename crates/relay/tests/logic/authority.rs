@@ -122,7 +122,7 @@ impl Authority {
                 since: vec![1; 3],
                 former: Vec::new(),
             }],
-            authorities: Vec::new(),
+            ..Default::default()
         };
         let checkpoint = pb::Checkpoint {
             number: time + self.outbids_by,

@@ -60,7 +60,10 @@ pub(super) fn relay(desk: &Desk, id: RelayId) -> RelayInfo {
 fn describe_all(desk: &Desk, findings: &Findings) -> Vec<RelayInfo> {
     let (roster, connected) = (&desk.state().roster, desk.reign.leases.connected());
     let is_shown = |id, relay: &Relay| {
-        !relay.is_gone() || findings.survey.relays.contains_key(id) || relay.revoked.is_some()
+        !relay.is_gone()
+            || findings.survey.relays.contains_key(id)
+            || relay.revoked.is_some()
+            || roster.is_witness(*id)
     };
     let shown = roster.relays.iter().filter(|(id, relay)| is_shown(*id, relay));
     let mut relays: Vec<_> = shown.map(|(id, _)| describe(desk, findings, &connected, *id)).collect();
