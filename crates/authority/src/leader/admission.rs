@@ -85,7 +85,6 @@ impl Reign {
 
     fn greet(&mut self, turn: &mut Turn, link: LinkId, key: PublicKey, hello: pb::RelayHello) -> Option<()> {
         let (relay, boot) = (RelayId::parse(&hello.relay).ok()?, BootId::parse(&hello.boot).ok()?);
-        self.hearing.note_if_misled(turn, &mut self.log, &hello);
         let (said_at, stage) = (turn.now, Stage::Heard);
         let mut applicant = Applicant { relay, boot, key, hello, said_at, stage, nonce: None, confirm: None };
         let is_refused = turn.state.roster.refusal(relay).is_some();
@@ -188,7 +187,7 @@ impl Reign {
             Stage::Stranger => (format!("key {key:?}"), Some(key)),
             _ => return None,
         };
-        self.hearing.take_keys(turn, &mut self.log, &by, &recalled).then_some(())?;
+        self.hearing.take_keys(turn, &mut self.log, &by, &applicant.hello, &recalled).then_some(())?;
         if let Some(placement) = recalled.placement.take() {
             self.hearing.take_placement(turn.state, &by, placement, stranger);
         }

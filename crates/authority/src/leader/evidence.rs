@@ -37,7 +37,12 @@ pub(super) fn audit(
 }
 
 /// The signing keys and the retirement that a relay knows of and the log does not.
-pub(super) fn news_of_keys(turn: &Turn, by: &str, recalled: &pb::Recalled) -> Vec<Change> {
+pub(super) fn news_of_keys(
+    turn: &Turn,
+    by: &str,
+    hello: &pb::RelayHello,
+    recalled: &pb::Recalled,
+) -> Vec<Change> {
     let (known, mut changes) = (turn.state.keys.ring(), Vec::new());
     let mut ring = known.clone();
     for signed in &recalled.signers {
@@ -61,17 +66,25 @@ pub(super) fn news_of_keys(turn: &Turn, by: &str, recalled: &pb::Recalled) -> Ve
         changes.push(Change::AdoptBulletin(Proto(bulletin)));
         changes.push(audit_retirement(turn, by, ring.oldest_signer()));
     }
+    // Then no new key may be put in, since it would sign the forgeries again as the authority's own.
+    if !turn.state.is_misled
+        && let Some(Ok(bulletin)) = recalled.bulletin.as_ref().map(|signed| ring.open(signed))
+        && let Ok(checkpoint) = checkpoint_in(hello, &ring)
+        && was_misled(turn.state, &bulletin, &checkpoint)
+    {
+        changes.extend([Change::Misled, audit(turn, "authority", "distrust log", MISLED.to_owned(), None)]);
+    }
     changes
 }
 
-/// Whether the log took a relay's word while its own key was retired, and before it learnt of that. A
-/// checkpoint under a later key shows until when the lost log ran.
-pub(super) fn was_misled(state: &State, hello: &pb::RelayHello) -> bool {
-    if !state.keys.is_retired() {
+/// Whether the log took a relay's word while its own key was retired, and before it learnt of that. The
+/// retiring bulletin and a checkpoint under a later key each show a time until which the lost log ran.
+fn was_misled(state: &State, bulletin: &pb::Bulletin, checkpoint: &pb::Checkpoint) -> bool {
+    if bulletin.oldest_signer <= state.keys.epoch() {
         return false;
     }
-    let Ok(checkpoint) = checkpoint_in(hello, state.keys.ring()) else { return false };
-    let since = state.audit.as_logged().filter(|entry| entry.at.0 > checkpoint.time_late);
+    let since =
+        state.audit.as_logged().filter(|entry| entry.at.0 > bulletin.number.max(checkpoint.time_late));
     let mut unawares = since.map(|entry| &entry.action[..]).take_while(|action| *action != ADOPT_RETIREMENT);
     unawares.any(|action| [ADOPT_PLACEMENT, ADOPT_REVOCATION, ADOPT_DIRECTORY].contains(&action))
 }

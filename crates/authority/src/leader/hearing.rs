@@ -54,8 +54,6 @@ pub(super) struct Hearing {
     adopted: Ticket,
     directory_adopted: Ticket,
     concluded: bool,
-    /// Whether this reign has proposed [`Change::Misled`].
-    is_misled: bool,
     /// Whether a relay has shown a directory number from a lost log.
     has_lost_numbers: bool,
     pub recovery: Recovery,
@@ -115,28 +113,20 @@ impl Hearing {
         }
     }
 
-    /// Then no new key may be put in, since it would sign the forgeries again as the authority's own.
-    pub(super) fn note_if_misled(&mut self, turn: &Turn, log: &mut Proposer, hello: &pb::RelayHello) {
-        if !turn.state.is_misled && !self.is_misled && evidence::was_misled(turn.state, hello) {
-            self.is_misled = true;
-            let audit = audit(turn, "authority", "distrust log", evidence::MISLED.to_owned(), None);
-            self.adopted = log.propose(turn.now, vec![Change::Misled, audit]);
-        }
-    }
-
     /// Returns whether the log knows all that the frame says about signing keys. If not, the relay must come again.
     pub(super) fn take_keys(
         &mut self,
         turn: &Turn,
         log: &mut Proposer,
         by: &str,
+        hello: &pb::RelayHello,
         recalled: &pb::Recalled,
     ) -> bool {
         self.keep_retired(turn, log);
         if self.learning.is_some_and(|ticket| !log.is_applied(ticket)) {
             return false;
         }
-        let changes = evidence::news_of_keys(turn, by, recalled);
+        let changes = evidence::news_of_keys(turn, by, hello, recalled);
         if changes.is_empty() {
             return true;
         }

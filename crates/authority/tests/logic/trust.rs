@@ -281,3 +281,28 @@ fn a_retirement_that_spares_the_key_of_a_lost_rotation_says_so() {
     rotate(&mut rig, true);
     assert_eq!(rig.authority.oldest_signer(), 3);
 }
+
+#[test]
+fn what_a_log_adopted_before_the_retirement_is_no_reason_to_distrust_it() {
+    let mut rig = Leak::new().rig;
+    let backup = rig.backup();
+    rig.add_devices("m", &["d"]);
+    rig.take_over(Some(&backup));
+    rig.relays[2].silent = true;
+    rig.run(seconds(3));
+    assert!(audited(&mut rig).iter().any(|action| action == "adopt directory"));
+    let backup = rig.backup();
+    rotate(&mut rig, false);
+    let mut away = rig.relays[0].checkpoint.clone().unwrap();
+    rotate(&mut rig, true);
+    // A relay that has been away since before the adoption shows a checkpoint of that time.
+    away.1.time_late = away.1.time_early - 10_000;
+    let key = rotate(&mut rig, false);
+    away.0 = away.1.sign(rig.root.public().network(), 5, &key);
+    rig.relays[0].checkpoint = Some(away);
+    rig.relays.iter_mut().for_each(Relay::restart);
+    rig.take_over(Some(&backup));
+    rig.run(seconds(5));
+    assert!(rig.has_problem("signer_retired"));
+    rotate(&mut rig, false);
+}
