@@ -135,6 +135,18 @@ fn restore_to(world: &mut World, entries: usize) -> bool {
     if !may_lose(world, Loss::Authority) {
         return false;
     }
+    world.consensus.noted_retirement = 0;
+    roll_back(world, entries);
+    true
+}
+
+/// As an operator does it: with an empty log, and into folders that keep their note of the retirement.
+fn restore_once_more(world: &mut World) {
+    world.consensus.noted_retirement = world.oldest_signer().max(world.consensus.noted_retirement);
+    roll_back(world, 0);
+}
+
+fn roll_back(world: &mut World, entries: usize) {
     tracing::info!("RESTORE the authority to {entries} of {} entries", world.consensus.len());
     trace::count("whole authority restored, and did go back");
     if entries == 0 {
@@ -146,18 +158,17 @@ fn restore_to(world: &mut World, entries: usize) -> bool {
     if !have_all_joined(world) {
         trace::count("authority restored while an invite was open");
     }
+    AUTHORITIES.into_iter().for_each(|host| world.kill(host));
+    world.consensus.roll_back(entries);
     for host in AUTHORITIES {
-        world.kill(host);
         let span = world.dice.spread(100 * MS..15 * SECOND);
         undo_after(world, span, move |world| world.start(host));
     }
-    world.consensus.roll_back(entries);
     let (at, action, target) = (unix(world.now()), "restore".into(), "authority".into());
     world.observer.record(Event::Fault { at, t: 0.0, action, target, ms: None });
     if !std::mem::replace(&mut world.trouble.has_restored_authority, true) {
         aftermath::keep_watch(world);
     }
-    true
 }
 
 fn have_all_joined(world: &mut World) -> bool {

@@ -26,6 +26,8 @@ struct Member {
 
 #[derive(Default)]
 pub(crate) struct Consensus {
+    /// What the nodes' folders say of retired keys. A fault rolls that back too.
+    pub(crate) noted_retirement: u32,
     pub(crate) genesis: Option<Genesis>,
     pub(crate) leader: Option<HostId>,
     term: u64,
@@ -65,6 +67,15 @@ impl World {
         if let Role::Authority(logic) = &mut self.hosts[host].role { logic.as_deref_mut() } else { None }
     }
 
+    /// The latest retirement that a running node knows of.
+    pub(crate) fn oldest_signer(&mut self) -> u32 {
+        AUTHORITIES
+            .into_iter()
+            .filter_map(|host| Some(self.authority(host)?.oldest_signer()))
+            .max()
+            .unwrap_or(0)
+    }
+
     fn genesis(&self) -> &Genesis {
         self.consensus.genesis.as_ref().expect("the network is founded first")
     }
@@ -76,6 +87,7 @@ impl World {
         logic.set_members(self.genesis().authorities.clone());
         if self.trouble.has_restored_authority {
             logic.note_use();
+            logic.note_retirement(self.consensus.noted_retirement);
         }
         self.hosts[host].role = Role::Authority(Some(Box::new(logic)));
         let applied = std::mem::take(&mut self.consensus.members[host].applied);

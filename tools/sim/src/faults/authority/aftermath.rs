@@ -15,7 +15,10 @@ pub(super) fn keep_watch(world: &mut World) {
             if has_problem("custodians_unheard") {
                 trace::count("restored authority waits for custodians");
             }
-            if has_problem("signer_retired") && !super::is_rotating(world) {
+            if status.problems.iter().any(|problem| problem.message.ends_with("restore it once more")) {
+                trace::count("restored once more, having believed a retired key");
+                super::restore_once_more(world);
+            } else if has_problem("signer_retired") && !super::is_rotating(world) {
                 trace::count("restored to a retired signing key");
                 super::rotate(world, &status, false);
             }
