@@ -1,9 +1,11 @@
 use std::marker::PhantomData;
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_wire::limits::EXIT_TIME_MAX;
-use postern_wire::pb::Reason;
-use postern_wire::{BootTime, DeviceId, GrantId, Time, TimeBounds};
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, Time, TimeBounds, chunk_count};
 
 use crate::{Lease, LeaseError, RevocationList};
 
@@ -38,7 +40,47 @@ pub struct Permit<'gate> {
     gate: PhantomData<&'gate Gate>,
 }
 
-impl Permit<'_> {
+/// A frame for a device, with the permit that built it.
+#[derive(Debug)]
+pub struct Permitted<'gate> {
+    permit: Permit<'gate>,
+    frame: ToDevice,
+}
+
+impl<'gate> Permitted<'gate> {
+    pub fn into_parts(self) -> (Permit<'gate>, ToDevice) {
+        (self.permit, self.frame)
+    }
+}
+
+impl<'gate> Permit<'gate> {
+    /// The envelope, with its body if that has one chunk. A notice has only the shrunk header.
+    /// `turn` is as in [`pb::Parcel`].
+    ///
+    /// # Panics
+    /// If the envelope is of another edge than the one that was checked.
+    pub fn parcel(self, envelope: &Envelope, body: Bytes, turn: u64) -> Permitted<'gate> {
+        assert_eq!(envelope.header().grant, self.grant, "a permit is for one edge");
+        let parcel = match self.until {
+            None => pb::Parcel { envelope: envelope.shrunk().bytes().clone(), body: Bytes::new(), turn },
+            Some(_) => {
+                let body = if chunk_count(envelope.header().body_bytes) == 1 { body } else { Bytes::new() };
+                pb::Parcel { envelope: envelope.bytes().clone(), body, turn }
+            }
+        };
+        Permitted { permit: self, frame: ToDevice::Parcel(parcel) }
+    }
+
+    /// One chunk of a longer body.
+    ///
+    /// # Panics
+    /// If the permit is for a notice.
+    pub fn download(self, bundle: BundleId, index: u32, data: Bytes) -> Permitted<'gate> {
+        assert!(self.until.is_some(), "a notice has no body");
+        let download = pb::Download { grant: self.grant.to_bytes(), bundle: bundle.to_bytes(), index, data };
+        Permitted { permit: self, frame: ToDevice::Download(download) }
+    }
+
     pub fn grant(&self) -> GrantId {
         self.grant
     }

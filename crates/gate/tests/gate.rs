@@ -3,8 +3,8 @@ use std::time::Duration;
 use postern_gate::{Gate, Lease, LeaseError, Renewal, Stamp, Terms, Verdict};
 use postern_wire::pb::{self, MeasureKind, Reason};
 use postern_wire::{
-    BootId, BootTime, DeviceId, Entropy, GrantId, Hash, KeyRing, PublicKey, Signable, SigningKey, Time,
-    merkle,
+    BootId, BootTime, DeviceId, Entropy, Envelope, GrantId, Hash, Header, KeyRing, Place, PublicKey,
+    Signable, SigningKey, Time, merkle,
 };
 
 const RELAY: (PublicKey, BootId) = (PublicKey([1; 32]), BootId([2; 16]));
@@ -233,4 +233,49 @@ fn a_fork_is_taken_only_once_it_includes_what_it_replaces() {
         gate.revocations.is_device_revoked(EDGE.recipient)
             && gate.revocations.is_device_revoked(DeviceId([9; 16]))
     );
+}
+
+fn envelope(grant: GrantId, body: &[u8]) -> Envelope {
+    let header = Header {
+        suite: 1,
+        sender_epoch: 0,
+        recipient_epoch: 0,
+        grant,
+        place: Place { first: 1, run: 1, seq: 1, parent: 0 },
+        expires_at: LONG_LIVED.expires_at,
+        horizon: LONG_LIVED.expires_at,
+        body_bytes: body.len() as u32,
+        body_hash: Hash::of(&[body]),
+        queued_after: Some(Time(0)),
+    };
+    let key = SigningKey::from_seed([8; 32]);
+    Envelope::sign(header, &[0; 80], key.public().network(), &key)
+}
+
+fn parcel_under(stamp: Stamp, envelope: &Envelope) -> pb::Parcel {
+    let gate = open_gate(0, 0);
+    let (Verdict::Release(permit) | Verdict::Notice(permit)) = gate.check(at(0), &EDGE, stamp) else {
+        panic!("no permit")
+    };
+    match permit.parcel(envelope, b"orders"[..].into(), 0).into_parts().1 {
+        pb::to_device::Kind::Parcel(parcel) => parcel,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_permit_for_a_notice_lets_out_neither_key_nor_body() {
+    let envelope = envelope(EDGE.grant, b"orders");
+    let parcel = parcel_under(LONG_LIVED, &envelope);
+    assert_eq!((&parcel.envelope, &parcel.body[..]), (envelope.bytes(), &b"orders"[..]));
+
+    let notice = parcel_under(Stamp { expires_at: Time(1), ..LONG_LIVED }, &envelope);
+    assert!(notice.body.is_empty());
+    assert!(Envelope::parse(notice.envelope).unwrap().wrapped_key().is_none());
+}
+
+#[test]
+#[should_panic(expected = "a permit is for one edge")]
+fn a_permit_builds_no_parcel_of_another_edge() {
+    parcel_under(LONG_LIVED, &envelope(GrantId([9; 16]), b"orders"));
 }

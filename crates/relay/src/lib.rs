@@ -1,20 +1,39 @@
 //! A relay's logic, without I/O: custody, release and the fence.
 //!
-//! [`Relay`] is one state machine behind [`postern_wire::Node`]. Its folders are its three kinds of
-//! link (`devices`, `peers`, `authority`) what it holds (`custody`), and what it can prove (`evidence`).
+//! [`Relay`] is one state machine behind [`postern_wire::Node`], and only passes events on to its parts:
+//!
+//! | folder | job |
+//! | --- | --- |
+//! | `accept` | From a sender's frame to its answer: route, admit, copy, count zones |
+//! | `deliver` | From a device's Hello to *caught up*, and its receipts |
+//! | `repair` | Merges between custodians, and the hand-off of a partition |
+//! | `evidence` | What makes a revocation's report true |
+//! | `ledger` | What the authority has signed |
+//! | `links` | Connections to peers and to the authority |
+//! | `fence` | The only outlet to devices, and the dead-man timer |
+//! | `custody` | What is stored, and its index |
+//!
+//! A part is a struct with private state, such as `Accepts`. For one event it is joined with what it borrows, as in
+//! `Accepting`. What concerns another part it gives back as an `Effect`.
 
 // The rules are in `clippy.toml`.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod authority;
+mod accept;
 mod custody;
-mod devices;
+mod deliver;
+mod effect;
 mod evidence;
+mod fence;
 mod identity;
 mod layout;
-mod peers;
+mod ledger;
+mod links;
 mod relay;
-mod report;
+mod repair;
+mod route;
+mod view;
 
+pub use fence::DeadMan;
 pub use identity::Identity;
-pub use relay::{DeadMan, Relay};
+pub use relay::Relay;

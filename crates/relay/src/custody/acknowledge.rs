@@ -1,13 +1,23 @@
 //! Taking receipts in, and letting them go.
 
-use postern_store::{Location, Room, Store};
+use postern_store::{Location, Room};
 use postern_wire::limits::{
     EDGE_RECEIPTS_ASSURED, RECEIPT_VALIDITY_MAX, RECIPIENT_RECEIPTS_MAX, VALIDITY_CLOCK_SLACK,
 };
-use postern_wire::{GrantId, Receipt, Time};
+use postern_wire::{DeviceId, GrantId, Partition, Receipt, Time};
 
 use super::receipts::{Receipts, run_key};
-use super::{Custody, Edge, record};
+use super::{Custody, record};
+
+pub(crate) enum Acknowledged {
+    New {
+        partition: Partition,
+        recipient: DeviceId,
+    },
+    /// Covered by one that is here, or for another relay's partition.
+    NotNeeded,
+    UnknownGrant,
+}
 
 impl Custody {
     /// Whether to take a receipt from its device, which can make up any number. A peer's is always taken.
@@ -26,56 +36,31 @@ impl Custody {
             && (self.store.room() == Room::Plenty || frees())
     }
 
-    /// Stores a receipt and frees what it names. Returns whether it was news.
-    pub(crate) fn acknowledge(&mut self, receipt: &Receipt, bytes: &[u8]) -> bool {
-        self.take_receipt(receipt, bytes, |store| record::append_receipt(store, bytes))
-    }
-
-    pub(super) fn take_receipt(
+    /// Stores a receipt and frees what it names, if its partition `is_own`.
+    pub(crate) fn acknowledge(
         &mut self,
         receipt: &Receipt,
         bytes: &[u8],
-        write: impl FnOnce(&mut Store) -> Location,
-    ) -> bool {
-        let Receipt { grant, place, .. } = *receipt;
-        let Some(edge) = self.directory.edges.get_mut(&grant) else { return false };
-        if edge.queue.get_or_insert_default().is_acknowledged(&place) {
-            return false;
+        is_own: impl FnOnce(Partition) -> bool,
+    ) -> Acknowledged {
+        let Some(mut open) = self.open_edge(receipt.grant) else { return Acknowledged::UnknownGrant };
+        let (partition, recipient) = (open.edge.partition, open.edge.terms.recipient);
+        if is_own(partition)
+            && open.take_receipt(receipt, bytes, |store| record::append_receipt(store, bytes))
+        {
+            Acknowledged::New { partition, recipient }
+        } else {
+            Acknowledged::NotNeeded
         }
-        // The store frees nothing until all that was written before is durable, so write first.
-        let at = write(&mut self.store);
-        self.change_receipts(grant, |receipts| receipts.insert(receipt, bytes, at));
-        self.unindex(grant, |queue, removed| {
-            if receipt.expires_at.is_some() {
-                queue.remove_through(place, removed);
-            } else {
-                queue.remove_traced(place, removed);
-            }
-        });
-        true
     }
 
-    /// Keeps the counts, and frees the records that `change` gives up. Returns how many those are.
+    /// Frees the records that `change` gives up. Returns how many those are.
     pub(super) fn change_receipts<I: IntoIterator<Item = Location>>(
         &mut self,
         grant: GrantId,
         change: impl FnOnce(&mut Receipts) -> I,
     ) -> usize {
-        let Some(Edge { queue: Some(queue), terms, partition, .. }) = self.directory.edges.get_mut(&grant)
-        else {
-            return 0;
-        };
-        let before = queue.receipts.len();
-        let freed = change(&mut queue.receipts).into_iter().map(|at| self.store.free(at)).count();
-        if queue.receipts.len() != before {
-            self.usage.envelopes.count_receipts(terms.sender, before, queue.receipts.len());
-            let recipient = self.directory.devices.entry(terms.recipient).or_default();
-            let shelf = self.directory.shelves.entry(*partition).or_default();
-            for count in [&mut recipient.receipts, &mut shelf.receipts] {
-                *count = *count + queue.receipts.len() - before;
-            }
-        }
-        freed
+        self.open_edge(grant).map_or(0, |mut edge| edge.change_receipts(change))
     }
 }
 
@@ -121,6 +106,10 @@ mod tests {
         receipt
     }
 
+    fn is_news(custody: &mut Custody, receipt: &Receipt) -> bool {
+        matches!(custody.acknowledge(receipt, &[0], |_| true), Acknowledged::New { .. })
+    }
+
     #[test]
     fn a_full_quota_stops_only_new_runs_on_edges_that_have_had_their_share() {
         let opened = Custody::open(Box::new(MemoryDisk::new(0)), Config::default(), BootTime::default());
@@ -129,16 +118,16 @@ mod tests {
             let (grant, recipient) = (GrantId([edge; 16]).to_bytes(), RECIPIENT.to_bytes());
             let grant = pb::Grant { sender: grant.clone(), grant, recipient, ..Default::default() };
             let signed = pb::Signed { payload: grant.encode_to_vec().into(), ..Default::default() };
-            let write = |store: &mut Store| Paper::write(store, PaperKind::Grant, &signed);
+            let write = |store: &mut postern_store::Store| Paper::write(store, PaperKind::Grant, &signed);
             custody.directory.add_grant(&mut custody.store, &signed, write).unwrap();
         }
         let share = EDGE_RECEIPTS_ASSURED as u64;
-        (1..=share).for_each(|run| assert!(custody.acknowledge(&receipt(1, run, run), &[0])));
+        (1..=share).for_each(|run| assert!(is_news(&mut custody, &receipt(1, run, run))));
         let count = &mut custody.directory.devices.get_mut(&RECIPIENT).unwrap().receipts;
         assert_eq!(std::mem::replace(count, RECIPIENT_RECEIPTS_MAX - 1), EDGE_RECEIPTS_ASSURED);
 
         let [last, over] = [1, 2].map(|more| for_waiting(&mut custody, 1, share + more, share + more));
-        assert!(custody.has_room_for(&last, Time(0)) && custody.acknowledge(&last, &[0]));
+        assert!(custody.has_room_for(&last, Time(0)) && is_news(&mut custody, &last));
         assert!(!custody.has_room_for(&over, Time(0)));
         for assured in [for_waiting(&mut custody, 1, share, share + 1), for_waiting(&mut custody, 2, 1, 1)] {
             assert!(custody.has_room_for(&assured, Time(0)));

@@ -6,7 +6,6 @@ use postern_wire::{DeviceId, GrantId, IdMap, KeyRing, Partition, PublicKey, Sign
 
 use super::queue::Queue;
 use super::record::{Paper, PaperKind};
-use crate::devices::Route;
 
 pub(crate) struct Edge {
     pub(crate) terms: Terms,
@@ -16,8 +15,6 @@ pub(crate) struct Edge {
     pub(crate) partition: Partition,
     pub(crate) paper: Paper,
     pub(crate) queue: Option<Box<Queue>>,
-    /// Where the sender waits for receipts.
-    pub(crate) watcher: Option<Route>,
 }
 
 pub(crate) struct Card {
@@ -96,13 +93,7 @@ impl Directory {
             let oldest = queue.and_then(|queue| queue.iter().next());
             let receipt =
                 queue.and_then(|queue| queue.receipts.iter().next_back()).map(|(run, held)| (run, held.at));
-            std::hint::black_box((
-                edge.partition,
-                edge.watcher,
-                queue.map(|queue| queue.bytes),
-                oldest,
-                receipt,
-            ));
+            std::hint::black_box((edge.partition, queue.map(|queue| queue.bytes), oldest, receipt));
         }
     }
 
@@ -162,15 +153,8 @@ impl Directory {
             }
             None => {
                 let pb::Grant { number, sender_partition, recipient_partition: partition, .. } = grant;
-                let edge = Edge {
-                    terms,
-                    number,
-                    sender_partition,
-                    partition,
-                    paper: paper(store),
-                    queue: None,
-                    watcher: None,
-                };
+                let edge =
+                    Edge { terms, number, sender_partition, partition, paper: paper(store), queue: None };
                 self.edges.insert(terms.grant, edge);
                 self.devices.entry(terms.sender).or_default().outgoing.push(terms.grant);
                 self.devices.entry(terms.recipient).or_default().incoming.push(terms.grant);

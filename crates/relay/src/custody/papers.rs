@@ -50,3 +50,8 @@ impl Papers {
         }
     }
 }
+
+/// The number in a `Followed` record.
+pub(crate) fn number_in(paper: &pb::Signed) -> u64 {
+    paper.payload.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
+}

@@ -7,13 +7,14 @@ use postern_store::Location;
 use postern_wire::{IdMap, LinkId};
 
 use super::Custody;
-use crate::devices::Route;
+use crate::fence::ServerLink;
+use crate::route::Route;
 
 /// Who waits for a read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reader {
     Session(LinkId),
-    Merges(LinkId),
+    Merges(ServerLink),
     /// For the receipts that a sender is owed.
     Sender(Route),
     Expiry,

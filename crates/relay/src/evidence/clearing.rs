@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use postern_store::Mark;
 use postern_wire::limits::CLEARANCE_SPAN as SPAN;
-use postern_wire::{BootTime, DeviceId, IdMap, LinkId, RelayId, Time, pb};
+use postern_wire::{BootTime, DeviceId, IdMap, RelayId, Time, pb};
 use smallvec::SmallVec;
+
+use crate::fence::ServerLink;
 
 const RENEW_AFTER: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -55,7 +57,7 @@ impl Pass {
 pub(super) struct Clearing {
     passes: IdMap<DeviceId, Pass>,
     /// Clearances on their way to this relay's disk, and the peer's link that waits for each.
-    unsynced: VecDeque<(Mark, Option<LinkId>, pb::Clear)>,
+    unsynced: VecDeque<(Mark, Option<ServerLink>, pb::Clear)>,
     /// Devices whose next bundle waits. A request can be lost, so each tick looks at them again.
     held_up: Vec<DeviceId>,
     review_at: BootTime,
@@ -103,11 +105,11 @@ impl Clearing {
         pass.granted() > before
     }
 
-    pub(super) fn await_sync(&mut self, mark: Mark, asker: Option<LinkId>, clear: pb::Clear) {
+    pub(super) fn await_sync(&mut self, mark: Mark, asker: Option<ServerLink>, clear: pb::Clear) {
         self.unsynced.push_back((mark, asker, clear));
     }
 
-    pub(super) fn pop_synced(&mut self, durable: Mark) -> Option<(Option<LinkId>, pb::Clear)> {
+    pub(super) fn pop_synced(&mut self, durable: Mark) -> Option<(Option<ServerLink>, pb::Clear)> {
         self.unsynced.pop_front_if(|(mark, ..)| *mark <= durable).map(|(_, asker, clear)| (asker, clear))
     }
 

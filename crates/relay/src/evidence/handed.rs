@@ -30,7 +30,7 @@ struct Unlogged {
 }
 
 #[derive(Default)]
-pub(crate) struct Handed {
+pub(super) struct Handed {
     marks: IdMap<DeviceId, Marks>,
     unlogged: IdMap<DeviceId, Unlogged>,
     pages: u64,
@@ -59,7 +59,7 @@ impl Marks {
 }
 
 impl Handed {
-    pub(crate) fn note(
+    pub(super) fn note(
         &mut self,
         now: BootTime,
         edge: &Edge,

@@ -4,28 +4,54 @@
 mod clearing;
 mod edge;
 mod handed;
-mod links;
+mod recording;
 mod testimony;
 
+use postern_wire::{BootTime, DeviceId, Header, Partition, Time};
+
+use self::clearing::Clearing;
+use self::handed::Handed;
+use self::testimony::Witness;
+use crate::custody::Edge;
+use crate::view::View;
+
 pub(crate) use edge::count;
-pub(crate) use handed::Handed;
-pub(crate) use testimony::Watch;
-
-use postern_wire::{BootId, Partition, RelayId};
-
-use crate::layout::Layout;
+pub(crate) use recording::Recording;
 
 pub(crate) const LOGBOOKS_A_FRAME: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Evidence {
-    clearing: clearing::Clearing,
-    pub(crate) handed: Handed,
-    pub(crate) witness: testimony::Witness,
+    clearing: Clearing,
+    handed: Handed,
+    witness: Witness,
 }
 
-/// Names this boot's time in its present seat. All that it hands over meanwhile is in [`Handed`].
-fn tenure(layout: &Layout, partition: Partition, own: RelayId, boot: BootId) -> Option<u64> {
-    let random = u128::from_be_bytes(boot.0) as u64;
-    layout.seat(partition, own).map(|seat| (random ^ seat.since).max(1))
+impl Evidence {
+    /// Bundles that were queued before this may go to the device.
+    pub(crate) fn cleared_until(&self, view: View, device: DeviceId, partition: Partition) -> Time {
+        tenure(view, partition).map_or(Time(0), |tenure| self.clearing.granted(device, tenure))
+    }
+
+    pub(crate) fn note_handover(
+        &mut self,
+        now: BootTime,
+        edge: &Edge,
+        header: &Header,
+        received_at: Time,
+        handed_at: Time,
+    ) {
+        self.handed.note(now, edge, header, received_at, handed_at);
+    }
+
+    /// What testifies to revocations.
+    pub(crate) fn witness(&mut self) -> &mut Witness {
+        &mut self.witness
+    }
+}
+
+/// Names this boot's time as the partition's custodian. All that it hands over meanwhile is in [`Handed`].
+fn tenure(view: View, partition: Partition) -> Option<u64> {
+    let random = u128::from_be_bytes(view.boot.0) as u64;
+    view.layout.seat(partition, view.own).map(|seat| (random ^ seat.since).max(1))
 }

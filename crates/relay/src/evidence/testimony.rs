@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_gate::{Gate, subjects};
 use postern_wire::limits::{REPORT_BUNDLES_A_DEVICE_MAX, REPORT_BUNDLES_MAX};
-use postern_wire::pb::MeasureKind;
-use postern_wire::{BootId, BootTime, DeviceId, GrantId, IdMap, Place, RelayId, Time, TimeBounds, pb};
+use postern_wire::pb::{self, MeasureKind};
+use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Place, Time, TimeBounds};
 
 use super::edge::{Examined, Scope};
 use super::handed::Handed;
 use crate::custody::{Custody, Directory, ReadAhead, Reader, StoredBundle};
-use crate::layout::Layout;
-use crate::peers::Shares;
+use crate::repair::Shares;
+use crate::view::View;
 
 const TESTIMONIES_MAX: usize = 256;
 /// The last boot may have died before it testified. The authority ignores a repeat.
@@ -30,32 +30,9 @@ const STRETCHES_MIN: usize = 16;
 const PROMPT_WITHIN: Duration = Duration::from_secs(15);
 const WHOLE_WAIT: Duration = Duration::from_secs(20);
 
-/// What one partition's merges lacked before the copy was first whole.
-#[derive(Default)]
-pub(crate) struct Watch {
-    /// The bundles of edges that revocations up to this one ended.
-    blind_through: u64,
-    was_whole: bool,
-}
-
-impl Watch {
-    pub(crate) fn note_merge(&mut self, peers_revocation: u64) {
-        if !self.was_whole {
-            self.blind_through = self.blind_through.max(peers_revocation);
-        }
-    }
-
-    pub(crate) fn note_whole(&mut self) {
-        self.was_whole = true;
-    }
-}
-
 /// What testifying needs of the relay.
 pub(super) struct Sources<'a> {
-    pub(super) now: BootTime,
-    pub(super) own: (RelayId, BootId),
-    pub(super) gate: &'a Gate,
-    pub(super) layout: &'a Layout,
+    pub(super) view: View<'a>,
     pub(super) shares: &'a Shares,
     pub(super) handed: &'a Handed,
 }
@@ -145,7 +122,7 @@ impl Witness {
     pub(super) fn step(&mut self, sources: &Sources, custody: &mut Custody) -> Vec<pb::Testimony> {
         let (mut finished, mut budget) = (Vec::new(), STEP_COST);
         // Only a fresh lease shows that no other custodians have taken over.
-        let Ok(time) = sources.gate.open(sources.now) else { return finished };
+        let Ok(time) = sources.view.gate.open(sources.view.now) else { return finished };
         let booted_by = *self.booted_by.get_or_insert(time.late);
         while budget > 0 {
             if self.draft.is_none() {
@@ -174,15 +151,17 @@ impl Summons {
 
     fn is_ready(&mut self, sources: &Sources, directory: &Directory, time: TimeBounds) -> bool {
         let shares = || sources.shares.iter().map(|(_, share)| share);
-        if !self.is_prompt(time) && sources.now - self.since < WHOLE_WAIT && !shares().all(|it| it.is_whole())
+        if !self.is_prompt(time)
+            && sources.view.now - self.since < WHOLE_WAIT
+            && !shares().all(|it| it.is_whole())
         {
             return false;
         }
         // A grant that it does not know yet may end in a mailbox whose clearances it has.
-        let checkpoint = sources.gate.lease().map(|lease| lease.checkpoint());
+        let checkpoint = sources.view.gate.lease().map(|lease| lease.checkpoint());
         let named = checkpoint.filter(|it| it.revocation >= self.revocation.number).map(|it| it.directory);
         self.directory = self.directory.or(named);
-        self.directory.is_some_and(|number| shares().all(|share| share.directory_through >= number))
+        self.directory.is_some_and(|number| shares().all(|share| share.directory_through() >= number))
             || ended(&self.revocation, MeasureKind::RevokeGrant)
                 .all(|it| directory.edges.contains_key(&GrantId(it)))
     }
@@ -190,10 +169,10 @@ impl Summons {
     fn seats(&self, sources: &Sources) -> Vec<pb::Seats> {
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for (partition, share) in sources.shares.iter() {
-            let tenure = super::tenure(sources.layout, partition, sources.own.0, sources.own.1).unwrap_or(0);
-            let after_purge = self.is_repeat || self.revocation.number <= share.watch.blind_through;
-            let standing = (tenure, sources.layout.version(partition), share.is_whole(), after_purge);
-            alike.entry(standing).or_default().push(partition);
+            let tenure = super::tenure(sources.view, partition).unwrap_or(0);
+            let after_purge = self.is_repeat || self.revocation.number <= share.purged_through();
+            let state = (tenure, sources.view.layout.version(partition), share.is_whole(), after_purge);
+            alike.entry(state).or_default().push(partition);
         }
         let seats = |((tenure, epoch, whole, after_purge), partitions)| pb::Seats {
             partitions,

@@ -1,0 +1,191 @@
+//! The one check before a sender's bytes go to this relay's disk.
+//!
+//! | what comes | needs |
+//! | --- | --- |
+//! | An envelope or chunk from its sender, forwarded or not | A live grant, a header within the limits, a share of each custodian's disk, and room |
+//! | A first custodian's copy of an envelope | An edge that has not ended, and room |
+//! | Its copy of a chunk | A sender that is not revoked, a share, and room |
+//!
+//! A merge (`repair`) takes whatever an edge that has not ended lacks, since it may have been accepted.
+
+use postern_wire::limits::{
+    BODY_BYTES_MAX, CHUNK_BYTES, EDGE_QUEUE_BUNDLES_MAX, EDGE_QUEUE_BYTES_MAX, EDGE_QUEUE_RUNS_MAX,
+    VALIDITY_CLOCK_SLACK, VALIDITY_MAX,
+};
+use postern_wire::pb::{self, Reason};
+use postern_wire::{DeviceId, Envelope, GrantId, Partition, Place, TimeBounds};
+
+use super::Accepting;
+use crate::custody::{BodyKey, Budget, Claim, Custody, Edge, Queue, RECORD_OVERHEAD_BYTES};
+use crate::fence::Sockets;
+
+/// What a sender wants stored.
+#[derive(Clone, Copy)]
+pub(super) enum Write<'a> {
+    Envelope(&'a Envelope),
+    /// The next chunk of a body that is meant for this edge.
+    Chunk(GrantId, BodyKey),
+}
+
+impl Write<'_> {
+    pub(super) fn grant(&self) -> GrantId {
+        match self {
+            Self::Envelope(envelope) => envelope.header().grant,
+            Self::Chunk(grant, _) => *grant,
+        }
+    }
+}
+
+impl Accepting<'_> {
+    /// Returns the recipient's partition.
+    pub(super) fn admit(&self, net: &Sockets, sender: DeviceId, write: Write) -> Result<Partition, Reason> {
+        // A relay that may have missed a renewal sends the device to another.
+        let is_sure = |edge: &Edge| {
+            self.shares.has_current_directory(self.view, edge.partition)
+                && self.view.gate.open(self.view.now).is_ok()
+        };
+        let partition = self.check_sender(sender, write).map_err(|reason| match reason {
+            Reason::GrantLapsed if !self.custody.directory.edges.get(&write.grant()).is_some_and(is_sure) => {
+                Reason::DirectoryBehind
+            }
+            reason => reason,
+        })?;
+        self.second_zone(net, partition)?;
+        Ok(partition)
+    }
+
+    /// Whether a second copy can be had.
+    fn second_zone(&self, net: &Sockets, partition: Partition) -> Result<(), Reason> {
+        let mut reason = Reason::NoSecondZone;
+        for fellow in self.view.fellows(partition) {
+            if self.peers.is_healthy(fellow, self.view.now) {
+                if !self.peers.is_congested(net, fellow) {
+                    return Ok(());
+                }
+                reason = Reason::Busy;
+            }
+        }
+        Err(reason)
+    }
+
+    /// The rules for what a sender brings. The first that fails gives the reason.
+    fn check_sender(&self, sender: DeviceId, write: Write) -> Result<Partition, Reason> {
+        let edge = self.custody.directory.edges.get(&write.grant()).ok_or(Reason::DirectoryBehind)?;
+        if edge.terms.sender != sender {
+            return Err(Reason::Malformed);
+        }
+        self.view.gate.admit(&edge.terms)?;
+        self.shares.get(edge.partition).ok_or(Reason::NotCustodian)?;
+        let time = self.view.gate.time(self.view.now).ok_or(Reason::Starting)?;
+        if let Write::Envelope(envelope) = write {
+            check_header(envelope, time)?;
+        }
+        if time.early >= edge.terms.not_after {
+            return Err(Reason::GrantLapsed);
+        }
+        match write {
+            Write::Envelope(envelope) => self.check_envelope_space(edge, envelope)?,
+            Write::Chunk(_, key) => self.check_chunk_space(Some(edge), key)?,
+        }
+        self.view.accepting(self.custody).map(|()| edge.partition)
+    }
+
+    /// Its first custodian has made the whole check. To turn it down here would only leave it to a merge.
+    pub(super) fn admits_copy(&self, edge: &Edge) -> bool {
+        self.view.gate.ended(&edge.terms).is_none() && self.view.accepting(self.custody).is_ok()
+    }
+
+    pub(super) fn admits_chunk_copy(&self, key: BodyKey) -> bool {
+        let is_revoked = self.view.gate.revocations.is_device_revoked(key.0);
+        !is_revoked && self.view.accepting(self.custody).is_ok() && self.check_chunk_space(None, key).is_ok()
+    }
+
+    /// Whether an upload is beyond its sender's share on any edge. It then only holds up the others.
+    pub(super) fn is_hopeless(&self, key: BodyKey, body_bytes: u32) -> bool {
+        let claim = Claim { bytes: body_bytes.into(), is_small: false, edge_bytes: 0, fills_gap: true };
+        self.check_own_share(key, claim).is_err()
+    }
+
+    fn check_envelope_space(&self, edge: &Edge, envelope: &Envelope) -> Result<(), Reason> {
+        let (header, queue) = (envelope.header(), edge.queue.as_deref());
+        if queue
+            .is_some_and(|queue| queue.get(&header.place).is_some() || queue.is_acknowledged(&header.place))
+        {
+            return Ok(());
+        }
+        let is_overtaken = queue.and_then(Queue::last).is_some_and(|last| header.place < last);
+        // What fills a gap gets twice the room, or a full queue behind the gap could never be collected.
+        if queue.is_some_and(|queue| is_over_limit(queue, 1 + u64::from(is_overtaken))) {
+            return Err(Reason::QuotaExceeded);
+        }
+        let body_bytes = envelope.wrapped_key().map_or(0, |_| u64::from(header.body_bytes));
+        let claim = Claim {
+            bytes: body_bytes + envelope.bytes().len() as u64 + RECORD_OVERHEAD_BYTES,
+            is_small: body_bytes <= CHUNK_BYTES as u64,
+            edge_bytes: queue.map_or(0, |queue| queue.bytes),
+            fills_gap: is_overtaken && queue.is_some_and(is_stalled),
+        };
+        self.check_own_share((edge.terms.sender, header.bundle()), claim)?;
+        self.check_fellows_shares(edge, claim)
+    }
+
+    fn check_chunk_space(&self, edge: Option<&Edge>, key: BodyKey) -> Result<(), Reason> {
+        let queue = edge.and_then(|edge| edge.queue.as_deref());
+        let fills_gap = edge.is_none() || queue.is_some_and(is_stalled);
+        if !self.custody.bodies.may_upload(key.0) {
+            return Err(Reason::QuotaExceeded);
+        }
+        let bytes = self.uploaded(key) + CHUNK_BYTES as u64;
+        let edge_bytes = queue.map_or(0, |queue| queue.bytes);
+        self.check_own_share(key, Claim { bytes, is_small: false, edge_bytes, fills_gap })
+    }
+
+    /// The claim is for a whole body, so what is here of it is left out. The answer is then the same
+    /// before an upload and after it.
+    fn check_own_share(&self, key: BodyKey, claim: Claim) -> Result<(), Reason> {
+        let Custody { usage, bodies, .. } = &*self.custody;
+        let (budget, uploaded) = (usage.budget(bodies), if claim.is_small { 0 } else { self.uploaded(key) });
+        Budget { held: budget.held - uploaded, ..budget }
+            .allow(usage.of_sender(bodies, key.0) - uploaded, claim)
+    }
+
+    fn check_fellows_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
+        let is_over = |usage: &pb::Usage| {
+            let listed = usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..]);
+            listed.is_some_and(|pb::Holding { bytes, loose_bytes, .. }| {
+                let held = usage.held_bytes.saturating_sub(*loose_bytes);
+                let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held };
+                budget.vetoes(bytes.saturating_sub(*loose_bytes), claim)
+            })
+        };
+        let mut usages = self.view.fellows(edge.partition).filter_map(|fellow| self.peers.usage(fellow));
+        if usages.any(is_over) { Err(Reason::QuotaExceeded) } else { Ok(()) }
+    }
+
+    fn uploaded(&self, key: BodyKey) -> u64 {
+        self.custody.bodies.find(&key).map_or(0, |(_, body)| body.bytes.into())
+    }
+}
+
+/// A shrunk envelope is held to the same times, since they decide how long it and its receipt are kept.
+fn check_header(envelope: &Envelope, time: TimeBounds) -> Result<(), Reason> {
+    let header = envelope.header();
+    if envelope.wrapped_key().is_some() && header.body_bytes as usize > BODY_BYTES_MAX {
+        Err(Reason::PayloadTooLarge)
+    } else if header.expires_at.max(header.horizon) > time.late + VALIDITY_MAX + VALIDITY_CLOCK_SLACK {
+        Err(Reason::ValidityTooLong)
+    } else {
+        Ok(())
+    }
+}
+
+fn is_over_limit(queue: &Queue, times: u64) -> bool {
+    queue.bytes >= times * EDGE_QUEUE_BYTES_MAX
+        || queue.bundles >= times * EDGE_QUEUE_BUNDLES_MAX
+        || queue.spans() >= times as usize * EDGE_QUEUE_RUNS_MAX
+}
+
+/// Whether the queue starts behind a gap, so that its recipient cannot make room by collecting.
+fn is_stalled(queue: &Queue) -> bool {
+    queue.first_from(&Place::default()).is_some_and(|(first, _)| !queue.receipts.name_predecessor(&first))
+}

@@ -1,0 +1,151 @@
+//! What goes back to a sender, on its own link or through the relay that forwarded for it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::limits::UNANSWERED_MAX;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{BootTime, GrantId, IdMap, LinkId, RelayId};
+
+use super::Accepting;
+use crate::custody::{Reader, ReceiptFeed, Wanted};
+use crate::fence::{ServerLink, Sockets};
+use crate::route::Route;
+
+/// Receipts are cumulative, so waiting a little saves most of those on a busy edge.
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(200);
+/// A sender that does not read can ask for its receipts again.
+const RECEIPT_BACKLOG_BYTES_MAX: usize = 8 << 20;
+
+#[derive(Default)]
+pub(super) struct Senders {
+    /// They go at the end of the turn.
+    answers: BTreeMap<Route, pb::Answers>,
+    /// For each session of this relay, the envelopes that have no answer yet.
+    unanswered: IdMap<LinkId, usize>,
+    /// For each sender, the receipts that it has yet to get.
+    owed: BTreeMap<Route, ReceiptFeed>,
+    send_receipts_at: BootTime,
+}
+
+impl Senders {
+    /// Counts the submission's envelopes, and refuses them if too many are waiting.
+    pub(super) fn has_room_for(&mut self, session: LinkId, submit: &pb::Submit) -> bool {
+        let unanswered = self.unanswered.entry(session).or_default();
+        *unanswered += submit.envelopes.len();
+        let has_room = *unanswered <= UNANSWERED_MAX;
+        if !has_room {
+            submit
+                .envelopes
+                .iter()
+                .for_each(|item| self.refuse(Route::direct(session), item.ticket, Reason::Busy, 0));
+        }
+        has_room
+    }
+
+    pub(super) fn forget(&mut self, session: LinkId) {
+        self.unanswered.remove(&session);
+    }
+
+    pub(super) fn confirm(&mut self, route: Route, ticket: u64) {
+        self.answers.entry(route).or_default().stored.push(ticket);
+    }
+
+    pub(super) fn refuse(&mut self, route: Route, ticket: u64, reason: Reason, next_chunk: u32) {
+        self.answers.entry(route).or_default().refused.push(pb::Refusal {
+            ticket,
+            reason: reason.into(),
+            next_chunk,
+        });
+    }
+
+    pub(super) fn owe_receipt(&mut self, route: Route, grant: GrantId, wanted: Wanted) {
+        self.owed.entry(route).or_default().want(grant, wanted);
+    }
+}
+
+impl Accepting<'_> {
+    /// Sends the edge's future receipts along `route`, and, if `with_stored`, those above `after` that are here.
+    pub(super) fn watch_for(&mut self, route: Route, grant: GrantId, with_stored: bool, after: u64) {
+        self.accepts.ends.entry(grant).or_default().watcher = Some(route);
+        if with_stored {
+            self.accepts.senders.owe_receipt(route, grant, Wanted { above_seq: after, ..Wanted::default() });
+        }
+    }
+
+    pub(crate) fn send_answers(&mut self, net: &mut Sockets) {
+        for (route, answers) in std::mem::take(&mut self.accepts.senders.answers) {
+            self.send_to_sender(net, route, ToDevice::Answers(answers));
+        }
+    }
+
+    pub(crate) fn send_owed_receipts(&mut self, net: &mut Sockets) {
+        if self.view.now < self.accepts.senders.send_receipts_at {
+            return;
+        }
+        self.accepts.senders.send_receipts_at = self.view.now + RECEIPT_INTERVAL;
+        for (route, feed) in std::mem::take(&mut self.accepts.senders.owed) {
+            self.feed_sender(net, route, feed);
+        }
+    }
+
+    pub(crate) fn owed_receipt_arrived(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        token: u64,
+        record: &Option<Bytes>,
+    ) {
+        if let Some(mut feed) = self.accepts.senders.owed.remove(&route) {
+            feed.arrived(token, record);
+            self.feed_sender(net, route, feed);
+        }
+    }
+
+    fn feed_sender(&mut self, net: &mut Sockets, route: Route, mut feed: ReceiptFeed) {
+        if route.via.is_none() && !self.fence.is_open(route.session) {
+            return;
+        }
+        while net.backlog(route.via.map_or(route.session, ServerLink::id)) <= RECEIPT_BACKLOG_BYTES_MAX {
+            let Some(receipts) = feed.next_batch(self.custody, Reader::Sender(route)) else {
+                return self.accepts.senders.owed.extend((!feed.is_idle()).then_some((route, feed)));
+            };
+            self.send_to_sender(net, route, ToDevice::Receipts(pb::Receipts { receipts }));
+        }
+    }
+
+    fn send_to_sender(&mut self, net: &mut Sockets, route: Route, kind: ToDevice) {
+        if let Some(via) = route.via {
+            let forwarded =
+                pb::Forwarded { session: route.session.0, frame: Some(pb::ToDevice { kind: Some(kind) }) };
+            net.send(via, &pb::PeerReply { kind: Some(pb::peer_reply::Kind::Forwarded(forwarded)) });
+            return;
+        }
+        match (&kind, self.accepts.senders.unanswered.get_mut(&route.session)) {
+            (ToDevice::Answers(answers), Some(unanswered)) => {
+                *unanswered = unanswered.saturating_sub(answers.stored.len() + answers.refused.len())
+            }
+            (ToDevice::Resubmit(_), Some(unanswered)) => *unanswered = 0,
+            _ => {}
+        }
+        self.fence.tell(net, route.session, kind);
+    }
+
+    /// Only answers and receipts pass: a parcel must go through this relay's own gate.
+    pub(crate) fn pass_to_device(&mut self, net: &mut Sockets, forwarded: pb::Forwarded) {
+        if let Some(kind @ (ToDevice::Answers(_) | ToDevice::Receipts(_))) =
+            forwarded.frame.and_then(|frame| frame.kind)
+        {
+            self.send_to_sender(net, Route::direct(LinkId(forwarded.session)), kind);
+        }
+    }
+
+    /// What was forwarded to the peer may be lost.
+    pub(crate) fn ask_to_resubmit(&mut self, net: &mut Sockets, peer: RelayId) {
+        for session in self.accepts.forwarded.remove(&peer).unwrap_or_default() {
+            self.send_to_sender(net, Route::direct(session), ToDevice::Resubmit(pb::Resubmit {}));
+        }
+    }
+}

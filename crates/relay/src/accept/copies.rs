@@ -1,0 +1,109 @@
+//! The other custodians' part: they keep copies, and signal what is fsynced.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use postern_store::Mark;
+use postern_wire::pb::peer_reply::Kind as Reply;
+use postern_wire::{Envelope, Header, Partition, WireError, pb};
+
+use super::Accepting;
+use super::keep::Batch;
+use crate::custody::{Arrival, Kept, body_key};
+use crate::effect::Effect;
+use crate::fence::Sockets;
+use crate::links::{Caller, reply};
+
+/// What one inbound link's envelopes have come to.
+#[derive(Default)]
+pub(super) struct Signals {
+    received: u64,
+    refused: VecDeque<u64>,
+    /// Envelopes up to a number are durable at a mark.
+    unsynced: VecDeque<(Mark, u64)>,
+    on_one_line: Vec<pb::Run>,
+}
+
+impl Accepting<'_> {
+    pub(crate) fn take_copy(
+        &mut self,
+        net: &mut Sockets,
+        Caller { link, relay: asker }: Caller,
+        copy: pb::Copy,
+    ) -> Result<(), WireError> {
+        let arrival = Arrival::of_copy(&copy);
+        let (mut refused, mut onward, mut on_one_line) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, bytes) in (1..).zip(&copy.envelopes) {
+            let envelope = Envelope::parse(bytes.clone())?;
+            let edge = self.custody.directory.edges.get(&envelope.header().grant);
+            let partition = edge.map(|edge| edge.partition);
+            let has_ended = edge.is_some_and(|edge| self.view.gate.ended(&edge.terms).is_some());
+            // A replaced custodian is refused, since a newcomer may have merged from this relay already.
+            let is_welcome = |partition: &Partition| {
+                self.shares.get(*partition).is_some() && self.view.layout.seat(*partition, asker).is_some()
+            };
+            let welcome =
+                partition.filter(is_welcome).filter(|_| edge.is_some_and(|edge| self.admits_copy(edge)));
+            let kept = welcome.and_then(|_| self.custody.keep(self.view.now, &envelope, &arrival).ok());
+            let header @ Header { grant, place, .. } = envelope.header();
+            match kept {
+                Some(kept) => self.effects.extend(self.shares.note_kept(
+                    &self.custody.directory,
+                    self.view.now,
+                    header,
+                    kept,
+                    Duration::ZERO,
+                )),
+                None => refused.push(index),
+            }
+            if copy.on_one_line {
+                self.take_vouching(asker, *grant, place.run);
+            }
+            if copy.opens_run && self.can_vouch_for(header) {
+                on_one_line.push(pb::Run { grant: grant.to_bytes(), run: place.run });
+            }
+            match welcome.zip(kept) {
+                Some((partition, Kept::New | Kept::Opening)) if copy.pass_on => {
+                    for third in self.view.fellows(partition).filter(|fellow| *fellow != asker) {
+                        Batch::add(&mut onward, third, false, &envelope, None);
+                    }
+                }
+                None if !has_ended => self.effects.push_back(Effect::FellBehind { peer: asker, partition }),
+                _ => {}
+            }
+        }
+        self.send_copies(net, onward, &Arrival { repeat: true, ..arrival });
+
+        let mark = self.custody.store.mark();
+        let signals = self.accepts.signals.entry(link).or_default();
+        signals.refused.extend(refused.iter().map(|index| signals.received + index));
+        signals.on_one_line.extend(on_one_line);
+        signals.received += copy.envelopes.len() as u64;
+        signals.unsynced.pop_back_if(|(earlier, _)| *earlier == mark);
+        signals.unsynced.push_back((mark, signals.received));
+        Ok(())
+    }
+
+    /// If the chunk is not kept, its envelope is refused, and a merge brings both.
+    pub(crate) fn take_chunk_copy(&mut self, chunk: &pb::ChunkCopy) -> Result<(), WireError> {
+        let key = body_key(chunk)?;
+        self.custody.bodies.make_way(&mut self.custody.store, key, chunk.index);
+        if self.admits_chunk_copy(key) {
+            self.custody.keep_chunk(self.view.now, chunk)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn send_signals(&mut self, net: &mut Sockets) {
+        let durable = self.custody.store.durable();
+        for (link, signals) in &mut self.accepts.signals {
+            let Signals { unsynced, refused, on_one_line, .. } = signals;
+            let synced = std::iter::from_fn(|| unsynced.pop_front_if(|(mark, _)| *mark <= durable));
+            if let Some((_, through)) = synced.last() {
+                let refused = refused.drain(..refused.partition_point(|number| *number <= through)).collect();
+                let on_one_line = std::mem::take(on_one_line);
+                reply(net, *link, Reply::Signal(pb::Signal { through, refused, on_one_line }));
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Takes what a sender submits to the custodians of each recipient. The forwarder keeps nothing: if the
+//! way breaks, the sender submits again.
+
+use postern_wire::limits::RECIPIENTS_MAX;
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
+
+use super::Accepting;
+use crate::fence::{ServerLink, Sockets};
+use crate::route::Route;
+
+/// Items by the relay that they go to. `None` is this one.
+struct Split<T>(Vec<(Option<RelayId>, Vec<T>)>);
+
+impl<T> Split<T> {
+    fn add(&mut self, to: Option<RelayId>, item: T) {
+        match self.0.iter_mut().find(|(relay, _)| *relay == to) {
+            Some((_, items)) => items.push(item),
+            None => self.0.push((to, vec![item])),
+        }
+    }
+}
+
+impl Accepting<'_> {
+    /// Takes a Submit, an Upload or a Watch from a device that is connected here.
+    pub(crate) fn take_from_device(
+        &mut self,
+        net: &mut Sockets,
+        session: LinkId,
+        sender: DeviceId,
+        frame: FromDevice,
+    ) -> Result<(), WireError> {
+        if let FromDevice::Submit(submit) = &frame
+            && !self.accepts.senders.has_room_for(session, submit)
+        {
+            return Ok(());
+        }
+        self.take(net, Route::direct(session), sender, frame)
+    }
+
+    /// The forwarding relay vouches for the sender.
+    pub(crate) fn take_forwarded(
+        &mut self,
+        net: &mut Sockets,
+        link: ServerLink,
+        forward: pb::Forward,
+    ) -> Result<(), WireError> {
+        let (route, sender) =
+            (Route { via: Some(link), session: LinkId(forward.session) }, DeviceId::parse(&forward.sender)?);
+        forward
+            .frame
+            .and_then(|frame| frame.kind)
+            .map_or(Ok(()), |frame| self.take(net, route, sender, frame))
+    }
+
+    fn take(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        frame: FromDevice,
+    ) -> Result<(), WireError> {
+        match frame {
+            FromDevice::Submit(submit) => self.submit(net, route, sender, submit),
+            FromDevice::Upload(upload) => self.upload(net, route, sender, upload)?,
+            FromDevice::Watch(watch) => self.watch(net, route, sender, watch)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The relay to forward to, if the edge's partition is not this one's.
+    fn way_to(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        grant: GrantId,
+    ) -> Result<Option<RelayId>, Reason> {
+        let edge = self.custody.directory.edges.get(&grant).ok_or(Reason::DirectoryBehind)?;
+        let partition = edge.partition;
+        if edge.terms.sender != sender {
+            return Err(Reason::Malformed);
+        } else if self.shares.get(partition).is_some() {
+            return Ok(None);
+        } else if route.via.is_some() {
+            return Err(Reason::NotCustodian);
+        }
+        let zone_of = |relay: RelayId| self.view.layout.members.get(&relay).map(|member| &member.zone);
+        let candidates =
+            self.view.fellows(partition).filter(|relay| self.peers.is_worth_trying(*relay, self.view.now));
+        let relay = candidates
+            .min_by_key(|relay| zone_of(*relay) != zone_of(self.view.own))
+            .ok_or(Reason::NoSecondZone)?;
+        match self.peers.reach(net, self.view, relay) {
+            Some(link) if link.is_congested(net) => Err(Reason::Busy),
+            Some(_) => Ok(Some(relay)),
+            None => Err(Reason::NoSecondZone),
+        }
+    }
+
+    fn forward(
+        &mut self,
+        net: &mut Sockets,
+        relay: RelayId,
+        route: Route,
+        sender: DeviceId,
+        kind: FromDevice,
+    ) {
+        if let Some(link) = self.peers.link(relay) {
+            self.accepts.forwarded.entry(relay).or_default().insert(route.session);
+            let frame = Some(pb::FromDevice { kind: Some(kind) });
+            link.ask(
+                net,
+                Request::Forward(pb::Forward { session: route.session.0, sender: sender.to_bytes(), frame }),
+            );
+        }
+    }
+
+    fn submit(&mut self, net: &mut Sockets, route: Route, sender: DeviceId, mut submit: pb::Submit) {
+        let mut split = Split(Vec::new());
+        let is_too_wide = submit.envelopes.len() > RECIPIENTS_MAX;
+        for pb::Ticketed { ticket, envelope } in std::mem::take(&mut submit.envelopes) {
+            let parsed = if is_too_wide {
+                Err(Reason::TooManyRecipients)
+            } else {
+                Envelope::parse(envelope).map_err(|_| Reason::Malformed)
+            };
+            match parsed.and_then(|envelope| {
+                Ok((self.way_to(net, route, sender, envelope.header().grant)?, envelope))
+            }) {
+                Ok((to, envelope)) => split.add(to, (ticket, envelope)),
+                Err(reason) => self.accepts.senders.refuse(route, ticket, reason, 0),
+            }
+        }
+        for (to, envelopes) in split.0 {
+            let Some(relay) = to else {
+                self.accept(net, route, sender, &submit, &envelopes);
+                continue;
+            };
+            let envelopes = envelopes
+                .into_iter()
+                .map(|(ticket, envelope)| pb::Ticketed { ticket, envelope: envelope.bytes().clone() });
+            self.forward(
+                net,
+                relay,
+                route,
+                sender,
+                FromDevice::Submit(pb::Submit { envelopes: envelopes.collect(), ..submit.clone() }),
+            );
+        }
+    }
+
+    fn upload(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        mut upload: pb::Upload,
+    ) -> Result<(), WireError> {
+        let mut split = Split(Vec::new());
+        for bytes in std::mem::take(&mut upload.grants).into_iter().take(RECIPIENTS_MAX) {
+            let grant = GrantId::parse(&bytes)?;
+            if let Ok(to) = self.way_to(net, route, sender, grant) {
+                split.add(to, grant);
+            }
+        }
+        for (to, grants) in split.0 {
+            match to {
+                None => self.accept_chunk(net, sender, &upload, &grants)?,
+                Some(relay) => self.forward(
+                    net,
+                    relay,
+                    route,
+                    sender,
+                    FromDevice::Upload(pb::Upload {
+                        grants: grants.iter().map(|grant| grant.to_bytes()).collect(),
+                        ..upload.clone()
+                    }),
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    fn watch(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        watch: pb::Watch,
+    ) -> Result<(), WireError> {
+        let mut split = Split(Vec::new());
+        for (bytes, after) in
+            watch.grants.into_iter().zip(watch.after.into_iter().chain(std::iter::repeat(0)))
+        {
+            let grant = GrantId::parse(&bytes)?;
+            match self.way_to(net, route, sender, grant) {
+                Ok(None) => self.watch_for(route, grant, true, after),
+                Ok(to) => split.add(to, (bytes, after)),
+                Err(_) => {}
+            }
+        }
+        for (relay, items) in split.0.into_iter().filter_map(|(to, items)| Some((to?, items))) {
+            let (grants, after) = items.into_iter().unzip();
+            self.forward(net, relay, route, sender, FromDevice::Watch(pb::Watch { grants, after }));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,204 @@
+//! The first custodian's part: it keeps a bundle, and copies it to the others.
+//!
+//! It holds every bundle before it copies it. So a peer that signals and then loses its disk gets the
+//! bundle back in its next merge, even if the signal is still in flight.
+
+use std::time::Duration;
+
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Partition, RelayId, WireError};
+
+use super::Accepting;
+use super::admit::Write;
+use crate::custody::{Arrival, Kept, NotKept};
+use crate::fence::Sockets;
+use crate::route::Route;
+
+/// How long a new run waits for a signal to vouch for it, before its recipient's mailbox is compared.
+const SIGNAL_PATIENCE: Duration = Duration::from_millis(150);
+
+/// The envelopes of one submission that go to one peer.
+pub(super) struct Batch {
+    pub(super) peer: RelayId,
+    pub(super) pass_on: bool,
+    pub(super) envelopes: Vec<(Envelope, Option<u64>)>,
+}
+
+impl Batch {
+    pub(super) fn add(
+        batches: &mut Vec<Self>,
+        peer: RelayId,
+        pass_on: bool,
+        envelope: &Envelope,
+        acceptance: Option<u64>,
+    ) {
+        let item = (envelope.clone(), acceptance);
+        match batches.iter_mut().find(|batch| (batch.peer, batch.pass_on) == (peer, pass_on)) {
+            Some(batch) => batch.envelopes.push(item),
+            None => batches.push(Self { peer, pass_on, envelopes: vec![item] }),
+        }
+    }
+}
+
+impl Accepting<'_> {
+    /// Takes envelopes of one bundle for partitions that should be this relay's.
+    pub(super) fn accept(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        submit: &pb::Submit,
+        envelopes: &[(u64, Envelope)],
+    ) {
+        let time = self.view.gate.time(self.view.now).unwrap_or_default();
+        let arrival = Arrival {
+            body: &submit.body,
+            shared: envelopes.len() > 1,
+            received_at: envelopes.iter().fold(time, |time, (_, it)| self.custody.arrival_time(time, it)),
+            repeat: submit.repeat,
+        };
+        let mut batches = Vec::new();
+        for (ticket, envelope) in envelopes {
+            let shrunk = (envelope.header().expires_at <= time.early).then(|| envelope.shrunk());
+            let envelope = shrunk.as_ref().unwrap_or(envelope);
+            let partition = match self.admit(net, sender, Write::Envelope(envelope)) {
+                Ok(partition) => partition,
+                Err(reason) => {
+                    let key = (sender, envelope.header().bundle());
+                    if self.is_hopeless(key, envelope.header().body_bytes) {
+                        self.custody.bodies.abandon(&mut self.custody.store, &key);
+                    }
+                    self.accepts.senders.refuse(route, *ticket, reason, 0);
+                    continue;
+                }
+            };
+            match self.custody.keep(self.view.now, envelope, &arrival) {
+                Ok(kept) => {
+                    self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
+                    self.watch_for(
+                        route,
+                        envelope.header().grant,
+                        kept == Kept::Known,
+                        envelope.header().place.seq - 1,
+                    );
+                    self.effects.extend(self.shares.note_kept(
+                        &self.custody.directory,
+                        self.view.now,
+                        envelope.header(),
+                        kept,
+                        SIGNAL_PATIENCE,
+                    ));
+                }
+                Err(NotKept::BodyMissing { next_chunk }) => {
+                    self.accepts.senders.refuse(route, *ticket, Reason::BodyMissing, next_chunk)
+                }
+                Err(NotKept::UnknownGrant) => {
+                    self.accepts.senders.refuse(route, *ticket, Reason::DirectoryBehind, 0)
+                }
+                Err(NotKept::WrongBodyLength) => {
+                    self.accepts.senders.refuse(route, *ticket, Reason::Malformed, 0)
+                }
+            }
+        }
+        self.send_copies(net, batches, &arrival);
+    }
+
+    fn await_copies(
+        &mut self,
+        (route, ticket): (Route, u64),
+        partition: Partition,
+        envelope: &Envelope,
+        arrival: &Arrival,
+        batches: &mut Vec<Batch>,
+    ) {
+        let number = self.accepts.quorum.next_number();
+        let effective_epoch = self.view.effective_epoch();
+        let pass_on = self.peers.has_unhealthy_fellow(self.view, partition);
+        let is_settled = !pass_on && self.view.layout.version(partition) <= effective_epoch;
+        let spared = self.spared_fellow(partition, envelope.header().grant, arrival).filter(|_| is_settled);
+        let mut awaited = 0;
+        for seat in self.view.layout.seats(partition) {
+            // Until its epoch has taken effect, some relay may compare copies without knowing of it.
+            let counts = seat.since <= effective_epoch;
+            awaited += u8::from(counts);
+            if Some(seat.relay) == spared {
+                continue;
+            } else if seat.relay != self.view.own {
+                Batch::add(batches, seat.relay, pass_on, envelope, counts.then_some(number));
+            } else if counts {
+                self.accepts.quorum.await_own_copy(number, self.custody.store.mark());
+            }
+        }
+        if let Some(peer) = spared {
+            self.hold_third_copy(peer, number, envelope, arrival);
+        }
+        self.accepts.quorum.begin(route, ticket, awaited, &mut self.accepts.senders);
+    }
+
+    pub(super) fn send_copies(&mut self, net: &mut Sockets, batches: Vec<Batch>, arrival: &Arrival) {
+        for Batch { peer, pass_on, envelopes } in batches {
+            let on_one_line = envelopes.iter().all(|(envelope, _)| self.can_vouch_for(envelope.header()));
+            let opens_run = envelopes.iter().any(|(envelope, _)| self.doubts(envelope.header()));
+            let acceptances = envelopes.iter().map(|(_, acceptance)| *acceptance);
+            let Some(link) = self.peers.link_for_copies(net, peer) else {
+                acceptances.flatten().for_each(|number| {
+                    self.accepts.quorum.count_copy(number, false, &mut self.accepts.senders)
+                });
+                continue;
+            };
+            self.accepts.quorum.await_signals(peer, acceptances);
+            let envelopes = envelopes.into_iter().map(|(envelope, _)| envelope.bytes().clone()).collect();
+            let Arrival { body, shared, received_at, repeat } = *arrival;
+            link.ask(
+                net,
+                Request::Copy(pb::Copy {
+                    envelopes,
+                    body: body.clone(),
+                    received_at: received_at.late.0,
+                    received_after: received_at.early.0,
+                    repeat,
+                    pass_on,
+                    shared,
+                    on_one_line,
+                    opens_run,
+                }),
+            );
+        }
+    }
+
+    /// Keeps a chunk if any of its `grants` admits it, and copies it. If not, the Submit will say so.
+    pub(super) fn accept_chunk(
+        &mut self,
+        net: &mut Sockets,
+        sender: DeviceId,
+        upload: &pb::Upload,
+        grants: &[GrantId],
+    ) -> Result<(), WireError> {
+        let key = (sender, BundleId::parse(&upload.bundle)?);
+        self.custody.bodies.make_way(&mut self.custody.store, key, upload.index);
+        let admitted =
+            grants.iter().filter_map(|grant| self.admit(net, sender, Write::Chunk(*grant, key)).ok());
+        let partitions: Vec<_> = admitted.collect();
+        if partitions.is_empty() {
+            return Ok(());
+        }
+        self.custody.bodies.write(&mut self.custody.store, self.view.now, key, upload.index, &upload.data);
+        let mut fellows: Vec<_> =
+            partitions.iter().flat_map(|partition| self.view.fellows(*partition)).collect();
+        fellows.sort_unstable();
+        fellows.dedup();
+        let chunk = pb::ChunkCopy {
+            sender: sender.to_bytes(),
+            bundle: upload.bundle.clone(),
+            index: upload.index,
+            data: upload.data.clone(),
+        };
+        for fellow in fellows {
+            if let Some(link) = self.peers.link_for_copies(net, fellow) {
+                link.ask(net, Request::Chunk(chunk.clone()));
+            }
+        }
+        Ok(())
+    }
+}

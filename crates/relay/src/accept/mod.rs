@@ -1,0 +1,100 @@
+//! A bundle's way in, from its sender's frame to the answer:
+//!
+//! 1. `forward` takes it to a custodian of the recipient.
+//! 2. `admit` says whether it may go to the disk.
+//! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back.
+//! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
+//! 5. `quorum` counts the zones that have it.
+//! 6. `answers` tells the sender, and later brings it the receipt.
+
+mod admit;
+mod answers;
+mod copies;
+mod forward;
+mod keep;
+mod quorum;
+mod third_copy;
+mod vouch;
+
+use postern_wire::{GrantId, IdMap, IdSet, LinkId, RelayId};
+
+use self::answers::Senders;
+use self::copies::Signals;
+use self::quorum::Quorum;
+use self::third_copy::ThirdCopies;
+use crate::custody::{Custody, Directory, Wanted};
+use crate::effect::Effects;
+use crate::fence::{Fence, ServerLink, Sockets};
+use crate::links::Peers;
+use crate::repair::Shares;
+use crate::route::Route;
+use crate::view::View;
+
+#[derive(Default)]
+pub(crate) struct Accepts {
+    /// For each peer, the sessions whose frames its link has carried.
+    forwarded: IdMap<RelayId, IdSet<LinkId>>,
+    third_copies: ThirdCopies,
+    signals: IdMap<ServerLink, Signals>,
+    quorum: Quorum,
+    senders: Senders,
+    ends: IdMap<GrantId, Ends>,
+}
+
+/// Where an edge's two devices have last been seen.
+#[derive(Default)]
+struct Ends {
+    /// Where the sender waits for receipts.
+    watcher: Option<Route>,
+    /// The custodian through which the recipient has just been collecting.
+    collector: Option<RelayId>,
+}
+
+pub(crate) struct Accepting<'a> {
+    pub(crate) accepts: &'a mut Accepts,
+    pub(crate) view: View<'a>,
+    pub(crate) shares: &'a mut Shares,
+    pub(crate) custody: &'a mut Custody,
+    pub(crate) peers: &'a mut Peers,
+    pub(crate) fence: &'a mut Fence,
+    pub(crate) effects: &'a mut Effects,
+}
+
+impl Accepts {
+    /// How many envelopes this boot has answered as stored.
+    pub(crate) fn stored(&self) -> u64 {
+        self.quorum.stored()
+    }
+
+    pub(crate) fn receipt_kept(&mut self, grant: GrantId, wanted: Wanted, collector: Option<RelayId>) {
+        let ends = if collector.is_some() {
+            Some(self.ends.entry(grant).or_default())
+        } else {
+            self.ends.get_mut(&grant)
+        };
+        let Some(ends) = ends else { return };
+        ends.collector = collector;
+        if let Some(route) = ends.watcher {
+            self.senders.owe_receipt(route, grant, wanted);
+        }
+    }
+
+    pub(crate) fn session_ended(&mut self, session: LinkId) {
+        self.senders.forget(session);
+    }
+
+    pub(crate) fn caller_left(&mut self, link: ServerLink) {
+        self.signals.remove(&link);
+    }
+
+    pub(crate) fn forget_dropped_edges(&mut self, directory: &Directory) {
+        self.ends.retain(|grant, _| directory.edges.contains_key(grant));
+    }
+}
+
+impl Accepting<'_> {
+    pub(crate) fn peer_lost(&mut self, net: &mut Sockets, peer: RelayId) {
+        self.accepts.quorum.give_up_on(peer, &mut self.accepts.senders);
+        self.ask_to_resubmit(net, peer);
+    }
+}

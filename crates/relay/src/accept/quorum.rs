@@ -1,0 +1,149 @@
+//! Counts the zones that have fsynced each envelope, and answers its sender once two have or cannot.
+
+use std::collections::VecDeque;
+
+use postern_store::Mark;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{GrantId, IdMap, RelayId, WireError};
+
+use super::Accepting;
+use super::answers::Senders;
+use crate::route::Route;
+
+const ZONES_NEEDED: u8 = 2;
+
+struct Acceptance {
+    route: Route,
+    ticket: u64,
+    fsynced: u8,
+    awaited: u8,
+}
+
+/// The envelopes that were copied on the present link to one peer.
+#[derive(Default)]
+struct Copied {
+    /// For each that has no signal yet, the acceptance that it counts towards.
+    unsignalled: VecDeque<Option<u64>>,
+    signalled: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Quorum {
+    /// Numbered from `first`. `None` once answered.
+    open: VecDeque<Option<Acceptance>>,
+    first: u64,
+    own_copies: VecDeque<(Mark, u64)>,
+    copied: IdMap<RelayId, Copied>,
+    stored: u64,
+}
+
+impl Quorum {
+    pub(super) fn stored(&self) -> u64 {
+        self.stored
+    }
+
+    pub(super) fn under_way(&self) -> usize {
+        self.open.len()
+    }
+
+    pub(super) fn is_open(&mut self, number: u64) -> bool {
+        self.acceptance(number).is_some_and(|it| it.is_some())
+    }
+
+    /// The number that [`Self::begin`] gives next.
+    pub(super) fn next_number(&self) -> u64 {
+        self.first + self.open.len() as u64
+    }
+
+    pub(super) fn begin(&mut self, route: Route, ticket: u64, awaited: u8, senders: &mut Senders) {
+        let number = self.next_number();
+        self.open.push_back(Some(Acceptance { route, ticket, fsynced: 0, awaited }));
+        self.answer_if_decided(number, senders);
+    }
+
+    pub(super) fn await_own_copy(&mut self, number: u64, mark: Mark) {
+        self.own_copies.push_back((mark, number));
+    }
+
+    pub(super) fn await_signals(&mut self, peer: RelayId, acceptances: impl Iterator<Item = Option<u64>>) {
+        self.copied.entry(peer).or_default().unsignalled.extend(acceptances);
+    }
+
+    pub(super) fn count_own_copies(&mut self, durable: Mark, senders: &mut Senders) {
+        while let Some((_, number)) = self.own_copies.pop_front_if(|(mark, _)| *mark <= durable) {
+            self.count_copy(number, true, senders);
+        }
+    }
+
+    pub(super) fn take_signal(
+        &mut self,
+        peer: RelayId,
+        signal: &pb::Signal,
+        senders: &mut Senders,
+    ) -> Result<(), WireError> {
+        let copied = self.copied.entry(peer).or_default();
+        let first = copied.signalled + 1;
+        let count = signal
+            .through
+            .checked_sub(copied.signalled)
+            .filter(|count| *count <= copied.unsignalled.len() as u64);
+        let signalled: Vec<_> =
+            copied.unsignalled.drain(..count.ok_or(WireError::Malformed("signal"))? as usize).collect();
+        copied.signalled = signal.through;
+        for (number, acceptance) in (first..).zip(signalled) {
+            if let Some(acceptance) = acceptance {
+                self.count_copy(acceptance, signal.refused.binary_search(&number).is_err(), senders);
+            }
+        }
+        Ok(())
+    }
+
+    /// The link has ended, so no signal will come.
+    pub(super) fn give_up_on(&mut self, peer: RelayId, senders: &mut Senders) {
+        let unsignalled = self.copied.remove(&peer).unwrap_or_default().unsignalled;
+        unsignalled.into_iter().flatten().for_each(|number| self.count_copy(number, false, senders));
+    }
+
+    /// Notes that one zone's copy is fsynced, or never will be.
+    pub(super) fn count_copy(&mut self, number: u64, is_fsynced: bool, senders: &mut Senders) {
+        if let Some(Some(acceptance)) = self.acceptance(number) {
+            acceptance.awaited -= 1;
+            acceptance.fsynced += u8::from(is_fsynced);
+            self.answer_if_decided(number, senders);
+        }
+    }
+
+    fn answer_if_decided(&mut self, number: u64, senders: &mut Senders) {
+        let is_decided = |open: &mut Acceptance| {
+            open.fsynced >= ZONES_NEEDED || open.fsynced + open.awaited < ZONES_NEEDED
+        };
+        let Some(decided) = self.acceptance(number).and_then(|it| it.take_if(is_decided)) else { return };
+        if decided.fsynced >= ZONES_NEEDED {
+            self.stored += 1;
+            senders.confirm(decided.route, decided.ticket);
+        } else {
+            senders.refuse(decided.route, decided.ticket, Reason::NoSecondZone, 0);
+        }
+        while self.open.pop_front_if(|it| it.is_none()).is_some() {
+            self.first += 1;
+        }
+    }
+
+    fn acceptance(&mut self, number: u64) -> Option<&mut Option<Acceptance>> {
+        self.open.get_mut(number.checked_sub(self.first)? as usize)
+    }
+}
+
+impl Accepting<'_> {
+    pub(crate) fn count_own_copies(&mut self) {
+        self.accepts.quorum.count_own_copies(self.custody.store.durable(), &mut self.accepts.senders);
+    }
+
+    pub(crate) fn take_signal(&mut self, peer: RelayId, signal: &pb::Signal) -> Result<(), WireError> {
+        self.accepts.quorum.take_signal(peer, signal, &mut self.accepts.senders)?;
+        for line in &signal.on_one_line {
+            self.take_vouching(peer, GrantId::parse(&line.grant)?, line.run);
+        }
+        Ok(())
+    }
+}

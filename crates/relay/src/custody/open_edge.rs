@@ -1,0 +1,101 @@
+//! One edge, looked up once, with all that must change when its queue does.
+
+use postern_store::{Location, Store};
+use postern_wire::{DeviceId, GrantId, IdMap, Partition, Receipt, Time};
+
+use super::directory::{Device, Directory, Shelf};
+use super::receipts::Receipts;
+use super::{Bodies, Custody, Edge, Entry, Free, Queue, Usage, weight};
+
+pub(super) struct OpenEdge<'a> {
+    pub(super) edge: &'a mut Edge,
+    devices: &'a mut IdMap<DeviceId, Device>,
+    shelves: &'a mut IdMap<Partition, Shelf>,
+    store: &'a mut Store,
+    bodies: &'a mut Bodies,
+    usage: &'a mut Usage,
+}
+
+impl Custody {
+    pub(super) fn open_edge(&mut self, grant: GrantId) -> Option<OpenEdge<'_>> {
+        let Self { directory: Directory { edges, devices, shelves, .. }, store, bodies, usage, .. } = self;
+        Some(OpenEdge { edge: edges.get_mut(&grant)?, devices, shelves, store, bodies, usage })
+    }
+}
+
+impl OpenEdge<'_> {
+    /// Returns whether it was news.
+    pub(super) fn take_receipt(
+        &mut self,
+        receipt: &Receipt,
+        bytes: &[u8],
+        write: impl FnOnce(&mut Store) -> Location,
+    ) -> bool {
+        let place = receipt.place;
+        if self.edge.queue.get_or_insert_default().is_acknowledged(&place) {
+            return false;
+        }
+        // The store frees nothing until all that was written before is durable, so write first.
+        let at = write(self.store);
+        self.change_receipts(|receipts| receipts.insert(receipt, bytes, at));
+        self.unindex(Store::free, |queue, removed| {
+            if receipt.expires_at.is_some() {
+                queue.remove_through(place, removed);
+            } else {
+                queue.remove_traced(place, removed);
+            }
+        });
+        true
+    }
+
+    /// Keeps the counts, and frees the records that `change` gives up. Returns how many those are.
+    pub(super) fn change_receipts<I: IntoIterator<Item = Location>>(
+        &mut self,
+        change: impl FnOnce(&mut Receipts) -> I,
+    ) -> usize {
+        let Edge { queue: Some(queue), terms, partition, .. } = self.edge else {
+            return 0;
+        };
+        let before = queue.receipts.len();
+        let freed = change(&mut queue.receipts).into_iter().map(|at| self.store.free(at)).count();
+        if queue.receipts.len() != before {
+            self.usage.envelopes.count_receipts(terms.sender, before, queue.receipts.len());
+            let recipient = self.devices.entry(terms.recipient).or_default();
+            let shelf = self.shelves.entry(*partition).or_default();
+            for count in [&mut recipient.receipts, &mut shelf.receipts] {
+                *count = *count + queue.receipts.len() - before;
+            }
+        }
+        freed
+    }
+
+    /// Frees the entries that `remove` takes out of the queue, and returns how many.
+    pub(super) fn unindex(
+        &mut self,
+        free: Free,
+        remove: impl FnOnce(&mut Queue, &mut dyn FnMut(Entry)),
+    ) -> u64 {
+        let Edge { queue: Some(queue), partition, terms, .. } = self.edge else {
+            return 0;
+        };
+        let (mut bundles, mut bytes) = (0, 0);
+        remove(queue, &mut |entry: Entry| {
+            bundles += 1;
+            bytes += weight(self.bodies, &entry);
+            self.usage.envelopes.refund(terms.sender, entry.at);
+            free(self.store, entry.at);
+            entry.body().into_iter().for_each(|body| self.bodies.release(self.store, free, body));
+        });
+        queue.bundles -= bundles;
+        queue.bytes -= bytes;
+        let shelf = self.shelves.entry(*partition).or_default();
+        shelf.bundles -= bundles;
+        shelf.bytes -= bytes;
+        if queue.leftovers > 0 {
+            // The expiry pass counts them again.
+            shelf.leftovers -= std::mem::take(&mut queue.leftovers);
+            queue.expiry_due = Time(0);
+        }
+        bundles
+    }
+}

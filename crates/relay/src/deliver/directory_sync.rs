@@ -1,0 +1,59 @@
+//! Brings a device's grants and cards up to date, as differences.
+
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{DeviceId, IdSet, LinkId, pb};
+
+use super::Delivering;
+use crate::custody::Edge;
+use crate::fence::Sockets;
+
+/// About 16 KB, so that a slow link shows signs of life and a broken one loses little.
+const PAPERS_PER_FRAME: usize = 64;
+
+enum News<'a> {
+    Card(DeviceId),
+    Grant(&'a Edge),
+}
+
+impl Delivering<'_> {
+    pub(super) fn sync_directory(&mut self, net: &mut Sockets, link: LinkId) {
+        let Some(session) = self.sessions.all.get_mut(&link) else { return };
+        let Some((device, partition)) = session.served() else { return };
+        // A card in a Hello can be ahead of the directory, but cannot overrule it.
+        if self.custody.directory.card(device).and_then(|card| card.key).is_some_and(|key| key != session.key)
+        {
+            return self.dismiss_for(net, link, pb::Reason::DirectoryBehind);
+        }
+        let (directory, had) = (&self.custody.directory, session.directory_through);
+        let through = self.shares.get(partition).map_or(0, |share| share.directory_through());
+
+        let ends = directory.edges_of(device).map(|edge| edge.other_end(device)).chain([device]);
+        let cards = ends.filter_map(|end| Some((directory.card(end)?.number, News::Card(end))));
+        let grants = directory.edges_of(device).map(|edge| (edge.number, News::Grant(edge)));
+        let mut news: Vec<_> = cards.chain(grants).filter(|(number, _)| *number > had).collect();
+        news.sort_by_key(|(number, _)| *number);
+
+        // A device leaves a relay that sends it a paper under a retired key.
+        let in_force = |signed| directory.is_in_force(&signed).then_some(signed);
+        let (mut frame, mut carded) = (pb::Directory::default(), IdSet::default());
+        for (number, item) in news {
+            if frame.cards.len() + frame.grants.len() >= PAPERS_PER_FRAME {
+                frame.through = through.min(number - 1);
+                self.fence.tell(net, link, ToDevice::Directory(std::mem::take(&mut frame)));
+            }
+            let end = match item {
+                News::Card(end) => end,
+                News::Grant(edge) => {
+                    frame.grants.extend(in_force(edge.paper.signed()));
+                    edge.other_end(device)
+                }
+            };
+            let card = directory.card(end).filter(|_| carded.insert(end));
+            frame.cards.extend(card.and_then(|card| in_force(card.paper.signed())));
+        }
+        frame.through = through;
+        self.fence.tell(net, link, ToDevice::Directory(frame));
+        session.directory_through = had.max(through);
+        session.is_directory_due = false;
+    }
+}

@@ -1,0 +1,225 @@
+//! The start and the end of a session: who the device is, where it belongs, and enrolment.
+
+use postern_wire::limits::{DEVICE_LINKS_MAX, ENROLMENT_BYTES_MAX};
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{DeviceId, LinkId, Partition, PublicKey, Signable, WireError};
+
+use super::Delivering;
+use super::session::Stage;
+use crate::custody::PaperKind;
+use crate::effect::Effect;
+use crate::fence::Sockets;
+
+impl Delivering<'_> {
+    /// Returns `false` if the Hello tells of a later retirement. The ledger must take that first.
+    pub(super) fn take_hello(&mut self, net: &mut Sockets, link: LinkId, hello: pb::Hello) -> bool {
+        if hello.retirement.as_ref().is_some_and(|told| self.is_later_retirement(told)) {
+            self.effects.push_back(Effect::RetirementTold { link, hello: Box::new(hello) });
+            return false;
+        }
+        self.greet(net, link, &hello);
+        true
+    }
+
+    /// By its own word, so that the usual Hello costs no signature check.
+    fn is_later_retirement(&self, told: &pb::Retirement) -> bool {
+        let bulletin = told.bulletin.as_ref().and_then(|signed| pb::Bulletin::unverified(signed).ok());
+        bulletin.is_some_and(|bulletin| bulletin.oldest_signer > self.view.keys.oldest_signer())
+    }
+
+    pub(crate) fn greet_after_retirement(
+        &mut self,
+        net: &mut Sockets,
+        link: LinkId,
+        hello: &pb::Hello,
+        is_genuine: bool,
+    ) {
+        if !is_genuine {
+            return self.dismiss_for(net, link, Reason::Malformed);
+        }
+        self.greet(net, link, hello);
+        self.sessions.wake(link);
+    }
+
+    fn greet(&mut self, net: &mut Sockets, link: LinkId, hello: &pb::Hello) {
+        let Some(session) = self.sessions.all.get_mut(&link) else { return };
+        session.has_seen = (self.view.keys.needless_through(hello.signer), hello.bulletin);
+        session.directory_through = hello.directory;
+        let (key, served) = (session.key, session.served());
+        let (device, partition) = match served
+            .map_or_else(|| self.identify(hello.card.as_ref().ok_or(Reason::Malformed)?, key), Ok)
+        {
+            Ok(identity) => identity,
+            Err(reason) => return self.dismiss_for(net, link, reason),
+        };
+        let is_custodian = self.shares.get(partition).is_some();
+        self.welcome(net, link, Some(partition));
+        if !is_custodian {
+            return self.set_stage(link, Stage::Redirected);
+        }
+        if served.is_none() {
+            if let [oldest, ..] = self.sessions.links_of(device)[..]
+                && self.sessions.links_of(device).len() >= DEVICE_LINKS_MAX
+            {
+                self.reset(net, oldest);
+            }
+            self.set_stage(link, Stage::Served { device, partition });
+            self.sessions.by_device.entry(device).or_default().push(link);
+        }
+        if self.view.gate.revocations.is_device_revoked(device) {
+            return self.dismiss_revoked(net, device);
+        }
+        net.trust(link);
+        self.sync_directory(net, link);
+        if let Some(session) = self.sessions.all.get_mut(&link) {
+            session.remind_after(&self.custody.directory, device, hello.receipt_serial);
+            session.send_reminders(net, link, self.fence, self.custody);
+        }
+    }
+
+    /// The device whose card names the connection's key.
+    fn identify(&self, signed: &pb::Signed, key: PublicKey) -> Result<(DeviceId, Partition), Reason> {
+        if self.view.gate.lease().is_none() || self.view.layout.epoch == 0 {
+            return Err(Reason::Starting);
+        }
+        let card = pb::DeviceCard::unverified(signed).map_err(|_| Reason::Malformed)?;
+        let device = DeviceId::parse(&card.device).map_err(|_| Reason::Malformed)?;
+        match self.custody.directory.card(device) {
+            Some(known) if known.key == Some(key) => return Ok((device, known.partition)),
+            Some(known) if known.key.is_some() && known.number >= card.number => {
+                return Err(Reason::Malformed);
+            }
+            _ => {}
+        }
+        match self.view.keys.open::<pb::DeviceCard>(signed) {
+            Ok(_) if card.signing_key != key.0[..] => Err(Reason::Malformed),
+            Err(WireError::RetiredSigner(_)) => {
+                let elsewhere =
+                    self.view.keys.way_for(signed, key).filter(|way| self.shares.get(*way).is_none());
+                elsewhere.map(|partition| (device, partition)).ok_or(Reason::DirectoryBehind)
+            }
+            Ok(_) => Ok((device, card.partition)),
+            Err(WireError::UnknownSigner(_)) => Err(Reason::DirectoryBehind),
+            Err(_) => Err(Reason::Malformed),
+        }
+    }
+
+    fn set_stage(&mut self, link: LinkId, stage: Stage) {
+        if let Some(session) = self.sessions.all.get_mut(&link) {
+            session.stage = stage;
+        }
+    }
+
+    /// Without a partition, it names the custodians of one at random.
+    fn welcome(&mut self, net: &mut Sockets, link: LinkId, partition: Option<Partition>) {
+        let Some(session) = self.sessions.all.get_mut(&link) else { return };
+        let time = self.view.gate.time(self.view.now).unwrap_or_default();
+        let (signer, bulletin) =
+            std::mem::replace(&mut session.has_seen, (self.view.keys.complete_through(), self.view.bulletin));
+        let any_partition = || self.entropy.below(self.view.layout.partitions().end.into()) as Partition;
+        let welcome = pb::Welcome {
+            lease: self.view.gate.lease().map(|lease| lease.proof().clone()),
+            signers: self.view.keys.signers_after(signer),
+            bulletin: (bulletin != self.view.bulletin)
+                .then(|| self.custody.papers.newest(PaperKind::Bulletin))
+                .flatten(),
+            custodians: self.view.layout.contacts(partition.unwrap_or_else(any_partition)),
+            serving: partition.is_some_and(|partition| self.shares.get(partition).is_some()),
+            time_early: time.early.0,
+            time_late: time.late.0,
+        };
+        self.fence.tell(net, link, ToDevice::Welcome(welcome));
+    }
+
+    /// Tells the devices of the `changed` partitions what has changed, and sends away those that have moved.
+    pub(crate) fn welcome_again(&mut self, net: &mut Sockets, changed: &dyn Fn(Partition) -> bool) {
+        let served =
+            self.sessions.all.iter().filter_map(|(link, session)| Some((*link, session.served()?.1)));
+        for (link, partition) in served.filter(|(_, partition)| changed(*partition)).collect::<Vec<_>>() {
+            self.welcome(net, link, Some(partition));
+            if self.shares.get(partition).is_none() {
+                self.dismiss_for(net, link, Reason::NotCustodian);
+            }
+        }
+    }
+
+    pub(super) fn dismiss_revoked(&mut self, net: &mut Sockets, device: DeviceId) {
+        for link in self.sessions.links_of(device).to_vec() {
+            let card = self
+                .custody
+                .directory
+                .card(device)
+                .filter(|card| card.is_revoked)
+                .map(|card| card.paper.signed());
+            self.dismiss(
+                net,
+                link,
+                pb::Dismissal { reason: Reason::SenderRevoked.into(), card, detail: String::new() },
+            );
+        }
+    }
+
+    /// Ends the sessions that rest on nothing but the card in their Hello, whose signer may be retired now.
+    pub(crate) fn dismiss_unlisted(&mut self, net: &mut Sockets) {
+        let listed_key = |device| self.custody.directory.card(device)?.key;
+        let unlisted = self.sessions.all.iter().filter(|(_, session)| {
+            session.served().is_some_and(|(device, _)| listed_key(device) != Some(session.key))
+        });
+        for link in unlisted.map(|(link, _)| *link).collect::<Vec<_>>() {
+            self.dismiss_for(net, link, Reason::DirectoryBehind);
+        }
+    }
+
+    pub(super) fn dismiss_for(&mut self, net: &mut Sockets, link: LinkId, reason: Reason) {
+        self.dismiss(net, link, pb::Dismissal { reason: reason.into(), ..Default::default() });
+    }
+
+    fn dismiss(&mut self, net: &mut Sockets, link: LinkId, dismissal: pb::Dismissal) {
+        self.fence.close(net, link, ToDevice::Dismissal(dismissal), self.effects);
+        self.sessions.remove(link);
+    }
+
+    pub(super) fn enrol(&mut self, net: &mut Sockets, link: LinkId, join: pb::Join) -> Result<(), WireError> {
+        let is_short =
+            |signed: &&pb::Signed| signed.payload.len() + signed.signature.len() <= ENROLMENT_BYTES_MAX;
+        let signed = join.enrolment.as_ref().filter(is_short).ok_or(WireError::Malformed("join"))?;
+        let enrolment = pb::Enrolment::unverified(signed)?;
+        if self.sessions.all.get(&link).is_none_or(|session| enrolment.signing_key != session.key.0[..]) {
+            return Err(WireError::Malformed("join"));
+        }
+        if self.has_feed {
+            let enrol = pb::Enrol { request: link.0, enrolment: join.enrolment };
+            self.effects.push_back(Effect::tell_authority(pb::feed_request::Kind::Enrol(enrol)));
+            self.welcome(net, link, None);
+            self.set_stage(link, Stage::Enrolling);
+        } else {
+            self.dismiss_for(net, link, Reason::AuthorityUnreachable);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn enrolled(&mut self, net: &mut Sockets, enrolled: pb::Enrolled) {
+        let link = LinkId(enrolled.request);
+        if self.sessions.all.get(&link).is_none_or(|session| session.stage != Stage::Enrolling) {
+            return;
+        }
+        if enrolled.card.is_some() {
+            self.fence.tell(net, link, ToDevice::Joined(pb::Joined { card: enrolled.card }));
+            self.set_stage(link, Stage::New);
+        } else {
+            self.dismiss(
+                net,
+                link,
+                pb::Dismissal { reason: enrolled.refused, card: None, detail: enrolled.detail },
+            );
+        }
+    }
+
+    pub(crate) fn abandon_enrolments(&mut self, net: &mut Sockets) {
+        let enrolling = self.sessions.all.iter().filter(|(_, session)| session.stage == Stage::Enrolling);
+        for link in enrolling.map(|(link, _)| *link).collect::<Vec<_>>() {
+            self.dismiss_for(net, link, Reason::AuthorityUnreachable);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A bundle's way out, from its recipient's Hello to the receipt:
+//!
+//! 1. `session` takes the device's frames, and `greeting` finds out who it is.
+//! 2. `directory_sync` and `reminders` bring its grants and its own receipts up to date.
+//! 3. `stream` reads its mailbox in the order of `turns`, and hands each bundle to the fence with a permit.
+//! 4. `caught_up` says when nothing is missing.
+//! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
+
+mod caught_up;
+mod directory_sync;
+mod forgetful;
+mod greeting;
+mod receipts;
+mod reminders;
+mod session;
+mod stream;
+mod turns;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use postern_gate::subjects;
+use postern_wire::pb::{self, MeasureKind};
+use postern_wire::{DeviceId, Entropy, GrantId, IdMap, LinkId, RelayId};
+
+use self::forgetful::Forgetful;
+use self::receipts::ReceiptCopy;
+use self::session::Session;
+use crate::custody::Custody;
+use crate::effect::Effects;
+use crate::evidence::Evidence;
+use crate::fence::{Fence, Sockets};
+use crate::links::Peers;
+use crate::repair::Shares;
+use crate::view::View;
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    all: IdMap<LinkId, Box<Session>>,
+    /// Oldest first.
+    by_device: IdMap<DeviceId, Vec<LinkId>>,
+    /// Those with something to do at the end of this turn.
+    awake: VecDeque<LinkId>,
+    /// For each peer, and whether it should pass them on. Nobody waits for them, so they go once a tick.
+    receipt_copies: BTreeMap<(RelayId, bool), Vec<ReceiptCopy>>,
+    rounds: u64,
+    forgetful: Forgetful,
+    /// Bundles, since the boot.
+    handed: u64,
+}
+
+pub(crate) struct Delivering<'a> {
+    pub(crate) sessions: &'a mut Sessions,
+    pub(crate) view: View<'a>,
+    pub(crate) shares: &'a mut Shares,
+    /// Whether an enrolment can be passed on to the authority.
+    pub(crate) has_feed: bool,
+    pub(crate) custody: &'a mut Custody,
+    pub(crate) peers: &'a mut Peers,
+    pub(crate) fence: &'a mut Fence,
+    pub(crate) evidence: &'a mut Evidence,
+    pub(crate) entropy: &'a mut Entropy,
+    pub(crate) effects: &'a mut Effects,
+}
+
+impl Delivering<'_> {
+    pub(crate) fn act_on(&mut self, net: &mut Sockets, revocation: &pb::Revocation) {
+        for measure in &revocation.measures {
+            match measure.kind() {
+                MeasureKind::RevokeDevice => {
+                    subjects(measure).for_each(|id| self.dismiss_revoked(net, DeviceId(id)))
+                }
+                MeasureKind::ReleaseQuarantine => {
+                    subjects(measure).for_each(|id| self.stream_again(GrantId(id)))
+                }
+                _ => {}
+            }
+        }
+    }
+}

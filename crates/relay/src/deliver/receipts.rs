@@ -1,0 +1,107 @@
+//! Takes receipts from a recipient, or from the custodian at which it collects, and copies them on.
+
+use bytes::Bytes;
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::{DeviceId, GrantId, IdSet, Partition, Receipt, RelayId, WireError, pb};
+
+use super::Delivering;
+use crate::custody::Acknowledged;
+use crate::effect::Effect;
+use crate::fence::Sockets;
+
+const RECEIPTS_PER_FRAME: usize = 1_024;
+
+/// A receipt, after its edge and run.
+pub(super) type ReceiptCopy = ((GrantId, u64), Bytes);
+
+impl Delivering<'_> {
+    pub(super) fn acknowledge(&mut self, device: DeviceId, receipts: &pb::Receipts) -> Result<(), WireError> {
+        // A stale relay cannot know that the device is not suspended, and a thief must not empty its queue.
+        let may_delete = self.view.gate.open(self.view.now).is_ok()
+            && !self.view.gate.revocations.is_device_suspended(device);
+        let late = self.view.gate.time(self.view.now).unwrap_or_default().late;
+        for bytes in &receipts.receipts {
+            let receipt = Receipt::parse(bytes)?;
+            if !self.is_recipient(device, receipt.grant) {
+                continue;
+            }
+            if !may_delete {
+                // The repeated parcels will draw the receipt again.
+                self.stream_again(receipt.grant);
+            } else if self.custody.has_room_for(&receipt, late)
+                && let Some(partition) = self.keep_receipt(&receipt, bytes, self.view.own)
+            {
+                self.copy_receipt(partition, &receipt, bytes, None);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_receipt_copies(
+        &mut self,
+        from: RelayId,
+        copies: pb::ReceiptCopies,
+    ) -> Result<(), WireError> {
+        let receipts =
+            copies.receipts.iter().map(|bytes| Receipt::parse(bytes)).collect::<Result<Vec<_>, _>>()?;
+        self.custody.directory.warm(receipts.iter().map(|receipt| receipt.grant));
+        for (receipt, bytes) in receipts.iter().zip(&copies.receipts) {
+            if let Some(partition) = self.keep_receipt(receipt, bytes, from).filter(|_| copies.pass_on) {
+                self.copy_receipt(partition, receipt, bytes, Some(from));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns its partition if it was news.
+    fn keep_receipt(&mut self, receipt: &Receipt, bytes: &[u8], collector: RelayId) -> Option<Partition> {
+        match self.custody.acknowledge(receipt, bytes, |partition| self.shares.get(partition).is_some()) {
+            Acknowledged::New { partition, recipient } => {
+                self.effects.push_back(Effect::receipt_kept(receipt, recipient, Some(collector)));
+                return Some(partition);
+            }
+            // A merge brings both, and its sender may be waiting for it at this relay.
+            Acknowledged::UnknownGrant => {
+                self.effects.push_back(Effect::FellBehind { peer: collector, partition: None })
+            }
+            Acknowledged::NotNeeded => {}
+        }
+        None
+    }
+
+    /// Queues a receipt for the other custodians, but for the one that it came `from`.
+    fn copy_receipt(
+        &mut self,
+        partition: Partition,
+        receipt: &Receipt,
+        bytes: &Bytes,
+        from: Option<RelayId>,
+    ) {
+        let pass_on = from.is_none() && self.peers.has_unhealthy_fellow(self.view, partition);
+        for fellow in self.view.fellows(partition).filter(|fellow| Some(*fellow) != from) {
+            self.sessions
+                .receipt_copies
+                .entry((fellow, pass_on))
+                .or_default()
+                .push(((receipt.grant, receipt.place.run), bytes.clone()));
+        }
+    }
+
+    pub(super) fn send_receipt_copies(&mut self, net: &mut Sockets) {
+        for ((peer, pass_on), queued) in std::mem::take(&mut self.sessions.receipt_copies) {
+            let Some(link) = self.peers.link_for_copies(net, peer) else { continue };
+            // A run's latest receipt covers the others.
+            let mut runs = IdSet::default();
+            let mut latest: Vec<_> = queued
+                .into_iter()
+                .rev()
+                .filter(|(run, _)| runs.insert(*run))
+                .map(|(_, bytes)| bytes)
+                .collect();
+            latest.reverse();
+            for part in latest.chunks(RECEIPTS_PER_FRAME) {
+                link.ask(net, Request::Receipts(pb::ReceiptCopies { receipts: part.to_vec(), pass_on }));
+            }
+        }
+    }
+}

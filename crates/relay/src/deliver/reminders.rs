@@ -1,0 +1,51 @@
+//! Shows a device its own receipts, which it may have forgotten in a restore. They go ahead of parcels and
+//! verdicts, so a device that is told *caught up* has had every proof that the comparison turned up.
+
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{DeviceId, GrantId, LinkId, pb};
+
+use super::Sessions;
+use super::session::Session;
+use crate::custody::{Custody, Directory, Reader, Wanted};
+use crate::fence::{Fence, Sockets};
+
+const BACKLOG_BYTES_MAX: usize = 64 << 10;
+
+impl Session {
+    /// For the receipts that came after the last one that the device remembers.
+    pub(super) fn remind_after(&mut self, directory: &Directory, device: DeviceId, serial: u64) {
+        let is_ahead =
+            |grant: &&GrantId| directory.queue(**grant).is_some_and(|it| it.receipts.serial_max() > serial);
+        for grant in directory.incoming(device).iter().filter(is_ahead) {
+            self.reminders.want(*grant, Wanted { above_serial: Some(serial), ..Wanted::default() });
+        }
+    }
+
+    /// Returns whether all are sent.
+    pub(super) fn send_reminders(
+        &mut self,
+        net: &mut Sockets,
+        link: LinkId,
+        fence: &mut Fence,
+        custody: &mut Custody,
+    ) -> bool {
+        while !self.reminders.is_idle()
+            && net.backlog(link) < BACKLOG_BYTES_MAX
+            && let Some(receipts) = self.reminders.next_batch(custody, Reader::Session(link))
+        {
+            fence.tell(net, link, ToDevice::Reminders(pb::Receipts { receipts }));
+        }
+        self.reminders.is_idle()
+    }
+}
+
+impl Sessions {
+    /// For a receipt that has come from a peer.
+    pub(crate) fn remind(&mut self, device: DeviceId, grant: GrantId, wanted: Wanted) {
+        for link in self.links_of(device).to_vec() {
+            if let Some(session) = self.wake(link) {
+                session.reminders.want(grant, wanted);
+            }
+        }
+    }
+}

@@ -1,0 +1,408 @@
+//! Streams a mailbox to its device: edges in turn, ancestors first, each frame through the gate.
+//!
+//! The device is the judge of order. So when something arrives behind what has been sent, the edge simply
+//! starts again from there.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_gate::{Stamp, Verdict};
+use postern_wire::limits::CHUNK_BYTES;
+use postern_wire::pb::Reason;
+use postern_wire::{BootTime, BundleId, GrantId, IdMap, LinkId, Place, Time};
+
+use super::Delivering;
+use super::turns::{Turn, Turns};
+use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
+use crate::effect::Effect;
+use crate::evidence::Evidence;
+use crate::fence::{Fence, Sockets};
+use crate::repair::Openings;
+use crate::view::View;
+
+/// What is read or queued ahead. On a slow link it is all that a new order has to wait behind.
+const WINDOW_BYTES_MIN: usize = CHUNK_BYTES;
+const WINDOW_BYTES_FIRST: usize = 64 << 10;
+const WINDOW_BYTES_MAX: usize = 256 << 10;
+/// A link that takes a whole window within this time gets a larger one.
+const QUICK_DRAIN: Duration = Duration::from_millis(20);
+const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How far one edge has been streamed.
+#[derive(Default)]
+pub(super) struct Flow {
+    /// Everything before this is written, and everything before `planned` is being read.
+    sent: Turn,
+    planned: Turn,
+    /// The last one that a verdict waits for.
+    owed: Option<Turn>,
+    order: Turns,
+    /// The next chunk to read of the bundle at `planned`, once its envelope is being read.
+    next_chunk: Option<u32>,
+    /// The stamp of the bundle whose chunks are being written.
+    open: Option<Stamp>,
+    /// Reads from before the last rewind are thrown away.
+    rewinds: u32,
+    has_turn: bool,
+    pub(super) blocked: Option<Reason>,
+    /// Bundles that were passed over, where an operator has released only some.
+    pub(super) quarantined: u64,
+}
+
+struct Piece {
+    grant: GrantId,
+    turn: Turn,
+    rewinds: u32,
+    /// `None` for the envelope.
+    chunk: Option<(BundleId, u32)>,
+    is_last: bool,
+    /// When the bundle was queued. A notice needs no clearance.
+    queued_after: Option<Time>,
+}
+
+pub(super) struct Stream {
+    pub(super) flows: IdMap<GrantId, Flow>,
+    turns: VecDeque<GrantId>,
+    blocked: Vec<GrantId>,
+    retry_at: BootTime,
+    reading: ReadAhead<Piece>,
+    window: usize,
+    filled_at: Option<BootTime>,
+    /// For some bodies, how many chunks the device has.
+    pub(super) partials: BTreeMap<BundleId, u32>,
+    /// A custodian that is not whole may lack what is due first, and so waits for a conclusive comparison.
+    pub(super) is_paused: bool,
+    /// A new run waits, and no peer has vouched for it.
+    pub(super) wants_comparison: bool,
+    /// The newest that the device can read.
+    pub(super) envelope_version: u32,
+}
+
+/// What releasing needs of the relay.
+struct Context<'a, 'net> {
+    net: &'a mut Sockets<'net>,
+    view: View<'a>,
+    link: LinkId,
+    openings: &'a Openings,
+    custody: &'a mut Custody,
+    fence: &'a mut Fence,
+    handed: &'a mut u64,
+    evidence: &'a mut Evidence,
+    /// Only bundles that were queued before this may go.
+    cleared_until: Time,
+}
+
+impl Stream {
+    pub(super) fn new() -> Self {
+        Self {
+            flows: IdMap::default(),
+            turns: VecDeque::new(),
+            blocked: Vec::new(),
+            retry_at: BootTime::default(),
+            reading: ReadAhead::default(),
+            window: WINDOW_BYTES_FIRST,
+            filled_at: None,
+            partials: BTreeMap::new(),
+            is_paused: true,
+            wants_comparison: false,
+            envelope_version: 1,
+        }
+    }
+
+    pub(super) fn has_more(&self) -> bool {
+        !self.turns.is_empty()
+    }
+
+    pub(super) fn record_arrived(&mut self, token: u64, record: &Option<Bytes>) {
+        self.reading.arrived(token, record);
+    }
+
+    /// Streams all that waits on the edge.
+    pub(super) fn start(&mut self, grant: GrantId, queue: &Queue) {
+        let flow = self.flows.entry(grant).or_default();
+        (flow.order, flow.quarantined) = (Turns::of(queue), 0);
+        flow.owed = flow.owed.and(flow.order.last(queue));
+        flow.rewind(Turn::default());
+        self.include(grant, Turn::default());
+    }
+
+    /// Makes sure that the edge is streamed from `turn` on.
+    fn include(&mut self, grant: GrantId, turn: Turn) {
+        let flow = self.flows.entry(grant).or_default();
+        if turn < flow.planned {
+            flow.rewind(turn);
+        }
+        if !std::mem::replace(&mut flow.has_turn, true) {
+            self.turns.push_back(grant);
+        }
+    }
+
+    /// Returns whether there is anything to try again.
+    pub(super) fn retry_blocked(&mut self, now: BootTime) -> bool {
+        if self.blocked.is_empty() || now < self.retry_at {
+            return false;
+        }
+        self.retry_at = now + BLOCKED_RETRY_INTERVAL;
+        self.unblock();
+        true
+    }
+
+    pub(super) fn unblock(&mut self) {
+        for grant in std::mem::take(&mut self.blocked) {
+            let flow = self.flows.entry(grant).or_default();
+            flow.blocked = None;
+            let planned = flow.planned;
+            self.include(grant, planned);
+        }
+    }
+
+    fn block(&mut self, grant: GrantId, reason: Reason) {
+        if self.flows.entry(grant).or_default().blocked.replace(reason).is_none() {
+            self.blocked.push(grant);
+        }
+    }
+
+    /// When the next bundle was queued, if that is not cleared yet.
+    fn uncleared(&self, cleared_until: Time) -> Option<Time> {
+        self.reading.first()?.queued_after.filter(|queued| *queued >= cleared_until)
+    }
+
+    fn pump(&mut self, context: &mut Context) {
+        if let Some(filled_at) = self.filled_at.take_if(|_| context.net.backlog(context.link) == 0) {
+            let is_quick = context.view.now - filled_at < QUICK_DRAIN;
+            self.window = if is_quick { (self.window * 2).min(WINDOW_BYTES_MAX) } else { WINDOW_BYTES_MIN };
+        }
+        loop {
+            while self.uncleared(context.cleared_until).is_none()
+                && let Some((piece, records)) = self.reading.pop()
+            {
+                self.write(context, &piece, records);
+            }
+            if self.turns.is_empty() || self.reading.bytes() as u64 >= context.fence.credit_left(context.link)
+            {
+                return;
+            }
+            let backlog = context.net.backlog(context.link);
+            // The wait for a clearance is spent reading.
+            let window =
+                if self.uncleared(context.cleared_until).is_some() { WINDOW_BYTES_MAX } else { self.window };
+            if self.reading.bytes() + backlog >= window {
+                self.filled_at = self.filled_at.or((backlog > 0).then_some(context.view.now));
+                return;
+            }
+            if let Some(grant) = self.turns.pop_front() {
+                self.take_turn(context, grant);
+            }
+        }
+    }
+
+    /// Starts to read the edge's next envelope or chunk.
+    fn take_turn(&mut self, context: &mut Context, grant: GrantId) {
+        let flow = self.flows.entry(grant).or_default();
+        flow.has_turn = false;
+        let Some(edge) = context.custody.directory.edges.get(&grant).filter(|_| flow.blocked.is_none())
+        else {
+            return;
+        };
+        let Some((turn, entry)) =
+            edge.queue.as_ref().and_then(|queue| flow.order.first_from(queue, flow.planned))
+        else {
+            return;
+        };
+        match context.obstacle(edge, &entry) {
+            Some(reason) if reason.is_final() => return,
+            Some(reason) => return self.block(grant, reason),
+            None if u32::from(entry.envelope_version()) > self.envelope_version => {
+                return self.block(grant, Reason::UpdateNeeded);
+            }
+            None => {}
+        }
+        if let Some(at) = context.openings.compare_at(grant, turn.place.run) {
+            self.wants_comparison |= at <= context.view.now;
+            return self.block(grant, Reason::NotWhole);
+        }
+        let is_edges_last = edge.queue.as_ref().and_then(|queue| flow.order.last(queue)) == Some(turn);
+        let body =
+            entry.body().map(|body| context.custody.bodies.get(body)).filter(|body| body.chunks.len() > 1);
+        let chunks = body.map_or(0, |body| body.chunks.len() as u32);
+        // The bundle that was being read may have been acknowledged or shrunk meanwhile.
+        let chunk = flow.next_chunk.zip(body).filter(|(index, _)| flow.planned == turn && *index < chunks);
+        let (at, second, next_chunk) = match chunk {
+            Some((index, body)) => (body.chunks[index as usize], None, index + 1),
+            None => {
+                let had = body.and_then(|body| self.partials.remove(&body.key.1)).unwrap_or(0);
+                (entry.at, context.custody.small_body(&entry), had)
+            }
+        };
+        let is_last = next_chunk >= chunks;
+        let piece = Piece {
+            grant,
+            turn,
+            rewinds: flow.rewinds,
+            chunk: chunk.map(|(index, body)| (body.key.1, index)),
+            is_last,
+            queued_after: (!entry.is_shrunk()).then(|| entry.queued_after()),
+        };
+        (flow.planned, flow.next_chunk) =
+            if is_last { (turn.next(), None) } else { (turn, Some(next_chunk)) };
+        if !(is_last && is_edges_last) {
+            flow.has_turn = true;
+            self.turns.push_back(grant);
+        }
+        self.reading.push(context.custody, Reader::Session(context.link), piece, at, second);
+    }
+
+    fn write(&mut self, context: &mut Context, piece: &Piece, records: Option<(Bytes, Option<Bytes>)>) {
+        let Some(flow) = self.flows.get_mut(&piece.grant).filter(|flow| flow.rewinds == piece.rewinds) else {
+            return;
+        };
+        let Some(edge) = context.custody.directory.edges.get(&piece.grant) else { return };
+        let Some((record, body)) = records else {
+            flow.rewind(piece.turn);
+            return self.include(piece.grant, piece.turn);
+        };
+        let bundle = piece.chunk.is_none().then(|| StoredBundle::parse(record.clone(), body.as_ref()));
+        if let Some(StoredBundle { envelope, received_at, .. }) = &bundle {
+            let expires_at =
+                if envelope.wrapped_key().is_some() { envelope.header().expires_at } else { Time(0) };
+            flow.open = Some(Stamp { expires_at, received_at: *received_at });
+        }
+        let Some(stamp) = flow.open else { return };
+        let (mut is_done, turn) = (piece.is_last, piece.turn.time.0);
+        match (context.view.gate.check(context.view.now, &edge.terms, stamp), bundle, piece.chunk) {
+            (Verdict::Release(permit), Some(StoredBundle { envelope, body, .. }), _) => {
+                *context.handed += 1;
+                let time = context.view.gate.time(context.view.now).unwrap_or_default().late;
+                context.evidence.note_handover(
+                    context.view.now,
+                    edge,
+                    envelope.header(),
+                    stamp.received_at,
+                    time,
+                );
+                context.fence.hand_over(
+                    context.net,
+                    context.view.now,
+                    context.link,
+                    permit.parcel(&envelope, body, turn),
+                );
+            }
+            (Verdict::Release(permit), None, Some((bundle, index))) => {
+                let download = permit.download(bundle, index, chunk_data(&record));
+                context.fence.hand_over(context.net, context.view.now, context.link, download);
+            }
+            (Verdict::Notice(permit), Some(bundle), _) => {
+                let notice = permit.parcel(&bundle.envelope, bundle.body, turn);
+                context.fence.hand_over(context.net, context.view.now, context.link, notice);
+                is_done = true;
+            }
+            (Verdict::Wait(Reason::Quarantined), Some(bundle), _) => {
+                flow.quarantined += u64::from(bundle.envelope.wrapped_key().is_some());
+                is_done = true;
+            }
+            (verdict, ..) => {
+                flow.rewind(piece.turn);
+                return match verdict {
+                    Verdict::Wait(reason) => self.block(piece.grant, reason),
+                    _ => self.include(piece.grant, piece.turn),
+                };
+            }
+        }
+        if is_done {
+            (flow.sent, flow.open) = (piece.turn.next(), None);
+            if !piece.is_last {
+                // Its chunks are not wanted after all.
+                flow.rewind(flow.sent);
+                self.include(piece.grant, piece.turn.next());
+            }
+        }
+    }
+}
+
+impl Flow {
+    /// A verdict is to wait for all that is queued now.
+    pub(super) fn owe(&mut self, queue: &Queue) {
+        self.owed = self.order.last(queue);
+    }
+
+    pub(super) fn owes(&self, queue: &Queue) -> bool {
+        self.order.first_from(queue, self.sent).is_some_and(|(turn, _)| Some(turn) <= self.owed)
+    }
+
+    /// What blocks the edge, once all that comes before that is written.
+    pub(super) fn stopped_by(&self) -> Option<Reason> {
+        self.blocked.filter(|_| self.sent == self.planned)
+    }
+
+    fn rewind(&mut self, to: Turn) {
+        self.sent = self.sent.min(to);
+        (self.planned, self.next_chunk, self.open) = (self.sent, None, None);
+        self.rewinds = self.rewinds.wrapping_add(1);
+    }
+}
+
+impl Context<'_, '_> {
+    /// What would stop the entry at the gate, as far as can be told without reading it.
+    fn obstacle(&self, edge: &Edge, entry: &Entry) -> Option<Reason> {
+        let expires_at = if entry.is_shrunk() { Time(0) } else { entry.expires_by() };
+        match self.view.gate.check(self.view.now, &edge.terms, Stamp { expires_at, received_at: Time(0) }) {
+            Verdict::Wait(reason) | Verdict::Refuse(reason) => Some(reason),
+            // The device needs the sender's key to verify what it gets.
+            _ => self
+                .custody
+                .directory
+                .card(edge.terms.sender)
+                .and_then(|card| card.key)
+                .is_none()
+                .then_some(Reason::DirectoryBehind),
+        }
+    }
+}
+
+impl Delivering<'_> {
+    /// Passes a newly kept bundle on to its recipient, if that is collecting here.
+    pub(crate) fn stream(&mut self, grant: GrantId, place: Place) {
+        let Some((stream, queue)) = self.stream_of(grant) else { return };
+        match stream.flows.entry(grant).or_default().order.add(queue, place) {
+            Some(turn) => stream.include(grant, turn),
+            None => stream.start(grant, queue),
+        }
+    }
+
+    pub(super) fn stream_again(&mut self, grant: GrantId) {
+        if let Some((stream, queue)) = self.stream_of(grant) {
+            stream.start(grant, queue);
+        }
+    }
+
+    fn stream_of(&mut self, grant: GrantId) -> Option<(&mut Stream, &Queue)> {
+        let edge = self.custody.directory.edges.get(&grant)?;
+        Some((self.sessions.wake_collector(edge.terms.recipient)?, edge.queue.as_deref()?))
+    }
+
+    pub(super) fn release(&mut self, net: &mut Sockets, link: LinkId) {
+        let Some(session) = self.sessions.all.get_mut(&link) else { return };
+        let (Some((device, partition)), Some(stream)) = (session.served(), &mut session.stream) else {
+            return;
+        };
+        let Some(share) = self.shares.get(partition) else { return };
+        stream.is_paused &= !share.is_whole();
+        let cleared_until = self.evidence.cleared_until(self.view, device, partition);
+        if !stream.is_paused {
+            stream.pump(&mut Context {
+                net,
+                view: self.view,
+                link,
+                openings: share.openings(),
+                custody: self.custody,
+                fence: self.fence,
+                handed: &mut self.sessions.handed,
+                evidence: self.evidence,
+                cleared_until,
+            });
+        }
+        let (heard_at, waiting) = (session.heard_at, stream.uncleared(cleared_until));
+        self.effects.push_back(Effect::Collecting { device, partition, heard_at, waiting });
+    }
+}

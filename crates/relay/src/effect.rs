@@ -1,0 +1,119 @@
+//! What one part has done that concerns another. `relay/effects.rs` passes each on, in order, before the next
+//! event or step. So no part calls another that could call it back.
+
+use std::collections::VecDeque;
+
+use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, Place, Receipt, RelayId, Time, pb};
+
+use crate::custody::Wanted;
+use crate::fence::ServerLink;
+use crate::layout::Layout;
+
+/// One queue serves for the relay's whole life, so an effect costs no allocation.
+pub(crate) type Effects = VecDeque<Effect>;
+
+pub(crate) enum Effect {
+    /// A bundle is new in its queue.
+    BundleKept(GrantId, Place),
+    /// A new run for this recipient need not wait any longer.
+    RunVouchedFor(DeviceId),
+    /// A receipt was news. `collector` is the custodian to which the recipient has just given it, if known.
+    ReceiptKept {
+        grant: GrantId,
+        recipient: DeviceId,
+        wanted: Wanted,
+        collector: Option<RelayId>,
+    },
+    /// These devices have new cards or grants.
+    DirectoryChanged(Vec<DeviceId>),
+    /// Partitions were let go, and their edges with them.
+    EdgesDropped,
+
+    /// `peer` has something that this relay lacks, in one partition or in any.
+    FellBehind {
+        peer: RelayId,
+        partition: Option<Partition>,
+    },
+    /// A device waits for its mailbox to be compared with the peer's.
+    CompareMailbox {
+        peer: RelayId,
+        partition: Partition,
+        asker: MailboxCheck,
+    },
+    /// `whole` is `None` unless the peer answered in full.
+    MailboxCompared {
+        peer: RelayId,
+        asker: MailboxCheck,
+        whole: Option<bool>,
+    },
+
+    /// A device is collecting. `waiting` is when a bundle was queued that its clearance does not cover.
+    Collecting {
+        device: DeviceId,
+        partition: Partition,
+        heard_at: BootTime,
+        waiting: Option<Time>,
+    },
+    /// The device's clearance has grown, or must be asked for again.
+    ClearanceDue(DeviceId),
+
+    /// A device has brought news of retired keys, and its greeting waits for that.
+    RetirementTold {
+        link: LinkId,
+        hello: Box<pb::Hello>,
+    },
+    /// A device's link is gone.
+    SessionEnded(LinkId),
+    /// A link that a peer had dialled is gone.
+    CallerLeft(ServerLink),
+    /// This relay's link to the peer has answered for the first time.
+    PeerReady,
+    /// The peer is so late with an answer that senders should look for another way.
+    PeerOverdue(RelayId),
+    PeerLost {
+        peer: RelayId,
+        was_ready: bool,
+    },
+
+    /// For the feed link. Without one it is lost.
+    TellAuthority(Box<pb::feed_request::Kind>),
+    FeedOpened,
+    FeedEnded,
+    ReportDue,
+
+    /// The revocations after this number no longer stand.
+    RevocationsCut(u64),
+    /// The gate has it, and the fence has acted on it.
+    RevocationApplied(Box<pb::Revocation>),
+    /// A relay may have been revoked.
+    MembersChanged,
+    PlacementChanged {
+        old: Box<Layout>,
+    },
+    BulletinChanged,
+    /// Checkpoints come under another key.
+    SignerChanged,
+    KeysRetired,
+    /// Some card or grant is under a retired key.
+    DirectoryInDoubt,
+    /// The node that gave the lease is no longer believed.
+    LeaseVoided,
+}
+
+/// One round of one session's comparison with the other custodians.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct MailboxCheck {
+    pub(crate) device: DeviceId,
+    pub(crate) session: LinkId,
+    pub(crate) round: u64,
+}
+
+impl Effect {
+    pub(crate) fn receipt_kept(receipt: &Receipt, recipient: DeviceId, collector: Option<RelayId>) -> Self {
+        Self::ReceiptKept { grant: receipt.grant, recipient, wanted: Wanted::only(receipt), collector }
+    }
+
+    pub(crate) fn tell_authority(request: pb::feed_request::Kind) -> Self {
+        Self::TellAuthority(Box::new(request))
+    }
+}

@@ -1,0 +1,152 @@
+//! Carries clearances, pages and testimony between the relay's other parts and its links.
+
+use std::collections::BTreeMap;
+
+use postern_wire::pb::feed_request::Kind as ToAuthority;
+use postern_wire::pb::peer_request::Kind as ToPeer;
+use postern_wire::{BootTime, DeviceId, Partition, RelayId, Time, WireError, pb};
+
+use super::clearing::{Ask, Keeper, Need};
+use super::testimony::Sources;
+use super::{Evidence, LOGBOOKS_A_FRAME};
+use crate::custody::Custody;
+use crate::effect::{Effect, Effects};
+use crate::fence::{ServerLink, Sockets};
+use crate::links::{Caller, Peers, reply};
+use crate::repair::Shares;
+use crate::view::View;
+
+pub(crate) struct Recording<'a> {
+    pub(crate) evidence: &'a mut Evidence,
+    pub(crate) view: View<'a>,
+    pub(crate) shares: &'a Shares,
+    pub(crate) custody: &'a mut Custody,
+    pub(crate) peers: &'a mut Peers,
+    pub(crate) effects: &'a mut Effects,
+}
+
+impl Recording<'_> {
+    /// Keeps a collecting device's clearance ahead of its bundles. `waiting` is when one was queued that it
+    /// does not cover.
+    pub(crate) fn seek_clearance(
+        &mut self,
+        net: &mut Sockets,
+        (device, partition): (DeviceId, Partition),
+        heard_at: BootTime,
+        waiting: Option<Time>,
+    ) -> Option<()> {
+        let silence = (self.view.now - heard_at).as_millis() as u64;
+        let heard_at = Time(self.view.gate.open(self.view.now).ok()?.early.0.saturating_sub(silence));
+        let need = Need { tenure: super::tenure(self.view, partition)?, heard_at, waiting };
+        let Ask { clearance, is_overdue } = self.evidence.clearing.next(self.view.now, device, need)?;
+        let revocation = self.view.gate.revocations.number();
+        let clear =
+            pb::Clear { device: device.to_bytes(), partition, clearance: Some(clearance), revocation };
+        // Its own copy first: a peer that answers and then loses its disk gets the clearance back from here.
+        self.save_clearance(None, device, clear.clone());
+        for fellow in self.view.fellows(partition) {
+            self.peers.tell(net, fellow, ToPeer::Clear(clear.clone()));
+        }
+        if is_overdue {
+            self.effects.push_back(Effect::tell_authority(ToAuthority::Clear(clear)));
+        }
+        Some(())
+    }
+
+    fn save_clearance(&mut self, asker: Option<ServerLink>, device: DeviceId, clear: pb::Clear) {
+        let custody = &mut *self.custody;
+        custody.logbooks.clear(
+            &mut custody.store,
+            device,
+            clear.partition,
+            clear.clearance.unwrap_or_default(),
+        );
+        self.evidence.clearing.await_sync(custody.store.mark(), asker, clear);
+    }
+
+    pub(crate) fn take_clear(
+        &mut self,
+        Caller { link, relay: asker }: Caller,
+        clear: pb::Clear,
+    ) -> Result<(), WireError> {
+        let (device, directory) = (DeviceId::parse(&clear.device)?, &self.custody.directory);
+        // This relay may have testified already that the asker had no such clearance.
+        let has_ended = |grant| self.view.gate.ended(&directory.edges[grant].terms).is_some();
+        let is_too_late = clear.revocation < self.view.gate.revocations.number()
+            && (self.view.gate.revocations.is_device_revoked(device)
+                || directory.incoming(device).iter().any(has_ended));
+        // A replaced custodian is refused, since a newcomer may have merged from this relay already.
+        let are_fellows =
+            [asker, self.view.own].iter().all(|it| self.view.layout.seat(clear.partition, *it).is_some());
+        if are_fellows && !is_too_late {
+            self.save_clearance(Some(link), device, clear);
+        }
+        Ok(())
+    }
+
+    /// `custodian` has fsynced it, or else the authority has logged it.
+    pub(crate) fn take_cleared(
+        &mut self,
+        custodian: Option<RelayId>,
+        clear: &pb::Clear,
+    ) -> Result<(), WireError> {
+        let device = DeviceId::parse(&clear.device)?;
+        // As with a bundle, a seat counts once its epoch has taken effect.
+        let effective = self.view.effective_epoch();
+        let counts =
+            |relay| self.view.layout.seat(clear.partition, relay).is_some_and(|seat| seat.since <= effective);
+        let keeper = custodian.map_or(Keeper::Authority, Keeper::Custodian);
+        if custodian.is_none_or(counts)
+            && self.evidence.clearing.note_saved(device, keeper, clear.clearance.unwrap_or_default())
+        {
+            self.effects.push_back(Effect::ClearanceDue(device));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn answer_synced_clearances(&mut self, net: &mut Sockets) {
+        while let Some((asker, clear)) = self.evidence.clearing.pop_synced(self.custody.store.durable()) {
+            match asker {
+                Some(link) => reply(net, link, pb::peer_reply::Kind::Cleared(clear)),
+                None => self.take_cleared(Some(self.view.own), &clear).expect("this relay wrote it"),
+            }
+        }
+    }
+
+    pub(crate) fn take_logbooks(&mut self, logbooks: &[pb::Logbook]) -> Result<(), WireError> {
+        self.custody.merge_logbooks(logbooks, |partition| self.shares.get(partition).is_some())
+    }
+
+    pub(crate) fn tick(&mut self, net: &mut Sockets, has_left: impl Fn(DeviceId) -> bool) {
+        let Some(time) = self.view.gate.time(self.view.now) else { return };
+        let due = self.evidence.clearing.review(self.view.now, time.early);
+        self.effects.extend(due.into_iter().map(Effect::ClearanceDue));
+        self.log_handovers(net, time.late, has_left);
+        self.testify();
+    }
+
+    /// Nobody waits for pages. A merge brings those that a peer has missed.
+    fn log_handovers(&mut self, net: &mut Sockets, time: Time, has_left: impl Fn(DeviceId) -> bool) {
+        let logbooks =
+            self.evidence.handed.take_pages(self.view.now, time, &self.custody.directory, has_left);
+        self.take_logbooks(&logbooks).expect("this relay wrote them");
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for logbook in logbooks {
+            for fellow in self.view.fellows(logbook.partition) {
+                copies.entry(fellow).or_default().push(logbook.clone());
+            }
+        }
+        for (fellow, logbooks) in copies {
+            for part in logbooks.chunks(LOGBOOKS_A_FRAME) {
+                self.peers.tell(net, fellow, ToPeer::Logbooks(pb::Logbooks { logbooks: part.to_vec() }));
+            }
+        }
+    }
+
+    fn testify(&mut self) {
+        let sources = Sources { view: self.view, shares: self.shares, handed: &self.evidence.handed };
+        for testimony in self.evidence.witness.step(&sources, self.custody) {
+            self.effects.push_back(Effect::tell_authority(ToAuthority::Testimony(testimony)));
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The only way out to a device. A bundle is handed over when its bytes leave this host, which can be long
+//! after the write. So each write is remembered until the kernel is done with it, and the connection is reset
+//! if the gate would no longer allow it. A relay that is frozen, and cannot do that, is killed by a timer.
+
+mod outlet;
+mod sockets;
+
+use postern_gate::{EXPIRY_MARGIN, Gate, Lease, Permitted};
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{BootTime, IdMap, LinkId, Time};
+
+use self::outlet::Outlet;
+use crate::custody::Directory;
+use crate::effect::{Effect, Effects};
+
+pub(crate) use self::sockets::{ServerLink, Sockets};
+
+/// A timer that has the kernel kill the process, even a frozen one, and with it every connection.
+pub trait DeadMan {
+    /// Replaces any earlier deadline.
+    fn arm(&mut self, deadline: BootTime);
+    fn disarm(&mut self);
+}
+
+/// A call for a link that is gone does nothing. Each link that the fence ends is an [`Effect::SessionEnded`].
+pub(crate) struct Fence {
+    outlets: IdMap<LinkId, Outlet>,
+    /// Nothing that may still be in a socket expires before this.
+    exposed_until: Option<Time>,
+    dead_man: Box<dyn DeadMan>,
+    /// The timer's deadline. While there is one, connections may hold released bytes.
+    kill_at: Option<BootTime>,
+}
+
+impl Fence {
+    pub(crate) fn new(dead_man: Box<dyn DeadMan>) -> Self {
+        Self { outlets: IdMap::default(), exposed_until: None, dead_man, kill_at: None }
+    }
+
+    pub(crate) fn open(&mut self, link: LinkId) {
+        self.outlets.insert(link, Outlet::new(link));
+    }
+
+    pub(crate) fn is_open(&self, link: LinkId) -> bool {
+        self.outlets.contains_key(&link)
+    }
+
+    /// Takes the device's own limit on the bytes that are written to it.
+    pub(crate) fn set_credit(&mut self, link: LinkId, bytes: u64) {
+        self.outlets.entry(link).and_modify(|outlet| outlet.credit = bytes);
+    }
+
+    pub(crate) fn credit_left(&self, link: LinkId) -> u64 {
+        self.outlets.get(&link).map_or(0, Outlet::credit_left)
+    }
+
+    /// For frames that carry nothing of a bundle.
+    pub(crate) fn tell(&mut self, net: &mut Sockets, link: LinkId, frame: ToDevice) {
+        if let Some(outlet) = self.outlets.get_mut(&link) {
+            outlet.tell(net, frame);
+        }
+    }
+
+    pub(crate) fn hand_over(
+        &mut self,
+        net: &mut Sockets,
+        now: BootTime,
+        link: LinkId,
+        permitted: Permitted<'_>,
+    ) {
+        if let Some(outlet) = self.outlets.get_mut(&link) {
+            outlet.hand_over(net, now, permitted);
+            self.exposed_until = self.exposed_until.into_iter().chain(outlet.deadline()).min();
+        }
+    }
+
+    /// Ends the link, with the `last` frame if no bundle is waiting in front of that.
+    pub(crate) fn close(&mut self, net: &mut Sockets, link: LinkId, last: ToDevice, effects: &mut Effects) {
+        if let Some(mut outlet) = self.outlets.remove(&link) {
+            outlet.close(net, last);
+            effects.push_back(Effect::SessionEnded(link));
+        }
+    }
+
+    /// Ends the link, and discards what its socket holds.
+    pub(crate) fn reset(&mut self, net: &mut Sockets, link: LinkId, effects: &mut Effects) {
+        if self.outlets.remove(&link).is_some() {
+            net.reset(link);
+            effects.push_back(Effect::SessionEnded(link));
+        }
+    }
+
+    /// Must end each turn, since the turn's frames leave after it. A relay that freezes is then killed before its
+    /// lease, or anything in its sockets, runs out.
+    pub(crate) fn set_dead_man(&mut self, now: BootTime, gate: &Gate) {
+        let Some(lease) = gate.lease().filter(|lease| now < lease.stale_at()) else { return };
+        let deadline = lease.kill_at(self.exposed_until);
+        match self.kill_at.replace(deadline) {
+            Some(earlier) if earlier == deadline => return,
+            Some(_) => {}
+            None => tracing::info!(checkpoint = lease.checkpoint().number, "the checkpoint is fresh"),
+        }
+        self.dead_man.arm(deadline);
+    }
+}
+
+/// The fence, with what it needs to take back what was written.
+pub(crate) struct Fencing<'a> {
+    pub(crate) fence: &'a mut Fence,
+    pub(crate) now: BootTime,
+    pub(crate) gate: &'a mut Gate,
+    pub(crate) directory: &'a Directory,
+    pub(crate) effects: &'a mut Effects,
+}
+
+impl Fencing<'_> {
+    /// Opens the gate under a lease that has been vetted.
+    pub(crate) fn extend(&mut self, net: &mut Sockets, lease: Lease) {
+        self.fence_if_stale(net);
+        self.gate.extend(lease);
+        // Authority time may have jumped past an expiry.
+        self.fence_expiring(net);
+        self.fence.set_dead_man(self.now, self.gate);
+    }
+
+    /// Closes the gate until the next lease.
+    pub(crate) fn void_lease(&mut self, net: &mut Sockets) {
+        if let Some(void) = self.gate.lease().map(Lease::voided) {
+            self.gate.extend(void);
+            self.fence_if_stale(net);
+        }
+    }
+
+    /// Once the lease is stale, no connection may hold released bytes. Only then is the timer not needed.
+    pub(crate) fn fence_if_stale(&mut self, net: &mut Sockets) {
+        if self.fence.kill_at.is_some() && self.gate.lease().is_none_or(|lease| self.now >= lease.stale_at())
+        {
+            tracing::warn!("the checkpoint is stale; releases wait");
+            self.fence_all(net);
+            self.fence.dead_man.disarm();
+            self.fence.kill_at = None;
+        }
+    }
+
+    /// Resets every connection that still holds bytes which the gate would refuse now.
+    pub(crate) fn fence_all(&mut self, net: &mut Sockets) {
+        self.fence_where(net, |_| true);
+    }
+
+    /// Like [`Self::fence_all`], for connections with bytes that are about to expire.
+    pub(crate) fn fence_expiring(&mut self, net: &mut Sockets) {
+        let late = self.gate.time(self.now).unwrap_or_default().late;
+        let tidy = |outlet: &mut Outlet| {
+            outlet.tidy(net, self.now, late);
+            outlet.deadline()
+        };
+        let mut exposed_until = self.fence.outlets.values_mut().filter_map(tidy).min();
+        if exposed_until.is_some_and(|until| until <= late + EXPIRY_MARGIN) {
+            self.fence_where(net, |outlet| outlet.expires_by(late + EXPIRY_MARGIN));
+            exposed_until = self.fence.outlets.values().filter_map(Outlet::deadline).min();
+        }
+        self.fence.exposed_until = exposed_until;
+    }
+
+    fn fence_where(&mut self, net: &mut Sockets, is_affected: impl Fn(&Outlet) -> bool) {
+        let mut fenced = Vec::new();
+        for (link, outlet) in &mut self.fence.outlets {
+            if is_affected(outlet) && !outlet.is_still_permitted(net, self.now, self.gate, self.directory) {
+                fenced.push(*link);
+            }
+        }
+        for link in fenced {
+            tracing::debug!(?link, "fenced");
+            self.fence.reset(net, link, self.effects);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! One device link, and the permitted writes that its socket may still hold.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use postern_gate::{Gate, Permitted, Stamp, Verdict};
+use postern_wire::limits::LEASE_AGE_MAX;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{BootTime, GrantId, LinkId, Time, pb};
+
+use super::sockets::Sockets;
+use crate::custody::Directory;
+
+/// Asking the kernel costs a system call, so writes are remembered for longer than needed.
+const FORGET_INTERVAL: Duration = Duration::from_secs(2);
+const REMEMBERED_WRITES_MAX: usize = 512;
+
+/// A permitted write whose bytes may still be on this host.
+struct Exposure {
+    /// Its end, counted in the link's bytes.
+    end: u64,
+    grant: GrantId,
+    stamp: Stamp,
+    /// `None` for a notice.
+    until: Option<Time>,
+}
+
+pub(super) struct Outlet {
+    link: LinkId,
+    written: u64,
+    /// The device's own limit on `written`, which keeps the buffers of a slow link short.
+    pub(super) credit: u64,
+    exposures: VecDeque<Exposure>,
+    /// The earliest `until` among them.
+    deadline: Option<Time>,
+    forget_at: BootTime,
+}
+
+impl Outlet {
+    pub(super) fn new(link: LinkId) -> Self {
+        Self {
+            link,
+            written: 0,
+            credit: u64::MAX,
+            exposures: VecDeque::new(),
+            deadline: None,
+            forget_at: BootTime::default(),
+        }
+    }
+
+    pub(super) fn credit_left(&self) -> u64 {
+        self.credit.saturating_sub(self.written)
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.deadline
+    }
+
+    pub(super) fn expires_by(&self, time: Time) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= time)
+    }
+
+    /// What expires soon brings the dead-man timer forward, so it is forgotten as early as can be.
+    pub(super) fn tidy(&mut self, net: &Sockets, now: BootTime, late: Time) {
+        if now >= self.forget_at || self.expires_by(late + LEASE_AGE_MAX) {
+            self.forget_what_has_left(net);
+            self.forget_at = now + FORGET_INTERVAL;
+        }
+    }
+
+    /// Whether the gate would still allow every byte that the socket may hold.
+    pub(super) fn is_still_permitted(
+        &mut self,
+        net: &Sockets,
+        now: BootTime,
+        gate: &Gate,
+        directory: &Directory,
+    ) -> bool {
+        let renew_permit = |exposure: &mut Exposure| {
+            let edge = directory.edges.get(&exposure.grant);
+            match edge.map(|edge| gate.check(now, &edge.terms, exposure.stamp)) {
+                Some(Verdict::Release(permit)) => {
+                    // The grant may have been renewed.
+                    exposure.until = exposure.until.and(permit.until());
+                    true
+                }
+                Some(Verdict::Notice(_)) => exposure.until.is_none(),
+                _ => false,
+            }
+        };
+        let is_permitted = self.exposures.iter_mut().all(renew_permit) || {
+            self.forget_what_has_left(net);
+            self.exposures.iter_mut().all(renew_permit)
+        };
+        self.find_deadline();
+        is_permitted
+    }
+
+    /// For frames that carry nothing of a bundle.
+    pub(super) fn tell(&mut self, net: &mut Sockets, frame: ToDevice) {
+        assert!(!matches!(frame, ToDevice::Parcel(_) | ToDevice::Download(_)), "a bundle needs a permit");
+        self.write(net, frame);
+    }
+
+    pub(super) fn hand_over(&mut self, net: &mut Sockets, now: BootTime, permitted: Permitted<'_>) {
+        let (permit, frame) = permitted.into_parts();
+        if self.exposures.is_empty() {
+            self.forget_at = now + FORGET_INTERVAL;
+        } else if self.exposures.len().is_multiple_of(REMEMBERED_WRITES_MAX) {
+            self.forget_what_has_left(net);
+        }
+        self.write(net, frame);
+        self.deadline = self.deadline.into_iter().chain(permit.until()).min();
+        self.exposures.push_back(Exposure {
+            end: self.written,
+            grant: permit.grant(),
+            stamp: permit.stamp(),
+            until: permit.until(),
+        });
+    }
+
+    /// Nobody watches a closed link, so it says its last words only if no bundle is waiting in front of them.
+    pub(super) fn close(&mut self, net: &mut Sockets, last: ToDevice) {
+        self.forget_what_has_left(net);
+        if self.exposures.is_empty() {
+            self.tell(net, last);
+            net.close(self.link);
+        } else {
+            net.reset(self.link);
+        }
+    }
+
+    fn write(&mut self, net: &mut Sockets, frame: ToDevice) {
+        self.written += net.write(self.link, &pb::ToDevice { kind: Some(frame) }) as u64;
+    }
+
+    fn forget_what_has_left(&mut self, net: &Sockets) {
+        if self.exposures.is_empty() {
+            return;
+        }
+        let left = self.written.saturating_sub(net.unconfirmed(self.link) as u64);
+        self.exposures.drain(..self.exposures.partition_point(|exposure| exposure.end <= left));
+        self.exposures.shrink_to(self.exposures.len() * 2);
+        self.find_deadline();
+    }
+
+    fn find_deadline(&mut self) {
+        self.deadline = self.exposures.iter().filter_map(|exposure| exposure.until).min();
+    }
+}

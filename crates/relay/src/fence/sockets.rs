@@ -1,0 +1,61 @@
+//! The network as the relay's parts see it. Outside this folder it can write only to a [`ServerLink`].
+
+use postern_wire::{LinkId, Message, Network, PublicKey, Service};
+
+/// A link to a relay or an authority node. A device's link never becomes one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ServerLink(LinkId);
+
+impl ServerLink {
+    /// For a link whose handshake has just ended.
+    pub(crate) fn opened(link: LinkId, service: Service) -> Option<Self> {
+        (service == Service::Peer).then_some(Self(link))
+    }
+
+    pub(crate) fn id(self) -> LinkId {
+        self.0
+    }
+}
+
+pub(crate) struct Sockets<'a>(&'a mut dyn Network);
+
+impl<'a> Sockets<'a> {
+    pub(crate) fn new(net: &'a mut dyn Network) -> Self {
+        Self(net)
+    }
+
+    pub(crate) fn dial(&mut self, service: Service, address: &str, key: Option<PublicKey>) -> ServerLink {
+        ServerLink(self.0.dial(service, address, key))
+    }
+
+    pub(crate) fn send(&mut self, link: ServerLink, message: &impl Message) {
+        self.write(link.0, message);
+    }
+
+    pub(crate) fn backlog(&self, link: LinkId) -> usize {
+        self.0.backlog(link)
+    }
+
+    pub(crate) fn trust(&mut self, link: LinkId) {
+        self.0.trust(link);
+    }
+
+    pub(crate) fn reset(&mut self, link: LinkId) {
+        self.0.reset(link);
+    }
+
+    /// Returns the bytes that the frame takes on the link.
+    pub(super) fn write(&mut self, link: LinkId, message: &impl Message) -> usize {
+        let frame = message.encode_to_vec();
+        self.0.send(link, &frame);
+        frame.len() + size_of::<u32>()
+    }
+
+    pub(super) fn unconfirmed(&self, link: LinkId) -> usize {
+        self.0.unconfirmed(link)
+    }
+
+    pub(super) fn close(&mut self, link: LinkId) {
+        self.0.close(link);
+    }
+}

@@ -1,0 +1,294 @@
+//! Applies and saves what the authority signs: leases, signers, revocations, the placement and the bulletin.
+
+use std::time::Duration;
+
+use postern_gate::{Lease, LeaseError, subjects};
+use postern_wire::pb::{self, MeasureKind};
+use postern_wire::{BootTime, DeviceId, GrantId, Hash, Signable, WireError};
+
+use super::Ledger;
+use crate::custody::{Custody, PaperKind, Papers};
+use crate::effect::{Effect, Effects};
+use crate::fence::{Fence, Fencing, Sockets};
+use crate::layout::Layout;
+
+/// How many bundles are freed in one tick, so that a mass revocation holds nobody up, nor its own commit.
+const PURGE_STEP_BUNDLES: u64 = 2_000;
+const CHECKPOINT_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Applying<'a> {
+    pub(crate) ledger: &'a mut Ledger,
+    pub(crate) now: BootTime,
+    pub(crate) custody: &'a mut Custody,
+    pub(crate) fence: &'a mut Fence,
+    pub(crate) effects: &'a mut Effects,
+}
+
+impl Applying<'_> {
+    /// The gate is private to the ledger, so the fence borrows it here.
+    pub(crate) fn fencing(&mut self) -> Fencing<'_> {
+        Fencing {
+            fence: self.fence,
+            now: self.now,
+            gate: &mut self.ledger.gate,
+            directory: &self.custody.directory,
+            effects: self.effects,
+        }
+    }
+
+    /// What the checkpoint names has been applied before. The fence and the timer follow before any write.
+    pub(crate) fn take_lease(
+        &mut self,
+        net: &mut Sockets,
+        answered: Result<Lease, LeaseError>,
+    ) -> Result<(), WireError> {
+        let (number, signer) =
+            self.ledger.checkpoint.as_ref().map_or((0, 0), |(number, signed)| (*number, signed.signer));
+        let newest = if self.ledger.keys.is_retired(signer) { 0 } else { number };
+        let vetted = answered
+            .and_then(|lease| self.ledger.gate.vet(&lease, newest, self.ledger.layout.epoch).map(|()| lease));
+        let lease = match vetted {
+            Ok(lease) => lease,
+            Err(error) => {
+                tracing::warn!(%error, "refusing a checkpoint");
+                if matches!(error, LeaseError::GoesBack | LeaseError::Forks) {
+                    self.forget_unproven_revocations(net);
+                }
+                return Err(WireError::Malformed("lease"));
+            }
+        };
+        let signed = lease.proof().checkpoint.clone().unwrap_or_default();
+        // The saved checkpoint is what vouches for revocations under earlier keys.
+        let is_new_signer = signed.signer != signer;
+        self.effects.extend(is_new_signer.then_some(Effect::SignerChanged));
+        if is_new_signer || self.now >= self.ledger.save_checkpoint_at {
+            self.ledger.save_checkpoint_at = self.now + CHECKPOINT_SAVE_INTERVAL;
+            self.custody.papers.save(&mut self.custody.store, PaperKind::Checkpoint, 0, &signed);
+        }
+        self.ledger.checkpoint = Some((lease.checkpoint().number, signed));
+        self.fencing().extend(net, lease);
+        Ok(())
+    }
+
+    /// Takes up the papers of earlier boots. They authorize no release: that needs a lease.
+    pub(crate) fn recall_papers(&mut self) -> Result<(), WireError> {
+        let papers = &self.custody.papers;
+        for signer in papers.all(PaperKind::Signer) {
+            self.ledger.keys.add_signer(&signer)?;
+        }
+        for signed in papers.all(PaperKind::Revocation) {
+            let revocation = pb::Revocation::unverified(&signed)?;
+            self.ledger
+                .gate
+                .revocations
+                .add(signed, revocation)
+                .map_err(|_| WireError::Malformed("revocation list"))?;
+        }
+        if let Some(signed) = papers.newest(PaperKind::Bulletin) {
+            self.ledger.bulletin = pb::Bulletin::unverified(&signed)?;
+            self.ledger.keys.retire_before(self.ledger.bulletin.oldest_signer);
+            self.ledger.retired_at = Some(self.custody.store.mark());
+        }
+        if let Some(signed) = papers.newest(PaperKind::Checkpoint) {
+            self.ledger.checkpoint = Some((pb::Checkpoint::unverified(&signed)?.number, signed));
+        }
+        if let Some(signed) = papers.newest(PaperKind::Placement) {
+            self.ledger.layout = Layout::parse(pb::Placement::unverified(&signed)?)?;
+        }
+        self.ledger.saved = self.ledger.applied();
+        let edges = self.custody.directory.edges.values().filter(|edge| edge.queue.is_some());
+        self.ledger.purges = edges
+            .filter(|edge| self.ledger.gate.ended(&edge.terms).is_some())
+            .map(|edge| edge.terms.grant)
+            .collect();
+        Ok(())
+    }
+
+    pub(crate) fn take_signer(&mut self, signed: &pb::Signed) -> Result<(), WireError> {
+        if self.ledger.keys.add_signer(signed)? {
+            self.custody.papers.save(
+                &mut self.custody.store,
+                PaperKind::Signer,
+                Papers::signer_number(signed)?,
+                signed,
+            );
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_bulletin(&mut self, net: &mut Sockets, signed: &pb::Signed) -> Result<(), WireError> {
+        let oldest_signer = self.ledger.keys.oldest_signer();
+        let Some(bulletin) = self.ledger.keys.take_bulletin(signed, &self.ledger.bulletin)? else {
+            return Ok(());
+        };
+        self.ledger.bulletin = bulletin;
+        self.custody.papers.save(&mut self.custody.store, PaperKind::Bulletin, 0, signed);
+        if self.ledger.keys.oldest_signer() > oldest_signer {
+            tracing::info!(before = self.ledger.keys.oldest_signer(), "signing keys retired");
+            self.ledger.retired_at = Some(self.custody.store.mark());
+            let checkpoint = self.ledger.gate.lease().and_then(|lease| lease.proof().checkpoint.as_ref());
+            if checkpoint.is_some_and(|signed| self.ledger.keys.is_retired(signed.signer)) {
+                self.void_lease(net);
+            }
+            if self.custody.directory.retire_before(self.ledger.keys.oldest_signer()) {
+                self.fencing().fence_all(net);
+                self.effects.push_back(Effect::DirectoryInDoubt);
+            }
+            self.effects.push_back(Effect::KeysRetired);
+        }
+        self.effects.push_back(Effect::BulletinChanged);
+        Ok(())
+    }
+
+    pub(crate) fn take_retirement(
+        &mut self,
+        net: &mut Sockets,
+        told: &pb::Retirement,
+    ) -> Result<(), WireError> {
+        told.signers.iter().try_for_each(|signed| self.take_signer(signed))?;
+        match told.bulletin.as_ref().map(|signed| self.take_bulletin(net, signed)) {
+            // The peer has yet to hear of a later retirement.
+            None | Some(Err(WireError::RetiredSigner(_))) => Ok(()),
+            Some(taken) => taken,
+        }
+    }
+
+    /// Stops releasing, and leaves the node that gave the lease.
+    fn void_lease(&mut self, net: &mut Sockets) {
+        self.fencing().void_lease(net);
+        self.effects.push_back(Effect::LeaseVoided);
+    }
+
+    /// A list that a retired key has ended, and that no later key has vouched for, cannot be handed to the
+    /// authority. If the authority's differs, the relay starts from nothing, like one with a new disk.
+    fn forget_unproven_revocations(&mut self, net: &mut Sockets) {
+        let list = &self.ledger.gate.revocations;
+        let checkpoint = self.ledger.checkpoint.as_ref();
+        let checkpoint =
+            checkpoint.and_then(|(_, signed)| self.ledger.keys.open::<pb::Checkpoint>(signed).ok());
+        let pinned = |checkpoint: pb::Checkpoint| {
+            let last = list.after(checkpoint.revocation.saturating_sub(1)).next();
+            let is_same = last
+                .is_some_and(|(signed, _)| checkpoint.revocation_hash == Hash::of(&[&signed.payload]).0[..]);
+            if is_same { checkpoint.revocation } else { 0 }
+        };
+        let last = list.after(checkpoint.map_or(0, pinned)).last();
+        if last.is_none_or(|(signed, _)| !self.ledger.keys.is_retired(signed.signer)) {
+            return;
+        }
+        tracing::warn!("dropping revocations under a retired key that the authority does not have");
+        self.void_lease(net);
+        self.ledger.gate.revocations = Default::default();
+        for kind in [PaperKind::Revocation, PaperKind::Checkpoint] {
+            self.custody.papers.forget(&mut self.custody.store, kind);
+        }
+        self.ledger.checkpoint = None;
+        self.cut_revocations(0);
+    }
+
+    /// A placement of the same epoch replaces this one only if it comes `from_authority`.
+    pub(crate) fn take_placement(
+        &mut self,
+        signed: &pb::Signed,
+        from_authority: bool,
+    ) -> Result<(), WireError> {
+        let held = self.custody.papers.newest(PaperKind::Placement);
+        if held.as_ref() == Some(signed) {
+            return Ok(());
+        }
+        // A retired key's epoch may be forged, and must not keep the authority's placement out.
+        let is_void = from_authority && held.is_some_and(|held| self.ledger.keys.is_retired(held.signer));
+        let placement: pb::Placement = self.ledger.keys.open(signed)?;
+        if placement.epoch < self.ledger.layout.epoch + u64::from(!from_authority) && !is_void {
+            return Ok(());
+        }
+        tracing::info!(epoch = placement.epoch, "new placement");
+        let old = std::mem::replace(&mut self.ledger.layout, Layout::parse(placement)?);
+        self.custody.papers.save(&mut self.custody.store, PaperKind::Placement, 0, signed);
+        self.note_saving();
+        self.effects.push_back(Effect::PlacementChanged { old: Box::new(old) });
+        Ok(())
+    }
+
+    /// Applies a revocation and fences. Only then can a `Confirm` name it.
+    pub(crate) fn take_revocation(&mut self, net: &mut Sockets, signed: pb::Signed) -> Result<(), WireError> {
+        let revocation = self.ledger.keys.open(&signed)?;
+        let added = self
+            .ledger
+            .gate
+            .revocations
+            .add(signed, revocation)
+            .map_err(|_| WireError::Malformed("revocation list"))?;
+        let Some(kept) = added else { return Ok(()) };
+        self.fencing().fence_all(net);
+
+        self.cut_revocations(kept);
+        let news: Vec<_> = self
+            .ledger
+            .gate
+            .revocations
+            .after(kept)
+            .map(|(signed, revocation)| (signed.clone(), revocation.clone()))
+            .collect();
+        for (signed, revocation) in news {
+            tracing::info!(number = revocation.number, "revocation applied");
+            self.custody.papers.save(
+                &mut self.custody.store,
+                PaperKind::Revocation,
+                revocation.number,
+                &signed,
+            );
+            self.plan_purge(&revocation);
+            self.effects.push_back(Effect::RevocationApplied(Box::new(revocation)));
+        }
+        self.note_saving();
+        self.effects.push_back(Effect::MembersChanged);
+        Ok(())
+    }
+
+    /// After a fork, what was saved beyond the common part no longer counts.
+    fn cut_revocations(&mut self, kept: u64) {
+        let saving = self.ledger.saving.iter_mut().map(|(_, saving)| saving);
+        saving
+            .chain([&mut self.ledger.saved])
+            .for_each(|progress| progress.revocation = progress.revocation.min(kept));
+        self.effects.push_back(Effect::RevocationsCut(kept));
+    }
+
+    fn plan_purge(&mut self, revocation: &pb::Revocation) {
+        let (mut ended, mut discarded) = (Vec::new(), Vec::new());
+        for measure in &revocation.measures {
+            for id in subjects(measure) {
+                match measure.kind() {
+                    MeasureKind::RevokeDevice => {
+                        ended.extend_from_slice(self.custody.directory.incoming(DeviceId(id)));
+                    }
+                    MeasureKind::RevokeGrant => ended.push(GrantId(id)),
+                    MeasureKind::DiscardQuarantine => discarded.push(GrantId(id)),
+
+                    _ => {}
+                }
+            }
+        }
+
+        // No envelope can ever name what a revoked sender was uploading.
+        let Custody { bodies, store, .. } = &mut *self.custody;
+        bodies.discard_loose(store, |body, _| self.ledger.gate.revocations.is_device_revoked(body.key.0));
+        self.ledger.purges.extend(
+            ended.into_iter().chain(discarded).filter(|grant| self.custody.directory.queue(*grant).is_some()),
+        );
+    }
+
+    pub(crate) fn purge_step(&mut self) {
+        let mut freed = 0;
+        while freed < PURGE_STEP_BUNDLES
+            && let Some(grant) = self.ledger.purges.pop()
+        {
+            freed += 1 + self.custody.purge(grant);
+        }
+    }
+
+    fn note_saving(&mut self) {
+        self.ledger.saving.push_back((self.custody.store.mark(), self.ledger.applied()));
+    }
+}

@@ -1,0 +1,133 @@
+//! What the authority has signed, as far as this relay has heard. Other parts read it through a [`View`].
+
+mod apply;
+
+use std::collections::VecDeque;
+
+use postern_gate::Gate;
+use postern_store::Mark;
+use postern_wire::{BootId, BootTime, GrantId, KeyRing, RelayId, pb};
+
+use crate::custody::{Custody, PaperKind};
+use crate::identity::Identity;
+use crate::layout::Layout;
+use crate::view::View;
+
+pub(crate) use self::apply::Applying;
+
+pub(crate) struct Ledger {
+    own: RelayId,
+    boot: BootId,
+    keys: KeyRing,
+    gate: Gate,
+    layout: Layout,
+    bulletin: pb::Bulletin,
+    /// The newest checkpoint that this relay has seen, in any boot, after its number.
+    checkpoint: Option<(u64, pb::Signed)>,
+    save_checkpoint_at: BootTime,
+    /// What is durable, and what is on its way there.
+    saved: Progress,
+    saving: VecDeque<(Mark, Progress)>,
+    /// When the latest retirement of signing keys is durable.
+    retired_at: Option<Mark>,
+    /// Edges that have ended, and still hold bundles.
+    purges: Vec<GrantId>,
+}
+
+/// How far the relay has followed the authority.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Progress {
+    pub(crate) revocation: u64,
+    pub(crate) placement_epoch: u64,
+}
+
+/// What a commit waits for: how much is applied and fenced, and how much of that is on the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Confirmation {
+    pub(crate) applied: Progress,
+    pub(crate) saved: Progress,
+}
+
+impl Ledger {
+    pub(crate) fn new(identity: &Identity, boot: BootId) -> Self {
+        Self {
+            own: identity.id,
+            boot,
+            keys: KeyRing::new(identity.root),
+            gate: Gate::default(),
+            layout: Layout::default(),
+            bulletin: pb::Bulletin::default(),
+            checkpoint: None,
+            save_checkpoint_at: BootTime::default(),
+            saved: Progress::default(),
+            saving: VecDeque::new(),
+            retired_at: None,
+            purges: Vec::new(),
+        }
+    }
+
+    pub(crate) fn view(&self, now: BootTime) -> View<'_> {
+        let Self { own, boot, ref gate, ref layout, ref keys, .. } = *self;
+        View { now, own, boot, gate, layout, keys, bulletin: self.bulletin.number }
+    }
+
+    pub(crate) fn checkpoint(&self) -> Option<&pb::Signed> {
+        self.checkpoint.as_ref().map(|(_, signed)| signed)
+    }
+
+    pub(crate) fn confirmation(&mut self, durable: Mark) -> Confirmation {
+        while let Some((_, saved)) = self.saving.pop_front_if(|(mark, _)| *mark <= durable) {
+            self.saved = saved;
+        }
+        Confirmation { applied: self.applied(), saved: self.saved }
+    }
+
+    /// The oldest signing key that is not retired, once the disk says so too, or 0.
+    pub(crate) fn oldest_signer_saved(&self, durable: Mark) -> u32 {
+        if self.retired_at.is_some_and(|mark| mark <= durable) { self.keys.oldest_signer() } else { 0 }
+    }
+
+    fn applied(&self) -> Progress {
+        Progress { revocation: self.gate.revocations.number(), placement_epoch: self.layout.epoch }
+    }
+
+    /// Gives a restored authority what it has lost.
+    pub(crate) fn recall(&self, custody: &Custody, asked: &pb::Recall) -> Vec<pb::Recalled> {
+        const PAPERS_PER_FRAME: usize = 2_000;
+        let (papers, directory) = (&custody.papers, &custody.directory);
+        let mut frames = vec![pb::Recalled {
+            signers: self.keys.signers_after(0),
+            placement: papers
+                .newest(PaperKind::Placement)
+                .filter(|_| self.layout.epoch > asked.placement_after),
+            bulletin: papers.newest(PaperKind::Bulletin),
+            ..Default::default()
+        }];
+        let revocations = self.gate.revocations.after(asked.revocations_after);
+        frames.extend(
+            revocations
+                .map(|(signed, _)| pb::Recalled { revocations: vec![signed.clone()], ..Default::default() }),
+        );
+
+        let cards = directory.devices.values().filter_map(|device| device.card.as_ref());
+        let cards: Vec<_> = cards
+            .filter(|card| card.number > asked.directory_after)
+            .map(|card| card.paper.signed())
+            .collect();
+        let grants = directory.edges.values().filter(|edge| edge.number > asked.directory_after);
+        let grants: Vec<_> = grants.map(|edge| edge.paper.signed()).collect();
+        let card_parts = cards
+            .chunks(PAPERS_PER_FRAME)
+            .map(|cards| pb::Directory { cards: cards.to_vec(), ..Default::default() });
+        let grant_parts = grants
+            .chunks(PAPERS_PER_FRAME)
+            .map(|grants| pb::Directory { grants: grants.to_vec(), ..Default::default() });
+        frames.extend(
+            card_parts
+                .chain(grant_parts)
+                .map(|part| pb::Recalled { directory: Some(part), ..Default::default() }),
+        );
+        frames.iter_mut().rev().skip(1).for_each(|frame| frame.more = true);
+        frames
+    }
+}

@@ -1,0 +1,134 @@
+//! The link for everything that must not hold a checkpoint up: grants, enrolments and reports.
+
+use std::time::Duration;
+
+use postern_wire::pb::feed_request::Kind as Request;
+use postern_wire::{BootTime, LinkId, PublicKey, Service, WireError, pb};
+
+use super::followed::Followed;
+use super::lease::{Following, Uplink};
+use crate::effect::Effect;
+use crate::fence::{ServerLink, Sockets};
+
+const REDIAL_DELAY: Duration = Duration::from_millis(200);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The leader answers every report.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct Feed {
+    link: Option<ServerLink>,
+    dial_at: BootTime,
+    report_at: BootTime,
+    heard_at: BootTime,
+    /// The leader's signing key when the link was dialled.
+    signer: u32,
+    followed: Followed,
+    /// The common cards, while the rest of the directory is not complete.
+    common: Followed,
+}
+
+impl Uplink {
+    pub(crate) fn has_feed(&self) -> bool {
+        self.feed.link.is_some()
+    }
+
+    pub(crate) fn is_feed(&self, link: LinkId) -> bool {
+        self.feed.link.is_some_and(|feed| feed.id() == link)
+    }
+
+    pub(crate) fn heard_on_feed(&mut self, now: BootTime) {
+        self.feed.heard_at = now;
+    }
+
+    /// Without a feed link the request is lost.
+    pub(crate) fn tell_feed(&self, net: &mut Sockets, request: Request) {
+        if let Some(link) = self.feed.link {
+            net.send(link, &pb::FeedRequest { kind: Some(request) });
+        }
+    }
+}
+
+impl Following<'_> {
+    pub(crate) fn tick_feed(&mut self, net: &mut Sockets) {
+        if !self.uplink.has_feed() {
+            return self.dial_feed(net);
+        }
+        if self.view.now < self.uplink.feed.report_at {
+            return;
+        }
+        self.uplink.feed.report_at = self.view.now + REPORT_INTERVAL;
+        self.effects.push_back(Effect::ReportDue);
+        if self.view.now - self.uplink.feed.heard_at > PATIENCE {
+            self.reset_feed(net);
+        }
+    }
+
+    fn dial_feed(&mut self, net: &mut Sockets) {
+        let Some(lease) = self.uplink.lease.as_ref().filter(|lease| lease.has_given_lease) else { return };
+        if self.view.now < self.uplink.feed.dial_at {
+            return;
+        }
+        let link = net.dial(Service::Feed, &lease.leader.address, PublicKey::parse(&lease.leader.key).ok());
+        let signer = self.ledger.checkpoint().map_or(0, |signed| signed.signer);
+        self.uplink.feed = Feed { link: Some(link), signer, heard_at: self.view.now, ..Feed::default() };
+        self.follow(net);
+        self.effects.push_back(Effect::FeedOpened);
+    }
+
+    /// Under a new signing key it asks for everything again, so that the old key can be retired.
+    pub(super) fn follow(&mut self, net: &mut Sockets) {
+        let has_all = self.uplink.trust.has_directory_under(self.uplink.feed.signer);
+        // Those numbers spoke for other partitions.
+        self.uplink.feed.followed = Followed::default();
+        let (partitions, after) = self
+            .shares
+            .iter()
+            .map(|(partition, share)| (partition, if has_all { share.directory_through() } else { 0 }))
+            .unzip();
+        let common_after = if has_all { self.custody.directory.highest_common } else { 0 };
+        self.uplink.tell_feed(net, Request::Follow(pb::Follow { partitions, after, common_after }));
+    }
+
+    /// How far a holder of a retired key has said that the directory goes is worth nothing.
+    pub(crate) fn fetch_directory_again(&mut self, net: &mut Sockets) {
+        self.uplink.trust.doubt_directory();
+        self.shares.doubt_directory();
+        self.reset_feed(net);
+    }
+
+    pub(super) fn confirm_feed(&mut self, net: &mut Sockets) {
+        if let Some(number) = self.uplink.feed.followed.take_saved(self.custody.store.durable()) {
+            self.uplink.tell_feed(net, Request::Followed(number));
+        }
+        if let Some(number) = self.uplink.feed.common.take_saved(self.custody.store.durable()) {
+            self.uplink.tell_feed(net, Request::CommonSaved(number));
+        }
+    }
+
+    pub(crate) fn reset_feed(&mut self, net: &mut Sockets) {
+        let Some(link) = self.uplink.feed.link else { return };
+        net.reset(link.id());
+        self.uplink.feed = Feed { dial_at: self.view.now + REDIAL_DELAY, ..Feed::default() };
+        self.effects.push_back(Effect::FeedEnded);
+    }
+
+    pub(crate) fn take_directory(&mut self, news: pb::Feed) -> Result<(), WireError> {
+        let directory = news.directory.unwrap_or_default();
+        let devices = self.custody.directory.adopt(&mut self.custody.store, &directory)?;
+        self.effects.push_back(Effect::DirectoryChanged(devices));
+        if news.common_through > 0 {
+            self.uplink.feed.common.await_saved(self.custody, news.common_through);
+        }
+        news.partitions
+            .into_iter()
+            .for_each(|partition| self.shares.note_directory(partition, directory.through));
+        if directory.through > 0
+            && self.shares.iter().all(|(_, share)| share.directory_through() >= directory.through)
+        {
+            self.uplink.trust.note_directory_under(self.uplink.feed.signer, &mut self.custody.store);
+            self.uplink.feed.followed.reach(self.custody, directory.through);
+        }
+        Ok(())
+    }
+}

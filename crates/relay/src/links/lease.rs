@@ -1,0 +1,237 @@
+//! Finds the leader, keeps a nonce waiting there, and confirms what this relay has applied.
+
+use std::time::Duration;
+
+use postern_gate::{Lease, LeaseError, Renewal};
+use postern_store::Mark;
+use postern_wire::pb::lease_request::Kind as Request;
+use postern_wire::{BootTime, Entropy, LinkId, PublicKey, Service, Time, pb};
+
+use super::feed::Feed;
+use super::followed::Followed;
+use super::trust::Trust;
+use crate::custody::{Custody, PaperKind};
+use crate::effect::Effects;
+use crate::fence::{ServerLink, Sockets};
+use crate::identity::Identity;
+use crate::layout::Layout;
+use crate::ledger::{Confirmation, Ledger};
+use crate::repair::Shares;
+use crate::view::View;
+
+const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(1_200);
+/// A leader that says nothing for this long is taken for frozen.
+const PATIENCE: Duration = Duration::from_millis(2_500);
+/// A leader that is taking in what it had lost needs longer.
+const RECALL_PATIENCE: Duration = Duration::from_secs(30);
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+const REFUSED_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Uplink {
+    pub(super) lease: Option<LeaseLink>,
+    pub(super) feed: Feed,
+    pub(super) trust: Trust,
+    dial_at: BootTime,
+    attempts: usize,
+    leader_hint: Option<pb::Contact>,
+
+    /// The last reading, and when it was taken.
+    wall_clock: Option<(Time, BootTime)>,
+}
+
+pub(super) struct LeaseLink {
+    link: ServerLink,
+    pub(super) leader: pb::Contact,
+    renewal: Renewal,
+    give_up_at: BootTime,
+    confirmed: Option<Confirmation>,
+    pub(super) has_given_lease: bool,
+    /// What the leader patches. A peer may have brought this relay a newer one.
+    placement: pb::Signed,
+}
+
+pub(crate) struct Following<'a> {
+    pub(crate) uplink: &'a mut Uplink,
+    pub(crate) view: View<'a>,
+    pub(crate) identity: &'a Identity,
+    pub(crate) ledger: &'a Ledger,
+    pub(crate) shares: &'a mut Shares,
+    pub(crate) custody: &'a mut Custody,
+    pub(crate) entropy: &'a mut Entropy,
+    pub(crate) effects: &'a mut Effects,
+}
+
+impl Uplink {
+    pub(crate) fn is_lease(&self, link: LinkId) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.link.id() == link)
+    }
+
+    pub(crate) fn heard(&mut self, now: BootTime) {
+        self.wait_until(now + PATIENCE);
+    }
+
+    pub(crate) fn note_wall_clock(&mut self, reading: Time, now: BootTime) {
+        self.wall_clock = Some((reading, now));
+    }
+
+    /// The signing key under which the whole directory is on the disk, or 0.
+    pub(crate) fn signer_saved(&self, durable: Mark) -> u32 {
+        self.trust.signer_saved(durable)
+    }
+
+    /// The placement that the leader's next patch applies to.
+    pub(crate) fn leaders_placement(&mut self) -> Option<&mut pb::Signed> {
+        self.lease.as_mut().map(|lease| &mut lease.placement)
+    }
+
+    /// Gives a restored authority what it has lost.
+    pub(crate) fn send_recalled(&mut self, net: &mut Sockets, now: BootTime, parts: Vec<pb::Recalled>) {
+        parts.into_iter().for_each(|part| self.tell(net, Request::Recalled(part)));
+        self.wait_until(now + RECALL_PATIENCE);
+    }
+
+    pub(crate) fn go_elsewhere(&mut self, now: BootTime, pb::Elsewhere { leader, refusal }: pb::Elsewhere) {
+        if !refusal.is_empty() {
+            tracing::error!(?refusal, "the authority refuses this relay");
+            self.dial_at = now + REFUSED_DELAY;
+        }
+        self.leader_hint = leader;
+        self.wait_until(now);
+    }
+
+    fn wait_until(&mut self, deadline: BootTime) {
+        if let Some(lease) = &mut self.lease {
+            lease.give_up_at = deadline;
+        }
+    }
+
+    fn tell(&self, net: &mut Sockets, request: Request) {
+        if let Some(lease) = &self.lease {
+            net.send(lease.link, &pb::LeaseRequest { kind: Some(request) });
+        }
+    }
+}
+
+impl Following<'_> {
+    pub(crate) fn poll(&mut self, net: &mut Sockets, confirmation: Confirmation) {
+        match &self.uplink.lease {
+            Some(lease) if self.view.now >= lease.give_up_at => self.reset_lease(net),
+            None if self.view.now >= self.uplink.dial_at => self.dial_authority(net),
+            _ => {}
+        }
+        self.confirm_feed(net);
+        if self
+            .uplink
+            .lease
+            .as_mut()
+            .is_some_and(|lease| lease.confirmed.replace(confirmation) != Some(confirmation))
+        {
+            let Confirmation { applied, saved } = confirmation;
+            let confirm = pb::Confirm {
+                revocation: applied.revocation,
+                revocation_hash: self.view.gate.revocations.hash().to_bytes(),
+                placement_epoch: applied.placement_epoch,
+                revocation_saved: saved.revocation,
+                placement_saved: saved.placement_epoch,
+            };
+            self.uplink.tell(net, Request::Confirm(confirm));
+        }
+    }
+
+    /// Checks that the proof answers the nonce that is waiting.
+    pub(crate) fn answer(&self, proof: pb::Lease) -> Result<Lease, LeaseError> {
+        let link = self.uplink.lease.as_ref().ok_or(LeaseError::OtherNonce)?;
+        link.renewal.answer(proof, (self.identity.key, self.view.boot), self.view.keys, self.view.now)
+    }
+
+    /// After a lease has been taken: asks for the next.
+    pub(crate) fn renew(&mut self, net: &mut Sockets) {
+        let Some(link) = &mut self.uplink.lease else { return };
+        link.has_given_lease = true;
+        link.renewal = Renewal::draw(self.entropy, self.view.now);
+        let nonce = link.renewal.nonce().to_bytes();
+        self.uplink.tell(net, Request::Renew(pb::Renew { nonce }));
+    }
+
+    pub(crate) fn placement_changed(&mut self, net: &mut Sockets, old: &Layout) {
+        self.follow(net);
+        self.uplink.trust.note_nodes(&old.authorities, &self.view.layout.authorities);
+        if self.uplink.lease.as_ref().is_some_and(|lease| self.uplink.trust.is_replaced(&lease.leader)) {
+            self.reset_lease(net);
+        }
+    }
+
+    pub(crate) fn leave_lease_giver(&mut self, net: &mut Sockets) {
+        if self.uplink.lease.as_ref().is_some_and(|lease| lease.has_given_lease) {
+            self.reset_lease(net);
+        }
+    }
+
+    fn dial_authority(&mut self, net: &mut Sockets) {
+        // The invite's nodes serve only until a placement names the present ones.
+        let placed = &self.view.layout.authorities;
+        let known = if placed.is_empty() { &self.identity.authorities } else { placed };
+        let hint = self.uplink.leader_hint.take().filter(|node| !self.uplink.trust.is_replaced(node));
+        let leader = hint.unwrap_or_else(|| {
+            self.uplink.attempts += 1;
+            known[self.uplink.attempts % known.len()].clone()
+        });
+        let Ok(key) = PublicKey::parse(&leader.key) else { return };
+        let renewal = Renewal::draw(self.entropy, self.view.now);
+        let nonce = renewal.nonce().to_bytes();
+        self.uplink.lease = Some(LeaseLink {
+            link: net.dial(Service::Lease, &leader.address, Some(key)),
+            leader,
+            renewal,
+            give_up_at: self.view.now + HANDSHAKE_PATIENCE,
+            confirmed: None,
+            has_given_lease: false,
+            placement: self.held_placement(),
+        });
+        self.uplink.tell(net, Request::Hello(self.hello()));
+        self.uplink.tell(net, Request::Renew(pb::Renew { nonce }));
+    }
+
+    fn hello(&self) -> pb::RelayHello {
+        let time = self.view.gate.time(self.view.now).unwrap_or_default();
+        pb::RelayHello {
+            relay: self.view.own.to_bytes(),
+            boot: self.view.boot.to_bytes(),
+            enrolment: Some(self.identity.enrolment.clone()),
+            checkpoint: self.ledger.checkpoint().cloned(),
+            revocation: self.view.gate.revocations.number(),
+            revocation_hash: self.view.gate.revocations.hash().to_bytes(),
+            placement_epoch: self.view.layout.epoch,
+            directory: self.custody.directory.highest_number,
+            followed: Followed::highest(self.custody),
+            signer: self.view.keys.complete_through(),
+            oldest_signer: self.view.keys.oldest_signer(),
+            time_early: time.early.0,
+            time_late: time.late.0,
+            wall_clock: self.uplink.wall_clock.map_or(0, |(reading, at)| (reading + (self.view.now - at)).0),
+            placement_signature: self.held_placement().signature,
+        }
+    }
+
+    fn held_placement(&self) -> pb::Signed {
+        self.custody.papers.newest(PaperKind::Placement).unwrap_or_default()
+    }
+
+    /// Ends the link, if it is one to the authority.
+    pub(crate) fn reset(&mut self, net: &mut Sockets, link: LinkId) {
+        if self.uplink.is_lease(link) {
+            self.reset_lease(net);
+        } else if self.uplink.is_feed(link) {
+            self.reset_feed(net);
+        }
+    }
+
+    fn reset_lease(&mut self, net: &mut Sockets) {
+        let Some(lease) = self.uplink.lease.take() else { return };
+        net.reset(lease.link.id());
+        let delay = if self.uplink.leader_hint.is_some() { REDIAL_DELAY / 10 } else { REDIAL_DELAY };
+        self.uplink.dial_at = self.uplink.dial_at.max(self.view.now + delay);
+        self.reset_feed(net);
+    }
+}

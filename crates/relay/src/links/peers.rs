@@ -1,0 +1,373 @@
+//! The links between relays: who is on them, and whether they are alive.
+
+use std::time::Duration;
+
+use postern_wire::pb::peer_reply::Kind as Reply;
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{BootTime, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Service};
+
+use crate::custody::{Custody, PaperKind};
+use crate::effect::{Effect, Effects};
+use crate::fence::{ServerLink, Sockets};
+use crate::view::View;
+
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A link that carries requests is pinged after this much silence.
+const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// On top of three round trips: silence that makes others look for another way.
+const SUSPECT_AFTER: Duration = Duration::from_millis(300);
+const DEAD_AFTER: Duration = Duration::from_secs(5);
+const ROUND_TRIP_GUESS: Duration = Duration::from_millis(150);
+const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
+const REDIAL_DELAY_MAX: Duration = Duration::from_secs(1);
+/// Beyond this, copies are skipped and left to a later merge.
+const BACKLOG_BYTES_MAX: usize = 24 << 20;
+
+/// A relay that this one dials.
+#[derive(Default)]
+struct Peer {
+    link: Option<Outbound>,
+    /// It shares a partition with this relay, so its link is kept up.
+    is_fellow: bool,
+    /// Attempts since it last answered.
+    failures: u32,
+    /// When it last answered or, if it never has, when it was first dialled.
+    silent_since: Option<BootTime>,
+    dial_at: BootTime,
+}
+
+pub(crate) struct Outbound {
+    socket: ServerLink,
+    /// It has answered a ping.
+    is_ready: bool,
+    heard_at: BootTime,
+    pinged_at: BootTime,
+    awaits_pong: bool,
+    is_in_use: bool,
+    round_trip: Duration,
+    placement_epoch: u64,
+    is_refusing: bool,
+    usage: Option<pb::Usage>,
+    has_skipped: bool,
+}
+
+impl Outbound {
+    /// How long it has failed to answer, beyond what its distance explains.
+    fn overdue(&self, now: BootTime) -> Duration {
+        let silence = if self.awaits_pong { now - self.pinged_at.max(self.heard_at) } else { Duration::ZERO };
+        silence.saturating_sub(3 * self.round_trip)
+    }
+
+    pub(crate) fn ask(&mut self, net: &mut Sockets, request: Request) {
+        self.is_in_use = true;
+        net.send(self.socket, &pb::PeerRequest { kind: Some(request) });
+    }
+
+    pub(crate) fn is_congested(&self, net: &Sockets) -> bool {
+        net.backlog(self.socket.id()) > BACKLOG_BYTES_MAX
+    }
+
+    /// The newest placement that the peer is known to have.
+    pub(crate) fn placement_epoch(&self) -> u64 {
+        self.placement_epoch
+    }
+
+    pub(crate) fn send_placement(&mut self, net: &mut Sockets, signed: pb::Signed, epoch: u64) {
+        self.ask(net, Request::Placement(signed));
+        self.placement_epoch = epoch;
+    }
+
+    fn ping(&mut self, net: &mut Sockets, now: BootTime) {
+        self.ask(net, Request::Ping(pb::Ping::default()));
+        (self.pinged_at, self.awaits_pong, self.is_in_use) = (now, true, false);
+    }
+}
+
+/// A peer, and the link that it has dialled.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub(crate) link: ServerLink,
+    pub(crate) relay: RelayId,
+}
+
+struct Inbound {
+    caller: Caller,
+    /// The retirement that it has been told of.
+    oldest_signer: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    all: IdMap<RelayId, Peer>,
+    dialled: IdMap<LinkId, RelayId>,
+    inbound: IdMap<LinkId, Inbound>,
+}
+
+pub(crate) fn reply(net: &mut Sockets, link: ServerLink, reply: Reply) {
+    net.send(link, &pb::PeerReply { kind: Some(reply) });
+}
+
+impl Peers {
+    pub(crate) fn caller(&self, link: LinkId) -> Option<Caller> {
+        self.inbound.get(&link).map(|inbound| inbound.caller)
+    }
+
+    pub(crate) fn dialled(&self, link: LinkId) -> Option<RelayId> {
+        self.dialled.get(&link).copied()
+    }
+
+    pub(crate) fn link(&mut self, relay: RelayId) -> Option<&mut Outbound> {
+        self.all.get_mut(&relay)?.link.as_mut()
+    }
+
+    pub(crate) fn ready(&mut self, relay: RelayId) -> Option<&mut Outbound> {
+        self.link(relay).filter(|link| link.is_ready)
+    }
+
+    pub(crate) fn is_ready(&self, relay: RelayId) -> bool {
+        self.outbound(relay).is_some_and(|link| link.is_ready)
+    }
+
+    pub(crate) fn is_congested(&self, net: &Sockets, relay: RelayId) -> bool {
+        self.outbound(relay).is_some_and(|link| link.is_congested(net))
+    }
+
+    fn outbound(&self, relay: RelayId) -> Option<&Outbound> {
+        self.all.get(&relay)?.link.as_ref()
+    }
+
+    /// If there is none, the peer is later told to merge.
+    pub(crate) fn link_for_copies(&mut self, net: &Sockets, peer: RelayId) -> Option<&mut Outbound> {
+        let link = self.ready(peer)?;
+        let is_congested = link.is_congested(net);
+        link.has_skipped |= is_congested;
+        (!is_congested).then_some(link)
+    }
+
+    /// Sends a request that may be lost.
+    pub(crate) fn tell(&mut self, net: &mut Sockets, relay: RelayId, request: Request) {
+        if let Some(link) = self.ready(relay).filter(|link| !link.is_congested(net)) {
+            link.ask(net, request);
+        }
+    }
+
+    /// Whether its link is up, and it is not later with an answer than `patience` allows.
+    pub(crate) fn answers_within(&self, relay: RelayId, now: BootTime, patience: Duration) -> bool {
+        let link = self.outbound(relay);
+        link.is_some_and(|link| link.is_ready && link.overdue(now) < patience)
+    }
+
+    pub(crate) fn is_healthy(&self, relay: RelayId, now: BootTime) -> bool {
+        self.answers_within(relay, now, SUSPECT_AFTER)
+    }
+
+    pub(crate) fn has_unhealthy_fellow(&self, view: View, partition: Partition) -> bool {
+        view.fellows(partition).any(|fellow| !self.is_healthy(fellow, view.now))
+    }
+
+    /// Who held how much of the peer's disk at its last pong.
+    pub(crate) fn usage(&self, relay: RelayId) -> Option<&pb::Usage> {
+        self.outbound(relay)?.usage.as_ref()
+    }
+
+    /// The round trip to a peer that takes copies.
+    pub(crate) fn distance(&self, relay: RelayId) -> Option<Duration> {
+        self.outbound(relay).filter(|link| !link.is_refusing).map(|link| link.round_trip)
+    }
+
+    /// Whether it is healthy, or has given no cause to doubt that it is.
+    pub(crate) fn is_worth_trying(&self, relay: RelayId, now: BootTime) -> bool {
+        self.all.get(&relay).is_none_or(|peer| {
+            peer.failures == 0
+                && peer
+                    .link
+                    .as_ref()
+                    .is_none_or(|link| !link.is_refusing && link.overdue(now) < SUSPECT_AFTER)
+        })
+    }
+
+    /// The authority moves custody on this word, so a link that is merely new, as after a restart, is no cause.
+    pub(crate) fn unreachable_fellows(&self, now: BootTime) -> impl Iterator<Item = RelayId> {
+        let is_missed = move |peer: &Peer| peer.silent_since.is_some_and(|since| now - since >= DEAD_AFTER);
+        self.all.iter().filter(move |(_, peer)| peer.is_fellow && is_missed(peer)).map(|(relay, _)| *relay)
+    }
+
+    pub(crate) fn set_fellows(&mut self, fellows: &IdSet<RelayId>) {
+        self.all.iter_mut().for_each(|(relay, peer)| peer.is_fellow = fellows.contains(relay));
+        fellows.iter().for_each(|relay| self.all.entry(*relay).or_default().is_fellow = true);
+    }
+
+    pub(crate) fn keep_dialling(&mut self, relay: RelayId) {
+        self.all.entry(relay).or_default();
+    }
+
+    /// Dials the relay, unless it has a link or has failed just now. A boot without a checkpoint talks to no peer.
+    pub(crate) fn reach(&mut self, net: &mut Sockets, view: View, relay: RelayId) -> Option<&mut Outbound> {
+        let may_dial = view.gate.lease().is_some() && view.is_member(relay);
+        let peer = self.all.entry(relay).or_default();
+        if peer.link.is_none() && may_dial && view.now >= peer.dial_at {
+            let member = &view.layout.members[&relay];
+            let socket = net.dial(Service::Peer, &member.address, Some(member.key));
+            self.dialled.insert(socket.id(), relay);
+            peer.silent_since.get_or_insert(view.now);
+            let link = peer.link.insert(Outbound {
+                socket,
+                is_ready: false,
+                heard_at: view.now,
+                pinged_at: view.now,
+                awaits_pong: false,
+                is_in_use: false,
+                round_trip: ROUND_TRIP_GUESS,
+                placement_epoch: 0,
+                is_refusing: false,
+                usage: None,
+                has_skipped: true,
+            });
+            link.ping(net, view.now);
+        }
+        peer.link.as_mut()
+    }
+
+    pub(crate) fn connected(
+        &mut self,
+        net: &mut Sockets,
+        view: View,
+        link: ServerLink,
+        key: PublicKey,
+        effects: &mut Effects,
+    ) {
+        let named = view.layout.members.iter().find(|(_, member)| member.key == key).map(|(relay, _)| *relay);
+        let Some(relay) = named.filter(|relay| view.gate.lease().is_some() && view.is_member(*relay)) else {
+            return net.reset(link.id());
+        };
+        // Whatever is in flight from an earlier boot of that relay goes with its link.
+        if let Some((&earlier, _)) = self.inbound.iter().find(|(_, inbound)| inbound.caller.relay == relay) {
+            self.reset(net, view.now, earlier, effects);
+        }
+        net.trust(link.id());
+        self.inbound.insert(link.id(), Inbound { caller: Caller { link, relay }, oldest_signer: 1 });
+        if let Some(peer) = self.all.get_mut(&relay) {
+            peer.dial_at = view.now;
+            self.reach(net, view, relay);
+        }
+    }
+
+    /// Ends the links of relays that have been removed or revoked.
+    pub(crate) fn drop_strangers(&mut self, net: &mut Sockets, view: View, effects: &mut Effects) {
+        let inbound = self.inbound.iter().map(|(link, inbound)| (link, &inbound.caller.relay));
+        let strange = inbound.chain(&self.dialled).filter(|(_, relay)| !view.is_member(**relay));
+        for link in strange.map(|(link, _)| *link).collect::<Vec<_>>() {
+            self.reset(net, view.now, link, effects);
+        }
+        self.all.retain(|relay, _| view.layout.members.contains_key(relay));
+    }
+
+    /// Ends the link, if it is a peer's.
+    pub(crate) fn reset(&mut self, net: &mut Sockets, now: BootTime, id: LinkId, effects: &mut Effects) {
+        if let Some(inbound) = self.inbound.remove(&id) {
+            net.reset(id);
+            effects.push_back(Effect::CallerLeft(inbound.caller.link));
+        }
+        let Some(relay) = self.dialled.remove(&id) else { return };
+        net.reset(id);
+        let Some(peer) = self.all.get_mut(&relay) else { return };
+        let Some(link) = peer.link.take() else { return };
+        peer.dial_at = now + (REDIAL_DELAY_MIN * (1 << peer.failures.min(8))).min(REDIAL_DELAY_MAX);
+        peer.failures += 1;
+        if link.is_ready {
+            tracing::info!(?relay, "lost a peer");
+        }
+        effects.push_back(Effect::PeerLost { peer: relay, was_ready: link.is_ready });
+    }
+
+    pub(crate) fn tick(&mut self, net: &mut Sockets, view: View, effects: &mut Effects) {
+        let (now, mut to_dial, mut dead) = (view.now, Vec::new(), Vec::new());
+        for (relay, peer) in &mut self.all {
+            let Some(link) = &mut peer.link else {
+                to_dial.push(*relay);
+                continue;
+            };
+            if link.overdue(now) >= DEAD_AFTER {
+                dead.push(link.socket.id());
+            } else if link.overdue(now) >= SUSPECT_AFTER {
+                effects.push_back(Effect::PeerOverdue(*relay));
+            } else if link.has_skipped && link.is_ready && net.backlog(link.socket.id()) == 0 {
+                link.has_skipped = false;
+                link.ask(net, Request::Skipped(pb::Resubmit {}));
+            }
+            let is_quiet = link.is_in_use && now - link.heard_at >= BUSY_PING_INTERVAL;
+            if !link.awaits_pong && (is_quiet || now - link.pinged_at >= PING_INTERVAL) {
+                link.ping(net, now);
+            }
+        }
+        to_dial.into_iter().for_each(|relay| _ = self.reach(net, view, relay));
+        dead.into_iter().for_each(|link| self.reset(net, now, link, effects));
+    }
+
+    pub(crate) fn take_ping(
+        &mut self,
+        net: &mut Sockets,
+        view: View,
+        custody: &Custody,
+        link: ServerLink,
+        ping: pb::Ping,
+    ) {
+        let oldest_signer = view.keys.oldest_signer();
+        let is_behind = |inbound: &mut Inbound| {
+            std::mem::replace(&mut inbound.oldest_signer, oldest_signer) < oldest_signer
+        };
+        // The peer may be cut off from the authority, and talking to whoever has a retired key.
+        if self.inbound.get_mut(&link.id()).is_some_and(is_behind) {
+            let bulletin = custody.papers.newest(PaperKind::Bulletin);
+            reply(
+                net,
+                link,
+                Reply::Retirement(pb::Retirement { signers: view.keys.signers_after(0), bulletin }),
+            );
+        }
+        let pong = pb::Pong {
+            token: ping.token,
+            placement_epoch: view.layout.epoch,
+            refusing: view.accepting(custody).err().unwrap_or(Reason::Unspecified).into(),
+            usage: Some(custody.usage.by_sender(&custody.bodies)),
+        };
+        reply(net, link, Reply::Pong(pong));
+    }
+
+    /// For every frame on a link that this relay has dialled.
+    pub(crate) fn heard(&mut self, now: BootTime, relay: RelayId) {
+        let Some(Peer { link: Some(link), failures, silent_since, .. }) = self.all.get_mut(&relay) else {
+            return;
+        };
+        (*failures, *silent_since, link.heard_at) = (0, Some(now), now);
+    }
+
+    pub(crate) fn take_pong(&mut self, now: BootTime, relay: RelayId, pong: pb::Pong, effects: &mut Effects) {
+        let Some(link) = self.link(relay) else { return };
+        // Queueing and freezes only ever add, so a long sample says little about the distance.
+        link.round_trip =
+            (now - link.pinged_at).min(link.round_trip + link.round_trip / 4 + Duration::from_millis(1));
+        link.is_refusing = pong.refusing() != Reason::Unspecified;
+        link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
+        (link.usage, link.awaits_pong) = (pong.usage, false);
+        if !std::mem::replace(&mut link.is_ready, true) {
+            effects.push_back(Effect::PeerReady);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fellow_is_unreachable_only_once_it_has_been_tried_for_a_while() {
+        let (mut peers, fellow, boot) = (Peers::default(), RelayId([1; 16]), BootTime::default());
+        peers.set_fellows(&[fellow].into_iter().collect());
+        assert_eq!(peers.unreachable_fellows(boot + 2 * DEAD_AFTER).count(), 0);
+        peers.all.entry(fellow).or_default().silent_since = Some(boot);
+        assert_eq!(peers.unreachable_fellows(boot + DEAD_AFTER / 2).count(), 0);
+        assert_eq!(peers.unreachable_fellows(boot + DEAD_AFTER).collect::<Vec<_>>(), [fellow]);
+    }
+}

@@ -1,0 +1,99 @@
+//! Which parts get each effect.
+
+use postern_wire::pb::feed_request::Kind as FeedRequest;
+
+use super::Relay;
+use crate::effect::Effect;
+use crate::fence::Sockets;
+
+impl Relay {
+    pub(super) fn pass_on_effects(&mut self, net: &mut Sockets) {
+        while let Some(effect) = self.effects.pop_front() {
+            self.pass_on(net, effect);
+        }
+    }
+
+    fn pass_on(&mut self, net: &mut Sockets, effect: Effect) {
+        match effect {
+            Effect::BundleKept(grant, place) => self.deliver().stream(grant, place),
+            Effect::RunVouchedFor(device) => self.sessions.unblock(device),
+            Effect::ReceiptKept { grant, recipient, wanted, collector } => {
+                self.accepts.receipt_kept(grant, wanted, collector);
+                if collector != Some(self.identity.id) {
+                    self.sessions.remind(recipient, grant, wanted);
+                }
+            }
+            Effect::DirectoryChanged(devices) => {
+                devices.into_iter().for_each(|device| self.sessions.directory_changed(device))
+            }
+            Effect::EdgesDropped => self.accepts.forget_dropped_edges(&self.custody.directory),
+
+            Effect::FellBehind { peer, partition } => self.repair().fall_behind(peer, partition),
+            Effect::CompareMailbox { peer, partition, asker } => {
+                self.repair().compare_mailbox(net, peer, partition, asker)
+            }
+            Effect::MailboxCompared { peer, asker, whole } => {
+                self.deliver().mailbox_compared(asker, peer, whole)
+            }
+
+            Effect::Collecting { device, partition, heard_at, waiting } => {
+                self.record().seek_clearance(net, (device, partition), heard_at, waiting);
+            }
+            Effect::ClearanceDue(device) => self.sessions.wake_device(device),
+
+            Effect::RetirementTold { link, mut hello } => {
+                let told = hello.retirement.take().unwrap_or_default();
+                let is_genuine = self.apply().take_retirement(net, &told).is_ok();
+                self.pass_on_effects(net);
+                self.deliver().greet_after_retirement(net, link, &hello, is_genuine);
+            }
+            Effect::SessionEnded(link) => {
+                self.sessions.remove(link);
+                self.accepts.session_ended(link);
+            }
+            Effect::CallerLeft(link) => {
+                self.accepts.caller_left(link);
+                self.merges.caller_left(link);
+            }
+            Effect::PeerReady => self.merges.wake(),
+            Effect::PeerOverdue(peer) => self.accept().ask_to_resubmit(net, peer),
+            Effect::PeerLost { peer, was_ready } => {
+                self.accept().peer_lost(net, peer);
+                if was_ready {
+                    self.repair().peer_lost(peer);
+                }
+            }
+
+            Effect::TellAuthority(request) => self.uplink.tell_feed(net, *request),
+            Effect::FeedOpened => {
+                for testimony in self.evidence.witness().given() {
+                    self.uplink.tell_feed(net, FeedRequest::Testimony(testimony.clone()));
+                }
+            }
+            Effect::FeedEnded => self.deliver().abandon_enrolments(net),
+            Effect::ReportDue => self.uplink.tell_feed(net, FeedRequest::Report(self.report(self.now))),
+
+            Effect::RevocationsCut(kept) => self.evidence.witness().forget_after(kept),
+            Effect::RevocationApplied(revocation) => {
+                self.deliver().act_on(net, &revocation);
+                self.evidence.witness().summon(self.now, &revocation);
+            }
+            Effect::MembersChanged => {
+                self.peers.drop_strangers(net, self.ledger.view(self.now), &mut self.effects)
+            }
+            Effect::PlacementChanged { old } => {
+                self.repair().take_up_shares();
+                self.peers.drop_strangers(net, self.ledger.view(self.now), &mut self.effects);
+                let layout = self.view().layout;
+                let moved: Vec<_> = layout.partitions().map(|it| old.seats(it) != layout.seats(it)).collect();
+                self.deliver().welcome_again(net, &|partition| moved.get(partition as usize) == Some(&true));
+                self.follow().placement_changed(net, &old);
+            }
+            Effect::BulletinChanged => self.deliver().welcome_again(net, &|_| true),
+            Effect::SignerChanged => self.follow().reset_feed(net),
+            Effect::KeysRetired => self.deliver().dismiss_unlisted(net),
+            Effect::DirectoryInDoubt => self.follow().fetch_directory_again(net),
+            Effect::LeaseVoided => self.follow().leave_lease_giver(net),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Which part gets each frame.
+
+use bytes::Bytes;
+use postern_wire::pb::feed_reply::Kind as FeedReply;
+use postern_wire::pb::feed_request::Kind as FeedRequest;
+use postern_wire::pb::lease_reply::Kind as LeaseReply;
+use postern_wire::pb::peer_reply::Kind as PeerReply;
+use postern_wire::pb::peer_request::Kind as PeerRequest;
+use postern_wire::{GrantId, LinkId, Message, RelayId, WireError, pb};
+
+use super::Relay;
+use crate::fence::Sockets;
+use crate::links::Caller;
+
+impl Relay {
+    pub(super) fn dispatch(
+        &mut self,
+        net: &mut Sockets,
+        link: LinkId,
+        frame: Bytes,
+    ) -> Result<(), WireError> {
+        if self.sessions.owns(link) {
+            self.device_frame(net, link, Message::decode(frame)?)
+        } else if let Some(caller) = self.peers.caller(link) {
+            self.peer_request(net, caller, Message::decode(frame)?)
+        } else if let Some(peer) = self.peers.dialled(link) {
+            self.peer_reply(net, peer, Message::decode(frame)?)
+        } else if self.uplink.is_lease(link) {
+            self.lease_reply(net, Message::decode(frame)?)
+        } else if self.uplink.is_feed(link) {
+            self.feed_reply(net, Message::decode(frame)?)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn device_frame(
+        &mut self,
+        net: &mut Sockets,
+        link: LinkId,
+        frame: pb::FromDevice,
+    ) -> Result<(), WireError> {
+        match self.deliver().device_frame(net, link, frame)? {
+            Some((sender, frame)) => self.accept().take_from_device(net, link, sender, frame),
+            None => Ok(()),
+        }
+    }
+
+    fn peer_request(
+        &mut self,
+        net: &mut Sockets,
+        caller: Caller,
+        request: pb::PeerRequest,
+    ) -> Result<(), WireError> {
+        let Some(request) = request.kind else { return Ok(()) };
+        match request {
+            PeerRequest::Ping(ping) => {
+                self.peers.take_ping(net, self.ledger.view(self.now), &self.custody, caller.link, ping)
+            }
+            PeerRequest::Forward(forward) => self.accept().take_forwarded(net, caller.link, forward)?,
+            PeerRequest::Copy(copy) => self.accept().take_copy(net, caller, copy)?,
+            PeerRequest::Chunk(chunk) => self.accept().take_chunk_copy(&chunk)?,
+            PeerRequest::Receipts(copies) => self.deliver().take_receipt_copies(caller.relay, copies)?,
+            PeerRequest::Summary(summary) => self.repair().take_summary(net, caller, summary)?,
+            PeerRequest::Offer(partition) => self.repair().take_offer(caller.relay, partition),
+            PeerRequest::Taken(partition) => self.merges.note_taken(partition, caller.relay),
+            PeerRequest::Skipped(_) => self.repair().fall_behind(caller.relay, None),
+            PeerRequest::Clear(clear) => self.record().take_clear(caller, clear)?,
+            PeerRequest::Logbooks(pages) => self.record().take_logbooks(&pages.logbooks)?,
+            PeerRequest::Placement(signed) => {
+                if let Err(error) = self.apply().take_placement(&signed, false) {
+                    tracing::debug!(%error, "a peer's placement cannot be verified yet");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn peer_reply(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        reply: pb::PeerReply,
+    ) -> Result<(), WireError> {
+        self.peers.heard(self.now, peer);
+        let Some(reply) = reply.kind else { return Ok(()) };
+        match reply {
+            PeerReply::Pong(pong) => self.peers.take_pong(self.now, peer, pong, &mut self.effects),
+            PeerReply::Signal(signal) => self.accept().take_signal(peer, &signal)?,
+            PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, forwarded),
+            PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
+            PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
+            PeerReply::Retirement(told) => self.apply().take_retirement(net, &told)?,
+        }
+        Ok(())
+    }
+
+    fn lease_reply(&mut self, net: &mut Sockets, reply: pb::LeaseReply) -> Result<(), WireError> {
+        self.uplink.heard(self.now);
+        let Some(reply) = reply.kind else { return Ok(()) };
+        match reply {
+            LeaseReply::Lease(proof) => {
+                let answered = self.follow().answer(proof);
+                self.apply().take_lease(net, answered)?;
+                self.follow().renew(net);
+            }
+            LeaseReply::Signer(signed) => self.apply().take_signer(&signed)?,
+            LeaseReply::Revocation(signed) => self.apply().take_revocation(net, signed)?,
+            LeaseReply::Bulletin(signed) => self.apply().take_bulletin(net, &signed)?,
+            LeaseReply::Placement(signed) => self.leaders_placement(signed)?,
+            LeaseReply::PlacementPatch(patch) => {
+                if let Some(signed) = self.uplink.leaders_placement().map(|base| patch.apply(base)) {
+                    self.leaders_placement(signed?)?;
+                }
+            }
+            LeaseReply::Recall(asked) => {
+                self.uplink.send_recalled(net, self.now, self.ledger.recall(&self.custody, &asked))
+            }
+            LeaseReply::Elsewhere(elsewhere) => self.uplink.go_elsewhere(self.now, elsewhere),
+        }
+        Ok(())
+    }
+
+    fn leaders_placement(&mut self, signed: pb::Signed) -> Result<(), WireError> {
+        self.apply().take_placement(&signed, true)?;
+        if let Some(base) = self.uplink.leaders_placement() {
+            *base = signed;
+        }
+        Ok(())
+    }
+
+    fn feed_reply(&mut self, net: &mut Sockets, reply: pb::FeedReply) -> Result<(), WireError> {
+        self.uplink.heard_on_feed(self.now);
+        let Some(reply) = reply.kind else { return Ok(()) };
+        match reply {
+            FeedReply::Feed(news) => self.follow().take_directory(news)?,
+            FeedReply::Enrolled(enrolled) => self.deliver().enrolled(net, enrolled),
+            FeedReply::Cleared(clear) => self.record().take_cleared(None, &clear)?,
+            FeedReply::Inspect(pb::Inspect { request, grants }) => {
+                let edges =
+                    grants.iter().filter_map(|grant| self.edge_report(GrantId::parse(grant).ok()?)).collect();
+                self.uplink.tell_feed(net, FeedRequest::Inspection(pb::Inspection { request, edges }));
+            }
+            FeedReply::Elsewhere(_) => {
+                return Err(WireError::Malformed("feed from a node that does not lead"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,270 @@
+//! Holds the parts, and passes events on to them. It has no rules of its own but the order of a turn.
+//! `frames` says who gets each frame, `effects` who gets each effect, and `parts` what each may borrow.
+
+mod effects;
+mod frames;
+mod parts;
+mod report;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_store::{Config, Disk, Event, Location, OpenError};
+use postern_wire::pb::Reason;
+use postern_wire::{BootId, BootTime, Entropy, LinkId, Network, Node, PublicKey, Service, Time};
+
+use crate::accept::Accepts;
+use crate::custody::{Custody, Expiry, Reader};
+use crate::deliver::Sessions;
+use crate::effect::Effects;
+use crate::evidence::Evidence;
+use crate::fence::{DeadMan, Fence, ServerLink, Sockets};
+use crate::identity::Identity;
+use crate::ledger::Ledger;
+use crate::links::{Peers, Uplink};
+use crate::repair::{Merges, Shares};
+
+/// How often timeouts, expiries and exposed connections are looked at.
+const TICK: Duration = Duration::from_millis(50);
+
+pub struct Relay {
+    identity: Identity,
+    entropy: Entropy,
+    /// The time of the event that is being handled.
+    now: BootTime,
+    next_tick: BootTime,
+    failure: Option<String>,
+    /// Records that could not be read, since the boot.
+    damaged: u64,
+    effects: Effects,
+
+    accepts: Accepts,
+    sessions: Sessions,
+    merges: Merges,
+    shares: Shares,
+    evidence: Evidence,
+    ledger: Ledger,
+    uplink: Uplink,
+    peers: Peers,
+    fence: Fence,
+    custody: Custody,
+    expiry: Expiry,
+}
+
+impl Relay {
+    pub fn open(
+        identity: Identity,
+        disk: Box<dyn Disk>,
+        store: Config,
+        dead_man: Box<dyn DeadMan>,
+        mut entropy: Entropy,
+        now: BootTime,
+    ) -> Result<Self, OpenError> {
+        let recovered = Custody::open(disk, store, now)?;
+        if recovered.damaged > 0 {
+            tracing::warn!(
+                places = recovered.damaged,
+                "the store is damaged; peers will supply what is lost"
+            );
+        }
+        let mut relay = Self {
+            ledger: Ledger::new(&identity, BootId(entropy.bytes())),
+            identity,
+            entropy,
+            now,
+            next_tick: now,
+            failure: None,
+            damaged: recovered.damaged,
+            effects: Effects::new(),
+            fence: Fence::new(dead_man),
+            uplink: Uplink::default(),
+            custody: recovered.custody,
+            expiry: Expiry::default(),
+            sessions: Sessions::default(),
+            peers: Peers::default(),
+            shares: Shares::default(),
+            accepts: Accepts::default(),
+            merges: Merges::default(),
+            evidence: Evidence::default(),
+        };
+        if let Some(error) = recovered.unreadable.or_else(|| relay.apply().recall_papers().err()) {
+            relay.failure =
+                Some(format!("the store was written by a newer release, or for another network: {error}"));
+        } else {
+            relay.repair().take_up_shares();
+            relay.evidence.witness().summon_again(now, relay.ledger.view(now).gate);
+        }
+        Ok(relay)
+    }
+
+    /// Set once the relay can do nothing more. The process must exit and start again.
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+
+    pub fn releasing(&self, now: BootTime) -> Result<(), Reason> {
+        self.ledger.view(now).gate.open(now).map(|_| ())
+    }
+
+    /// Whether this relay itself can take new bundles.
+    pub fn accepting(&self) -> Result<(), Reason> {
+        self.view().accepting(&self.custody)
+    }
+
+    /// The relay only passes it on to the authority, which needs it after every machine has rebooted.
+    pub fn read_wall_clock(&mut self, reading: Time, now: BootTime) {
+        self.uplink.note_wall_clock(reading, now);
+    }
+
+    fn store_event(&mut self, net: &mut Sockets, event: Event) {
+        match event {
+            Event::Read { token, record } => {
+                let Some((reader, at)) = self.custody.reads.finish(token) else { return };
+                if record.is_none() {
+                    self.write_off(&|other| other == at);
+                }
+                match reader {
+                    Reader::Session(link) => self.sessions.record_arrived(link, token, &record),
+                    Reader::Merges(link) => self.repair().merge_record_arrived(net, link, token, &record),
+                    Reader::Sender(route) => self.accept().owed_receipt_arrived(net, route, token, &record),
+                    Reader::Testimony => {
+                        self.evidence.witness().record_arrived(&mut self.custody, token, &record)
+                    }
+                    Reader::Expiry => self.expiry.arrived(&mut self.custody, token, &record),
+                }
+            }
+            Event::Sweep(records) => self.custody.sweep(&records),
+            Event::Damaged(segment) => self.write_off(&|at| at.segment() == segment),
+            Event::Failed(why) => self.failure = Some(why),
+        }
+    }
+
+    fn write_off(&mut self, lost: &dyn Fn(Location) -> bool) {
+        let (partitions, bundles) = self.custody.write_off(lost);
+        tracing::warn!(bundles, "the store is damaged; peers will supply what is lost");
+        self.damaged += bundles.max(1);
+        for partition in partitions {
+            self.repair().distrust_copy(partition);
+            self.deliver().compare_again(partition);
+        }
+    }
+
+    fn tick(&mut self, net: &mut Sockets) {
+        self.next_tick = self.now + TICK;
+        self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
+        self.apply().fencing().fence_expiring(net);
+        self.pass_on_effects(net);
+        self.accept().send_owed_receipts(net);
+        self.deliver().tick_sessions(net);
+        self.follow().tick_feed(net);
+        self.repair().tick(net);
+        let (mut recording, sessions) = self.recording_and_sessions();
+        recording.tick(net, |device| sessions.links_of(device).is_empty());
+        self.pass_on_effects(net);
+        // Testimony is about what ended edges hold.
+        if !self.evidence.witness().is_busy() {
+            self.apply().purge_step();
+        }
+        self.custody.review_usage();
+        self.custody.leave_thin_segments();
+        if let Some(time) = self.view().gate.time(self.now) {
+            self.expiry.step(&mut self.custody, self.now, time.early);
+        }
+    }
+
+    /// Ends a link of any kind, and forgets it.
+    fn drop_link(&mut self, net: &mut Sockets, link: LinkId) {
+        self.fence.reset(net, link, &mut self.effects);
+        self.peers.reset(net, self.now, link, &mut self.effects);
+        self.follow().reset(net, link);
+        self.pass_on_effects(net);
+    }
+}
+
+impl Node for Relay {
+    fn opened(
+        &mut self,
+        net: &mut dyn Network,
+        now: BootTime,
+        link: LinkId,
+        service: Service,
+        peer: PublicKey,
+    ) {
+        let net = &mut Sockets::new(net);
+        self.now = now;
+        match (service, ServerLink::opened(link, service)) {
+            _ if self.failure.is_some() => net.reset(link),
+            (Service::Device, _) => {
+                self.fence.open(link);
+                self.sessions.open(link, peer, now);
+            }
+            (Service::Peer, _) if self.peers.dialled(link).is_some() => {}
+            (Service::Peer, Some(link)) => {
+                self.peers.connected(net, self.ledger.view(now), link, peer, &mut self.effects)
+            }
+            (Service::Lease, _) if self.uplink.is_lease(link) => self.uplink.heard(now),
+            (Service::Feed, _) if self.uplink.is_feed(link) => {}
+            _ => net.reset(link),
+        }
+        self.pass_on_effects(net);
+    }
+
+    fn frame(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId, frame: Bytes) {
+        let net = &mut Sockets::new(net);
+        self.now = now;
+        let outcome = self.dispatch(net, link, frame);
+        self.pass_on_effects(net);
+        if let Err(error) = outcome {
+            tracing::debug!(%error, ?link, "dropping a link");
+            self.drop_link(net, link);
+        }
+    }
+
+    fn drained(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId) {
+        self.now = now;
+        if !self.sessions.drained(link)
+            && let Some(caller) = self.peers.caller(link)
+        {
+            self.repair().serve_merges(&mut Sockets::new(net), caller.link);
+        }
+    }
+
+    fn closed(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId) {
+        self.now = now;
+        self.drop_link(&mut Sockets::new(net), link);
+    }
+
+    fn poll(&mut self, net: &mut dyn Network, now: BootTime) -> BootTime {
+        let net = &mut Sockets::new(net);
+        self.now = now;
+        self.apply().fencing().fence_if_stale(net);
+        self.pass_on_effects(net);
+        while self.failure.is_none()
+            && let Some(event) = self.custody.store.poll(now)
+        {
+            self.store_event(net, event);
+        }
+        if self.failure.is_some() {
+            return now + TICK;
+        }
+        if now >= self.next_tick {
+            self.tick(net);
+        }
+        let confirmation = self.ledger.confirmation(self.custody.store.durable());
+        self.follow().poll(net, confirmation);
+        let mut accepting = self.accept();
+        accepting.count_own_copies();
+        accepting.send_third_copies(net);
+        accepting.send_signals(net);
+        accepting.send_answers(net);
+        self.record().answer_synced_clearances(net);
+        let stored = self.accepts.stored();
+        self.repair().run_merges(net, stored);
+        self.pass_on_effects(net);
+        self.deliver().serve_sessions(net);
+        self.pass_on_effects(net);
+        self.fence.set_dead_man(now, self.ledger.view(now).gate);
+        self.custody.store.commit();
+        self.next_tick
+    }
+}

@@ -1,0 +1,94 @@
+//! What each part may borrow.
+
+use super::Relay;
+use crate::accept::Accepting;
+use crate::deliver::{Delivering, Sessions};
+use crate::evidence::Recording;
+use crate::ledger::Applying;
+use crate::links::Following;
+use crate::repair::Repairing;
+use crate::view::View;
+
+impl Relay {
+    pub(super) fn view(&self) -> View<'_> {
+        self.ledger.view(self.now)
+    }
+
+    pub(super) fn accept(&mut self) -> Accepting<'_> {
+        Accepting {
+            accepts: &mut self.accepts,
+            view: self.ledger.view(self.now),
+            shares: &mut self.shares,
+            custody: &mut self.custody,
+            peers: &mut self.peers,
+            fence: &mut self.fence,
+            effects: &mut self.effects,
+        }
+    }
+
+    pub(super) fn deliver(&mut self) -> Delivering<'_> {
+        Delivering {
+            sessions: &mut self.sessions,
+            view: self.ledger.view(self.now),
+            shares: &mut self.shares,
+            has_feed: self.uplink.has_feed(),
+            custody: &mut self.custody,
+            peers: &mut self.peers,
+            fence: &mut self.fence,
+            evidence: &mut self.evidence,
+            entropy: &mut self.entropy,
+            effects: &mut self.effects,
+        }
+    }
+
+    pub(super) fn repair(&mut self) -> Repairing<'_> {
+        Repairing {
+            merges: &mut self.merges,
+            shares: &mut self.shares,
+            view: self.ledger.view(self.now),
+            custody: &mut self.custody,
+            peers: &mut self.peers,
+            entropy: &mut self.entropy,
+            effects: &mut self.effects,
+        }
+    }
+
+    pub(super) fn follow(&mut self) -> Following<'_> {
+        Following {
+            uplink: &mut self.uplink,
+            view: self.ledger.view(self.now),
+            identity: &self.identity,
+            ledger: &self.ledger,
+            shares: &mut self.shares,
+            custody: &mut self.custody,
+            entropy: &mut self.entropy,
+            effects: &mut self.effects,
+        }
+    }
+
+    pub(super) fn apply(&mut self) -> Applying<'_> {
+        Applying {
+            ledger: &mut self.ledger,
+            now: self.now,
+            custody: &mut self.custody,
+            fence: &mut self.fence,
+            effects: &mut self.effects,
+        }
+    }
+
+    pub(super) fn record(&mut self) -> Recording<'_> {
+        self.recording_and_sessions().0
+    }
+
+    pub(super) fn recording_and_sessions(&mut self) -> (Recording<'_>, &Sessions) {
+        let recording = Recording {
+            evidence: &mut self.evidence,
+            view: self.ledger.view(self.now),
+            shares: &self.shares,
+            custody: &mut self.custody,
+            peers: &mut self.peers,
+            effects: &mut self.effects,
+        };
+        (recording, &self.sessions)
+    }
+}

@@ -1,0 +1,89 @@
+//! What a relay says about itself and its edges.
+
+use postern_gate::{Stamp, Verdict};
+use postern_store::Room;
+use postern_wire::pb::{self, Reason};
+use postern_wire::{BootTime, GrantId, Partition, Time};
+
+use super::Relay;
+
+impl Relay {
+    pub fn report(&self, now: BootTime) -> pb::RelayReport {
+        let shelves = &self.custody.directory.shelves;
+        let concerns = |partition: &Partition| {
+            self.shares.get(*partition).is_some()
+                || shelves.get(partition).is_some_and(|shelf| shelf.bundles > 0)
+        };
+        let (view, durable) = (self.ledger.view(now), self.custody.store.durable());
+        pb::RelayReport {
+            signer_saved: self.uplink.signer_saved(durable),
+            oldest_signer_saved: self.ledger.oldest_signer_saved(durable),
+            boot: view.boot.to_bytes(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            port: self.identity.port.into(),
+            forgetful: self.sessions.forgetful(now),
+            placement_epoch: view.layout.epoch,
+            checkpoint_age_ms: view.gate.lease().map(|lease| lease.age(now).as_millis() as u64),
+            bundles: shelves.values().map(|shelf| shelf.bundles - shelf.leftovers).sum(),
+            bundle_bytes: shelves.values().map(|shelf| shelf.bytes).sum(),
+            disk_bytes: self.custody.store.disk_bytes(),
+            disk_full: self.custody.store.room() == Room::Full,
+            usage: Some(self.custody.usage.report(&self.custody.bodies, &self.custody.directory)),
+            devices_connected: self.sessions.devices_connected() as u64,
+            stored: self.accepts.stored(),
+            handed: self.sessions.handed(),
+            repaired: self.merges.repaired(),
+            damaged: self.damaged,
+            unreachable: self.peers.unreachable_fellows(now).map(|relay| relay.to_bytes()).collect(),
+            partitions: view
+                .layout
+                .partitions()
+                .filter(concerns)
+                .map(|partition| self.partition_report(partition))
+                .collect(),
+        }
+    }
+
+    fn partition_report(&self, partition: Partition) -> pb::PartitionReport {
+        let view = self.view();
+        let mut report = pb::PartitionReport { partition, ..Default::default() };
+        if let Some(shelf) = self.custody.directory.shelves.get(&partition) {
+            (report.bundles, report.bundle_bytes, report.taken) =
+                (shelf.bundles - shelf.leftovers, shelf.bytes, shelf.taken);
+        }
+        if let Some(share) = self.shares.get(partition) {
+            report.whole = share.is_whole();
+            report.in_step =
+                share.is_whole() && view.fellows(partition).all(|fellow| !share.is_behind(fellow));
+            if !share.is_whole() {
+                let awaited = view.layout.still_to_merge(partition, self.identity.id, share.merged());
+                report.awaits = awaited.into_iter().map(|relay| relay.to_bytes()).collect();
+            }
+        }
+        report
+    }
+
+    pub(super) fn edge_report(&self, grant: GrantId) -> Option<pb::EdgeReport> {
+        let view = self.view();
+        let edge = self.custody.directory.edges.get(&grant)?;
+        let queue = edge.queue.as_ref()?;
+        let unexpired = Stamp { expires_at: Time(u64::MAX), received_at: Time(u64::MAX) };
+        let blocked = match view.gate.check(self.now, &edge.terms, unexpired) {
+            Verdict::Wait(reason) | Verdict::Refuse(reason) => reason,
+            _ if self.sessions.needs_update(edge.terms.recipient, grant) => Reason::UpdateNeeded,
+            Verdict::Release(_) | Verdict::Notice(_) => Reason::Unspecified,
+        };
+        let counts = crate::evidence::count(queue, view.gate.time(self.now).unwrap_or_default().early);
+        Some(pb::EdgeReport {
+            grant: grant.to_bytes(),
+            bundles: counts.waiting,
+            collected: counts.collected,
+            bundle_bytes: queue.bytes,
+            held_through: queue.held_through(),
+            acknowledged_through: queue.receipts.highest_seq(),
+            blocked: blocked.into(),
+            recipient_connected: !self.sessions.links_of(edge.terms.recipient).is_empty(),
+            ..Default::default()
+        })
+    }
+}

@@ -1,0 +1,81 @@
+//! Letting go of a partition: only once each of its present custodians has fsynced all that is here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::{BootTime, Partition, RelayId};
+
+use super::shares::Due;
+use super::{Merges, Repairing};
+use crate::effect::Effect;
+use crate::fence::Sockets;
+
+const OFFER_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Starts afresh with each placement.
+#[derive(Default)]
+pub(super) struct HandOff {
+    taken_by: BTreeMap<Partition, Vec<RelayId>>,
+    look_at: BootTime,
+    has_pruned: bool,
+    is_finished: bool,
+}
+
+impl Merges {
+    pub(crate) fn note_taken(&mut self, partition: Partition, custodian: RelayId) {
+        if let Some(takers) = self.hand_off.taken_by.get_mut(&partition) {
+            takers.push(custodian);
+        }
+    }
+}
+
+impl Repairing<'_> {
+    pub(super) fn hand_off(&mut self, net: &mut Sockets) {
+        // Only a fresh checkpoint shows that this is the present placement.
+        let is_current = self.view.gate.open(self.view.now).is_ok() && self.view.layout.epoch > 0;
+        if !is_current || self.merges.hand_off.is_finished || self.view.now < self.merges.hand_off.look_at {
+            return;
+        }
+        self.merges.hand_off.look_at = self.view.now + OFFER_INTERVAL;
+
+        let (mut offers, mut offered, mut has_let_go) = (Vec::new(), Vec::new(), false);
+        for (&partition, shelf) in &self.custody.directory.shelves {
+            if (shelf.bundles > 0 || shelf.receipts > 0) && !self.is_keeper(partition) {
+                let takers = self.merges.hand_off.taken_by.entry(partition).or_default();
+                let count = offers.len();
+                let awaited = self.view.fellows(partition).filter(|relay| !takers.contains(relay));
+                offers.extend(awaited.map(|relay| (relay, partition)));
+                if offers.len() > count { offered.push(partition) } else { has_let_go = true }
+            }
+        }
+        if has_let_go || !std::mem::replace(&mut self.merges.hand_off.has_pruned, true) {
+            let kept: Vec<bool> = self
+                .view
+                .layout
+                .partitions()
+                .map(|partition| self.is_keeper(partition) || offered.contains(&partition))
+                .collect();
+            self.custody.keep_only(&|partition| kept.get(partition as usize) != Some(&false));
+            self.effects.push_back(Effect::EdgesDropped);
+        }
+        self.merges.hand_off.is_finished = offers.is_empty();
+        for (relay, partition) in offers {
+            if let Some(link) = self.peers.reach(net, self.view, relay) {
+                link.ask(net, Request::Offer(partition));
+            }
+        }
+    }
+
+    fn is_keeper(&self, partition: Partition) -> bool {
+        self.shares.get(partition).is_some() || self.view.layout.former(partition).contains(&self.view.own)
+    }
+
+    pub(crate) fn take_offer(&mut self, peer: RelayId, partition: Partition) {
+        if let Some(share) = self.shares.get_mut(partition) {
+            share.schedule(Due { peer, at: self.view.now, is_needed: false, is_offered: true });
+            self.peers.keep_dialling(peer);
+            self.merges.wake();
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! Asking a peer for what it has and this relay lacks. This one exchange serves a restart, a lost or damaged
+//! disk, a move, and the comparison behind "caught up".
+
+use std::time::Duration;
+
+use postern_store::Room;
+use postern_wire::pb::merged::Kind as Part;
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::{BootTime, Envelope, GrantId, IdMap, Message, Partition, Receipt, RelayId, WireError, pb};
+
+use super::Repairing;
+use super::schedule::RETRY_DELAY;
+use crate::custody::{Acknowledged, Arrival, Edge, Kept, PaperKind, RECENT_RUNS};
+use crate::effect::{Effect, MailboxCheck};
+use crate::fence::Sockets;
+
+const SUMMARY_FRAME_BYTES: usize = 256 << 10;
+/// How many times more receipts are listed for an edge whose older ones differ.
+const LISTING_GROWTH: usize = 32;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Purpose {
+    Partition {
+        generation: u64,
+    },
+    Mailbox(MailboxCheck),
+    /// A full disk can take no bundle, but a receipt that it has missed would free some.
+    Receipts,
+}
+
+#[derive(Clone)]
+pub(super) struct Merge {
+    pub(super) peer: RelayId,
+    pub(super) partition: Partition,
+    pub(super) purpose: Purpose,
+    pub(super) began: BootTime,
+    /// Something that the peer sent could not be kept.
+    is_spoiled: bool,
+    /// The edges of which more than the recent receipts are listed, and how many.
+    listed: IdMap<GrantId, usize>,
+}
+
+impl Repairing<'_> {
+    pub(crate) fn compare_mailbox(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        partition: Partition,
+        asker: MailboxCheck,
+    ) {
+        if !self.ask_to_merge(net, peer, partition, Purpose::Mailbox(asker)) {
+            self.effects.push_back(Effect::MailboxCompared { peer, asker, whole: None });
+        }
+    }
+
+    /// Returns whether the peer could be asked.
+    pub(super) fn ask_to_merge(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        partition: Partition,
+        purpose: Purpose,
+    ) -> bool {
+        self.send_summary(
+            net,
+            Merge {
+                peer,
+                partition,
+                purpose,
+                began: self.view.now,
+                is_spoiled: false,
+                listed: IdMap::default(),
+            },
+        )
+    }
+
+    fn send_summary(&mut self, net: &mut Sockets, asked: Merge) -> bool {
+        let Merge { peer, partition, purpose, .. } = asked;
+        let Some(link) = self.peers.ready(peer) else { return false };
+        let epoch = self.view.layout.version(partition);
+        if link.placement_epoch() < epoch
+            && let Some(signed) = self.custody.papers.newest(PaperKind::Placement)
+        {
+            link.send_placement(net, signed, self.view.layout.epoch);
+        }
+        let directory = &self.custody.directory;
+        let (mailbox, grants) = match purpose {
+            Purpose::Partition { .. } | Purpose::Receipts => {
+                (Default::default(), directory.shelved(partition))
+            }
+            Purpose::Mailbox(MailboxCheck { device, .. }) => (device.to_bytes(), directory.incoming(device)),
+        };
+        let merge = self.merges.next_id;
+        self.merges.next_id += 1;
+        let listed = &self.merges.asked.entry(merge).or_insert(asked).listed;
+
+        let wants_no_bundles = matches!(purpose, Purpose::Receipts);
+        let summarize = |edge: &Edge| {
+            let listed = listed.get(&edge.terms.grant).copied().unwrap_or(RECENT_RUNS);
+            edge.summary(wants_no_bundles || self.view.gate.ended(&edge.terms).is_some(), listed)
+        };
+        let mut edges = grants.iter().filter_map(|grant| summarize(&directory.edges[grant])).peekable();
+        loop {
+            let (mut part, mut bytes) = (Vec::new(), 0);
+            while let Some(edge) = edges.next_if(|_| bytes < SUMMARY_FRAME_BYTES) {
+                bytes += edge.encoded_len();
+                part.push(edge);
+            }
+            let more = edges.peek().is_some();
+            let is_last_of_partition = !more && mailbox.is_empty();
+            let logbooks =
+                if is_last_of_partition { self.custody.logbooks.summary(partition) } else { Vec::new() };
+            link.ask(
+                net,
+                Request::Summary(pb::Summary {
+                    merge,
+                    partition,
+                    mailbox: mailbox.clone(),
+                    edges: part,
+                    more,
+                    epoch,
+                    logbooks,
+                }),
+            );
+            if !more {
+                return true;
+            }
+        }
+    }
+
+    pub(crate) fn take_merged(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        merged: pb::Merged,
+    ) -> Result<(), WireError> {
+        let Some(merge) = self.merges.asked.get(&merged.merge).filter(|merge| merge.peer == peer) else {
+            return Ok(());
+        };
+        // What a peer holds may have been accepted, so any space at all will do.
+        let has_room = self.custody.store.room() != Room::Full && self.shares.get(merge.partition).is_some();
+        let is_bulk = matches!(merge.purpose, Purpose::Partition { .. })
+            && matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_)));
+        let bulk_bytes = is_bulk.then(|| merged.encoded_len());
+        let is_kept = match merged.kind {
+            Some(Part::End(end)) => {
+                self.end_merge(net, merged.merge, end);
+                true
+            }
+            Some(Part::Directory(mut papers)) => {
+                self.custody.directory.sift(&mut papers, self.view.keys);
+                let devices = self.custody.directory.adopt(&mut self.custody.store, &papers)?;
+                self.effects.push_back(Effect::DirectoryChanged(devices));
+                true
+            }
+            Some(Part::Receipts(copies)) => {
+                self.keep_receipts(peer, merge.partition, &copies).map(|()| true)?
+            }
+            Some(Part::Chunk(chunk)) => {
+                has_room && self.custody.keep_chunk(self.view.now, &chunk).map(|()| true)?
+            }
+            Some(Part::Copy(copy)) => has_room && self.keep_merged(&copy)?,
+            Some(Part::Logbooks(part)) => {
+                self.custody
+                    .merge_logbooks(&part.logbooks, |partition| self.shares.get(partition).is_some())?;
+                true
+            }
+            None => false,
+        };
+        if let Some(bytes) = bulk_bytes {
+            self.merges.schedule.rest_moves(self.view.now, bytes);
+        }
+        if let Some(merge) = self.merges.asked.get_mut(&merged.merge) {
+            merge.is_spoiled |= !is_kept;
+        }
+        Ok(())
+    }
+
+    fn keep_receipts(
+        &mut self,
+        peer: RelayId,
+        partition: Partition,
+        copies: &pb::ReceiptCopies,
+    ) -> Result<(), WireError> {
+        for bytes in &copies.receipts {
+            let receipt = Receipt::parse(bytes)?;
+            match self.custody.acknowledge(&receipt, bytes, |partition| self.shares.get(partition).is_some())
+            {
+                Acknowledged::New { recipient, .. } => {
+                    self.effects.push_back(Effect::receipt_kept(&receipt, recipient, None))
+                }
+                Acknowledged::UnknownGrant => self.fall_behind(peer, Some(partition)),
+                Acknowledged::NotNeeded => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_merged(&mut self, copy: &pb::Copy) -> Result<bool, WireError> {
+        for bytes in &copy.envelopes {
+            let envelope = Envelope::parse(bytes.clone())?;
+            let edge = self.custody.directory.edges.get(&envelope.header().grant);
+            if edge.is_none_or(|edge| self.view.gate.ended(&edge.terms).is_none()) {
+                match self.custody.keep_merged(
+                    self.view.now,
+                    &envelope,
+                    &Arrival { repeat: true, ..Arrival::of_copy(copy) },
+                ) {
+                    Ok(kept) => {
+                        self.merges.repaired += u64::from(kept != Kept::Known);
+                        self.effects.extend(self.shares.note_kept(
+                            &self.custody.directory,
+                            self.view.now,
+                            envelope.header(),
+                            kept,
+                            Duration::ZERO,
+                        ));
+                    }
+                    Err(_) => return Ok(false),
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn end_merge(&mut self, net: &mut Sockets, id: u64, end: pb::MergeEnd) {
+        let Some(mut merge) = self.merges.asked.remove(&id) else { return };
+        if let Some(share) = self.shares.get_mut(merge.partition) {
+            share.note_peers_revocation(end.revocation);
+        }
+        let has_more = end.more && !merge.is_spoiled;
+        let outcome = (end.complete && !merge.is_spoiled).then_some(end.whole);
+        for grant in end.unsure.iter().filter_map(|grant| GrantId::parse(grant).ok()) {
+            let listed = merge.listed.entry(grant).or_insert(RECENT_RUNS);
+            *listed = listed.saturating_mul(LISTING_GROWTH);
+        }
+        match merge.purpose {
+            Purpose::Partition { .. } if has_more && end.unsure.is_empty() => {
+                self.retry_merge(&merge, Duration::ZERO)
+            }
+            _ if has_more && self.send_summary(net, merge.clone()) => {}
+            _ => self.conclude_merge(merge, outcome),
+        }
+    }
+
+    /// `outcome` says whether the peer was whole, if it answered in full.
+    fn conclude_merge(&mut self, merge: Merge, outcome: Option<bool>) {
+        match (merge.purpose, outcome) {
+            (Purpose::Mailbox(asker), whole) => {
+                self.effects.push_back(Effect::MailboxCompared { peer: merge.peer, asker, whole })
+            }
+            (Purpose::Partition { .. }, Some(whole)) => {
+                self.merges.schedule.settling.push_back((self.custody.store.mark(), merge, whole))
+            }
+            (Purpose::Partition { .. }, None) => self.retry_merge(&merge, RETRY_DELAY),
+            (Purpose::Receipts, _) => {}
+        }
+    }
+
+    pub(super) fn abandon_merges_from(&mut self, peer: RelayId) {
+        let abandoned: Vec<_> = self.merges.asked.extract_if(.., |_, merge| merge.peer == peer).collect();
+        abandoned.into_iter().for_each(|(_, merge)| self.conclude_merge(merge, None));
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeps a partition's copies together, with one exchange: `merge` asks, and `serve` answers. `shares` knows
+//! what this relay may lack, `schedule` decides when to ask, and `hand_off` lets go of a partition that has moved.
+
+mod hand_off;
+mod merge;
+mod openings;
+mod schedule;
+mod serve;
+mod shares;
+
+use std::collections::BTreeMap;
+
+use postern_wire::{Entropy, IdMap, RelayId};
+
+use self::hand_off::HandOff;
+use self::merge::Merge;
+use self::schedule::Schedule;
+use self::serve::Serving;
+use crate::custody::Custody;
+use crate::effect::Effects;
+use crate::fence::{ServerLink, Sockets};
+use crate::links::Peers;
+use crate::view::View;
+
+pub(crate) use self::openings::Openings;
+pub(crate) use self::shares::Shares;
+
+#[derive(Default)]
+pub(crate) struct Merges {
+    next_id: u64,
+    asked: BTreeMap<u64, Merge>,
+    schedule: Schedule,
+    serving: IdMap<ServerLink, Serving>,
+    hand_off: HandOff,
+    /// Bundles, since the boot.
+    repaired: u64,
+}
+
+pub(crate) struct Repairing<'a> {
+    pub(crate) merges: &'a mut Merges,
+    pub(crate) shares: &'a mut Shares,
+    pub(crate) view: View<'a>,
+    pub(crate) custody: &'a mut Custody,
+    pub(crate) peers: &'a mut Peers,
+    pub(crate) entropy: &'a mut Entropy,
+    pub(crate) effects: &'a mut Effects,
+}
+
+impl Merges {
+    /// Has the next turn look for partition merges to start.
+    pub(crate) fn wake(&mut self) {
+        self.schedule.may_start_more = true;
+    }
+
+    pub(crate) fn repaired(&self) -> u64 {
+        self.repaired
+    }
+
+    pub(crate) fn caller_left(&mut self, link: ServerLink) {
+        self.serving.remove(&link);
+    }
+}
+
+impl Repairing<'_> {
+    pub(crate) fn tick(&mut self, net: &mut Sockets) {
+        self.merges.wake();
+        self.ask_for_receipts_if_full(net);
+        self.hand_off(net);
+    }
+
+    pub(crate) fn peer_lost(&mut self, peer: RelayId) {
+        self.abandon_merges_from(peer);
+        self.make_up_for(peer);
+    }
+}

@@ -1,0 +1,180 @@
+//! When partitions are merged: a few at a time, the needed ones first, and moves at a set pace.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use postern_store::{Mark, Room};
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::{BootTime, Partition, RelayId};
+
+use super::Repairing;
+use super::merge::{Merge, Purpose};
+use super::shares::{Due, Share};
+use crate::fence::Sockets;
+
+/// Whole partitions at a time. Each answer is short, so this bounds what repair can put in front of live traffic.
+const PARTITION_MERGES_MAX: usize = 12;
+/// A move, unlike a repair, is in no hurry: it brings one answer at a time, and this much a second at most.
+const MOVE_BYTES_PER_SECOND: u32 = 16 << 20;
+/// A relay that has accepted nothing for this long has no traffic that a move could hold up.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// Repair counts against the moves' pace, but does not put them off for long after it has ended.
+const MOVE_REST_MAX: Duration = Duration::from_secs(1);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// While a source is missing, the others are asked again in case they have become whole.
+const UNWHOLE_INTERVAL: Duration = Duration::from_secs(2);
+/// Finds the third copies that every other rule has missed.
+const ROUTINE_INTERVAL: Duration = Duration::from_secs(120);
+const FULL_DISK_INTERVAL: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// Finished merges of partitions, with whether the peer was whole. They count once durable.
+    pub(super) settling: VecDeque<(Mark, Merge, bool)>,
+    partitions_running: usize,
+    pub(super) may_start_more: bool,
+    moves_rest_until: Option<BootTime>,
+    /// The count of accepted bundles, and when it last rose.
+    traffic: (u64, BootTime),
+    ask_for_receipts_at: Option<BootTime>,
+}
+
+impl Schedule {
+    pub(super) fn rest_moves(&mut self, now: BootTime, bytes: usize) {
+        let from = self.moves_rest_until.map_or(now, |until| until.max(now));
+        let until = from + Duration::from_secs(bytes as u64) / MOVE_BYTES_PER_SECOND;
+        self.moves_rest_until = Some(until.min(now + MOVE_REST_MAX));
+    }
+}
+
+impl Repairing<'_> {
+    /// `stored` is the count of accepted bundles.
+    pub(crate) fn run_merges(&mut self, net: &mut Sockets, stored: u64) {
+        let durable = self.custody.store.durable();
+        while let Some((_, merge, whole)) =
+            self.merges.schedule.settling.pop_front_if(|(mark, ..)| *mark <= durable)
+        {
+            self.settle_merge(net, &merge, whole);
+        }
+        if self.merges.schedule.traffic.0 != stored {
+            self.merges.schedule.traffic = (stored, self.view.now);
+        }
+        if self.merges.schedule.moves_rest_until.take_if(|until| *until <= self.view.now).is_some() {
+            self.merges.wake();
+        }
+        if !std::mem::take(&mut self.merges.schedule.may_start_more)
+            || self.view.accepting(self.custody).is_err()
+        {
+            return;
+        }
+        let idle = self.shares.iter().filter(|(_, share)| share.running.is_none());
+        let startable = idle.filter_map(|(partition, share)| {
+            let ripe =
+                share.due.iter().enumerate().filter(|(_, due)| {
+                    due.at <= self.view.now && self.peers.is_healthy(due.peer, self.view.now)
+                });
+            // Partitions start with different peers, so that repair draws on all of them.
+            let (index, due) = ripe.min_by_key(|(index, due)| {
+                (!due.is_needed, due.at, (index + partition as usize) % share.due.len())
+            })?;
+            Some(((share.is_whole(), !due.is_needed, due.at), partition, index))
+        });
+        let mut startable: Vec<_> = startable.collect();
+        startable.sort_unstable();
+        let is_moving =
+            |(partition, share): (_, &Share)| share.running.is_some() && self.is_moving_in(partition);
+        let mut may_move =
+            self.merges.schedule.moves_rest_until.is_none() && !self.shares.iter().any(is_moving);
+        let is_idle = self.view.now - self.merges.schedule.traffic.1 >= IDLE_AFTER;
+        startable.retain(|(_, partition, _)| {
+            is_idle || !self.is_moving_in(*partition) || std::mem::take(&mut may_move)
+        });
+        for (_, partition, index) in startable
+            .into_iter()
+            .take(PARTITION_MERGES_MAX.saturating_sub(self.merges.schedule.partitions_running))
+        {
+            let Some(share) = self.shares.get_mut(partition) else { continue };
+            let (due, generation) = (*share.running.insert(share.due.swap_remove(index)), share.generation);
+            self.merges.schedule.partitions_running += 1;
+            self.ask_to_merge(net, due.peer, partition, Purpose::Partition { generation });
+        }
+    }
+
+    pub(super) fn ask_for_receipts_if_full(&mut self, net: &mut Sockets) {
+        if self.custody.store.room() != Room::Full {
+            return self.merges.schedule.ask_for_receipts_at = None;
+        }
+        if self.view.now
+            < *self.merges.schedule.ask_for_receipts_at.get_or_insert(self.view.now + FULL_DISK_INTERVAL)
+        {
+            return;
+        }
+        self.merges.schedule.ask_for_receipts_at = None;
+        let view = self.view;
+        let fellows = self
+            .shares
+            .iter()
+            .flat_map(|(partition, _)| view.fellows(partition).map(move |fellow| (partition, fellow)));
+        for (partition, fellow) in fellows.collect::<Vec<_>>() {
+            self.ask_to_merge(net, fellow, partition, Purpose::Receipts);
+        }
+    }
+
+    pub(super) fn retry_merge(&mut self, merge: &Merge, delay: Duration) {
+        if let (Some(due), Some(share)) =
+            (self.stop_running(merge.partition), self.shares.get_mut(merge.partition))
+        {
+            // Without a delay it keeps its turn, so that a second peer is not asked for the same bundles.
+            share.schedule(Due { at: if delay.is_zero() { due.at } else { self.view.now + delay }, ..due });
+        }
+    }
+
+    fn settle_merge(&mut self, net: &mut Sockets, merge: &Merge, peer_is_whole: bool) {
+        let Merge { peer, partition, purpose: Purpose::Partition { generation }, .. } = *merge else {
+            return;
+        };
+        if self.shares.get(partition).is_none_or(|share| share.generation != generation) {
+            return self.retry_merge(merge, Duration::ZERO);
+        }
+        if self.stop_running(partition).is_some_and(|due| due.is_offered)
+            && let Some(link) = self.peers.ready(peer)
+        {
+            link.ask(net, Request::Taken(partition));
+        }
+        self.note_merged(partition, peer, peer_is_whole);
+        if peer_is_whole
+            && self.view.is_surely_fellow(partition, peer)
+            && let Some(share) = self.shares.get_mut(partition)
+        {
+            share.openings.all_compared(merge.began);
+        }
+        if let Some(share) =
+            self.shares.get_mut(partition).filter(|_| self.view.layout.seat(partition, peer).is_some())
+        {
+            let interval =
+                if share.is_whole() || peer_is_whole { ROUTINE_INTERVAL } else { UNWHOLE_INTERVAL };
+            let spread = Duration::from_millis(self.entropy.below(interval.as_millis() as u64));
+            share.schedule(Due {
+                peer,
+                at: self.view.now + interval / 2 + spread,
+                is_needed: false,
+                is_offered: false,
+            });
+        }
+    }
+
+    fn stop_running(&mut self, partition: Partition) -> Option<Due> {
+        self.merges.schedule.partitions_running -= 1;
+        self.merges.wake();
+        self.shares.get_mut(partition)?.running.take()
+    }
+
+    /// Whether the partition's bulk is still to come, while the custodian that it leaves is there to keep it.
+    fn is_moving_in(&self, partition: Partition) -> bool {
+        let is_there = |former: &RelayId| {
+            self.view.is_member(*former) && self.peers.is_worth_trying(*former, self.view.now)
+        };
+        self.shares.get(partition).is_some_and(|share| !share.is_whole() && share.merged().is_empty())
+            && self.view.layout.former(partition).iter().any(is_there)
+    }
+}

@@ -1,0 +1,341 @@
+//! Answering a peer's summary with what it lacks.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use postern_wire::pb::merged::Kind as Part;
+use postern_wire::pb::peer_reply::Kind as Reply;
+use postern_wire::{DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, RelayId, WireError, pb};
+
+use super::Repairing;
+use crate::custody::{
+    BodyKey, Comparison, Custody, Edge, ReadAhead, Reader, RunKey, StoredBundle, chunk_data, receipt_data,
+    run_key,
+};
+use crate::evidence::LOGBOOKS_A_FRAME;
+use crate::fence::{ServerLink, Sockets};
+use crate::links::{Caller, reply};
+
+/// An answer stops about here, and the asker sends a new summary when it has room for more.
+const ANSWER_BYTES: usize = 512 << 10;
+/// A large summary earns a longer answer, or most of a repair would be spent on summaries.
+const ANSWER_BYTES_PER_SUMMARY_BYTE: usize = 16;
+const RECEIPT_BYTES_USUAL: usize = 128;
+/// What may be read or queued ahead on one link. Signals wait behind it.
+const WINDOW_BYTES: usize = 256 << 10;
+
+enum Item {
+    Bundle(GrantId, Place),
+    Chunk(BodyKey, u32),
+    Receipt(GrantId, RunKey),
+}
+
+/// What is being read.
+enum Read {
+    Bundle { shared: bool },
+    Chunk(BodyKey, u32),
+    Receipt,
+}
+
+struct Answer {
+    merge: u64,
+    partition: Partition,
+    /// The share's generation, if it was whole when the summary came.
+    whole_in: Option<u64>,
+    items: VecDeque<Item>,
+    reading: ReadAhead<Read>,
+    unsure: Vec<Bytes>,
+    more: bool,
+    has_failed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Serving {
+    /// Summaries of which more frames are to come.
+    partial: BTreeMap<u64, Vec<pb::EdgeSummary>>,
+    /// Mailboxes, for which a device is waiting, come before partitions.
+    mailboxes: VecDeque<Answer>,
+    partitions: VecDeque<Answer>,
+}
+
+fn send_part(net: &mut Sockets, link: ServerLink, merge: u64, part: Part) {
+    reply(net, link, Reply::Merged(pb::Merged { merge, kind: Some(part) }));
+}
+
+impl Repairing<'_> {
+    pub(crate) fn take_summary(
+        &mut self,
+        net: &mut Sockets,
+        Caller { link, relay: asker }: Caller,
+        mut summary: pb::Summary,
+    ) -> Result<(), WireError> {
+        let serving = self.merges.serving.entry(link).or_default();
+        if let Some(earlier) = serving.partial.remove(&summary.merge) {
+            let latest = std::mem::replace(&mut summary.edges, earlier);
+            summary.edges.extend(latest);
+        }
+        if summary.more {
+            serving.partial.insert(summary.merge, summary.edges);
+            return Ok(());
+        }
+        // Both must mean the same custodians. From here on this relay refuses those that were replaced.
+        if summary.epoch != self.view.layout.version(summary.partition) {
+            send_part(net, link, summary.merge, Part::End(pb::MergeEnd::default()));
+            return Ok(());
+        }
+
+        let mut answer = self.plan_answer(net, link, asker, &summary)?;
+        if answer.items.is_empty() {
+            self.end_answer(net, link, &mut answer);
+        } else if let Some(serving) = self.merges.serving.get_mut(&link) {
+            let Serving { mailboxes, partitions, .. } = serving;
+            if summary.mailbox.is_empty() { partitions } else { mailboxes }.push_back(answer);
+            self.serve_merges(net, link);
+        }
+        Ok(())
+    }
+
+    /// Sends the grants that the asker lacks, and lists the receipts and bundles.
+    fn plan_answer(
+        &self,
+        net: &mut Sockets,
+        link: ServerLink,
+        asker: RelayId,
+        summary: &pb::Summary,
+    ) -> Result<Answer, WireError> {
+        let (directory, partition) = (&self.custody.directory, summary.partition);
+        let grants = if summary.mailbox.is_empty() {
+            directory.shelved(partition)
+        } else {
+            directory.incoming(DeviceId::parse(&summary.mailbox)?)
+        };
+        let theirs = summary.edges.iter().map(|edge| Ok((GrantId::parse(&edge.grant)?, edge)));
+        let theirs: IdMap<GrantId, &pb::EdgeSummary> = theirs.collect::<Result<_, WireError>>()?;
+        let mut plan = Plan {
+            room: ANSWER_BYTES.max(summary.encoded_len() * ANSWER_BYTES_PER_SUMMARY_BYTE),
+            ..Plan::default()
+        };
+        for grant in grants {
+            if plan.more && plan.bodies.is_empty() {
+                break;
+            }
+            let edge = &directory.edges[grant];
+            plan.add(
+                self.custody,
+                edge,
+                theirs.get(grant).copied(),
+                self.view.gate.ended(&edge.terms).is_some(),
+            );
+        }
+        if !plan.directory.grants.is_empty() {
+            send_part(net, link, summary.merge, Part::Directory(plan.directory));
+        }
+        // Only the last answer counts, and so it has the clearances as they are now.
+        if summary.mailbox.is_empty() && !plan.more && plan.unsure.is_empty() {
+            for part in
+                self.custody.logbooks.missing_from(partition, &summary.logbooks).chunks(LOGBOOKS_A_FRAME)
+            {
+                send_part(net, link, summary.merge, Part::Logbooks(pb::Logbooks { logbooks: part.to_vec() }));
+            }
+        }
+        let share = self
+            .shares
+            .get(partition)
+            .filter(|share| share.is_whole() && self.view.layout.seat(partition, asker).is_some());
+        Ok(Answer {
+            merge: summary.merge,
+            partition,
+            whole_in: share.map(|share| share.generation),
+            items: plan.items,
+            reading: ReadAhead::default(),
+            more: plan.more || !plan.unsure.is_empty(),
+            unsure: plan.unsure,
+            has_failed: false,
+        })
+    }
+
+    fn end_answer(&self, net: &mut Sockets, link: ServerLink, answer: &mut Answer) {
+        let generation = self.shares.get(answer.partition).map(|share| share.generation);
+        // Damage or a new placement since the summary may have taken listed bundles away.
+        let whole = answer.whole_in.is_some() && answer.whole_in == generation;
+        let complete = !answer.more && !answer.has_failed && (whole || answer.whole_in.is_none());
+        let (more, revocation) = (answer.more, self.view.gate.revocations.number());
+        let unsure = std::mem::take(&mut answer.unsure);
+        send_part(
+            net,
+            link,
+            answer.merge,
+            Part::End(pb::MergeEnd { complete, whole, more, revocation, unsure }),
+        );
+    }
+
+    pub(crate) fn merge_record_arrived(
+        &mut self,
+        net: &mut Sockets,
+        link: ServerLink,
+        token: u64,
+        record: &Option<Bytes>,
+    ) {
+        let Some(serving) = self.merges.serving.get_mut(&link) else { return };
+        let Serving { mailboxes, partitions, .. } = serving;
+        mailboxes
+            .front_mut()
+            .into_iter()
+            .chain(partitions.front_mut())
+            .for_each(|answer| answer.reading.arrived(token, record));
+        self.serve_merges(net, link);
+    }
+
+    pub(crate) fn serve_merges(&mut self, net: &mut Sockets, link: ServerLink) {
+        let mut finished = Vec::new();
+        let Some(serving) = self.merges.serving.get_mut(&link) else { return };
+        for lane in [&mut serving.mailboxes, &mut serving.partitions] {
+            while let Some(answer) = lane.pop_front_if(|answer| answer.advance(net, link, self.custody)) {
+                finished.push(answer);
+            }
+        }
+        finished.iter_mut().for_each(|answer| self.end_answer(net, link, answer));
+    }
+}
+
+impl Answer {
+    /// Sends what the link has room for. Returns whether all is sent.
+    fn advance(&mut self, net: &mut Sockets, link: ServerLink, custody: &mut Custody) -> bool {
+        loop {
+            self.send_what_is_read(net, link);
+            let count = self.items.len();
+            while self.reading.bytes() + net.backlog(link.id()) < WINDOW_BYTES
+                && let Some(item) = self.items.pop_front()
+            {
+                self.read(custody, Reader::Merges(link), item);
+            }
+            if self.items.len() == count {
+                return self.items.is_empty() && self.reading.is_empty();
+            }
+        }
+    }
+
+    fn read(&mut self, custody: &mut Custody, reader: Reader, item: Item) {
+        match item {
+            Item::Bundle(grant, place) => {
+                match custody.directory.queue(grant).and_then(|it| it.get(&place)) {
+                    Some(entry) => {
+                        let body = custody.small_body(&entry);
+                        self.reading.push(
+                            custody,
+                            reader,
+                            Read::Bundle { shared: body.is_some() },
+                            entry.at,
+                            body,
+                        );
+                    }
+                    // Since the plan was made it has expired or been revoked, or else its receipt takes its place.
+                    None => self.read(custody, reader, Item::Receipt(grant, run_key(&place))),
+                }
+            }
+            Item::Chunk(key, index) => {
+                if let Some(&mut at) = custody.bodies.chunk_mut(&key, index) {
+                    self.reading.push(custody, reader, Read::Chunk(key, index), at, None);
+                }
+            }
+            Item::Receipt(grant, run) => {
+                self.reading.push_receipt(custody, reader, Read::Receipt, grant, run)
+            }
+        }
+    }
+
+    fn send_what_is_read(&mut self, net: &mut Sockets, link: ServerLink) {
+        let mut parts = Vec::new();
+        while let Some((read, records)) = self.reading.pop() {
+            let Some((record, body)) = records else {
+                self.has_failed = true;
+                continue;
+            };
+            match (read, parts.last_mut()) {
+                (Read::Receipt, Some(Part::Receipts(copies))) => copies.receipts.push(receipt_data(&record)),
+                (Read::Receipt, _) => parts.push(Part::Receipts(pb::ReceiptCopies {
+                    receipts: vec![receipt_data(&record)],
+                    pass_on: false,
+                })),
+                (Read::Chunk((sender, bundle), index), _) => parts.push(Part::Chunk(pb::ChunkCopy {
+                    sender: sender.to_bytes(),
+                    bundle: bundle.to_bytes(),
+                    index,
+                    data: chunk_data(&record),
+                })),
+                (Read::Bundle { shared }, _) => {
+                    let StoredBundle { envelope, received_at, received_after, body } =
+                        StoredBundle::parse(record, body.as_ref());
+                    parts.push(Part::Copy(pb::Copy {
+                        envelopes: vec![envelope.bytes().clone()],
+                        body,
+                        received_at: received_at.0,
+                        received_after: received_after.0,
+                        shared,
+                        ..Default::default()
+                    }));
+                }
+            }
+        }
+        parts.into_iter().for_each(|part| send_part(net, link, self.merge, part));
+    }
+}
+
+/// One answer's contents.
+#[derive(Default)]
+struct Plan {
+    room: usize,
+    more: bool,
+    directory: pb::Directory,
+    carded: IdSet<DeviceId>,
+    /// The edges that are left out, since the summary lists too few of their receipts.
+    unsure: Vec<Bytes>,
+    items: VecDeque<Item>,
+    /// The bodies of several chunks that are in it.
+    bodies: IdSet<usize>,
+}
+
+impl Plan {
+    fn add(&mut self, custody: &Custody, edge: &Edge, theirs: Option<&pb::EdgeSummary>, has_ended: bool) {
+        let Some(queue) = &edge.queue else { return };
+        let (nothing, count, grant) = (pb::EdgeSummary::default(), self.items.len(), edge.terms.grant);
+        let summary = theirs.unwrap_or(&nothing);
+        let Comparison::Missing(runs) = queue.receipts.compare(summary) else {
+            return self.unsure.push(grant.to_bytes());
+        };
+        for run in runs {
+            if self.room == 0 {
+                self.more = true;
+                break;
+            }
+            self.items.push_back(Item::Receipt(grant, run));
+            self.room = self.room.saturating_sub(RECEIPT_BYTES_USUAL);
+        }
+        for (place, entry) in queue.missing_from(summary).filter(|_| !has_ended) {
+            let long_body = entry.body().filter(|_| custody.small_body(&entry).is_none());
+            // Envelopes that share a long body travel with it, or it would be sent again for each.
+            if self.room == 0 && long_body.is_none_or(|body| !self.bodies.contains(&body)) {
+                self.more = true;
+                break;
+            }
+            let mut bytes = entry.at.bytes() + custody.small_body(&entry).map_or(0, |at| at.bytes());
+            if let Some(body) =
+                long_body.filter(|body| self.bodies.insert(*body)).map(|body| custody.bodies.get(body))
+            {
+                self.items.extend((0..body.chunks.len() as u32).map(|index| Item::Chunk(body.key, index)));
+                bytes += body.bytes;
+            }
+            self.items.push_back(Item::Bundle(grant, place));
+            self.room = self.room.saturating_sub(bytes as usize);
+        }
+        if theirs.is_none() && count != self.items.len() {
+            let ends = [edge.terms.sender, edge.terms.recipient]
+                .into_iter()
+                .filter(|device| self.carded.insert(*device));
+            self.directory.cards.extend(
+                ends.filter_map(|device| custody.directory.card(device)).map(|card| card.paper.signed()),
+            );
+            self.directory.grants.push(edge.paper.signed());
+        }
+    }
+}

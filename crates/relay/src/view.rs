@@ -1,0 +1,61 @@
+//! What every part may read and none may change.
+
+use postern_gate::Gate;
+use postern_store::Room;
+use postern_wire::pb::Reason;
+use postern_wire::{BootId, BootTime, KeyRing, Partition, RelayId};
+
+use crate::custody::Custody;
+use crate::layout::Layout;
+
+/// The present moment, and what the authority has signed as of then.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    /// The time of the event that is being handled.
+    pub(crate) now: BootTime,
+    pub(crate) own: RelayId,
+    pub(crate) boot: BootId,
+    pub(crate) gate: &'a Gate,
+    pub(crate) layout: &'a Layout,
+    pub(crate) keys: &'a KeyRing,
+    /// The newest bulletin's number.
+    pub(crate) bulletin: u64,
+}
+
+impl View<'_> {
+    /// The partition's custodians other than this relay.
+    pub(crate) fn fellows(self, partition: Partition) -> impl Iterator<Item = RelayId> {
+        self.layout.fellows(partition, self.own)
+    }
+
+    /// Those to merge from: the co-custodians, and the replaced custodians.
+    pub(crate) fn sources(self, partition: Partition) -> impl Iterator<Item = RelayId> {
+        self.layout.sources(partition, self.own)
+    }
+
+    /// Without a lease, a newer placement may have taken effect unheard.
+    pub(crate) fn is_surely_fellow(self, partition: Partition, peer: RelayId) -> bool {
+        self.layout.seat(partition, peer).is_some() && self.gate.open(self.now).is_ok()
+    }
+
+    /// Whether this relay may talk to that one.
+    pub(crate) fn is_member(self, relay: RelayId) -> bool {
+        let revoked = |relay: RelayId| self.gate.revocations.is_relay_revoked(relay);
+        self.layout.members.contains_key(&relay) && !revoked(relay) && !revoked(self.own)
+    }
+
+    /// A custodian's copies count towards two zones if it has been one since this epoch or longer.
+    pub(crate) fn effective_epoch(self) -> u64 {
+        self.gate.lease().map_or(0, |lease| lease.checkpoint().effective_epoch)
+    }
+
+    /// Whether this relay itself can take new bundles.
+    pub(crate) fn accepting(self, custody: &Custody) -> Result<(), Reason> {
+        self.gate.lease().ok_or(Reason::Starting)?;
+        match custody.store.room() {
+            Room::Plenty => Ok(()),
+            Room::Busy => Err(Reason::Busy),
+            Room::Full => Err(Reason::DiskFull),
+        }
+    }
+}
