@@ -9,15 +9,15 @@ pub(crate) struct Member {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Seat {
+pub(crate) struct Custodian {
     pub(crate) relay: RelayId,
     /// Its copies count towards two zones once this epoch has taken effect.
     pub(crate) since: u64,
 }
 
 #[derive(Default)]
-struct Keepers {
-    seats: Vec<Seat>,
+struct Custodians {
+    present: Vec<Custodian>,
     former: Vec<RelayId>,
 }
 
@@ -25,7 +25,7 @@ struct Keepers {
 pub(crate) struct Layout {
     pub(crate) epoch: u64,
     pub(crate) members: IdMap<RelayId, Member>,
-    partitions: Vec<Keepers>,
+    partitions: Vec<Custodians>,
     pub(crate) authorities: Vec<pb::Contact>,
 }
 
@@ -38,16 +38,16 @@ impl Layout {
             members.insert(id, Member { zone, address, key: PublicKey::parse(&key)? });
         }
         let id = |index: &u32| ids.get(*index as usize).copied().ok_or(WireError::Malformed("placement"));
-        let keepers = |custody: &pb::Custody| -> Result<Keepers, WireError> {
-            let seats = custody.custodians.iter().zip(&custody.since);
-            Ok(Keepers {
-                seats: seats
-                    .map(|(index, &since)| id(index).map(|relay| Seat { relay, since }))
+        let parse = |custody: &pb::Custody| -> Result<Custodians, WireError> {
+            let custodians = custody.custodians.iter().zip(&custody.since);
+            Ok(Custodians {
+                present: custodians
+                    .map(|(index, &since)| id(index).map(|relay| Custodian { relay, since }))
                     .collect::<Result<_, _>>()?,
                 former: custody.former.iter().map(id).collect::<Result<_, _>>()?,
             })
         };
-        let partitions = placement.partitions.iter().map(keepers).collect::<Result<_, _>>()?;
+        let partitions = placement.partitions.iter().map(parse).collect::<Result<_, _>>()?;
         Ok(Self { epoch: placement.epoch, members, partitions, authorities: placement.authorities })
     }
 
@@ -55,32 +55,32 @@ impl Layout {
         0..self.partitions.len() as Partition
     }
 
-    pub(crate) fn seats(&self, partition: Partition) -> &[Seat] {
-        self.partitions.get(partition as usize).map_or(&[], |keepers| &keepers.seats)
+    pub(crate) fn custodians(&self, partition: Partition) -> &[Custodian] {
+        self.partitions.get(partition as usize).map_or(&[], |it| &it.present)
     }
 
     pub(crate) fn former(&self, partition: Partition) -> &[RelayId] {
-        self.partitions.get(partition as usize).map_or(&[], |keepers| &keepers.former)
+        self.partitions.get(partition as usize).map_or(&[], |it| &it.former)
     }
 
-    pub(crate) fn seat(&self, partition: Partition, relay: RelayId) -> Option<Seat> {
-        self.seats(partition).iter().find(|seat| seat.relay == relay).copied()
+    pub(crate) fn custodian(&self, partition: Partition, relay: RelayId) -> Option<Custodian> {
+        self.custodians(partition).iter().find(|custodian| custodian.relay == relay).copied()
     }
 
     /// The partition's custodians other than `own`.
-    pub(crate) fn fellows(&self, partition: Partition, own: RelayId) -> impl Iterator<Item = RelayId> {
-        self.seats(partition).iter().map(|seat| seat.relay).filter(move |relay| *relay != own)
+    pub(crate) fn co_custodians(&self, partition: Partition, own: RelayId) -> impl Iterator<Item = RelayId> {
+        self.custodians(partition).iter().map(|custodian| custodian.relay).filter(move |relay| *relay != own)
     }
 
-    /// Those to merge from: the fellows, and the replaced custodians.
+    /// Those to merge from: the co-custodians, and the replaced custodians.
     pub(crate) fn sources(&self, partition: Partition, own: RelayId) -> impl Iterator<Item = RelayId> {
-        self.fellows(partition, own)
+        self.co_custodians(partition, own)
             .chain(self.former(partition).iter().copied().filter(move |relay| *relay != own))
     }
 
     /// The newest epoch that changed the partition's custodians.
     pub(crate) fn version(&self, partition: Partition) -> u64 {
-        self.seats(partition).iter().map(|seat| seat.since).max().unwrap_or(0)
+        self.custodians(partition).iter().map(|custodian| custodian.since).max().unwrap_or(0)
     }
 
     /// Whether `own`, having merged from the relays in `answers` (each with whether it was whole), has
@@ -91,7 +91,7 @@ impl Layout {
         own: RelayId,
         answers: &[(RelayId, bool)],
     ) -> Vec<RelayId> {
-        if self.fellows(partition, own).all(|fellow| answers.contains(&(fellow, true))) {
+        if self.co_custodians(partition, own).all(|co_custodian| answers.contains(&(co_custodian, true))) {
             return Vec::new();
         }
         self.sources(partition, own)
@@ -105,6 +105,6 @@ impl Layout {
             key: member.key.to_bytes(),
             zone: member.zone.clone(),
         };
-        self.seats(partition).iter().map(|seat| contact(&self.members[&seat.relay])).collect()
+        self.custodians(partition).iter().map(|custodian| contact(&self.members[&custodian.relay])).collect()
     }
 }

@@ -24,8 +24,8 @@ pub(crate) struct View<'a> {
 
 impl View<'_> {
     /// The partition's custodians other than this relay.
-    pub(crate) fn fellows(self, partition: Partition) -> impl Iterator<Item = RelayId> {
-        self.layout.fellows(partition, self.own)
+    pub(crate) fn co_custodians(self, partition: Partition) -> impl Iterator<Item = RelayId> {
+        self.layout.co_custodians(partition, self.own)
     }
 
     /// Those to merge from: the co-custodians, and the replaced custodians.
@@ -34,8 +34,8 @@ impl View<'_> {
     }
 
     /// Without a lease, a newer placement may have taken effect unheard.
-    pub(crate) fn is_surely_fellow(self, partition: Partition, peer: RelayId) -> bool {
-        self.layout.seat(partition, peer).is_some() && self.gate.open(self.now).is_ok()
+    pub(crate) fn is_surely_co_custodian(self, partition: Partition, peer: RelayId) -> bool {
+        self.layout.custodian(partition, peer).is_some() && self.gate.open(self.now).is_ok()
     }
 
     /// Whether this relay may talk to that one.

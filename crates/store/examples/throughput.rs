@@ -75,7 +75,7 @@ impl Bench {
             let now = Instant::now();
             while appended < records && unsynced.len() < window && self.store.room() == Room::Plenty {
                 let at = self.store.append(LABEL_BYTES, &[&RECORD[..bytes]]);
-                unsynced.push_back((self.store.mark(), now));
+                unsynced.push_back((self.store.sync_point(), now));
                 appended += 1;
                 if appended % keep_every == 0 {
                     _ = self.kept.insert(at)
@@ -91,7 +91,9 @@ impl Bench {
                 None => self.until(|bench| bench.store.room() == Room::Plenty),
             }
             let now = Instant::now();
-            while let Some((_, since)) = unsynced.pop_front_if(|(mark, _)| *mark <= self.store.durable()) {
+            while let Some((_, since)) =
+                unsynced.pop_front_if(|(sync_point, _)| *sync_point <= self.store.durable())
+            {
                 waits.push(now - since);
             }
         }

@@ -12,7 +12,7 @@ use crate::format::record::{HEADER_BYTES, STAMP};
 use crate::segment::{Phase, Segment};
 use crate::store::{Job, RETRY_PAUSE};
 use crate::tail::Tail;
-use crate::{Location, Mark, SegmentId, Store};
+use crate::{Location, SegmentId, Store, SyncPoint};
 
 /// After this long with no append, a stamp vouches for the last batch.
 const STAMP_DELAY: Duration = Duration::from_millis(250);
@@ -33,12 +33,12 @@ pub(crate) struct Writer {
     /// The waiting batch did not fit on the disk.
     pub starved: bool,
     index: index::Builder,
-    pub appended: Mark,
-    /// The newest mark that the owner has asked for.
-    awaited: Mark,
+    pub appended: SyncPoint,
+    /// The newest sync point that the owner has asked for.
+    awaited: SyncPoint,
     /// When appends are committed although nobody waits for them.
     lazy_until: Option<BootTime>,
-    durable: Mark,
+    durable: SyncPoint,
     committing: bool,
     retry_at: BootTime,
     stamp_at: Option<BootTime>,
@@ -50,10 +50,10 @@ impl Writer {
             tail: Tail::new(segment),
             starved: false,
             index: index::Builder::default(),
-            appended: Mark::default(),
-            awaited: Mark::default(),
+            appended: SyncPoint::default(),
+            awaited: SyncPoint::default(),
             lazy_until: None,
-            durable: Mark::default(),
+            durable: SyncPoint::default(),
             committing: false,
             retry_at: BootTime::default(),
             stamp_at: None,
@@ -102,13 +102,13 @@ impl Store {
     }
 
     /// Covers everything appended so far, and has the next commit start without delay.
-    pub fn mark(&mut self) -> Mark {
+    pub fn sync_point(&mut self) -> SyncPoint {
         self.writer.awaited = self.writer.appended;
         self.writer.appended
     }
 
     /// Advances in [`Store::poll`].
-    pub fn durable(&self) -> Mark {
+    pub fn durable(&self) -> SyncPoint {
         self.writer.durable
     }
 
@@ -160,7 +160,7 @@ impl Store {
     fn settle_batch(&mut self) {
         let batch = self.writer.tail.waiting().expect("a commit writes the waiting batch");
         let (id, end, seals, now) = (batch.segment, batch.end(), batch.seals, self.now);
-        self.writer.durable = batch.mark;
+        self.writer.durable = batch.sync_point;
         self.writer.tail.settle(self.config.recent_bytes);
         if seals {
             let segment = self.segment(id);

@@ -22,6 +22,6 @@ pub use config::Config;
 pub use disk::{
     Completion, Disk, FileDisk, FileName, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume,
 };
-pub use location::{Location, Mark, SegmentId};
+pub use location::{Location, SegmentId, SyncPoint};
 pub use recover::{OpenError, Recovery};
 pub use store::{Event, Room, Store};

@@ -32,4 +32,4 @@ impl Location {
 
 /// A point in the sequence of appends since the store was opened.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Mark(pub(crate) u64);
+pub struct SyncPoint(pub(crate) u64);

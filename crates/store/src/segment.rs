@@ -3,7 +3,7 @@ use postern_wire::BootTime;
 
 use crate::disk::{FileName, Op};
 use crate::format::name::{Name, Stem};
-use crate::{Location, Mark};
+use crate::{Location, SyncPoint};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -13,8 +13,8 @@ pub(crate) enum Phase {
     Open,
     /// It takes no more records, and all that it has are durable.
     Sealed,
-    /// It has no live record, and goes once the mark is durable.
-    Dead(Mark),
+    /// It has no live record, and goes once the sync point is durable.
+    Dead(SyncPoint),
     Leaving,
 }
 

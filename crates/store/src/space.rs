@@ -114,12 +114,12 @@ impl Store {
     }
 
     fn retire_and_index(&mut self) {
-        let (mark, durable) = (self.writer.appended, self.durable());
+        let (sync_point, durable) = (self.writer.appended, self.durable());
         let (now, may_index) = (self.now, self.now >= self.space.index_retry_at);
         let (mut dead, mut unindexed) = (Vec::new(), Vec::new());
         for (&id, segment) in &mut self.segments {
             if segment.phase == Phase::Sealed && segment.live_bytes == 0 {
-                segment.phase = Phase::Dead(mark);
+                segment.phase = Phase::Dead(sync_point);
             }
             match segment.phase {
                 _ if segment.pins > 0 => {}

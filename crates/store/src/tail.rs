@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::{Bytes, BytesMut};
 
 use crate::format::record::{self, HEADER_BYTES};
-use crate::{Location, Mark, SegmentId};
+use crate::{Location, SegmentId, SyncPoint};
 
 /// Batches are cut from blocks of this size, so that small ones cost no allocation.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -16,7 +16,7 @@ pub(crate) struct Batch {
     pub offset: u32,
     pub data: Bytes,
     /// What is durable once this batch is.
-    pub mark: Mark,
+    pub sync_point: SyncPoint,
     /// Whether it is its segment's last.
     pub seals: bool,
 }
@@ -61,13 +61,13 @@ impl Tail {
     }
 
     /// Ends the growing batch. Later frames go to `next`.
-    pub(crate) fn close(&mut self, mark: Mark, next: SegmentId) {
+    pub(crate) fn close(&mut self, sync_point: SyncPoint, next: SegmentId) {
         let data = self.open.split().freeze();
         let (segment, offset, seals) = (self.segment, self.offset, next != self.segment);
         self.offset = if seals { 0 } else { offset + data.len() as u32 };
         self.segment = next;
         self.waiting_bytes += data.len();
-        self.batches.push_back(Batch { segment, offset, data, mark, seals });
+        self.batches.push_back(Batch { segment, offset, data, sync_point, seals });
     }
 
     /// The oldest closed batch that is not durable.

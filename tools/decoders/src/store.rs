@@ -23,7 +23,7 @@ pub(crate) mod folder {
         let (mut store, _) = Store::open(Box::new(disk.clone()), config(), |_, _| {}).expect("a new store");
         for number in 0..RECORDS {
             store.append(LABEL_BYTES, &[&record(number)]);
-            while store.durable() < store.mark() {
+            while store.durable() < store.sync_point() {
                 store.commit();
                 assert!(store.poll(BootTime::default()).is_none());
             }

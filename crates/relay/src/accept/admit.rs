@@ -41,7 +41,7 @@ impl Accepting<'_> {
     pub(super) fn admit(&self, net: &Sockets, sender: DeviceId, write: Write) -> Result<Partition, Reason> {
         // A relay that may have missed a renewal sends the device to another.
         let is_sure = |edge: &Edge| {
-            self.shares.has_current_directory(self.view, edge.partition)
+            self.replicas.has_current_directory(self.view, edge.partition)
                 && self.view.gate.open(self.view.now).is_ok()
         };
         let partition = self.check_sender(sender, write).map_err(|reason| match reason {
@@ -57,9 +57,9 @@ impl Accepting<'_> {
     /// Whether a second copy can be had.
     fn second_zone(&self, net: &Sockets, partition: Partition) -> Result<(), Reason> {
         let mut reason = Reason::NoSecondZone;
-        for fellow in self.view.fellows(partition) {
-            if self.peers.is_healthy(fellow, self.view.now) {
-                if !self.peers.is_congested(net, fellow) {
+        for co_custodian in self.view.co_custodians(partition) {
+            if self.peers.is_healthy(co_custodian, self.view.now) {
+                if !self.peers.is_congested(net, co_custodian) {
                     return Ok(());
                 }
                 reason = Reason::Busy;
@@ -75,7 +75,7 @@ impl Accepting<'_> {
             return Err(Reason::Malformed);
         }
         self.view.gate.admit(&edge.terms)?;
-        self.shares.get(edge.partition).ok_or(Reason::NotCustodian)?;
+        self.replicas.get(edge.partition).ok_or(Reason::NotCustodian)?;
         let time = self.view.gate.time(self.view.now).ok_or(Reason::Starting)?;
         if let Write::Envelope(envelope) = write {
             check_header(envelope, time)?;
@@ -126,7 +126,7 @@ impl Accepting<'_> {
             fills_gap: is_overtaken && queue.is_some_and(is_stalled),
         };
         self.check_own_share((edge.terms.sender, header.bundle()), claim)?;
-        self.check_fellows_shares(edge, claim)
+        self.check_co_custodians_shares(edge, claim)
     }
 
     fn check_chunk_space(&self, edge: Option<&Edge>, key: BodyKey) -> Result<(), Reason> {
@@ -149,7 +149,7 @@ impl Accepting<'_> {
             .allow(usage.of_sender(bodies, key.0) - uploaded, claim)
     }
 
-    fn check_fellows_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
+    fn check_co_custodians_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
         let is_over = |usage: &pb::Usage| {
             let listed = usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..]);
             listed.is_some_and(|pb::Holding { bytes, loose_bytes, .. }| {
@@ -158,7 +158,8 @@ impl Accepting<'_> {
                 budget.vetoes(bytes.saturating_sub(*loose_bytes), claim)
             })
         };
-        let mut usages = self.view.fellows(edge.partition).filter_map(|fellow| self.peers.usage(fellow));
+        let mut usages =
+            self.view.co_custodians(edge.partition).filter_map(|co_custodian| self.peers.usage(co_custodian));
         if usages.any(is_over) { Err(Reason::QuotaExceeded) } else { Ok(()) }
     }
 

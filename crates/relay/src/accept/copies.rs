@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use postern_store::Mark;
+use postern_store::SyncPoint;
 use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::{Envelope, Header, Partition, WireError, pb};
 
@@ -19,8 +19,8 @@ use crate::links::{Caller, reply};
 pub(super) struct Signals {
     received: u64,
     refused: VecDeque<u64>,
-    /// Envelopes up to a number are durable at a mark.
-    unsynced: VecDeque<(Mark, u64)>,
+    /// Envelopes up to a number are durable at a sync point.
+    unsynced: VecDeque<(SyncPoint, u64)>,
     on_one_line: Vec<pb::Run>,
 }
 
@@ -40,14 +40,15 @@ impl Accepting<'_> {
             let has_ended = edge.is_some_and(|edge| self.view.gate.ended(&edge.terms).is_some());
             // A replaced custodian is refused, since a newcomer may have merged from this relay already.
             let is_welcome = |partition: &Partition| {
-                self.shares.get(*partition).is_some() && self.view.layout.seat(*partition, asker).is_some()
+                self.replicas.get(*partition).is_some()
+                    && self.view.layout.custodian(*partition, asker).is_some()
             };
             let welcome =
                 partition.filter(is_welcome).filter(|_| edge.is_some_and(|edge| self.admits_copy(edge)));
             let kept = welcome.and_then(|_| self.custody.keep(self.view.now, &envelope, &arrival).ok());
             let header @ Header { grant, place, .. } = envelope.header();
             match kept {
-                Some(kept) => self.effects.extend(self.shares.note_kept(
+                Some(kept) => self.effects.extend(self.replicas.note_kept(
                     &self.custody.directory,
                     self.view.now,
                     header,
@@ -64,7 +65,9 @@ impl Accepting<'_> {
             }
             match welcome.zip(kept) {
                 Some((partition, Kept::New | Kept::Opening)) if copy.pass_on => {
-                    for third in self.view.fellows(partition).filter(|fellow| *fellow != asker) {
+                    for third in
+                        self.view.co_custodians(partition).filter(|co_custodian| *co_custodian != asker)
+                    {
                         Batch::add(&mut onward, third, false, &envelope, None);
                     }
                 }
@@ -74,13 +77,13 @@ impl Accepting<'_> {
         }
         self.send_copies(net, onward, &Arrival { repeat: true, ..arrival });
 
-        let mark = self.custody.store.mark();
+        let sync_point = self.custody.store.sync_point();
         let signals = self.accepts.signals.entry(link).or_default();
         signals.refused.extend(refused.iter().map(|index| signals.received + index));
         signals.on_one_line.extend(on_one_line);
         signals.received += copy.envelopes.len() as u64;
-        signals.unsynced.pop_back_if(|(earlier, _)| *earlier == mark);
-        signals.unsynced.push_back((mark, signals.received));
+        signals.unsynced.pop_back_if(|(earlier, _)| *earlier == sync_point);
+        signals.unsynced.push_back((sync_point, signals.received));
         Ok(())
     }
 
@@ -98,7 +101,8 @@ impl Accepting<'_> {
         let durable = self.custody.store.durable();
         for (link, signals) in &mut self.accepts.signals {
             let Signals { unsynced, refused, on_one_line, .. } = signals;
-            let synced = std::iter::from_fn(|| unsynced.pop_front_if(|(mark, _)| *mark <= durable));
+            let synced =
+                std::iter::from_fn(|| unsynced.pop_front_if(|(sync_point, _)| *sync_point <= durable));
             if let Some((_, through)) = synced.last() {
                 let refused = refused.drain(..refused.partition_point(|number| *number <= through)).collect();
                 let on_one_line = std::mem::take(on_one_line);

@@ -83,14 +83,16 @@ impl Accepting<'_> {
         let partition = edge.partition;
         if edge.terms.sender != sender {
             return Err(Reason::Malformed);
-        } else if self.shares.get(partition).is_some() {
+        } else if self.replicas.get(partition).is_some() {
             return Ok(None);
         } else if route.via.is_some() {
             return Err(Reason::NotCustodian);
         }
         let zone_of = |relay: RelayId| self.view.layout.members.get(&relay).map(|member| &member.zone);
-        let candidates =
-            self.view.fellows(partition).filter(|relay| self.peers.is_worth_trying(*relay, self.view.now));
+        let candidates = self
+            .view
+            .co_custodians(partition)
+            .filter(|relay| self.peers.is_worth_trying(*relay, self.view.now));
         let relay = candidates
             .min_by_key(|relay| zone_of(*relay) != zone_of(self.view.own))
             .ok_or(Reason::NoSecondZone)?;

@@ -82,7 +82,7 @@ impl Accepting<'_> {
                         kept == Kept::Known,
                         envelope.header().place.seq - 1,
                     );
-                    self.effects.extend(self.shares.note_kept(
+                    self.effects.extend(self.replicas.note_kept(
                         &self.custody.directory,
                         self.view.now,
                         envelope.header(),
@@ -114,20 +114,21 @@ impl Accepting<'_> {
     ) {
         let number = self.accepts.quorum.next_number();
         let effective_epoch = self.view.effective_epoch();
-        let pass_on = self.peers.has_unhealthy_fellow(self.view, partition);
+        let pass_on = self.peers.has_unhealthy_co_custodian(self.view, partition);
         let is_settled = !pass_on && self.view.layout.version(partition) <= effective_epoch;
-        let spared = self.spared_fellow(partition, envelope.header().grant, arrival).filter(|_| is_settled);
+        let spared =
+            self.spared_co_custodian(partition, envelope.header().grant, arrival).filter(|_| is_settled);
         let mut awaited = 0;
-        for seat in self.view.layout.seats(partition) {
+        for custodian in self.view.layout.custodians(partition) {
             // Until its epoch has taken effect, some relay may compare copies without knowing of it.
-            let counts = seat.since <= effective_epoch;
+            let counts = custodian.since <= effective_epoch;
             awaited += u8::from(counts);
-            if Some(seat.relay) == spared {
+            if Some(custodian.relay) == spared {
                 continue;
-            } else if seat.relay != self.view.own {
-                Batch::add(batches, seat.relay, pass_on, envelope, counts.then_some(number));
+            } else if custodian.relay != self.view.own {
+                Batch::add(batches, custodian.relay, pass_on, envelope, counts.then_some(number));
             } else if counts {
-                self.accepts.quorum.await_own_copy(number, self.custody.store.mark());
+                self.accepts.quorum.await_own_copy(number, self.custody.store.sync_point());
             }
         }
         if let Some(peer) = spared {
@@ -184,18 +185,18 @@ impl Accepting<'_> {
             return Ok(());
         }
         self.custody.bodies.write(&mut self.custody.store, self.view.now, key, upload.index, &upload.data);
-        let mut fellows: Vec<_> =
-            partitions.iter().flat_map(|partition| self.view.fellows(*partition)).collect();
-        fellows.sort_unstable();
-        fellows.dedup();
+        let mut co_custodians: Vec<_> =
+            partitions.iter().flat_map(|partition| self.view.co_custodians(*partition)).collect();
+        co_custodians.sort_unstable();
+        co_custodians.dedup();
         let chunk = pb::ChunkCopy {
             sender: sender.to_bytes(),
             bundle: upload.bundle.clone(),
             index: upload.index,
             data: upload.data.clone(),
         };
-        for fellow in fellows {
-            if let Some(link) = self.peers.link_for_copies(net, fellow) {
+        for co_custodian in co_custodians {
+            if let Some(link) = self.peers.link_for_copies(net, co_custodian) {
                 link.ask(net, Request::Chunk(chunk.clone()));
             }
         }

@@ -26,7 +26,7 @@ use crate::custody::{Custody, Directory, Wanted};
 use crate::effect::Effects;
 use crate::fence::{Fence, ServerLink, Sockets};
 use crate::links::Peers;
-use crate::repair::Shares;
+use crate::repair::Replicas;
 use crate::route::Route;
 use crate::view::View;
 
@@ -53,7 +53,7 @@ struct Ends {
 pub(crate) struct Accepting<'a> {
     pub(crate) accepts: &'a mut Accepts,
     pub(crate) view: View<'a>,
-    pub(crate) shares: &'a mut Shares,
+    pub(crate) replicas: &'a mut Replicas,
     pub(crate) custody: &'a mut Custody,
     pub(crate) peers: &'a mut Peers,
     pub(crate) fence: &'a mut Fence,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use postern_store::Mark;
+use postern_store::SyncPoint;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{GrantId, IdMap, RelayId, WireError};
 
@@ -32,7 +32,7 @@ pub(super) struct Quorum {
     /// Numbered from `first`. `None` once answered.
     open: VecDeque<Option<Acceptance>>,
     first: u64,
-    own_copies: VecDeque<(Mark, u64)>,
+    own_copies: VecDeque<(SyncPoint, u64)>,
     copied: IdMap<RelayId, Copied>,
     stored: u64,
 }
@@ -61,16 +61,16 @@ impl Quorum {
         self.answer_if_decided(number, senders);
     }
 
-    pub(super) fn await_own_copy(&mut self, number: u64, mark: Mark) {
-        self.own_copies.push_back((mark, number));
+    pub(super) fn await_own_copy(&mut self, number: u64, sync_point: SyncPoint) {
+        self.own_copies.push_back((sync_point, number));
     }
 
     pub(super) fn await_signals(&mut self, peer: RelayId, acceptances: impl Iterator<Item = Option<u64>>) {
         self.copied.entry(peer).or_default().unsignalled.extend(acceptances);
     }
 
-    pub(super) fn count_own_copies(&mut self, durable: Mark, senders: &mut Senders) {
-        while let Some((_, number)) = self.own_copies.pop_front_if(|(mark, _)| *mark <= durable) {
+    pub(super) fn count_own_copies(&mut self, durable: SyncPoint, senders: &mut Senders) {
+        while let Some((_, number)) = self.own_copies.pop_front_if(|(sync_point, _)| *sync_point <= durable) {
             self.count_copy(number, true, senders);
         }
     }

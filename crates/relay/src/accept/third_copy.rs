@@ -33,7 +33,7 @@ pub(super) struct ThirdCopies(VecDeque<Held>);
 
 impl Accepting<'_> {
     /// The custodian whose copy can wait, if any.
-    pub(super) fn spared_fellow(
+    pub(super) fn spared_co_custodian(
         &self,
         partition: Partition,
         grant: GrantId,
@@ -47,9 +47,11 @@ impl Accepting<'_> {
             return None;
         }
         let collector = self.accepts.ends.get(&grant)?.collector?;
-        let mut fellows =
-            self.view.fellows(partition).map(|fellow| Some((fellow, self.peers.distance(fellow)?)));
-        let (one, other) = (fellows.next()??, fellows.next()??);
+        let mut co_custodians = self
+            .view
+            .co_custodians(partition)
+            .map(|co_custodian| Some((co_custodian, self.peers.distance(co_custodian)?)));
+        let (one, other) = (co_custodians.next()??, co_custodians.next()??);
         let prefers_one = collector == one.0 || (collector != other.0 && grant.0[0].is_multiple_of(2));
         let (second, third) = if prefers_one { (one, other) } else { (other, one) };
         (second.1 <= third.1 + DETOUR_MAX).then_some(third.0)

@@ -8,21 +8,21 @@ use crate::effect::Effect;
 impl Accepting<'_> {
     pub(super) fn doubts(&self, header: &Header) -> bool {
         let edge = self.custody.directory.edges.get(&header.grant);
-        let share = edge.and_then(|edge| self.shares.get(edge.partition));
-        share.is_some_and(|share| share.openings().compare_at(header.grant, header.place.run).is_some())
+        let replica = edge.and_then(|edge| self.replicas.get(edge.partition));
+        replica.is_some_and(|replica| replica.openings().compare_at(header.grant, header.place.run).is_some())
     }
 
     pub(super) fn can_vouch_for(&self, header: &Header) -> bool {
         self.custody.directory.edges.get(&header.grant).is_some_and(|edge| {
             edge.queue.as_ref().is_some_and(|queue| queue.is_line_through(&header.place))
-                && self.shares.get(edge.partition).is_some_and(|share| share.is_whole())
+                && self.replicas.get(edge.partition).is_some_and(|replica| replica.is_whole())
         })
     }
 
     pub(super) fn take_vouching(&mut self, peer: RelayId, grant: GrantId, run: u64) {
         if let Some(edge) = self.custody.directory.edges.get(&grant)
-            && self.view.is_surely_fellow(edge.partition, peer)
-            && self.shares.openings_mut(edge.partition).is_some_and(|openings| openings.vouch(grant, run))
+            && self.view.is_surely_co_custodian(edge.partition, peer)
+            && self.replicas.openings_mut(edge.partition).is_some_and(|openings| openings.vouch(grant, run))
         {
             self.effects.push_back(Effect::RunVouchedFor(edge.terms.recipient));
         }

@@ -70,7 +70,7 @@ mod tests {
     use postern_wire::{BootTime, DeviceId, Hash, Header, Message, Place, TimeBounds, pb};
 
     use super::super::Entry;
-    use super::super::record::{Paper, PaperKind};
+    use super::super::record::{SignedKind, SignedRecord};
     use super::*;
 
     const RECIPIENT: DeviceId = DeviceId([9; 16]);
@@ -118,7 +118,8 @@ mod tests {
             let (grant, recipient) = (GrantId([edge; 16]).to_bytes(), RECIPIENT.to_bytes());
             let grant = pb::Grant { sender: grant.clone(), grant, recipient, ..Default::default() };
             let signed = pb::Signed { payload: grant.encode_to_vec().into(), ..Default::default() };
-            let write = |store: &mut postern_store::Store| Paper::write(store, PaperKind::Grant, &signed);
+            let write =
+                |store: &mut postern_store::Store| SignedRecord::write(store, SignedKind::Grant, &signed);
             custody.directory.add_grant(&mut custody.store, &signed, write).unwrap();
         }
         let share = EDGE_RECEIPTS_ASSURED as u64;

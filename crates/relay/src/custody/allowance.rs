@@ -6,7 +6,7 @@
 use postern_wire::limits::BODY_BYTES_MAX;
 use postern_wire::pb::Reason;
 
-/// The part of the disk that is left for freed records, receipts and papers.
+/// The part of the disk that is left for freed records, receipts and signed records.
 const SLACK_PART: u64 = 8;
 /// The part of the rest that only bundles of one chunk may take.
 const RESERVE_PART: u64 = 4;

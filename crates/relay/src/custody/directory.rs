@@ -5,7 +5,7 @@ use postern_store::Store;
 use postern_wire::{DeviceId, GrantId, IdMap, KeyRing, Partition, PublicKey, Signable, Time, WireError, pb};
 
 use super::queue::Queue;
-use super::record::{Paper, PaperKind};
+use super::record::{SignedKind, SignedRecord};
 
 pub(crate) struct Edge {
     pub(crate) terms: Terms,
@@ -13,7 +13,7 @@ pub(crate) struct Edge {
     pub(crate) sender_partition: Partition,
     /// The recipient's, where the queue belongs.
     pub(crate) partition: Partition,
-    pub(crate) paper: Paper,
+    pub(crate) record: SignedRecord,
     pub(crate) queue: Option<Box<Queue>>,
 }
 
@@ -23,7 +23,7 @@ pub(crate) struct Card {
     /// `None` until the device has joined, and while the card is under a retired key.
     pub(crate) key: Option<PublicKey>,
     pub(crate) is_revoked: bool,
-    pub(crate) paper: Paper,
+    pub(crate) record: SignedRecord,
 }
 
 #[derive(Default)]
@@ -63,12 +63,12 @@ impl Directory {
     /// counts as lapsed and a card names no key. Returns whether any waits for that.
     pub(crate) fn retire_before(&mut self, oldest_signer: u32) -> bool {
         self.oldest_signer = self.oldest_signer.max(oldest_signer);
-        let is_retired = |paper: &Paper| paper.signed().signer < oldest_signer;
+        let is_retired = |record: &SignedRecord| record.signed().signer < oldest_signer;
         let (cards, mut any) = (self.devices.values_mut().filter_map(|device| device.card.as_mut()), false);
-        for card in cards.filter(|card| is_retired(&card.paper)) {
+        for card in cards.filter(|card| is_retired(&card.record)) {
             (card.key, any) = (None, true);
         }
-        for edge in self.edges.values_mut().filter(|edge| is_retired(&edge.paper)) {
+        for edge in self.edges.values_mut().filter(|edge| is_retired(&edge.record)) {
             (edge.terms.not_after, any) = (Time(0), true);
         }
         any
@@ -124,12 +124,12 @@ impl Directory {
         self.shelves.get(&partition).map_or(&[], |shelf| &shelf.edges)
     }
 
-    /// Keeps the grant unless a newer one is here. `paper` is asked for only then. Returns its terms if kept.
+    /// Keeps the grant unless a newer one is here. `record` is asked for only then. Returns its terms if kept.
     pub(crate) fn add_grant(
         &mut self,
         store: &mut Store,
         signed: &pb::Signed,
-        paper: impl FnOnce(&mut Store) -> Paper,
+        record: impl FnOnce(&mut Store) -> SignedRecord,
     ) -> Result<Option<Terms>, WireError> {
         let grant = pb::Grant::unverified(signed)?;
         let terms = Terms {
@@ -142,19 +142,19 @@ impl Directory {
         self.highest_number = self.highest_number.max(grant.number);
         match self.edges.get_mut(&terms.grant) {
             Some(edge)
-                if !supersedes(self.oldest_signer, (grant.number, signed), (edge.number, &edge.paper)) =>
+                if !supersedes(self.oldest_signer, (grant.number, signed), (edge.number, &edge.record)) =>
             {
                 return Ok(None);
             }
             Some(edge) => {
-                let old = std::mem::replace(&mut edge.paper, paper(store));
+                let old = std::mem::replace(&mut edge.record, record(store));
                 store.free(old.at);
                 (edge.terms, edge.number) = (terms, grant.number);
             }
             None => {
                 let pb::Grant { number, sender_partition, recipient_partition: partition, .. } = grant;
                 let edge =
-                    Edge { terms, number, sender_partition, partition, paper: paper(store), queue: None };
+                    Edge { terms, number, sender_partition, partition, record: record(store), queue: None };
                 self.edges.insert(terms.grant, edge);
                 self.devices.entry(terms.sender).or_default().outgoing.push(terms.grant);
                 self.devices.entry(terms.recipient).or_default().incoming.push(terms.grant);
@@ -169,7 +169,7 @@ impl Directory {
         &mut self,
         store: &mut Store,
         signed: &pb::Signed,
-        paper: impl FnOnce(&mut Store) -> Paper,
+        record: impl FnOnce(&mut Store) -> SignedRecord,
     ) -> Result<Option<DeviceId>, WireError> {
         let card = pb::DeviceCard::unverified(signed)?;
         let id = DeviceId::parse(&card.device)?;
@@ -179,7 +179,7 @@ impl Directory {
         }
         let slot = &mut self.devices.entry(id).or_default().card;
         if slot.as_ref().is_some_and(|known| {
-            !supersedes(self.oldest_signer, (card.number, signed), (known.number, &known.paper))
+            !supersedes(self.oldest_signer, (card.number, signed), (known.number, &known.record))
         }) {
             return Ok(None);
         }
@@ -188,17 +188,17 @@ impl Directory {
             partition: card.partition,
             key: PublicKey::parse(&card.signing_key).ok().filter(|_| signed.signer >= self.oldest_signer),
             is_revoked: card.standing() != pb::Standing::Good,
-            paper: paper(store),
+            record: record(store),
         };
         if let Some(old) = slot.replace(card) {
-            store.free(old.paper.at);
+            store.free(old.record.at);
         }
         Ok(Some(id))
     }
 
-    /// Cuts a peer's papers down to those that are news and bear the authority's signature. What a seized relay
+    /// Cuts a peer's signed records down to those that are news and bear the authority's signature. What a seized relay
     /// planted would outlast its revocation.
-    pub(crate) fn sift(&self, papers: &mut pb::Directory, keys: &KeyRing) {
+    pub(crate) fn sift(&self, signed_records: &mut pb::Directory, keys: &KeyRing) {
         let is_new_card = |card: pb::DeviceCard| {
             let known = DeviceId::parse(&card.device).ok().and_then(|device| self.card(device));
             known.is_none_or(|known| known.number < card.number)
@@ -207,8 +207,8 @@ impl Directory {
             let known = GrantId::parse(&grant.grant).ok().and_then(|grant| self.edges.get(&grant));
             known.is_none_or(|known| known.number < grant.number)
         };
-        keep_signed(&mut papers.cards, keys, is_new_card);
-        keep_signed(&mut papers.grants, keys, is_new_grant);
+        keep_signed(&mut signed_records.cards, keys, is_new_card);
+        keep_signed(&mut signed_records.grants, keys, is_new_grant);
     }
 
     /// Takes cards and grants from the authority or a peer. Returns the devices that the news concerns.
@@ -220,7 +220,7 @@ impl Directory {
         let mut concerned = Vec::new();
         for signed in &news.cards {
             if let Some(device) =
-                self.add_card(store, signed, |store| Paper::write(store, PaperKind::Card, signed))?
+                self.add_card(store, signed, |store| SignedRecord::write(store, SignedKind::Card, signed))?
             {
                 concerned.push(device);
                 concerned.extend(self.edges_of(device).map(|edge| edge.other_end(device)));
@@ -228,7 +228,7 @@ impl Directory {
         }
         for signed in &news.grants {
             if let Some(terms) =
-                self.add_grant(store, signed, |store| Paper::write(store, PaperKind::Grant, signed))?
+                self.add_grant(store, signed, |store| SignedRecord::write(store, SignedKind::Grant, signed))?
             {
                 concerned.extend([terms.sender, terms.recipient]);
             }
@@ -242,7 +242,7 @@ impl Directory {
         for (_, edge) in
             self.edges.extract_if(|_, edge| !kept(edge.partition) && !kept(edge.sender_partition))
         {
-            store.free(edge.paper.at);
+            store.free(edge.record.at);
         }
         if self.edges.len() < count {
             let lists =
@@ -260,7 +260,7 @@ impl Directory {
         for card in
             self.devices.extract_if(|_, device| is_unneeded(device)).filter_map(|(_, device)| device.card)
         {
-            store.free(card.paper.at);
+            store.free(card.record.at);
         }
     }
 }
@@ -270,15 +270,20 @@ impl Directory {
 fn supersedes(
     oldest_signer: u32,
     (number, signed): (u64, &pb::Signed),
-    (held_number, held): (u64, &Paper),
+    (held_number, held): (u64, &SignedRecord),
 ) -> bool {
     let rank = |number, signer| (signer >= oldest_signer, number, signer);
     rank(number, signed.signer) > rank(held_number, held.signed().signer)
 }
 
 /// `is_wanted` goes first, since a signature costs a hundred times as much.
-fn keep_signed<T: Signable>(papers: &mut Vec<pb::Signed>, keys: &KeyRing, is_wanted: impl Fn(T) -> bool) {
-    papers.retain(|signed| T::unverified(signed).is_ok_and(&is_wanted) && keys.open::<T>(signed).is_ok());
+fn keep_signed<T: Signable>(
+    signed_records: &mut Vec<pb::Signed>,
+    keys: &KeyRing,
+    is_wanted: impl Fn(T) -> bool,
+) {
+    signed_records
+        .retain(|signed| T::unverified(signed).is_ok_and(&is_wanted) && keys.open::<T>(signed).is_ok());
 }
 
 impl Edge {

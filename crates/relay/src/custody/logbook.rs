@@ -168,7 +168,7 @@ impl Logbooks {
         (book, share)
     }
 
-    /// It is durable at the store's present mark. One small record for each device, so it may use the reserve.
+    /// It is durable at the store's present sync point. One small record for each device, so it may use the reserve.
     pub(crate) fn clear(
         &mut self,
         store: &mut Store,

@@ -7,7 +7,7 @@ use postern_wire::{DeviceId, GrantId, IdSet, Message, Partition, Receipt, Signab
 use super::Custody;
 use super::queue::{Entry, Queue};
 use super::receipts::run_key;
-use super::record::{self, Label, PaperKind};
+use super::record::{self, Label, SignedKind};
 
 /// Going through all edges pays once it saves reading this many records for each.
 const RECORDS_PER_EDGE_MIN: u64 = 4;
@@ -15,11 +15,11 @@ const RECORDS_PER_EDGE_MIN: u64 = 4;
 impl Custody {
     /// Writes those records again that are still needed.
     pub(crate) fn sweep(&mut self, records: &[(Location, Bytes)]) {
-        let mut loose_papers = Vec::new();
+        let mut loose_signed_records = Vec::new();
         for (at, bytes) in records {
             let pointer = match Label::parse(bytes) {
-                Ok(Label::Paper(kind, _)) if !matches!(kind, PaperKind::Grant | PaperKind::Card) => {
-                    loose_papers.push(*at);
+                Ok(Label::SignedRecord(kind, _)) if !matches!(kind, SignedKind::Grant | SignedKind::Card) => {
+                    loose_signed_records.push(*at);
                     continue;
                 }
                 Ok(Label::Logbook(encoded)) => {
@@ -37,8 +37,8 @@ impl Custody {
                 }
             }
         }
-        if !loose_papers.is_empty() {
-            self.papers.rewrite_if(&mut self.store, &|at| loose_papers.contains(&at));
+        if !loose_signed_records.is_empty() {
+            self.signed_records.rewrite_if(&mut self.store, &|at| loose_signed_records.contains(&at));
         }
     }
 
@@ -54,20 +54,20 @@ impl Custody {
                 let receipt = Receipt::parse(bytes).ok()?;
                 edges.get_mut(&receipt.grant)?.queue.as_mut()?.receipts.location_mut(run_key(&receipt.place))
             }
-            Label::Paper(PaperKind::Grant, encoded) => {
+            Label::SignedRecord(SignedKind::Grant, encoded) => {
                 let grant = pb::Grant::unverified(&pb::Signed::decode(*encoded).ok()?).ok()?;
-                Some(&mut edges.get_mut(&GrantId::parse(&grant.grant).ok()?)?.paper.at)
+                Some(&mut edges.get_mut(&GrantId::parse(&grant.grant).ok()?)?.record.at)
             }
-            Label::Paper(PaperKind::Card, encoded) => {
+            Label::SignedRecord(SignedKind::Card, encoded) => {
                 let card = pb::DeviceCard::unverified(&pb::Signed::decode(*encoded).ok()?).ok()?;
                 let device = self.directory.devices.get_mut(&DeviceId::parse(&card.device).ok()?)?;
-                Some(&mut device.card.as_mut()?.paper.at)
+                Some(&mut device.card.as_mut()?.record.at)
             }
-            Label::Paper(..) | Label::Logbook(_) => None,
+            Label::SignedRecord(..) | Label::Logbook(_) => None,
         }
     }
 
-    /// Spares the store its sweeps of segments in which only receipts and papers live on.
+    /// Spares the store its sweeps of segments in which only receipts and signed records live on.
     pub(crate) fn leave_thin_segments(&mut self) {
         let thin = self.store.take_thin_segments(RECORDS_PER_EDGE_MIN * self.directory.edges.len() as u64);
         if !thin.is_empty() {
@@ -75,17 +75,17 @@ impl Custody {
         }
     }
 
-    /// Moves the `picked` ones among papers, logbooks and each edge's highest receipt.
+    /// Moves the `picked` ones among signed records, logbooks and each edge's highest receipt.
     fn rewrite_from_memory(&mut self, picked: &dyn Fn(Location) -> bool) {
-        self.papers.rewrite_if(&mut self.store, picked);
+        self.signed_records.rewrite_if(&mut self.store, picked);
         self.logbooks.rewrite_if(&mut self.store, picked);
         let cards = self.directory.devices.values_mut().filter_map(|device| device.card.as_mut());
         cards
-            .filter(|card| picked(card.paper.at))
-            .for_each(|card| card.paper.rewrite(&mut self.store, PaperKind::Card));
+            .filter(|card| picked(card.record.at))
+            .for_each(|card| card.record.rewrite(&mut self.store, SignedKind::Card));
         for edge in self.directory.edges.values_mut() {
-            if picked(edge.paper.at) {
-                edge.paper.rewrite(&mut self.store, PaperKind::Grant);
+            if picked(edge.record.at) {
+                edge.record.rewrite(&mut self.store, SignedKind::Grant);
             }
             if let Some(Queue { receipts, .. }) = edge.queue.as_deref_mut()
                 && let Some((place, bytes)) = receipts.highest()

@@ -16,7 +16,7 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Doubts about an expiry or a renewal end within moments, so they are not reported at once.
 const DOUBT_PATIENCE: Duration = Duration::from_secs(3);
-/// How long both fellows may be silent before a caught-up device is told to look elsewhere.
+/// How long both co-custodians may be silent before a caught-up device is told to look elsewhere.
 const ISOLATION_PATIENCE: Duration = Duration::from_millis(1_500);
 const PARTIALS_MAX: usize = 1_024;
 
@@ -116,7 +116,7 @@ impl Delivering<'_> {
     /// The partitions whose caught-up devices can no longer be kept current.
     pub(super) fn troubled_partitions(&self) -> IdSet<Partition> {
         let is_closed = self.view.gate.open(self.view.now).is_err();
-        self.shares
+        self.replicas
             .iter()
             .map(|(partition, _)| partition)
             .filter(|partition| is_closed || self.is_isolated(*partition))
@@ -126,8 +126,8 @@ impl Delivering<'_> {
     fn is_isolated(&self, partition: Partition) -> bool {
         !self
             .view
-            .fellows(partition)
-            .any(|fellow| self.peers.answers_within(fellow, self.view.now, ISOLATION_PATIENCE))
+            .co_custodians(partition)
+            .any(|co_custodian| self.peers.answers_within(co_custodian, self.view.now, ISOLATION_PATIENCE))
     }
 
     /// After damage, what was compared may be gone.
@@ -276,7 +276,7 @@ impl Delivering<'_> {
         began: BootTime,
         stream: &mut Stream,
     ) {
-        if let Some(openings) = self.shares.openings_mut(partition) {
+        if let Some(openings) = self.replicas.openings_mut(partition) {
             let grants = self.custody.directory.incoming(device);
             grants.iter().for_each(|grant| openings.edge_compared(*grant, began));
         }
@@ -311,8 +311,9 @@ impl Delivering<'_> {
     /// An accepted bundle is in two zones, so any two whole custodians have it between them.
     fn is_conclusive(&self, partition: Partition, answers: &[(RelayId, bool)]) -> bool {
         let own = self.view.own;
-        let has_whole_fellow = self.view.fellows(partition).any(|fellow| answers.contains(&(fellow, true)));
-        (has_whole_fellow && self.shares.get(partition).is_some_and(|share| share.is_whole()))
+        let has_whole_co_custodian =
+            self.view.co_custodians(partition).any(|co_custodian| answers.contains(&(co_custodian, true)));
+        (has_whole_co_custodian && self.replicas.get(partition).is_some_and(|replica| replica.is_whole()))
             || self.view.layout.still_to_merge(partition, own, answers).is_empty()
     }
 
@@ -344,7 +345,9 @@ impl Delivering<'_> {
                 None => flow.into_iter().for_each(|flow| hold(flow.quarantined, Reason::Quarantined)),
                 Some(queue) => match flow.and_then(Flow::stopped_by) {
                     None => return Ok(false),
-                    Some(Reason::GrantLapsed) if !self.shares.has_current_directory(self.view, partition) => {
+                    Some(Reason::GrantLapsed)
+                        if !self.replicas.has_current_directory(self.view, partition) =>
+                    {
                         return Err(Reason::DirectoryBehind);
                     }
                     Some(reason) if reason.concerns_relay() || reason == Reason::UpdateNeeded => {

@@ -8,7 +8,7 @@ use crate::custody::Edge;
 use crate::fence::Sockets;
 
 /// About 16 KB, so that a slow link shows signs of life and a broken one loses little.
-const PAPERS_PER_FRAME: usize = 64;
+const RECORDS_PER_FRAME: usize = 64;
 
 enum News<'a> {
     Card(DeviceId),
@@ -25,7 +25,7 @@ impl Delivering<'_> {
             return self.dismiss_for(net, link, pb::Reason::DirectoryBehind);
         }
         let (directory, had) = (&self.custody.directory, session.directory_through);
-        let through = self.shares.get(partition).map_or(0, |share| share.directory_through());
+        let through = self.replicas.get(partition).map_or(0, |replica| replica.directory_through());
 
         let ends = directory.edges_of(device).map(|edge| edge.other_end(device)).chain([device]);
         let cards = ends.filter_map(|end| Some((directory.card(end)?.number, News::Card(end))));
@@ -37,19 +37,19 @@ impl Delivering<'_> {
         let in_force = |signed| directory.is_in_force(&signed).then_some(signed);
         let (mut frame, mut carded) = (pb::Directory::default(), IdSet::default());
         for (number, item) in news {
-            if frame.cards.len() + frame.grants.len() >= PAPERS_PER_FRAME {
+            if frame.cards.len() + frame.grants.len() >= RECORDS_PER_FRAME {
                 frame.through = through.min(number - 1);
                 self.fence.tell(net, link, ToDevice::Directory(std::mem::take(&mut frame)));
             }
             let end = match item {
                 News::Card(end) => end,
                 News::Grant(edge) => {
-                    frame.grants.extend(in_force(edge.paper.signed()));
+                    frame.grants.extend(in_force(edge.record.signed()));
                     edge.other_end(device)
                 }
             };
             let card = directory.card(end).filter(|_| carded.insert(end));
-            frame.cards.extend(card.and_then(|card| in_force(card.paper.signed())));
+            frame.cards.extend(card.and_then(|card| in_force(card.record.signed())));
         }
         frame.through = through;
         self.fence.tell(net, link, ToDevice::Directory(frame));

@@ -7,7 +7,7 @@ use postern_wire::{DeviceId, LinkId, Partition, PublicKey, Signable, WireError};
 
 use super::Delivering;
 use super::session::Stage;
-use crate::custody::PaperKind;
+use crate::custody::SignedKind;
 use crate::effect::Effect;
 use crate::fence::Sockets;
 
@@ -53,7 +53,7 @@ impl Delivering<'_> {
             Ok(identity) => identity,
             Err(reason) => return self.dismiss_for(net, link, reason),
         };
-        let is_custodian = self.shares.get(partition).is_some();
+        let is_custodian = self.replicas.get(partition).is_some();
         self.welcome(net, link, Some(partition));
         if !is_custodian {
             return self.set_stage(link, Stage::Redirected);
@@ -96,7 +96,7 @@ impl Delivering<'_> {
             Ok(_) if card.signing_key != key.0[..] => Err(Reason::Malformed),
             Err(WireError::RetiredSigner(_)) => {
                 let elsewhere =
-                    self.view.keys.way_for(signed, key).filter(|way| self.shares.get(*way).is_none());
+                    self.view.keys.way_for(signed, key).filter(|way| self.replicas.get(*way).is_none());
                 elsewhere.map(|partition| (device, partition)).ok_or(Reason::DirectoryBehind)
             }
             Ok(_) => Ok((device, card.partition)),
@@ -122,10 +122,10 @@ impl Delivering<'_> {
             lease: self.view.gate.lease().map(|lease| lease.proof().clone()),
             signers: self.view.keys.signers_after(signer),
             bulletin: (bulletin != self.view.bulletin)
-                .then(|| self.custody.papers.newest(PaperKind::Bulletin))
+                .then(|| self.custody.signed_records.newest(SignedKind::Bulletin))
                 .flatten(),
             custodians: self.view.layout.contacts(partition.unwrap_or_else(any_partition)),
-            serving: partition.is_some_and(|partition| self.shares.get(partition).is_some()),
+            serving: partition.is_some_and(|partition| self.replicas.get(partition).is_some()),
             time_early: time.early.0,
             time_late: time.late.0,
         };
@@ -138,7 +138,7 @@ impl Delivering<'_> {
             self.sessions.all.iter().filter_map(|(link, session)| Some((*link, session.served()?.1)));
         for (link, partition) in served.filter(|(_, partition)| changed(*partition)).collect::<Vec<_>>() {
             self.welcome(net, link, Some(partition));
-            if self.shares.get(partition).is_none() {
+            if self.replicas.get(partition).is_none() {
                 self.dismiss_for(net, link, Reason::NotCustodian);
             }
         }
@@ -151,7 +151,7 @@ impl Delivering<'_> {
                 .directory
                 .card(device)
                 .filter(|card| card.is_revoked)
-                .map(|card| card.paper.signed());
+                .map(|card| card.record.signed());
             self.dismiss(
                 net,
                 link,

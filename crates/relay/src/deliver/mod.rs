@@ -30,7 +30,7 @@ use crate::effect::Effects;
 use crate::evidence::Evidence;
 use crate::fence::{Fence, Sockets};
 use crate::links::Peers;
-use crate::repair::Shares;
+use crate::repair::Replicas;
 use crate::view::View;
 
 #[derive(Default)]
@@ -51,7 +51,7 @@ pub(crate) struct Sessions {
 pub(crate) struct Delivering<'a> {
     pub(crate) sessions: &'a mut Sessions,
     pub(crate) view: View<'a>,
-    pub(crate) shares: &'a mut Shares,
+    pub(crate) replicas: &'a mut Replicas,
     /// Whether an enrolment can be passed on to the authority.
     pub(crate) has_feed: bool,
     pub(crate) custody: &'a mut Custody,

@@ -55,7 +55,7 @@ impl Delivering<'_> {
 
     /// Returns its partition if it was news.
     fn keep_receipt(&mut self, receipt: &Receipt, bytes: &[u8], collector: RelayId) -> Option<Partition> {
-        match self.custody.acknowledge(receipt, bytes, |partition| self.shares.get(partition).is_some()) {
+        match self.custody.acknowledge(receipt, bytes, |partition| self.replicas.get(partition).is_some()) {
             Acknowledged::New { partition, recipient } => {
                 self.effects.push_back(Effect::receipt_kept(receipt, recipient, Some(collector)));
                 return Some(partition);
@@ -77,11 +77,13 @@ impl Delivering<'_> {
         bytes: &Bytes,
         from: Option<RelayId>,
     ) {
-        let pass_on = from.is_none() && self.peers.has_unhealthy_fellow(self.view, partition);
-        for fellow in self.view.fellows(partition).filter(|fellow| Some(*fellow) != from) {
+        let pass_on = from.is_none() && self.peers.has_unhealthy_co_custodian(self.view, partition);
+        for co_custodian in
+            self.view.co_custodians(partition).filter(|co_custodian| Some(*co_custodian) != from)
+        {
             self.sessions
                 .receipt_copies
-                .entry((fellow, pass_on))
+                .entry((co_custodian, pass_on))
                 .or_default()
                 .push(((receipt.grant, receipt.place.run), bytes.clone()));
         }

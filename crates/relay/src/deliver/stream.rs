@@ -386,15 +386,15 @@ impl Delivering<'_> {
         let (Some((device, partition)), Some(stream)) = (session.served(), &mut session.stream) else {
             return;
         };
-        let Some(share) = self.shares.get(partition) else { return };
-        stream.is_paused &= !share.is_whole();
+        let Some(replica) = self.replicas.get(partition) else { return };
+        stream.is_paused &= !replica.is_whole();
         let cleared_until = self.evidence.cleared_until(self.view, device, partition);
         if !stream.is_paused {
             stream.pump(&mut Context {
                 net,
                 view: self.view,
                 link,
-                openings: share.openings(),
+                openings: replica.openings(),
                 custody: self.custody,
                 fence: self.fence,
                 handed: &mut self.sessions.handed,

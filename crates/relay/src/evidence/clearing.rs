@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use postern_store::Mark;
+use postern_store::SyncPoint;
 use postern_wire::limits::CLEARANCE_SPAN as SPAN;
 use postern_wire::{BootTime, DeviceId, IdMap, RelayId, Time, pb};
 use smallvec::SmallVec;
@@ -57,7 +57,7 @@ impl Pass {
 pub(super) struct Clearing {
     passes: IdMap<DeviceId, Pass>,
     /// Clearances on their way to this relay's disk, and the peer's link that waits for each.
-    unsynced: VecDeque<(Mark, Option<ServerLink>, pb::Clear)>,
+    unsynced: VecDeque<(SyncPoint, Option<ServerLink>, pb::Clear)>,
     /// Devices whose next bundle waits. A request can be lost, so each tick looks at them again.
     held_up: Vec<DeviceId>,
     review_at: BootTime,
@@ -105,12 +105,14 @@ impl Clearing {
         pass.granted() > before
     }
 
-    pub(super) fn await_sync(&mut self, mark: Mark, asker: Option<ServerLink>, clear: pb::Clear) {
-        self.unsynced.push_back((mark, asker, clear));
+    pub(super) fn await_sync(&mut self, sync_point: SyncPoint, asker: Option<ServerLink>, clear: pb::Clear) {
+        self.unsynced.push_back((sync_point, asker, clear));
     }
 
-    pub(super) fn pop_synced(&mut self, durable: Mark) -> Option<(Option<ServerLink>, pb::Clear)> {
-        self.unsynced.pop_front_if(|(mark, ..)| *mark <= durable).map(|(_, asker, clear)| (asker, clear))
+    pub(super) fn pop_synced(&mut self, durable: SyncPoint) -> Option<(Option<ServerLink>, pb::Clear)> {
+        self.unsynced
+            .pop_front_if(|(sync_point, ..)| *sync_point <= durable)
+            .map(|(_, asker, clear)| (asker, clear))
     }
 
     /// The devices that wait, and now and then those whose clearances may need renewing.

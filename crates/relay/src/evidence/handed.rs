@@ -18,7 +18,7 @@ const PAGE_COUNT_BITS: u32 = 20;
 
 /// One device's runs of consecutive handovers: by edge, run and first sequence number, the last place.
 #[derive(Default)]
-struct Marks {
+struct Stretches {
     stretches: BTreeMap<(GrantId, u64, u64), Place>,
     prune_at: usize,
 }
@@ -31,12 +31,12 @@ struct Unlogged {
 
 #[derive(Default)]
 pub(super) struct Handed {
-    marks: IdMap<DeviceId, Marks>,
+    by_device: IdMap<DeviceId, Stretches>,
     unlogged: IdMap<DeviceId, Unlogged>,
     pages: u64,
 }
 
-impl Marks {
+impl Stretches {
     /// Returns whether it was news.
     fn add(&mut self, grant: GrantId, place: Place) -> bool {
         let mut before = self.stretches.range_mut((grant, place.run, 0)..=(grant, place.run, place.seq));
@@ -68,7 +68,7 @@ impl Handed {
         handed_at: Time,
     ) {
         let (device, Header { grant, place, .. }) = (edge.terms.recipient, *header);
-        if self.marks.entry(device).or_default().add(grant, place) {
+        if self.by_device.entry(device).or_default().add(grant, place) {
             let blank =
                 || Unlogged { partition: edge.partition, due: now + GATHER_TIME, handovers: Vec::new() };
             Handover {
@@ -85,9 +85,9 @@ impl Handed {
 
     /// Each stretch's first sequence number, and its last place.
     pub(super) fn on(&self, device: DeviceId, grant: GrantId) -> impl Iterator<Item = (u64, Place)> {
-        let marks = self.marks.get(&device).into_iter();
+        let own = self.by_device.get(&device).into_iter();
         let stretches =
-            marks.flat_map(move |it| it.stretches.range((grant, 0, 0)..=(grant, u64::MAX, u64::MAX)));
+            own.flat_map(move |it| it.stretches.range((grant, 0, 0)..=(grant, u64::MAX, u64::MAX)));
         stretches.map(|((.., from), last)| (*from, *last))
     }
 
@@ -108,7 +108,7 @@ impl Handed {
         for (device, Unlogged { partition, handovers, .. }) in
             self.unlogged.extract_if(|device, it| it.due <= now || has_left(*device))
         {
-            self.marks.entry(device).and_modify(|marks| marks.prune(directory));
+            self.by_device.entry(device).and_modify(|it| it.prune(directory));
             let newest = handovers.len().saturating_sub(REPORT_BUNDLES_A_DEVICE_MAX * HANDOVER_BYTES);
             let page = |handovers: &[u8]| {
                 self.pages += 1;

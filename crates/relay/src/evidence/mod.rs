@@ -53,5 +53,5 @@ impl Evidence {
 /// Names this boot's time as the partition's custodian. All that it hands over meanwhile is in [`Handed`].
 fn tenure(view: View, partition: Partition) -> Option<u64> {
     let random = u128::from_be_bytes(view.boot.0) as u64;
-    view.layout.seat(partition, view.own).map(|seat| (random ^ seat.since).max(1))
+    view.layout.custodian(partition, view.own).map(|custodian| (random ^ custodian.since).max(1))
 }

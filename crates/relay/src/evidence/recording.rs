@@ -13,13 +13,13 @@ use crate::custody::Custody;
 use crate::effect::{Effect, Effects};
 use crate::fence::{ServerLink, Sockets};
 use crate::links::{Caller, Peers, reply};
-use crate::repair::Shares;
+use crate::repair::Replicas;
 use crate::view::View;
 
 pub(crate) struct Recording<'a> {
     pub(crate) evidence: &'a mut Evidence,
     pub(crate) view: View<'a>,
-    pub(crate) shares: &'a Shares,
+    pub(crate) replicas: &'a Replicas,
     pub(crate) custody: &'a mut Custody,
     pub(crate) peers: &'a mut Peers,
     pub(crate) effects: &'a mut Effects,
@@ -44,8 +44,8 @@ impl Recording<'_> {
             pb::Clear { device: device.to_bytes(), partition, clearance: Some(clearance), revocation };
         // Its own copy first: a peer that answers and then loses its disk gets the clearance back from here.
         self.save_clearance(None, device, clear.clone());
-        for fellow in self.view.fellows(partition) {
-            self.peers.tell(net, fellow, ToPeer::Clear(clear.clone()));
+        for co_custodian in self.view.co_custodians(partition) {
+            self.peers.tell(net, co_custodian, ToPeer::Clear(clear.clone()));
         }
         if is_overdue {
             self.effects.push_back(Effect::tell_authority(ToAuthority::Clear(clear)));
@@ -61,7 +61,7 @@ impl Recording<'_> {
             clear.partition,
             clear.clearance.unwrap_or_default(),
         );
-        self.evidence.clearing.await_sync(custody.store.mark(), asker, clear);
+        self.evidence.clearing.await_sync(custody.store.sync_point(), asker, clear);
     }
 
     pub(crate) fn take_clear(
@@ -76,9 +76,10 @@ impl Recording<'_> {
             && (self.view.gate.revocations.is_device_revoked(device)
                 || directory.incoming(device).iter().any(has_ended));
         // A replaced custodian is refused, since a newcomer may have merged from this relay already.
-        let are_fellows =
-            [asker, self.view.own].iter().all(|it| self.view.layout.seat(clear.partition, *it).is_some());
-        if are_fellows && !is_too_late {
+        let are_co_custodians = [asker, self.view.own]
+            .iter()
+            .all(|it| self.view.layout.custodian(clear.partition, *it).is_some());
+        if are_co_custodians && !is_too_late {
             self.save_clearance(Some(link), device, clear);
         }
         Ok(())
@@ -91,10 +92,14 @@ impl Recording<'_> {
         clear: &pb::Clear,
     ) -> Result<(), WireError> {
         let device = DeviceId::parse(&clear.device)?;
-        // As with a bundle, a seat counts once its epoch has taken effect.
+        // As with a bundle, a custodian counts once its epoch has taken effect.
         let effective = self.view.effective_epoch();
-        let counts =
-            |relay| self.view.layout.seat(clear.partition, relay).is_some_and(|seat| seat.since <= effective);
+        let counts = |relay| {
+            self.view
+                .layout
+                .custodian(clear.partition, relay)
+                .is_some_and(|custodian| custodian.since <= effective)
+        };
         let keeper = custodian.map_or(Keeper::Authority, Keeper::Custodian);
         if custodian.is_none_or(counts)
             && self.evidence.clearing.note_saved(device, keeper, clear.clearance.unwrap_or_default())
@@ -114,7 +119,7 @@ impl Recording<'_> {
     }
 
     pub(crate) fn take_logbooks(&mut self, logbooks: &[pb::Logbook]) -> Result<(), WireError> {
-        self.custody.merge_logbooks(logbooks, |partition| self.shares.get(partition).is_some())
+        self.custody.merge_logbooks(logbooks, |partition| self.replicas.get(partition).is_some())
     }
 
     pub(crate) fn tick(&mut self, net: &mut Sockets, has_left: impl Fn(DeviceId) -> bool) {
@@ -132,19 +137,23 @@ impl Recording<'_> {
         self.take_logbooks(&logbooks).expect("this relay wrote them");
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for logbook in logbooks {
-            for fellow in self.view.fellows(logbook.partition) {
-                copies.entry(fellow).or_default().push(logbook.clone());
+            for co_custodian in self.view.co_custodians(logbook.partition) {
+                copies.entry(co_custodian).or_default().push(logbook.clone());
             }
         }
-        for (fellow, logbooks) in copies {
+        for (co_custodian, logbooks) in copies {
             for part in logbooks.chunks(LOGBOOKS_A_FRAME) {
-                self.peers.tell(net, fellow, ToPeer::Logbooks(pb::Logbooks { logbooks: part.to_vec() }));
+                self.peers.tell(
+                    net,
+                    co_custodian,
+                    ToPeer::Logbooks(pb::Logbooks { logbooks: part.to_vec() }),
+                );
             }
         }
     }
 
     fn testify(&mut self) {
-        let sources = Sources { view: self.view, shares: self.shares, handed: &self.evidence.handed };
+        let sources = Sources { view: self.view, replicas: self.replicas, handed: &self.evidence.handed };
         for testimony in self.evidence.witness.step(&sources, self.custody) {
             self.effects.push_back(Effect::tell_authority(ToAuthority::Testimony(testimony)));
         }

@@ -13,7 +13,7 @@ use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Place, Time, TimeBounds};
 use super::edge::{Examined, Scope};
 use super::handed::Handed;
 use crate::custody::{Custody, Directory, ReadAhead, Reader, StoredBundle};
-use crate::repair::Shares;
+use crate::repair::Replicas;
 use crate::view::View;
 
 const TESTIMONIES_MAX: usize = 256;
@@ -33,7 +33,7 @@ const WHOLE_WAIT: Duration = Duration::from_secs(20);
 /// What testifying needs of the relay.
 pub(super) struct Sources<'a> {
     pub(super) view: View<'a>,
-    pub(super) shares: &'a Shares,
+    pub(super) replicas: &'a Replicas,
     pub(super) handed: &'a Handed,
 }
 
@@ -130,7 +130,7 @@ impl Witness {
                     self.summoned.iter_mut().position(|it| it.is_ready(sources, &custody.directory, time));
                 let Some(ready) = ready else { break };
                 self.draft = Some(Draft::new(self.summoned.remove(ready), sources, &custody.directory, time));
-                budget = budget.saturating_sub(EDGE_COST * sources.shares.iter().count());
+                budget = budget.saturating_sub(EDGE_COST * sources.replicas.iter().count());
             }
             let Some(draft) = self.draft.take_if(|draft| draft.advance(sources, custody, time, &mut budget))
             else {
@@ -150,10 +150,10 @@ impl Summons {
     }
 
     fn is_ready(&mut self, sources: &Sources, directory: &Directory, time: TimeBounds) -> bool {
-        let shares = || sources.shares.iter().map(|(_, share)| share);
+        let replicas = || sources.replicas.iter().map(|(_, replica)| replica);
         if !self.is_prompt(time)
             && sources.view.now - self.since < WHOLE_WAIT
-            && !shares().all(|it| it.is_whole())
+            && !replicas().all(|it| it.is_whole())
         {
             return false;
         }
@@ -161,27 +161,27 @@ impl Summons {
         let checkpoint = sources.view.gate.lease().map(|lease| lease.checkpoint());
         let named = checkpoint.filter(|it| it.revocation >= self.revocation.number).map(|it| it.directory);
         self.directory = self.directory.or(named);
-        self.directory.is_some_and(|number| shares().all(|share| share.directory_through() >= number))
+        self.directory.is_some_and(|number| replicas().all(|replica| replica.directory_through() >= number))
             || ended(&self.revocation, MeasureKind::RevokeGrant)
                 .all(|it| directory.edges.contains_key(&GrantId(it)))
     }
 
-    fn seats(&self, sources: &Sources) -> Vec<pb::Seats> {
+    fn partitions(&self, sources: &Sources) -> Vec<pb::Seats> {
         let mut alike = BTreeMap::<_, Vec<_>>::new();
-        for (partition, share) in sources.shares.iter() {
+        for (partition, replica) in sources.replicas.iter() {
             let tenure = super::tenure(sources.view, partition).unwrap_or(0);
-            let after_purge = self.is_repeat || self.revocation.number <= share.purged_through();
-            let state = (tenure, sources.view.layout.version(partition), share.is_whole(), after_purge);
+            let after_purge = self.is_repeat || self.revocation.number <= replica.purged_through();
+            let state = (tenure, sources.view.layout.version(partition), replica.is_whole(), after_purge);
             alike.entry(state).or_default().push(partition);
         }
-        let seats = |((tenure, epoch, whole, after_purge), partitions)| pb::Seats {
+        let describe = |((tenure, epoch, whole, after_purge), partitions)| pb::Seats {
             partitions,
             tenure,
             epoch,
             whole,
             after_purge,
         };
-        alike.into_iter().map(seats).collect()
+        alike.into_iter().map(describe).collect()
     }
 }
 
@@ -198,7 +198,7 @@ impl Draft {
         }
         Self {
             evidence: pb::Evidence {
-                seats: summons.seats(sources),
+                seats: summons.partitions(sources),
                 prompt: summons.is_prompt(time),
                 ..Default::default()
             },
@@ -303,14 +303,14 @@ impl Draft {
     }
 
     fn finish(mut self, sources: &Sources, booted_by: Time) -> pb::Testimony {
-        // A seat that has changed meanwhile may have taken its records along.
-        let now = self.summons.seats(sources);
-        for seats in &mut self.evidence.seats {
+        // A partition that has moved meanwhile may have taken its records along.
+        let now = self.summons.partitions(sources);
+        for group in &mut self.evidence.seats {
             let is_same = |it: &&pb::Seats| {
-                (it.tenure, it.epoch) == (seats.tenure, seats.epoch) && it.whole >= seats.whole
+                (it.tenure, it.epoch) == (group.tenure, group.epoch) && it.whole >= group.whole
             };
             let same: Vec<_> = now.iter().filter(is_same).collect();
-            seats
+            group
                 .partitions
                 .retain(|partition| same.iter().any(|it| it.partitions.binary_search(partition).is_ok()));
         }

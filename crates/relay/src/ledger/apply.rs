@@ -7,7 +7,7 @@ use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{BootTime, DeviceId, GrantId, Hash, Signable, WireError};
 
 use super::Ledger;
-use crate::custody::{Custody, PaperKind, Papers};
+use crate::custody::{Custody, SignedKind, SignedRecords};
 use crate::effect::{Effect, Effects};
 use crate::fence::{Fence, Fencing, Sockets};
 use crate::layout::Layout;
@@ -63,20 +63,20 @@ impl Applying<'_> {
         self.effects.extend(is_new_signer.then_some(Effect::SignerChanged));
         if is_new_signer || self.now >= self.ledger.save_checkpoint_at {
             self.ledger.save_checkpoint_at = self.now + CHECKPOINT_SAVE_INTERVAL;
-            self.custody.papers.save(&mut self.custody.store, PaperKind::Checkpoint, 0, &signed);
+            self.custody.signed_records.save(&mut self.custody.store, SignedKind::Checkpoint, 0, &signed);
         }
         self.ledger.checkpoint = Some((lease.checkpoint().number, signed));
         self.fencing().extend(net, lease);
         Ok(())
     }
 
-    /// Takes up the papers of earlier boots. They authorize no release: that needs a lease.
-    pub(crate) fn recall_papers(&mut self) -> Result<(), WireError> {
-        let papers = &self.custody.papers;
-        for signer in papers.all(PaperKind::Signer) {
+    /// Takes up the signed records of earlier boots. They authorize no release: that needs a lease.
+    pub(crate) fn recall_signed_records(&mut self) -> Result<(), WireError> {
+        let signed_records = &self.custody.signed_records;
+        for signer in signed_records.all(SignedKind::Signer) {
             self.ledger.keys.add_signer(&signer)?;
         }
-        for signed in papers.all(PaperKind::Revocation) {
+        for signed in signed_records.all(SignedKind::Revocation) {
             let revocation = pb::Revocation::unverified(&signed)?;
             self.ledger
                 .gate
@@ -84,15 +84,15 @@ impl Applying<'_> {
                 .add(signed, revocation)
                 .map_err(|_| WireError::Malformed("revocation list"))?;
         }
-        if let Some(signed) = papers.newest(PaperKind::Bulletin) {
+        if let Some(signed) = signed_records.newest(SignedKind::Bulletin) {
             self.ledger.bulletin = pb::Bulletin::unverified(&signed)?;
             self.ledger.keys.retire_before(self.ledger.bulletin.oldest_signer);
-            self.ledger.retired_at = Some(self.custody.store.mark());
+            self.ledger.retired_at = Some(self.custody.store.sync_point());
         }
-        if let Some(signed) = papers.newest(PaperKind::Checkpoint) {
+        if let Some(signed) = signed_records.newest(SignedKind::Checkpoint) {
             self.ledger.checkpoint = Some((pb::Checkpoint::unverified(&signed)?.number, signed));
         }
-        if let Some(signed) = papers.newest(PaperKind::Placement) {
+        if let Some(signed) = signed_records.newest(SignedKind::Placement) {
             self.ledger.layout = Layout::parse(pb::Placement::unverified(&signed)?)?;
         }
         self.ledger.saved = self.ledger.applied();
@@ -106,10 +106,10 @@ impl Applying<'_> {
 
     pub(crate) fn take_signer(&mut self, signed: &pb::Signed) -> Result<(), WireError> {
         if self.ledger.keys.add_signer(signed)? {
-            self.custody.papers.save(
+            self.custody.signed_records.save(
                 &mut self.custody.store,
-                PaperKind::Signer,
-                Papers::signer_number(signed)?,
+                SignedKind::Signer,
+                SignedRecords::signer_number(signed)?,
                 signed,
             );
         }
@@ -122,10 +122,10 @@ impl Applying<'_> {
             return Ok(());
         };
         self.ledger.bulletin = bulletin;
-        self.custody.papers.save(&mut self.custody.store, PaperKind::Bulletin, 0, signed);
+        self.custody.signed_records.save(&mut self.custody.store, SignedKind::Bulletin, 0, signed);
         if self.ledger.keys.oldest_signer() > oldest_signer {
             tracing::info!(before = self.ledger.keys.oldest_signer(), "signing keys retired");
-            self.ledger.retired_at = Some(self.custody.store.mark());
+            self.ledger.retired_at = Some(self.custody.store.sync_point());
             let checkpoint = self.ledger.gate.lease().and_then(|lease| lease.proof().checkpoint.as_ref());
             if checkpoint.is_some_and(|signed| self.ledger.keys.is_retired(signed.signer)) {
                 self.void_lease(net);
@@ -179,8 +179,8 @@ impl Applying<'_> {
         tracing::warn!("dropping revocations under a retired key that the authority does not have");
         self.void_lease(net);
         self.ledger.gate.revocations = Default::default();
-        for kind in [PaperKind::Revocation, PaperKind::Checkpoint] {
-            self.custody.papers.forget(&mut self.custody.store, kind);
+        for kind in [SignedKind::Revocation, SignedKind::Checkpoint] {
+            self.custody.signed_records.forget(&mut self.custody.store, kind);
         }
         self.ledger.checkpoint = None;
         self.cut_revocations(0);
@@ -192,7 +192,7 @@ impl Applying<'_> {
         signed: &pb::Signed,
         from_authority: bool,
     ) -> Result<(), WireError> {
-        let held = self.custody.papers.newest(PaperKind::Placement);
+        let held = self.custody.signed_records.newest(SignedKind::Placement);
         if held.as_ref() == Some(signed) {
             return Ok(());
         }
@@ -204,7 +204,7 @@ impl Applying<'_> {
         }
         tracing::info!(epoch = placement.epoch, "new placement");
         let old = std::mem::replace(&mut self.ledger.layout, Layout::parse(placement)?);
-        self.custody.papers.save(&mut self.custody.store, PaperKind::Placement, 0, signed);
+        self.custody.signed_records.save(&mut self.custody.store, SignedKind::Placement, 0, signed);
         self.note_saving();
         self.effects.push_back(Effect::PlacementChanged { old: Box::new(old) });
         Ok(())
@@ -232,9 +232,9 @@ impl Applying<'_> {
             .collect();
         for (signed, revocation) in news {
             tracing::info!(number = revocation.number, "revocation applied");
-            self.custody.papers.save(
+            self.custody.signed_records.save(
                 &mut self.custody.store,
-                PaperKind::Revocation,
+                SignedKind::Revocation,
                 revocation.number,
                 &signed,
             );
@@ -289,6 +289,6 @@ impl Applying<'_> {
     }
 
     fn note_saving(&mut self) {
-        self.ledger.saving.push_back((self.custody.store.mark(), self.ledger.applied()));
+        self.ledger.saving.push_back((self.custody.store.sync_point(), self.ledger.applied()));
     }
 }

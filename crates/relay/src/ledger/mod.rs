@@ -5,10 +5,10 @@ mod apply;
 use std::collections::VecDeque;
 
 use postern_gate::Gate;
-use postern_store::Mark;
+use postern_store::SyncPoint;
 use postern_wire::{BootId, BootTime, GrantId, KeyRing, RelayId, pb};
 
-use crate::custody::{Custody, PaperKind};
+use crate::custody::{Custody, SignedKind};
 use crate::identity::Identity;
 use crate::layout::Layout;
 use crate::view::View;
@@ -27,9 +27,9 @@ pub(crate) struct Ledger {
     save_checkpoint_at: BootTime,
     /// What is durable, and what is on its way there.
     saved: Progress,
-    saving: VecDeque<(Mark, Progress)>,
+    saving: VecDeque<(SyncPoint, Progress)>,
     /// When the latest retirement of signing keys is durable.
-    retired_at: Option<Mark>,
+    retired_at: Option<SyncPoint>,
     /// Edges that have ended, and still hold bundles.
     purges: Vec<GrantId>,
 }
@@ -75,16 +75,20 @@ impl Ledger {
         self.checkpoint.as_ref().map(|(_, signed)| signed)
     }
 
-    pub(crate) fn confirmation(&mut self, durable: Mark) -> Confirmation {
-        while let Some((_, saved)) = self.saving.pop_front_if(|(mark, _)| *mark <= durable) {
+    pub(crate) fn confirmation(&mut self, durable: SyncPoint) -> Confirmation {
+        while let Some((_, saved)) = self.saving.pop_front_if(|(sync_point, _)| *sync_point <= durable) {
             self.saved = saved;
         }
         Confirmation { applied: self.applied(), saved: self.saved }
     }
 
     /// The oldest signing key that is not retired, once the disk says so too, or 0.
-    pub(crate) fn oldest_signer_saved(&self, durable: Mark) -> u32 {
-        if self.retired_at.is_some_and(|mark| mark <= durable) { self.keys.oldest_signer() } else { 0 }
+    pub(crate) fn oldest_signer_saved(&self, durable: SyncPoint) -> u32 {
+        if self.retired_at.is_some_and(|sync_point| sync_point <= durable) {
+            self.keys.oldest_signer()
+        } else {
+            0
+        }
     }
 
     fn applied(&self) -> Progress {
@@ -93,14 +97,14 @@ impl Ledger {
 
     /// Gives a restored authority what it has lost.
     pub(crate) fn recall(&self, custody: &Custody, asked: &pb::Recall) -> Vec<pb::Recalled> {
-        const PAPERS_PER_FRAME: usize = 2_000;
-        let (papers, directory) = (&custody.papers, &custody.directory);
+        const RECORDS_PER_FRAME: usize = 2_000;
+        let (signed_records, directory) = (&custody.signed_records, &custody.directory);
         let mut frames = vec![pb::Recalled {
             signers: self.keys.signers_after(0),
-            placement: papers
-                .newest(PaperKind::Placement)
+            placement: signed_records
+                .newest(SignedKind::Placement)
                 .filter(|_| self.layout.epoch > asked.placement_after),
-            bulletin: papers.newest(PaperKind::Bulletin),
+            bulletin: signed_records.newest(SignedKind::Bulletin),
             ..Default::default()
         }];
         let revocations = self.gate.revocations.after(asked.revocations_after);
@@ -112,15 +116,15 @@ impl Ledger {
         let cards = directory.devices.values().filter_map(|device| device.card.as_ref());
         let cards: Vec<_> = cards
             .filter(|card| card.number > asked.directory_after)
-            .map(|card| card.paper.signed())
+            .map(|card| card.record.signed())
             .collect();
         let grants = directory.edges.values().filter(|edge| edge.number > asked.directory_after);
-        let grants: Vec<_> = grants.map(|edge| edge.paper.signed()).collect();
+        let grants: Vec<_> = grants.map(|edge| edge.record.signed()).collect();
         let card_parts = cards
-            .chunks(PAPERS_PER_FRAME)
+            .chunks(RECORDS_PER_FRAME)
             .map(|cards| pb::Directory { cards: cards.to_vec(), ..Default::default() });
         let grant_parts = grants
-            .chunks(PAPERS_PER_FRAME)
+            .chunks(RECORDS_PER_FRAME)
             .map(|grants| pb::Directory { grants: grants.to_vec(), ..Default::default() });
         frames.extend(
             card_parts

@@ -82,9 +82,9 @@ impl Following<'_> {
         // Those numbers spoke for other partitions.
         self.uplink.feed.followed = Followed::default();
         let (partitions, after) = self
-            .shares
+            .replicas
             .iter()
-            .map(|(partition, share)| (partition, if has_all { share.directory_through() } else { 0 }))
+            .map(|(partition, replica)| (partition, if has_all { replica.directory_through() } else { 0 }))
             .unzip();
         let common_after = if has_all { self.custody.directory.highest_common } else { 0 };
         self.uplink.tell_feed(net, Request::Follow(pb::Follow { partitions, after, common_after }));
@@ -93,7 +93,7 @@ impl Following<'_> {
     /// How far a holder of a retired key has said that the directory goes is worth nothing.
     pub(crate) fn fetch_directory_again(&mut self, net: &mut Sockets) {
         self.uplink.trust.doubt_directory();
-        self.shares.doubt_directory();
+        self.replicas.doubt_directory();
         self.reset_feed(net);
     }
 
@@ -122,9 +122,9 @@ impl Following<'_> {
         }
         news.partitions
             .into_iter()
-            .for_each(|partition| self.shares.note_directory(partition, directory.through));
+            .for_each(|partition| self.replicas.note_directory(partition, directory.through));
         if directory.through > 0
-            && self.shares.iter().all(|(_, share)| share.directory_through() >= directory.through)
+            && self.replicas.iter().all(|(_, replica)| replica.directory_through() >= directory.through)
         {
             self.uplink.trust.note_directory_under(self.uplink.feed.signer, &mut self.custody.store);
             self.uplink.feed.followed.reach(self.custody, directory.through);

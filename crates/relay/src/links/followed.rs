@@ -5,38 +5,38 @@
 
 use std::collections::VecDeque;
 
-use postern_store::Mark;
+use postern_store::SyncPoint;
 use postern_wire::pb;
 
-use crate::custody::{Custody, PaperKind, number_in};
+use crate::custody::{Custody, SignedKind, number_in};
 
 #[derive(Default)]
 pub(super) struct Followed {
-    saving: VecDeque<(Mark, u64)>,
+    saving: VecDeque<(SyncPoint, u64)>,
 }
 
 impl Followed {
     /// The highest number of any boot, or 0.
     pub(super) fn highest(custody: &Custody) -> u64 {
-        custody.papers.newest(PaperKind::Followed).map_or(0, |paper| number_in(&paper))
+        custody.signed_records.newest(SignedKind::Followed).map_or(0, |record| number_in(&record))
     }
 
     /// All that concerns this relay up to that number has been appended to the store.
     pub(super) fn reach(&mut self, custody: &mut Custody, number: u64) {
         if number > Self::highest(custody) {
-            let paper = pb::Signed { payload: number.to_be_bytes().to_vec().into(), ..Default::default() };
-            custody.papers.save(&mut custody.store, PaperKind::Followed, 0, &paper);
+            let record = pb::Signed { payload: number.to_be_bytes().to_vec().into(), ..Default::default() };
+            custody.signed_records.save(&mut custody.store, SignedKind::Followed, 0, &record);
         }
         self.await_saved(custody, number);
     }
 
     pub(super) fn await_saved(&mut self, custody: &mut Custody, number: u64) {
-        self.saving.push_back((custody.store.mark(), number));
+        self.saving.push_back((custody.store.sync_point(), number));
     }
 
     /// The newest number that has become durable since the last call.
-    pub(super) fn take_saved(&mut self, durable: Mark) -> Option<u64> {
-        let saved = std::iter::from_fn(|| self.saving.pop_front_if(|(mark, _)| *mark <= durable));
+    pub(super) fn take_saved(&mut self, durable: SyncPoint) -> Option<u64> {
+        let saved = std::iter::from_fn(|| self.saving.pop_front_if(|(sync_point, _)| *sync_point <= durable));
         saved.last().map(|(_, number)| number)
     }
 }

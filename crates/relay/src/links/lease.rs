@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use postern_gate::{Lease, LeaseError, Renewal};
-use postern_store::Mark;
+use postern_store::SyncPoint;
 use postern_wire::pb::lease_request::Kind as Request;
 use postern_wire::{BootTime, Entropy, LinkId, PublicKey, Service, Time, pb};
 
 use super::feed::Feed;
 use super::followed::Followed;
 use super::trust::Trust;
-use crate::custody::{Custody, PaperKind};
+use crate::custody::{Custody, SignedKind};
 use crate::effect::Effects;
 use crate::fence::{ServerLink, Sockets};
 use crate::identity::Identity;
 use crate::layout::Layout;
 use crate::ledger::{Confirmation, Ledger};
-use crate::repair::Shares;
+use crate::repair::Replicas;
 use crate::view::View;
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(1_200);
@@ -56,7 +56,7 @@ pub(crate) struct Following<'a> {
     pub(crate) view: View<'a>,
     pub(crate) identity: &'a Identity,
     pub(crate) ledger: &'a Ledger,
-    pub(crate) shares: &'a mut Shares,
+    pub(crate) replicas: &'a mut Replicas,
     pub(crate) custody: &'a mut Custody,
     pub(crate) entropy: &'a mut Entropy,
     pub(crate) effects: &'a mut Effects,
@@ -76,7 +76,7 @@ impl Uplink {
     }
 
     /// The signing key under which the whole directory is on the disk, or 0.
-    pub(crate) fn signer_saved(&self, durable: Mark) -> u32 {
+    pub(crate) fn signer_saved(&self, durable: SyncPoint) -> u32 {
         self.trust.signer_saved(durable)
     }
 
@@ -215,7 +215,7 @@ impl Following<'_> {
     }
 
     fn held_placement(&self) -> pb::Signed {
-        self.custody.papers.newest(PaperKind::Placement).unwrap_or_default()
+        self.custody.signed_records.newest(SignedKind::Placement).unwrap_or_default()
     }
 
     /// Ends the link, if it is one to the authority.

@@ -7,7 +7,7 @@ use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Service};
 
-use crate::custody::{Custody, PaperKind};
+use crate::custody::{Custody, SignedKind};
 use crate::effect::{Effect, Effects};
 use crate::fence::{ServerLink, Sockets};
 use crate::view::View;
@@ -29,7 +29,7 @@ const BACKLOG_BYTES_MAX: usize = 24 << 20;
 struct Peer {
     link: Option<Outbound>,
     /// It shares a partition with this relay, so its link is kept up.
-    is_fellow: bool,
+    is_co_custodian: bool,
     /// Attempts since it last answered.
     failures: u32,
     /// When it last answered or, if it never has, when it was first dialled.
@@ -162,8 +162,8 @@ impl Peers {
         self.answers_within(relay, now, SUSPECT_AFTER)
     }
 
-    pub(crate) fn has_unhealthy_fellow(&self, view: View, partition: Partition) -> bool {
-        view.fellows(partition).any(|fellow| !self.is_healthy(fellow, view.now))
+    pub(crate) fn has_unhealthy_co_custodian(&self, view: View, partition: Partition) -> bool {
+        view.co_custodians(partition).any(|co_custodian| !self.is_healthy(co_custodian, view.now))
     }
 
     /// Who held how much of the peer's disk at its last pong.
@@ -188,14 +188,17 @@ impl Peers {
     }
 
     /// The authority moves custody on this word, so a link that is merely new, as after a restart, is no cause.
-    pub(crate) fn unreachable_fellows(&self, now: BootTime) -> impl Iterator<Item = RelayId> {
+    pub(crate) fn unreachable_co_custodians(&self, now: BootTime) -> impl Iterator<Item = RelayId> {
         let is_missed = move |peer: &Peer| peer.silent_since.is_some_and(|since| now - since >= DEAD_AFTER);
-        self.all.iter().filter(move |(_, peer)| peer.is_fellow && is_missed(peer)).map(|(relay, _)| *relay)
+        self.all
+            .iter()
+            .filter(move |(_, peer)| peer.is_co_custodian && is_missed(peer))
+            .map(|(relay, _)| *relay)
     }
 
-    pub(crate) fn set_fellows(&mut self, fellows: &IdSet<RelayId>) {
-        self.all.iter_mut().for_each(|(relay, peer)| peer.is_fellow = fellows.contains(relay));
-        fellows.iter().for_each(|relay| self.all.entry(*relay).or_default().is_fellow = true);
+    pub(crate) fn set_co_custodians(&mut self, co_custodians: &IdSet<RelayId>) {
+        self.all.iter_mut().for_each(|(relay, peer)| peer.is_co_custodian = co_custodians.contains(relay));
+        co_custodians.iter().for_each(|relay| self.all.entry(*relay).or_default().is_co_custodian = true);
     }
 
     pub(crate) fn keep_dialling(&mut self, relay: RelayId) {
@@ -319,7 +322,7 @@ impl Peers {
         };
         // The peer may be cut off from the authority, and talking to whoever has a retired key.
         if self.inbound.get_mut(&link.id()).is_some_and(is_behind) {
-            let bulletin = custody.papers.newest(PaperKind::Bulletin);
+            let bulletin = custody.signed_records.newest(SignedKind::Bulletin);
             reply(
                 net,
                 link,
@@ -362,12 +365,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fellow_is_unreachable_only_once_it_has_been_tried_for_a_while() {
-        let (mut peers, fellow, boot) = (Peers::default(), RelayId([1; 16]), BootTime::default());
-        peers.set_fellows(&[fellow].into_iter().collect());
-        assert_eq!(peers.unreachable_fellows(boot + 2 * DEAD_AFTER).count(), 0);
-        peers.all.entry(fellow).or_default().silent_since = Some(boot);
-        assert_eq!(peers.unreachable_fellows(boot + DEAD_AFTER / 2).count(), 0);
-        assert_eq!(peers.unreachable_fellows(boot + DEAD_AFTER).collect::<Vec<_>>(), [fellow]);
+    fn a_co_custodian_is_unreachable_only_once_it_has_been_tried_for_a_while() {
+        let (mut peers, co_custodian, boot) = (Peers::default(), RelayId([1; 16]), BootTime::default());
+        peers.set_co_custodians(&[co_custodian].into_iter().collect());
+        assert_eq!(peers.unreachable_co_custodians(boot + 2 * DEAD_AFTER).count(), 0);
+        peers.all.entry(co_custodian).or_default().silent_since = Some(boot);
+        assert_eq!(peers.unreachable_co_custodians(boot + DEAD_AFTER / 2).count(), 0);
+        assert_eq!(peers.unreachable_co_custodians(boot + DEAD_AFTER).collect::<Vec<_>>(), [co_custodian]);
     }
 }

@@ -1,7 +1,7 @@
 //! Whom this relay has stopped believing, and how far its disk has followed a change of signing key.
 
 use bytes::Bytes;
-use postern_store::{Mark, Store};
+use postern_store::{Store, SyncPoint};
 use postern_wire::pb;
 
 #[derive(Default)]
@@ -9,7 +9,7 @@ pub(super) struct Trust {
     /// The keys of authority nodes that a placement has dropped.
     replaced: Vec<Bytes>,
     /// The signing key under which the whole directory has come, and when that is on the disk.
-    signer: Option<(u32, Mark)>,
+    signer: Option<(u32, SyncPoint)>,
 }
 
 impl Trust {
@@ -28,7 +28,7 @@ impl Trust {
 
     pub(super) fn note_directory_under(&mut self, signer: u32, store: &mut Store) {
         if !self.has_directory_under(signer) {
-            self.signer = Some((signer, store.mark()));
+            self.signer = Some((signer, store.sync_point()));
         }
     }
 
@@ -37,7 +37,7 @@ impl Trust {
     }
 
     /// That key, once the directory is on the disk, or 0.
-    pub(super) fn signer_saved(&self, durable: Mark) -> u32 {
-        self.signer.filter(|(_, mark)| *mark <= durable).map_or(0, |(signer, _)| signer)
+    pub(super) fn signer_saved(&self, durable: SyncPoint) -> u32 {
+        self.signer.filter(|(_, sync_point)| *sync_point <= durable).map_or(0, |(signer, _)| signer)
     }
 }

@@ -82,10 +82,11 @@ impl Relay {
                 self.peers.drop_strangers(net, self.ledger.view(self.now), &mut self.effects)
             }
             Effect::PlacementChanged { old } => {
-                self.repair().take_up_shares();
+                self.repair().take_up_replicas();
                 self.peers.drop_strangers(net, self.ledger.view(self.now), &mut self.effects);
                 let layout = self.view().layout;
-                let moved: Vec<_> = layout.partitions().map(|it| old.seats(it) != layout.seats(it)).collect();
+                let moved: Vec<_> =
+                    layout.partitions().map(|it| old.custodians(it) != layout.custodians(it)).collect();
                 self.deliver().welcome_again(net, &|partition| moved.get(partition as usize) == Some(&true));
                 self.follow().placement_changed(net, &old);
             }

@@ -22,7 +22,7 @@ use crate::fence::{DeadMan, Fence, ServerLink, Sockets};
 use crate::identity::Identity;
 use crate::ledger::Ledger;
 use crate::links::{Peers, Uplink};
-use crate::repair::{Merges, Shares};
+use crate::repair::{Merges, Replicas};
 
 /// How often timeouts, expiries and exposed connections are looked at.
 const TICK: Duration = Duration::from_millis(50);
@@ -41,7 +41,7 @@ pub struct Relay {
     accepts: Accepts,
     sessions: Sessions,
     merges: Merges,
-    shares: Shares,
+    replicas: Replicas,
     evidence: Evidence,
     ledger: Ledger,
     uplink: Uplink,
@@ -82,16 +82,16 @@ impl Relay {
             expiry: Expiry::default(),
             sessions: Sessions::default(),
             peers: Peers::default(),
-            shares: Shares::default(),
+            replicas: Replicas::default(),
             accepts: Accepts::default(),
             merges: Merges::default(),
             evidence: Evidence::default(),
         };
-        if let Some(error) = recovered.unreadable.or_else(|| relay.apply().recall_papers().err()) {
+        if let Some(error) = recovered.unreadable.or_else(|| relay.apply().recall_signed_records().err()) {
             relay.failure =
                 Some(format!("the store was written by a newer release, or for another network: {error}"));
         } else {
-            relay.repair().take_up_shares();
+            relay.repair().take_up_replicas();
             relay.evidence.witness().summon_again(now, relay.ledger.view(now).gate);
         }
         Ok(relay)

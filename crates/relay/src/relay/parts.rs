@@ -18,7 +18,7 @@ impl Relay {
         Accepting {
             accepts: &mut self.accepts,
             view: self.ledger.view(self.now),
-            shares: &mut self.shares,
+            replicas: &mut self.replicas,
             custody: &mut self.custody,
             peers: &mut self.peers,
             fence: &mut self.fence,
@@ -30,7 +30,7 @@ impl Relay {
         Delivering {
             sessions: &mut self.sessions,
             view: self.ledger.view(self.now),
-            shares: &mut self.shares,
+            replicas: &mut self.replicas,
             has_feed: self.uplink.has_feed(),
             custody: &mut self.custody,
             peers: &mut self.peers,
@@ -44,7 +44,7 @@ impl Relay {
     pub(super) fn repair(&mut self) -> Repairing<'_> {
         Repairing {
             merges: &mut self.merges,
-            shares: &mut self.shares,
+            replicas: &mut self.replicas,
             view: self.ledger.view(self.now),
             custody: &mut self.custody,
             peers: &mut self.peers,
@@ -59,7 +59,7 @@ impl Relay {
             view: self.ledger.view(self.now),
             identity: &self.identity,
             ledger: &self.ledger,
-            shares: &mut self.shares,
+            replicas: &mut self.replicas,
             custody: &mut self.custody,
             entropy: &mut self.entropy,
             effects: &mut self.effects,
@@ -84,7 +84,7 @@ impl Relay {
         let recording = Recording {
             evidence: &mut self.evidence,
             view: self.ledger.view(self.now),
-            shares: &self.shares,
+            replicas: &self.replicas,
             custody: &mut self.custody,
             peers: &mut self.peers,
             effects: &mut self.effects,

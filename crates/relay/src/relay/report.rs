@@ -11,7 +11,7 @@ impl Relay {
     pub fn report(&self, now: BootTime) -> pb::RelayReport {
         let shelves = &self.custody.directory.shelves;
         let concerns = |partition: &Partition| {
-            self.shares.get(*partition).is_some()
+            self.replicas.get(*partition).is_some()
                 || shelves.get(partition).is_some_and(|shelf| shelf.bundles > 0)
         };
         let (view, durable) = (self.ledger.view(now), self.custody.store.durable());
@@ -34,7 +34,7 @@ impl Relay {
             handed: self.sessions.handed(),
             repaired: self.merges.repaired(),
             damaged: self.damaged,
-            unreachable: self.peers.unreachable_fellows(now).map(|relay| relay.to_bytes()).collect(),
+            unreachable: self.peers.unreachable_co_custodians(now).map(|relay| relay.to_bytes()).collect(),
             partitions: view
                 .layout
                 .partitions()
@@ -51,12 +51,12 @@ impl Relay {
             (report.bundles, report.bundle_bytes, report.taken) =
                 (shelf.bundles - shelf.leftovers, shelf.bytes, shelf.taken);
         }
-        if let Some(share) = self.shares.get(partition) {
-            report.whole = share.is_whole();
-            report.in_step =
-                share.is_whole() && view.fellows(partition).all(|fellow| !share.is_behind(fellow));
-            if !share.is_whole() {
-                let awaited = view.layout.still_to_merge(partition, self.identity.id, share.merged());
+        if let Some(replica) = self.replicas.get(partition) {
+            report.whole = replica.is_whole();
+            report.in_step = replica.is_whole()
+                && view.co_custodians(partition).all(|co_custodian| !replica.is_behind(co_custodian));
+            if !replica.is_whole() {
+                let awaited = view.layout.still_to_merge(partition, self.identity.id, replica.merged());
                 report.awaits = awaited.into_iter().map(|relay| relay.to_bytes()).collect();
             }
         }

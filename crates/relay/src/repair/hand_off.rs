@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Partition, RelayId};
 
-use super::shares::Due;
+use super::replicas::Due;
 use super::{Merges, Repairing};
 use crate::effect::Effect;
 use crate::fence::Sockets;
@@ -44,7 +44,7 @@ impl Repairing<'_> {
             if (shelf.bundles > 0 || shelf.receipts > 0) && !self.is_keeper(partition) {
                 let takers = self.merges.hand_off.taken_by.entry(partition).or_default();
                 let count = offers.len();
-                let awaited = self.view.fellows(partition).filter(|relay| !takers.contains(relay));
+                let awaited = self.view.co_custodians(partition).filter(|relay| !takers.contains(relay));
                 offers.extend(awaited.map(|relay| (relay, partition)));
                 if offers.len() > count { offered.push(partition) } else { has_let_go = true }
             }
@@ -68,12 +68,12 @@ impl Repairing<'_> {
     }
 
     fn is_keeper(&self, partition: Partition) -> bool {
-        self.shares.get(partition).is_some() || self.view.layout.former(partition).contains(&self.view.own)
+        self.replicas.get(partition).is_some() || self.view.layout.former(partition).contains(&self.view.own)
     }
 
     pub(crate) fn take_offer(&mut self, peer: RelayId, partition: Partition) {
-        if let Some(share) = self.shares.get_mut(partition) {
-            share.schedule(Due { peer, at: self.view.now, is_needed: false, is_offered: true });
+        if let Some(replica) = self.replicas.get_mut(partition) {
+            replica.schedule(Due { peer, at: self.view.now, is_needed: false, is_offered: true });
             self.peers.keep_dialling(peer);
             self.merges.wake();
         }

@@ -10,7 +10,7 @@ use postern_wire::{BootTime, Envelope, GrantId, IdMap, Message, Partition, Recei
 
 use super::Repairing;
 use super::schedule::RETRY_DELAY;
-use crate::custody::{Acknowledged, Arrival, Edge, Kept, PaperKind, RECENT_RUNS};
+use crate::custody::{Acknowledged, Arrival, Edge, Kept, RECENT_RUNS, SignedKind};
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
 
@@ -79,7 +79,7 @@ impl Repairing<'_> {
         let Some(link) = self.peers.ready(peer) else { return false };
         let epoch = self.view.layout.version(partition);
         if link.placement_epoch() < epoch
-            && let Some(signed) = self.custody.papers.newest(PaperKind::Placement)
+            && let Some(signed) = self.custody.signed_records.newest(SignedKind::Placement)
         {
             link.send_placement(net, signed, self.view.layout.epoch);
         }
@@ -138,7 +138,8 @@ impl Repairing<'_> {
             return Ok(());
         };
         // What a peer holds may have been accepted, so any space at all will do.
-        let has_room = self.custody.store.room() != Room::Full && self.shares.get(merge.partition).is_some();
+        let has_room =
+            self.custody.store.room() != Room::Full && self.replicas.get(merge.partition).is_some();
         let is_bulk = matches!(merge.purpose, Purpose::Partition { .. })
             && matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_)));
         let bulk_bytes = is_bulk.then(|| merged.encoded_len());
@@ -147,9 +148,9 @@ impl Repairing<'_> {
                 self.end_merge(net, merged.merge, end);
                 true
             }
-            Some(Part::Directory(mut papers)) => {
-                self.custody.directory.sift(&mut papers, self.view.keys);
-                let devices = self.custody.directory.adopt(&mut self.custody.store, &papers)?;
+            Some(Part::Directory(mut signed_records)) => {
+                self.custody.directory.sift(&mut signed_records, self.view.keys);
+                let devices = self.custody.directory.adopt(&mut self.custody.store, &signed_records)?;
                 self.effects.push_back(Effect::DirectoryChanged(devices));
                 true
             }
@@ -162,7 +163,7 @@ impl Repairing<'_> {
             Some(Part::Copy(copy)) => has_room && self.keep_merged(&copy)?,
             Some(Part::Logbooks(part)) => {
                 self.custody
-                    .merge_logbooks(&part.logbooks, |partition| self.shares.get(partition).is_some())?;
+                    .merge_logbooks(&part.logbooks, |partition| self.replicas.get(partition).is_some())?;
                 true
             }
             None => false,
@@ -184,7 +185,9 @@ impl Repairing<'_> {
     ) -> Result<(), WireError> {
         for bytes in &copies.receipts {
             let receipt = Receipt::parse(bytes)?;
-            match self.custody.acknowledge(&receipt, bytes, |partition| self.shares.get(partition).is_some())
+            match self
+                .custody
+                .acknowledge(&receipt, bytes, |partition| self.replicas.get(partition).is_some())
             {
                 Acknowledged::New { recipient, .. } => {
                     self.effects.push_back(Effect::receipt_kept(&receipt, recipient, None))
@@ -208,7 +211,7 @@ impl Repairing<'_> {
                 ) {
                     Ok(kept) => {
                         self.merges.repaired += u64::from(kept != Kept::Known);
-                        self.effects.extend(self.shares.note_kept(
+                        self.effects.extend(self.replicas.note_kept(
                             &self.custody.directory,
                             self.view.now,
                             envelope.header(),
@@ -225,8 +228,8 @@ impl Repairing<'_> {
 
     fn end_merge(&mut self, net: &mut Sockets, id: u64, end: pb::MergeEnd) {
         let Some(mut merge) = self.merges.asked.remove(&id) else { return };
-        if let Some(share) = self.shares.get_mut(merge.partition) {
-            share.note_peers_revocation(end.revocation);
+        if let Some(replica) = self.replicas.get_mut(merge.partition) {
+            replica.note_peers_revocation(end.revocation);
         }
         let has_more = end.more && !merge.is_spoiled;
         let outcome = (end.complete && !merge.is_spoiled).then_some(end.whole);
@@ -250,7 +253,7 @@ impl Repairing<'_> {
                 self.effects.push_back(Effect::MailboxCompared { peer: merge.peer, asker, whole })
             }
             (Purpose::Partition { .. }, Some(whole)) => {
-                self.merges.schedule.settling.push_back((self.custody.store.mark(), merge, whole))
+                self.merges.schedule.settling.push_back((self.custody.store.sync_point(), merge, whole))
             }
             (Purpose::Partition { .. }, None) => self.retry_merge(&merge, RETRY_DELAY),
             (Purpose::Receipts, _) => {}

@@ -1,12 +1,12 @@
-//! Keeps a partition's copies together, with one exchange: `merge` asks, and `serve` answers. `shares` knows
+//! Keeps a partition's copies together, with one exchange: `merge` asks, and `serve` answers. `replicas` knows
 //! what this relay may lack, `schedule` decides when to ask, and `hand_off` lets go of a partition that has moved.
 
 mod hand_off;
 mod merge;
 mod openings;
+mod replicas;
 mod schedule;
 mod serve;
-mod shares;
 
 use std::collections::BTreeMap;
 
@@ -23,7 +23,7 @@ use crate::links::Peers;
 use crate::view::View;
 
 pub(crate) use self::openings::Openings;
-pub(crate) use self::shares::Shares;
+pub(crate) use self::replicas::Replicas;
 
 #[derive(Default)]
 pub(crate) struct Merges {
@@ -38,7 +38,7 @@ pub(crate) struct Merges {
 
 pub(crate) struct Repairing<'a> {
     pub(crate) merges: &'a mut Merges,
-    pub(crate) shares: &'a mut Shares,
+    pub(crate) replicas: &'a mut Replicas,
     pub(crate) view: View<'a>,
     pub(crate) custody: &'a mut Custody,
     pub(crate) peers: &'a mut Peers,

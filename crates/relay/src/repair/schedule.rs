@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use postern_store::{Mark, Room};
+use postern_store::{Room, SyncPoint};
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Partition, RelayId};
 
 use super::Repairing;
 use super::merge::{Merge, Purpose};
-use super::shares::{Due, Share};
+use super::replicas::{Due, Replica};
 use crate::fence::Sockets;
 
 /// Whole partitions at a time. Each answer is short, so this bounds what repair can put in front of live traffic.
@@ -30,7 +30,7 @@ const FULL_DISK_INTERVAL: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct Schedule {
     /// Finished merges of partitions, with whether the peer was whole. They count once durable.
-    pub(super) settling: VecDeque<(Mark, Merge, bool)>,
+    pub(super) settling: VecDeque<(SyncPoint, Merge, bool)>,
     partitions_running: usize,
     pub(super) may_start_more: bool,
     moves_rest_until: Option<BootTime>,
@@ -52,7 +52,7 @@ impl Repairing<'_> {
     pub(crate) fn run_merges(&mut self, net: &mut Sockets, stored: u64) {
         let durable = self.custody.store.durable();
         while let Some((_, merge, whole)) =
-            self.merges.schedule.settling.pop_front_if(|(mark, ..)| *mark <= durable)
+            self.merges.schedule.settling.pop_front_if(|(sync_point, ..)| *sync_point <= durable)
         {
             self.settle_merge(net, &merge, whole);
         }
@@ -67,24 +67,24 @@ impl Repairing<'_> {
         {
             return;
         }
-        let idle = self.shares.iter().filter(|(_, share)| share.running.is_none());
-        let startable = idle.filter_map(|(partition, share)| {
+        let idle = self.replicas.iter().filter(|(_, replica)| replica.running.is_none());
+        let startable = idle.filter_map(|(partition, replica)| {
             let ripe =
-                share.due.iter().enumerate().filter(|(_, due)| {
+                replica.due.iter().enumerate().filter(|(_, due)| {
                     due.at <= self.view.now && self.peers.is_healthy(due.peer, self.view.now)
                 });
             // Partitions start with different peers, so that repair draws on all of them.
             let (index, due) = ripe.min_by_key(|(index, due)| {
-                (!due.is_needed, due.at, (index + partition as usize) % share.due.len())
+                (!due.is_needed, due.at, (index + partition as usize) % replica.due.len())
             })?;
-            Some(((share.is_whole(), !due.is_needed, due.at), partition, index))
+            Some(((replica.is_whole(), !due.is_needed, due.at), partition, index))
         });
         let mut startable: Vec<_> = startable.collect();
         startable.sort_unstable();
         let is_moving =
-            |(partition, share): (_, &Share)| share.running.is_some() && self.is_moving_in(partition);
+            |(partition, replica): (_, &Replica)| replica.running.is_some() && self.is_moving_in(partition);
         let mut may_move =
-            self.merges.schedule.moves_rest_until.is_none() && !self.shares.iter().any(is_moving);
+            self.merges.schedule.moves_rest_until.is_none() && !self.replicas.iter().any(is_moving);
         let is_idle = self.view.now - self.merges.schedule.traffic.1 >= IDLE_AFTER;
         startable.retain(|(_, partition, _)| {
             is_idle || !self.is_moving_in(*partition) || std::mem::take(&mut may_move)
@@ -93,8 +93,9 @@ impl Repairing<'_> {
             .into_iter()
             .take(PARTITION_MERGES_MAX.saturating_sub(self.merges.schedule.partitions_running))
         {
-            let Some(share) = self.shares.get_mut(partition) else { continue };
-            let (due, generation) = (*share.running.insert(share.due.swap_remove(index)), share.generation);
+            let Some(replica) = self.replicas.get_mut(partition) else { continue };
+            let (due, generation) =
+                (*replica.running.insert(replica.due.swap_remove(index)), replica.generation);
             self.merges.schedule.partitions_running += 1;
             self.ask_to_merge(net, due.peer, partition, Purpose::Partition { generation });
         }
@@ -111,21 +112,20 @@ impl Repairing<'_> {
         }
         self.merges.schedule.ask_for_receipts_at = None;
         let view = self.view;
-        let fellows = self
-            .shares
-            .iter()
-            .flat_map(|(partition, _)| view.fellows(partition).map(move |fellow| (partition, fellow)));
-        for (partition, fellow) in fellows.collect::<Vec<_>>() {
-            self.ask_to_merge(net, fellow, partition, Purpose::Receipts);
+        let co_custodians = self.replicas.iter().flat_map(|(partition, _)| {
+            view.co_custodians(partition).map(move |co_custodian| (partition, co_custodian))
+        });
+        for (partition, co_custodian) in co_custodians.collect::<Vec<_>>() {
+            self.ask_to_merge(net, co_custodian, partition, Purpose::Receipts);
         }
     }
 
     pub(super) fn retry_merge(&mut self, merge: &Merge, delay: Duration) {
-        if let (Some(due), Some(share)) =
-            (self.stop_running(merge.partition), self.shares.get_mut(merge.partition))
+        if let (Some(due), Some(replica)) =
+            (self.stop_running(merge.partition), self.replicas.get_mut(merge.partition))
         {
             // Without a delay it keeps its turn, so that a second peer is not asked for the same bundles.
-            share.schedule(Due { at: if delay.is_zero() { due.at } else { self.view.now + delay }, ..due });
+            replica.schedule(Due { at: if delay.is_zero() { due.at } else { self.view.now + delay }, ..due });
         }
     }
 
@@ -133,7 +133,7 @@ impl Repairing<'_> {
         let Merge { peer, partition, purpose: Purpose::Partition { generation }, .. } = *merge else {
             return;
         };
-        if self.shares.get(partition).is_none_or(|share| share.generation != generation) {
+        if self.replicas.get(partition).is_none_or(|replica| replica.generation != generation) {
             return self.retry_merge(merge, Duration::ZERO);
         }
         if self.stop_running(partition).is_some_and(|due| due.is_offered)
@@ -143,18 +143,18 @@ impl Repairing<'_> {
         }
         self.note_merged(partition, peer, peer_is_whole);
         if peer_is_whole
-            && self.view.is_surely_fellow(partition, peer)
-            && let Some(share) = self.shares.get_mut(partition)
+            && self.view.is_surely_co_custodian(partition, peer)
+            && let Some(replica) = self.replicas.get_mut(partition)
         {
-            share.openings.all_compared(merge.began);
+            replica.openings.all_compared(merge.began);
         }
-        if let Some(share) =
-            self.shares.get_mut(partition).filter(|_| self.view.layout.seat(partition, peer).is_some())
+        if let Some(replica) =
+            self.replicas.get_mut(partition).filter(|_| self.view.layout.custodian(partition, peer).is_some())
         {
             let interval =
-                if share.is_whole() || peer_is_whole { ROUTINE_INTERVAL } else { UNWHOLE_INTERVAL };
+                if replica.is_whole() || peer_is_whole { ROUTINE_INTERVAL } else { UNWHOLE_INTERVAL };
             let spread = Duration::from_millis(self.entropy.below(interval.as_millis() as u64));
-            share.schedule(Due {
+            replica.schedule(Due {
                 peer,
                 at: self.view.now + interval / 2 + spread,
                 is_needed: false,
@@ -166,7 +166,7 @@ impl Repairing<'_> {
     fn stop_running(&mut self, partition: Partition) -> Option<Due> {
         self.merges.schedule.partitions_running -= 1;
         self.merges.wake();
-        self.shares.get_mut(partition)?.running.take()
+        self.replicas.get_mut(partition)?.running.take()
     }
 
     /// Whether the partition's bulk is still to come, while the custodian that it leaves is there to keep it.
@@ -174,7 +174,7 @@ impl Repairing<'_> {
         let is_there = |former: &RelayId| {
             self.view.is_member(*former) && self.peers.is_worth_trying(*former, self.view.now)
         };
-        self.shares.get(partition).is_some_and(|share| !share.is_whole() && share.merged().is_empty())
+        self.replicas.get(partition).is_some_and(|replica| !replica.is_whole() && replica.merged().is_empty())
             && self.view.layout.former(partition).iter().any(is_there)
     }
 }

@@ -40,7 +40,7 @@ enum Read {
 struct Answer {
     merge: u64,
     partition: Partition,
-    /// The share's generation, if it was whole when the summary came.
+    /// The replica's generation, if it was whole when the summary came.
     whole_in: Option<u64>,
     items: VecDeque<Item>,
     reading: ReadAhead<Read>,
@@ -138,14 +138,14 @@ impl Repairing<'_> {
                 send_part(net, link, summary.merge, Part::Logbooks(pb::Logbooks { logbooks: part.to_vec() }));
             }
         }
-        let share = self
-            .shares
+        let replica = self
+            .replicas
             .get(partition)
-            .filter(|share| share.is_whole() && self.view.layout.seat(partition, asker).is_some());
+            .filter(|replica| replica.is_whole() && self.view.layout.custodian(partition, asker).is_some());
         Ok(Answer {
             merge: summary.merge,
             partition,
-            whole_in: share.map(|share| share.generation),
+            whole_in: replica.map(|replica| replica.generation),
             items: plan.items,
             reading: ReadAhead::default(),
             more: plan.more || !plan.unsure.is_empty(),
@@ -155,7 +155,7 @@ impl Repairing<'_> {
     }
 
     fn end_answer(&self, net: &mut Sockets, link: ServerLink, answer: &mut Answer) {
-        let generation = self.shares.get(answer.partition).map(|share| share.generation);
+        let generation = self.replicas.get(answer.partition).map(|replica| replica.generation);
         // Damage or a new placement since the summary may have taken listed bundles away.
         let whole = answer.whole_in.is_some() && answer.whole_in == generation;
         let complete = !answer.more && !answer.has_failed && (whole || answer.whole_in.is_none());
@@ -333,9 +333,9 @@ impl Plan {
                 .into_iter()
                 .filter(|device| self.carded.insert(*device));
             self.directory.cards.extend(
-                ends.filter_map(|device| custody.directory.card(device)).map(|card| card.paper.signed()),
+                ends.filter_map(|device| custody.directory.card(device)).map(|card| card.record.signed()),
             );
-            self.directory.grants.push(edge.paper.signed());
+            self.directory.grants.push(edge.record.signed());
         }
     }
 }

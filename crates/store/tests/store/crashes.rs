@@ -35,7 +35,9 @@ fn work(
                 owner.now = owner.now + Duration::from_millis(dice.below(200));
                 owner.turn();
                 let durable = owner.store.durable();
-                safe.extend(unsynced.extract_if(.., |_, mark| *mark <= durable).map(|(key, _)| key));
+                safe.extend(
+                    unsynced.extract_if(.., |_, sync_point| *sync_point <= durable).map(|(key, _)| key),
+                );
             }
         }
     }
@@ -121,10 +123,10 @@ fn nothing_becomes_durable_after_a_failed_sync() {
     let disk = MemoryDisk::new(1);
     let mut owner = Owner::on(&disk);
     disk.fail_syncs(true);
-    let mark = owner.put(0, 100);
+    let sync_point = owner.put(0, 100);
     owner.pass(Duration::from_secs(1));
     disk.fail_syncs(false);
     owner.pass(Duration::from_secs(5));
-    assert!(owner.store.durable() < mark);
+    assert!(owner.store.durable() < sync_point);
     assert!(owner.failure.unwrap().contains("cannot sync"));
 }

@@ -17,7 +17,7 @@ fn open(folder: &Path) -> Result<(FileDisk, mpsc::Receiver<()>), OpenError> {
 /// Turns only when woken, so that a lost wake fails the test.
 fn finish(owner: &mut Owner, woken: &mpsc::Receiver<()>) {
     owner.turn();
-    while owner.store.durable() < owner.store.mark() || !owner.reads.is_empty() {
+    while owner.store.durable() < owner.store.sync_point() || !owner.reads.is_empty() {
         woken.recv_timeout(Duration::from_secs(60)).unwrap();
         owner.turn();
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_store::{Config, Disk, Event, Location, Mark, MemoryDisk, Recovery, Room, Store};
+use postern_store::{Config, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, SyncPoint};
 use postern_wire::BootTime;
 
 pub(crate) const LABEL_BYTES: usize = 8;
@@ -54,11 +54,11 @@ impl Owner {
         Self::open(disk.clone(), &Config::tiny())
     }
 
-    pub(crate) fn put(&mut self, key: u64, bytes: usize) -> Mark {
+    pub(crate) fn put(&mut self, key: u64, bytes: usize) -> SyncPoint {
         let record = contents(key, bytes);
         let (head, rest) = record.split_at(key as usize % bytes);
         assert!(self.held.insert(key, self.store.append(LABEL_BYTES, &[head, rest])).is_none());
-        self.store.mark()
+        self.store.sync_point()
     }
 
     /// Puts each key with a commit of its own, until the store is full. Returns the first key left out.

@@ -72,13 +72,13 @@ fn a_full_disk_keeps_room_for_what_must_be_written() {
         owner.put(key, 1000);
     }
     owner.pass(Duration::from_secs(1));
-    assert_eq!((owner.store.durable(), owner.store.room()), (owner.store.mark(), Room::Full));
+    assert_eq!((owner.store.durable(), owner.store.room()), (owner.store.sync_point(), Room::Full));
 
     disk.lose_power();
     let mut owner = Owner::on(&disk);
-    let mark = owner.put(3000, 100);
+    let sync_point = owner.put(3000, 100);
     owner.pass(Duration::from_secs(1));
-    assert!(owner.store.durable() >= mark, "the reserve outlasts a restart");
+    assert!(owner.store.durable() >= sync_point, "the reserve outlasts a restart");
 
     // Cleaning makes room though the others take every byte that is given back.
     owner.free_where(|key| key % 3 == 0);
@@ -92,21 +92,21 @@ fn a_full_disk_keeps_room_for_what_must_be_written() {
 fn a_store_recovers_when_others_free_the_disk() {
     let (disk, mut owner) = loaded(&Config::tiny(), 10);
     disk.set_capacity(Some(0));
-    let mark = (10..300).map(|key| owner.put(key, 1000)).last().unwrap();
+    let sync_point = (10..300).map(|key| owner.put(key, 1000)).last().unwrap();
     owner.pass(Duration::from_secs(5));
-    assert!(owner.store.durable() < mark && owner.store.room() == Room::Full);
+    assert!(owner.store.durable() < sync_point && owner.store.room() == Room::Full);
     disk.set_capacity(None);
     owner.pass(Duration::from_secs(2));
-    assert_eq!((owner.store.durable(), owner.store.room(), owner.failure), (mark, Room::Plenty, None));
+    assert_eq!((owner.store.durable(), owner.store.room(), owner.failure), (sync_point, Room::Plenty, None));
 }
 
 #[test]
 fn a_record_longer_than_a_segment_can_use_the_reserve() {
     let (disk, mut owner) = loaded(&Config::tiny(), 10);
     disk.set_capacity(Some(disk.used_bytes()));
-    let mark = owner.put(10, 50_000);
+    let sync_point = owner.put(10, 50_000);
     owner.pass(Duration::from_secs(1));
-    assert_eq!(owner.store.durable(), mark);
+    assert_eq!(owner.store.durable(), sync_point);
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub(super) struct Due {
 }
 
 #[derive(Default)]
-pub(crate) struct Share {
+pub(crate) struct Replica {
     /// The epoch that gave this relay the partition.
     since: u64,
     /// The newest epoch that changed any of its custodians.
@@ -50,7 +50,7 @@ pub(crate) struct Share {
     pub(super) openings: Openings,
 }
 
-impl Share {
+impl Replica {
     pub(crate) fn is_whole(&self) -> bool {
         self.whole
     }
@@ -98,27 +98,27 @@ impl Share {
 }
 
 #[derive(Default)]
-pub(crate) struct Shares {
-    own: BTreeMap<Partition, Share>,
+pub(crate) struct Replicas {
+    own: BTreeMap<Partition, Replica>,
 
     generations: u64,
     /// When each peer last made this relay fall behind in all that they share.
     behind_since: BTreeMap<RelayId, BootTime>,
 }
 
-impl Shares {
-    pub(crate) fn get(&self, partition: Partition) -> Option<&Share> {
+impl Replicas {
+    pub(crate) fn get(&self, partition: Partition) -> Option<&Replica> {
         self.own.get(&partition)
     }
 
     /// Whether the partition's grants have reached the number that the checkpoint names.
     pub(crate) fn has_current_directory(&self, view: View, partition: Partition) -> bool {
         let named = view.gate.lease().map_or(u64::MAX, |lease| lease.checkpoint().directory);
-        self.get(partition).is_some_and(|share| share.directory_through >= named)
+        self.get(partition).is_some_and(|replica| replica.directory_through >= named)
     }
 
     pub(crate) fn openings_mut(&mut self, partition: Partition) -> Option<&mut Openings> {
-        self.get_mut(partition).map(|share| &mut share.openings)
+        self.get_mut(partition).map(|replica| &mut replica.openings)
     }
 
     /// Returns the news for its recipient, if any. A new run may wait for `patience` for a peer to vouch for it.
@@ -140,84 +140,88 @@ impl Shares {
     }
 
     pub(crate) fn note_directory(&mut self, partition: Partition, through: u64) {
-        if let Some(share) = self.get_mut(partition) {
-            share.directory_through = share.directory_through.max(through);
+        if let Some(replica) = self.get_mut(partition) {
+            replica.directory_through = replica.directory_through.max(through);
         }
     }
 
     pub(crate) fn doubt_directory(&mut self) {
-        self.own.values_mut().for_each(|share| share.directory_through = 0);
+        self.own.values_mut().for_each(|replica| replica.directory_through = 0);
     }
 
-    pub(super) fn get_mut(&mut self, partition: Partition) -> Option<&mut Share> {
+    pub(super) fn get_mut(&mut self, partition: Partition) -> Option<&mut Replica> {
         self.own.get_mut(&partition)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (Partition, &Share)> {
-        self.own.iter().map(|(partition, share)| (*partition, share))
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Partition, &Replica)> {
+        self.own.iter().map(|(partition, replica)| (*partition, replica))
     }
 }
 
 impl Repairing<'_> {
-    /// Brings the shares into line with the placement.
-    pub(crate) fn take_up_shares(&mut self) {
-        let (own, mut fellows) = (self.view.own, IdSet::default());
-        self.shares.own.retain(|partition, share| {
-            self.view.layout.seat(*partition, own).is_some_and(|seat| seat.since == share.since)
+    /// Brings the replicas into line with the placement.
+    pub(crate) fn take_up_replicas(&mut self) {
+        let (own, mut co_custodians) = (self.view.own, IdSet::default());
+        self.replicas.own.retain(|partition, replica| {
+            self.view
+                .layout
+                .custodian(*partition, own)
+                .is_some_and(|custodian| custodian.since == replica.since)
         });
         for partition in self.view.layout.partitions() {
-            let Some(seat) = self.view.layout.seat(partition, own) else { continue };
-            fellows.extend(self.view.sources(partition));
-            let share = self
-                .shares
+            let Some(custodian) = self.view.layout.custodian(partition, own) else { continue };
+            co_custodians.extend(self.view.sources(partition));
+            let replica = self
+                .replicas
                 .own
                 .entry(partition)
-                .or_insert_with(|| Share { since: seat.since, ..Share::default() });
-            share.due.retain(|due| {
+                .or_insert_with(|| Replica { since: custodian.since, ..Replica::default() });
+            replica.due.retain(|due| {
                 due.is_offered || self.view.sources(partition).any(|source| source == due.peer)
             });
             let version = self.view.layout.version(partition);
-            if std::mem::replace(&mut share.version, version) != version {
+            if std::mem::replace(&mut replica.version, version) != version {
                 self.start_merges_afresh(partition);
             } else {
                 self.become_whole_if_merged(partition);
             }
         }
-        self.peers.set_fellows(&fellows);
+        self.peers.set_co_custodians(&co_custodians);
         self.merges.hand_off = HandOff::default();
     }
 
     fn start_merges_afresh(&mut self, partition: Partition) {
-        let Some(share) = self.shares.own.get_mut(&partition) else { return };
-        self.shares.generations += 1;
-        share.generation = self.shares.generations;
-        share.merged.clear();
-        self.view.sources(partition).for_each(|source| share.need(source, self.view.now));
+        let Some(replica) = self.replicas.own.get_mut(&partition) else { return };
+        self.replicas.generations += 1;
+        replica.generation = self.replicas.generations;
+        replica.merged.clear();
+        self.view.sources(partition).for_each(|source| replica.need(source, self.view.now));
         self.merges.wake();
     }
 
     /// After damage: the copy may lack what it once signalled.
     pub(crate) fn distrust_copy(&mut self, partition: Partition) {
-        if let Some(share) = self.shares.get_mut(partition) {
-            share.whole = false;
+        if let Some(replica) = self.replicas.get_mut(partition) {
+            replica.whole = false;
         }
         self.start_merges_afresh(partition);
     }
 
     /// Notes a finished merge whose records are durable.
     pub(super) fn note_merged(&mut self, partition: Partition, peer: RelayId, peer_is_whole: bool) {
-        if let Some(share) = self.shares.get_mut(partition).filter(|share| !share.whole) {
-            share.merged.retain(|(relay, _)| *relay != peer);
-            share.merged.push((peer, peer_is_whole));
+        if let Some(replica) = self.replicas.get_mut(partition).filter(|replica| !replica.whole) {
+            replica.merged.retain(|(relay, _)| *relay != peer);
+            replica.merged.push((peer, peer_is_whole));
             self.become_whole_if_merged(partition);
         }
     }
 
     fn become_whole_if_merged(&mut self, partition: Partition) {
-        if let Some(share) = self.shares.get_mut(partition).filter(|share| !share.whole) {
-            share.whole = self.view.layout.still_to_merge(partition, self.view.own, &share.merged).is_empty();
-            if share.whole {
-                share.was_whole = true;
+        if let Some(replica) = self.replicas.get_mut(partition).filter(|replica| !replica.whole) {
+            replica.whole =
+                self.view.layout.still_to_merge(partition, self.view.own, &replica.merged).is_empty();
+            if replica.whole {
+                replica.was_whole = true;
             }
         }
     }
@@ -229,7 +233,7 @@ impl Repairing<'_> {
             Some(partition) => partition..=partition,
             // Nothing that the last call scheduled can have started yet.
             None if self
-                .shares
+                .replicas
                 .behind_since
                 .get(&peer)
                 .is_some_and(|since| self.view.now < *since + MERGE_DELAY) =>
@@ -237,28 +241,28 @@ impl Repairing<'_> {
                 return;
             }
             None => {
-                self.shares.behind_since.insert(peer, self.view.now);
+                self.replicas.behind_since.insert(peer, self.view.now);
                 0..=Partition::MAX
             }
         };
-        for (partition, share) in self.shares.own.range_mut(range) {
-            if self.view.layout.seat(*partition, peer).is_some() {
-                share.need(peer, at);
+        for (partition, replica) in self.replicas.own.range_mut(range) {
+            if self.view.layout.custodian(*partition, peer).is_some() {
+                replica.need(peer, at);
             }
         }
     }
 
     /// A lost peer may have copied its last bundles to the third custodian only.
     pub(super) fn make_up_for(&mut self, lost: RelayId) {
-        for (partition, share) in self
-            .shares
+        for (partition, replica) in self
+            .replicas
             .own
             .iter_mut()
-            .filter(|(partition, _)| self.view.layout.seat(**partition, lost).is_some())
+            .filter(|(partition, _)| self.view.layout.custodian(**partition, lost).is_some())
         {
             self.view
-                .fellows(*partition)
-                .for_each(|fellow| share.need(fellow, self.view.now + LOST_PEER_MERGE_DELAY));
+                .co_custodians(*partition)
+                .for_each(|co_custodian| replica.need(co_custodian, self.view.now + LOST_PEER_MERGE_DELAY));
         }
     }
 }
