@@ -49,6 +49,9 @@ fn two_zones_out_of_space_accept_nothing_keep_a_revocation_and_recover() {
         });
         // The load must end even if this panics.
         let filling = scope.spawn(|| {
+            // If the blocks went first, A's share would stop it before the stores had used their last files.
+            disks.iter().for_each(ScratchDisk::take_inodes);
+            eventually("both relays are out of files", || is_full(south) && is_full(west));
             disks.iter().for_each(ScratchDisk::fill);
             eventually("both relays are out of space", || is_full(south) && is_full(west));
         });
@@ -64,6 +67,8 @@ fn two_zones_out_of_space_accept_nothing_keep_a_revocation_and_recover() {
     sent += 10;
     let is_refused = |each: &Pending| matches!(each.waits_for, Wait::Retry(_));
     eventually("the reports are refused", || a.outbox().unwrap().last().is_some_and(is_refused));
+    // The disks stay full through several retries.
+    thread::sleep(Duration::from_secs(2));
     let accepted = sent - queued(&a);
     assert!(accepted <= sent_before, "a bundle was accepted with two zones full");
 
@@ -87,12 +92,12 @@ fn two_zones_out_of_space_accept_nothing_keep_a_revocation_and_recover() {
 
     // The two full relays are the only witnesses.
     scene.await_commit(scene.restrict(Action::Revoke, gang.devices()));
-    assert!(sent - queued(&a) <= sent_before, "a bundle was accepted on a later try");
     gang.assert_gets_nothing_more(|| {
         scene.cluster.kill(&south.name).unwrap();
         scene.cluster.start(&south.name).unwrap();
         eventually("a relay starts on a full disk", || get(south, "/readyz").contains("releasing: yes"));
         disks.iter().for_each(ScratchDisk::free);
+        disks.iter().for_each(ScratchDisk::free_inodes);
         eventually("the rest is accepted", || queued(&a) == 0);
         collect_up_to(sent);
     });

@@ -9,6 +9,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use tempfile::TempDir;
 
 const BALLAST: &str = "ballast";
+const EMPTY_FILES: &str = "empty-files";
 
 pub(crate) struct ScratchDisk {
     pub mount_point: PathBuf,
@@ -50,6 +51,19 @@ impl ScratchDisk {
                 end += step;
             }
         }
+    }
+
+    /// Leaves the blocks free, and room for no new file but the one that `fill` writes.
+    pub(crate) fn take_inodes(&self) {
+        File::create(self.mount_point.join(BALLAST)).unwrap();
+        let folder = self.mount_point.join(EMPTY_FILES);
+        fs::create_dir(&folder).unwrap();
+        let refusal = (0..u32::MAX).find_map(|number| File::create(folder.join(number.to_string())).err());
+        assert_eq!(refusal.unwrap().kind(), std::io::ErrorKind::StorageFull);
+    }
+
+    pub(crate) fn free_inodes(&self) {
+        fs::remove_dir_all(self.mount_point.join(EMPTY_FILES)).unwrap();
     }
 
     pub(crate) fn leave_free(&self, bytes: u64) {
