@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::{BootTime, LinkId, Message, Network, PublicKey, Service, SigningKey};
+use postern_wire::{BootTime, LinkId, Network, PublicKey, Service, SigningKey};
 
 use crate::{Dial, Event, Identity, Reactor, Routes};
 
@@ -57,10 +57,6 @@ impl Client {
     /// Bytes that were sent, and that the kernel has yet to take.
     pub fn backlog(&self) -> usize {
         self.reactor.backlog(self.link)
-    }
-
-    pub fn send_message(&mut self, message: &impl Message) -> io::Result<()> {
-        self.send(&message.encode_to_vec())
     }
 
     pub fn receive(&mut self) -> io::Result<Bytes> {

@@ -73,7 +73,8 @@ fn is_taken_for_a_relay(cluster: &Cluster) -> bool {
             Client::connect(Service::Lease, &leader.address.to_string(), &key, None, PATIENCE).unwrap();
         let mut say = vec![Said::Hello(hello.clone()), Said::Renew(pb::Renew { nonce: id.clone().into() })];
         loop {
-            say.drain(..).for_each(|kind| _ = link.send_message(&pb::LeaseRequest { kind: Some(kind) }));
+            say.drain(..)
+                .for_each(|kind| _ = link.send(&pb::LeaseRequest { kind: Some(kind) }.encode_to_vec()));
             match link.receive().map(|frame| pb::LeaseReply::decode(frame).unwrap().kind.unwrap()) {
                 Ok(Told::Recall(_)) => say.push(Said::Recalled(recalled.clone())),
                 Ok(Told::Elsewhere(elsewhere)) if !elsewhere.refusal.is_empty() => verdict = Some(false),
