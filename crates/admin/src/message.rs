@@ -73,15 +73,16 @@ pub enum Request {
         #[serde(default)]
         paging: Paging,
     },
-    /// `ReportedBundles`: the bundles that it names, for one device or for all.
+    /// `ReportedBundles`: the bundles that it names, for one device or for all, the newest first.
     ReportedBundles {
         number: u64,
         device: Option<postern_wire::DeviceId>,
         paging: Paging,
     },
-    /// `Quarantine`: of one sender's name, or of all.
+    /// `Quarantine`: of one sender's name, of the senders that one revocation hit, or of all.
     ListQuarantine {
         device: Option<String>,
+        revocation: Option<u64>,
         paging: Paging,
     },
     /// `Restricted`.

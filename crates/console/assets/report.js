@@ -3,6 +3,7 @@
 import { ask, exported } from "./api.js";
 import { count, el, fill, link, number, tile, time } from "./dom.js";
 import { pagedList } from "./list.js";
+import { quarantineList } from "./quarantine.js";
 
 const FATES = {
   acknowledged: "Collected",
@@ -61,6 +62,6 @@ export function showReport(page, section, revocation) {
     caveat,
     part("report", "What they got", devices, button("devices", "Export CSV", "csv"), button("signed", "Signed report", "json")),
     part("exposed", "Orders that were exposed", bundles, button("bundles", "Export CSV", "csv")),
-    el("p", "What the revoked devices had sent waits in the ", el("a", { href: "#quarantine" }, "quarantine"), "."),
+    part("held", "What they sent, in quarantine", quarantineList(page, { revocation })),
   );
 }

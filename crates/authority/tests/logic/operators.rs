@@ -99,7 +99,7 @@ fn a_quarantine_is_listed_and_released_by_time() {
     let mut rig = network();
     rig.revoke(device("b"));
     rig.relays[1].edge.bundles = 4;
-    let list = Request::ListQuarantine { device: None, paging: Paging::default() };
+    let list = Request::ListQuarantine { device: None, revocation: None, paging: Paging::default() };
     let edges = ask!(rig, list.clone() => Quarantine).items;
     assert_eq!(
         edges.iter().map(|edge| (&edge.from[..], &edge.to[..], edge.bundles)).collect::<Vec<_>>(),
@@ -145,7 +145,7 @@ fn a_discard_takes_a_revoker_outlives_a_restore_and_leaves_a_new_phone_its_edges
     for backup in [Some(backup), None] {
         let backup = backup.unwrap_or_else(|| rig.backup());
         rig.take_over(Some(&backup));
-        let list = Request::ListQuarantine { device: None, paging: Paging::default() };
+        let list = Request::ListQuarantine { device: None, revocation: None, paging: Paging::default() };
         assert!(ask!(rig, list => Quarantine).items.is_empty());
     }
     let (request, name) = (RequestId([2; 16]), "b".into());

@@ -114,7 +114,10 @@ fn a_fleet_of_40_000_devices() {
         ("a page of its devices", Request::Exposure { number: 1, paging: Paging::default() }),
         ("search devices", Request::ListDevices(search)),
         ("search grants", Request::ListGrants(lapsed)),
-        ("list quarantine", Request::ListQuarantine { device: None, paging: Paging::default() }),
+        (
+            "list quarantine",
+            Request::ListQuarantine { device: None, revocation: None, paging: Paging::default() },
+        ),
         ("status", Request::Status),
     ] {
         measure(&mut rig, what, |rig| rig.ask(request).unwrap());

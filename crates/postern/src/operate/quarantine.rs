@@ -19,6 +19,9 @@ pub(crate) enum Command {
         /// Only this sender's
         #[arg(long, value_name = "NAME", value_parser = options::name)]
         device: Option<String>,
+        /// Only of the senders that this revocation hit
+        #[arg(long, value_name = "N")]
+        revocation: Option<u64>,
         #[command(flatten)]
         limit: Limit,
     },
@@ -58,8 +61,9 @@ pub(crate) enum Command {
 
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     match command {
-        Command::List { device, limit } => {
-            let request = move |paging| Request::ListQuarantine { device: device.clone(), paging };
+        Command::List { device, revocation, limit } => {
+            let request =
+                move |paging| Request::ListQuarantine { device: device.clone(), revocation, paging };
             let headings = ["from", "to", "bundles", "revocation", "released before"];
             limit.print(context, request, headings, |edge: &QuarantinedEdge| {
                 let bundles = edge.bundles.map_or_else(|| "unknown".into(), human::number);

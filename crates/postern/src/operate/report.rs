@@ -207,5 +207,9 @@ fn summary(report: &RevocationReport, shown: usize) -> String {
         let devices = count(doubtful, "device");
         lines.push(format!("For {devices} too few custodians have vouched, so there may have been more."));
     }
+    lines.push(format!(
+        "For what they had sent, see `postern quarantine list --revocation {}`.",
+        report.number
+    ));
     lines.join("\n")
 }

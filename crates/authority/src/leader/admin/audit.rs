@@ -3,8 +3,7 @@
 use postern_admin::{AuditEntry, AuditQuery, NodeRequest, Response};
 
 use super::desk::{Desk, Outcome, Step, done};
-use super::names::{is_found, names};
-use super::revocations::NAMES_IN_A_ROW;
+use super::names::{NAMES_IN_A_ROW, is_found, names};
 use super::search::Search;
 use crate::state::State;
 
@@ -23,7 +22,9 @@ pub(super) fn list(state: &State, query: &AuditQuery) -> Outcome {
                 || is_found(
                     state,
                     &measures(entry),
-                    [&*entry.operator, &entry.action, &entry.subject, &entry.reason],
+                    [&*entry.operator, &entry.action, &entry.subject, &entry.reason]
+                        .into_iter()
+                        .chain(missions(state, entry)),
                     &search,
                 ))
     });
@@ -51,4 +52,11 @@ pub(super) fn pass_to_node(desk: &mut Desk, request: NodeRequest) -> Outcome {
         }
     }
     Ok(Step::ToNode(request))
+}
+
+/// Of the devices that an entry names, such as `ana, ben` or `ana to ben`.
+fn missions<'a>(state: &'a State, entry: &'a AuditEntry) -> impl Iterator<Item = &'a str> {
+    let names = entry.subject.split(", ").flat_map(|part| part.split(" to "));
+    let devices = names.filter_map(|name| state.directory.device_by_name(name));
+    devices.map(|index| &*state.directory.devices()[index].mission)
 }

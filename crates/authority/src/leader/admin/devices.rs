@@ -11,6 +11,7 @@ use postern_wire::{Time, pb};
 use super::check::{self, Faults};
 use super::desk::{BACKLOG_MAX, Desk, Outcome, Step, done, repeat};
 use super::import::import;
+use super::names;
 use crate::state::{Change, Device, LOST_MISSION, NewDevice, Rows, State};
 
 /// More names would hold a checkpoint up, and touch nearly every partition anyway.
@@ -144,7 +145,10 @@ pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Out
         _ if add.dry_run => return done(Response::DevicesAdded(added)),
         [] => Vec::new(),
         [only] if corrected == 0 => vec![desk.audit("device add", only.name.to_string())],
-        all => vec![desk.audit("device import", check::count(all.len(), "device"))],
+        all => vec![desk.audit(
+            "device import",
+            format!("{}: {}", check::count(all.len(), "device"), names::of_import(all)),
+        )],
     };
     import(
         desk,

@@ -48,7 +48,9 @@ pub(super) fn dispatch(desk: &mut Desk, request: Request, rows: &mut RowsAhead) 
         Request::RevocationReport { number } => report::report(desk, number),
         Request::Exposure { number, paging } => report::exposure(desk, number, paging),
         Request::ReportedBundles { number, device, paging } => report::bundles(desk, number, device, paging),
-        Request::ListQuarantine { device, paging } => inspect::quarantine(desk, device.as_deref(), paging),
+        Request::ListQuarantine { device, revocation, paging } => {
+            inspect::quarantine(desk, device.as_deref(), revocation, paging)
+        }
         Request::DiscardQuarantine(request) => super::discard::discard(desk, request),
         Request::ReleaseQuarantine(release) => quarantine::release(desk, release),
         Request::AddOperator(add) => operators::add(desk, add),

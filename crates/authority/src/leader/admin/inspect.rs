@@ -58,7 +58,12 @@ fn ask_custodians(
     })
 }
 
-pub(super) fn quarantine(desk: &mut Desk, device: Option<&str>, paging: Paging) -> Outcome {
+pub(super) fn quarantine(
+    desk: &mut Desk,
+    device: Option<&str>,
+    revocation: Option<u64>,
+    paging: Paging,
+) -> Outcome {
     let state = desk.state();
     let directory = &state.directory;
     let mut grants: Vec<_> = match device {
@@ -68,7 +73,10 @@ pub(super) fn quarantine(desk: &mut Desk, device: Option<&str>, paging: Paging) 
             revoked.flat_map(|(index, _)| directory.grants_from_name(index)).collect()
         }
     };
-    grants.retain(|grant| is_quarantined(state, *grant));
+    let revoked_by = |grant| directory.devices()[directory.grants()[grant].sender].restriction.revoked;
+    grants.retain(|grant| {
+        revocation.is_none_or(|it| it == revoked_by(*grant)) && is_quarantined(state, *grant)
+    });
     grants.sort_unstable();
     grants.dedup();
     ask_custodians(desk, &grants.clone(), move |desk, answers| {

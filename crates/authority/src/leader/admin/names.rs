@@ -7,8 +7,9 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, RelayId, pb};
 
 use super::search::Search;
-use crate::state::{Device, State, subjects};
+use crate::state::{Device, NewDevice, State, subjects};
 
+pub(super) const NAMES_IN_A_ROW: usize = 8;
 const MISSIONS_MAX: usize = 8;
 /// The missions of a larger revocation are taken from this many of its subjects.
 const LOOKED_AT_MAX: usize = 10_000;
@@ -86,6 +87,16 @@ pub(super) fn names(state: &State, measures: &[pb::Measure], search: &Search, li
         first: hits.chain(others).take(limit).map(|subject| subject.name()).collect(),
         count,
         more_missions: missions.len() > MISSIONS_MAX || count > LOOKED_AT_MAX,
+        missions: missions.into_iter().take(MISSIONS_MAX).map(String::from).collect(),
+    }
+}
+
+pub(super) fn of_import(devices: &[NewDevice]) -> Names {
+    let missions: BTreeSet<_> = devices.iter().take(LOOKED_AT_MAX).map(|device| &*device.mission).collect();
+    Names {
+        first: devices.iter().take(NAMES_IN_A_ROW).map(|device| device.name.to_string()).collect(),
+        count: devices.len(),
+        more_missions: missions.len() > MISSIONS_MAX || devices.len() > LOOKED_AT_MAX,
         missions: missions.into_iter().take(MISSIONS_MAX).map(String::from).collect(),
     }
 }

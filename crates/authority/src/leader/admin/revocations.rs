@@ -9,11 +9,10 @@ use postern_wire::{RequestId, pb};
 
 use super::check;
 use super::desk::{Desk, Outcome, done, when};
-use super::names::{is_found, names};
+use super::names::{NAMES_IN_A_ROW, is_found, names};
 use super::search::Search;
 use crate::state::{Revocation, State, subjects};
 
-pub(super) const NAMES_IN_A_ROW: usize = 8;
 const NAMES_OF_ONE: usize = 100;
 
 pub(super) fn find(state: &State, number: u64) -> Result<&Revocation, Error> {

@@ -110,6 +110,12 @@ fn a_pasted_list_is_read_like_a_file_and_its_people_can_be_found_again() {
         browser.shows("tbody", "José");
     }
     assert_eq!(column(&desk.list("audit ridge admin suspend"), "subject"), ["kim"]);
+    desk.run("device add lee --mission ridge").exits(0);
+    assert_eq!(column(&desk.list("audit ridge add"), "subject"), ["lee"]);
+    assert_eq!(
+        column(&desk.list("audit flood import"), "subject"),
+        ["5 devices: Amal, José, Müller, unit:7, kim (in flood-3, ridge)"]
+    );
 }
 
 #[test]
@@ -174,8 +180,9 @@ fn the_report_pages_and_exports_and_the_quarantine_is_released_or_discarded() {
     export("signed", "json");
     desk.run("revocation verify revocation-1-signed.json").exits(0);
 
-    browser.go("quarantine");
-    browser.sees("tbody td:nth-child(3)", &["1", "1"]);
+    browser.sees(".held td:nth-child(3)", &["1", "1"]);
+    assert_eq!(column(&desk.list("quarantine list --revocation 1"), "from"), ["lost", FORMULA]);
+    assert!(desk.list("quarantine list --revocation 2").is_empty());
     browser.go("quarantine/%3D1%2B1");
     browser.sees("tbody td:first-child", &[FORMULA]);
     browser.click("button[name=discard]");

@@ -61,7 +61,10 @@ pub(super) fn bundles(desk: &mut Desk, number: u64, device: Option<DeviceId>, pa
         let rows = devices.into_iter().flat_map(|DeviceAccount { name, id, bundles, .. }| {
             bundles.into_iter().map(move |bundle| ReportedBundle { to: name.clone(), device: id, bundle })
         });
-        pages::answer(desk, paging, rows, |_, row| row, Response::ReportedBundles)
+        // The newest first, since a thief can have read only those.
+        let mut rows: Vec<_> = rows.collect();
+        rows.sort_by_key(|row| Reverse(row.bundle.handed_at.unwrap_or(row.bundle.sent_at)));
+        pages::answer(desk, paging, rows.into_iter(), |_, row| row, Response::ReportedBundles)
     })
 }
 
