@@ -1,4 +1,6 @@
-# Keeping a web console from being a way in
+# The web console
+
+## Keeping it from being a way in
 
 **Problem.** The console holds a key that can cut off the whole fleet, and listens where every local user,
 and every site open in the operator's browser, can send it requests. The alternatives were argued, not built.
@@ -25,3 +27,30 @@ the rows being in the page, five times each, at a load average of 80: overview 2
 that, because the authority adds the age of their last report; it is 3 s now. And I had labelled a plot
 "copies stored", which under load ran level with deliveries instead of three times as high. The counter
 counts accepts.
+
+## Nothing stale looks live
+
+**Problem.** A frozen `postern console` left the page green, because only a failed request raised the alarm, and a hung one never fails.
+
+The page now judges by a timer of its own, and dates an answer from when it was *asked*: one that waited inside a frozen console is old when it
+arrives. The server adds the age of its own last status. Past 3.5 s, every page turns grey and the verdict is withdrawn.
+
+## Refreshing without a framework
+
+Replacing a page each second lost focus, scrolling and selections. Twenty lines now compare the new tree with the old by position, and change
+only what differs. Keyed rows would be more exact; in their place, the focus follows its link when a list shifts.
+
+**What only a browser showed.** `onkeydown: ({ key }) => key === "Enter" && …` returns `false` for any other key, which cancels the key: nothing could
+be typed into any search. The same shape kept Escape from closing a dialog. Both read as correct.
+
+## Names
+
+A revocation holds ids. Storing names with it would double its size in the log, and leave those of 0.1.0 without any. They are looked up when a row is
+shown or searched, so a mission is a device's present one. Searching the revocations of 3,000 devices added about 2 ms to the command.
+
+## Under load
+
+The figures above were taken with no phone connected. `bench/operators` now keeps the fleet running while it times. These runs had 60 relays, 40,000 devices
+of which 3,000 were just revoked, and 8,000 connected, on 32 cores **shared with other builds and tests**, so they are only a guide. Each cell is the median and
+the worst of nine, in milliseconds, until the rows are drawn.
+

@@ -61,3 +61,16 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| E1 | All was "well" with an authority node dead | `a_dead_leader_is_named_and_is_no_outage`, `browser::health::a_change_of_leader…` | One [diagnosis](diagnosis.md), which says how many more failures the network can take |
+| E2 | A change of leader showed a total outage, and left dips in the plots | The same two | A relay that is not yet heard is *unknown*, not dead, and no sample is taken meanwhile |
+| E3 | One zone down read like two, and both led to `write-off` | `one_zone_down_stops_nothing_and_two_stop_accepting`, `browser::health::a_zone_that_is_down…` | The verdict comes first, a zone has one line, and the tile counts partitions in service |
+| E4 | No cause was named for a cut, moved or cloned relay, and its address could not change | `a_relay_that_reaches_no_peer_is_named`, `a_relay_at_another_port…`, `a_copy_of_a_relay…` | Reports carry a port and the peers that are missed; `relay set-address` |
+| E5 | Nothing showed two copies of a phone | `a_restored_phone_is_noted_and_two_that_take_turns_are_a_problem` | A phone says when it has missed what its key collected |
+| E6 | A hung console looked live, a restarted one was dead for good, and a used link logged out | `browser::health::a_console_that_hangs…` | The page [dates what it shows](console.md#nothing-stale-looks-live) by its own timer |
+| E7 | Tiles, table and `status` disagreed with a relay down | `browser::health::a_zone_that_is_down…` | All count only relays that report, and show `?` for the others |
+| E8 | Revocations and the audit had no names; the report stopped at 100, with no export or quarantine | `browser::incident::a_pasted_list…`, `…the_report_pages_and_exports…` | Names are looked up when shown or searched; the report pages and exports |
+| E9 | Cancel closed the dialog of a revocation that was under way | `browser::incident::a_revocation_that_is_sent…` | It stays open, and says that it is too late, or that the outcome is not known |
+| E10 | The console had a list reader of its own | `browser::incident::a_pasted_list…` | It calls the command's. `unit:7` is a device if it is no edge |
+| E11 | Search took one word, with its accents | The same; `every_word_must_be_found_but_not_its_accents` | One search for devices, missions, revocations and the audit |
+| E12 | Pages broke at 390 px, and a refresh took focus and scrolling | `browser::access::every_page_fits…`, `…a_keyboard_is_enough…` | Rows become cards; a refresh patches the page |
+| E13 | No verdict on an empty network; a viewer's buttons failed late; `#devices/%` was blank | `browser::access::a_viewer…`, `browser::health::a_console_that_hangs…` | A next step; no such buttons; the error is shown |
