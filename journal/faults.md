@@ -33,7 +33,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | row | fault | test | fix |
 | --- | --- | --- | --- |
 | C1 | A restored recipient lost a bundle when nine branches waited at once | `nine_waiting_branches_each_keep_their_proof`, `a_restored_recipient_gets_the_rest_of_each_of_many_branches` | [No receipt is evicted](keeping-receipts.md) |
-| C2 | A restored sender's bundle overtook an earlier one | `what_copies_of_a_sender_send_arrives_in_the_order_of_sending`, `branches_are_streamed_by_the_time_of_sending` | Branches are [streamed by time](keeping-receipts.md#the-order-of-branches) |
+| C2 | A restored sender's bundle overtook an earlier one | `what_copies_of_a_sender_send_arrives_in_the_order_of_sending`, `branches_are_streamed_by_the_time_of_sending`, `a_new_run_waits_for_a_branch_that_only_the_other_custodians_have`, `a_gap_holds_up_later_branches_until_it_closes_or_no_relay_can_close_it` | Branches are [streamed by time](keeping-receipts.md#the-order-of-branches), a new run waits for a peer's word, and a gap holds up later turns |
 | C3 | Expired bundles were reported as collected | `bundles_that_expired_unread_are_not_counted_as_collected`, `why_and_the_quarantine_count_no_expired_bundle_as_waiting_or_collected` | Counts come from receipts and queues, [not from positions](revocation-report.md) |
 | C4 | A replaced phone got a second report, which said 0 | `one_phone_has_one_report_whatever_ended_its_edges_or_replaced_it`, `devices_and_bundles_come_in_pages` | An edge is accounted for as of the revocation that first ended it |
 | C18 | *Never handed* could be wrong after a crash, and a restart made everything *unknown* | `a_report_names_what_was_read_and_clears_the_rest_after_every_disk_was_replaced`, `a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared` | A [clearance](revocation-report.md) in two zones before each release |
