@@ -41,7 +41,8 @@ signed times, so a release takes the first phone that was not yet revoked at tha
 
 ## A sync and revoked phones
 
-A sync now withdraws their unlisted edges too, which purges any quarantine there. In 0.1.0 a file could not list a revoked
+A sync now withdraws their unlisted edges too. At first that purged their quarantine. Such an edge is now suspended, and revoked once that is
+discarded. If the name has a new phone with a live grant, the edge is still revoked with all that is on it. In 0.1.0 a file could not list a revoked
 phone at all, so a sync now takes such a row to mean "keep it". Marking the edge in the authority alone would have spared the
 quarantine, but relays would not witness the mark, and a restore would lift it.
 

@@ -42,6 +42,22 @@ when the relays report that they have saved everything. The old key lives that m
 - **A relay with an empty disk knows only its invite's nodes**, and its peers would fill it with bundles to release under an
   impostor's lease. Peers now tell of a retirement ahead of their first `Pong`.
 
+## What a retirement cannot reach
+
+**A relay that hears of it from nobody.** In one run the key is in force, and the authority, having replaced its nodes and this relay's
+peers, gives leases. In another a thief with the key sends the same bytes. The relay must release in the first, so it does in the second,
+also to a revoked phone. Demanding a peer's or a second node's word does not help, since the same key says who those are. Only a
+threshold signature would, or signer cards that expire and need the offline root key again and again. Neither was built.
+What can be done is to add messengers: each `Hello` now carries the retiring bulletin. A thief who comes before any informed phone still collects.
+
+**An authority that has forgotten it.** A true relay that joined after the backup and a thief say the same things. Meanwhile the thief
+gains nothing: informed relays refuse that key, and he could lease the others himself. The harm came at the next rotation, which signed
+the forged resumption anew. Now a log that adopted anything after the retirement, unawares, takes no new key. A second restore, with
+`retired.toml` in place, is safe. The price is that an honest relay that missed the retirement can cost a second restore too.
+
+**Planted papers** were first left on phones, to spare a download. But a forged card with a high number swapped a recipient's sealing key
+for good. A phone records no signers, so it now doubts all its papers and fetches them again, once for each retirement.
+
 ## Operators
 
 A revoked key was still *known*, so its frames were queued and each refusal was proven with a log entry of its own. One function,
