@@ -14,6 +14,8 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(600);
 const DOUBT_MAX: Duration = Duration::from_secs(300);
 /// A first answer that took longer may have waited in the socket, as while the application was suspended.
 const FIRST_LAG_MAX: Duration = Duration::from_secs(2);
+/// An answer that is read this soon after such a one may have waited with it.
+const READ_TOGETHER: Duration = Duration::from_millis(500);
 /// A wall clock whose error has changed by less than this has not been set.
 const WALL_SLACK: Duration = Duration::from_secs(60);
 
@@ -27,8 +29,8 @@ pub(crate) struct Clock {
     lag: Duration,
     /// False while only the wall clock connects the present to the last authority time.
     anchored: bool,
-    /// It rests on one slow answer, and so may be far behind until another has come.
-    may_lag: bool,
+    /// When the one slow answer was read that it rests on. It may be far behind until another has come.
+    may_lag: Option<BootTime>,
 }
 
 impl Clock {
@@ -42,7 +44,7 @@ impl Clock {
             at: start.now,
             lag: Duration::ZERO,
             anchored: false,
-            may_lag: false,
+            may_lag: None,
         };
         match saved {
             Some(saved)
@@ -67,7 +69,7 @@ impl Clock {
     }
 
     pub(crate) fn is_sure(&self) -> bool {
-        self.anchored && !self.may_lag
+        self.anchored && self.may_lag.is_none()
     }
 
     pub(crate) fn can_date(&self) -> bool {
@@ -93,7 +95,9 @@ impl Clock {
         lag: Duration,
         saved: Option<Anchor>,
     ) -> Option<Anchor> {
-        self.may_lag = !self.anchored && lag > FIRST_LAG_MAX;
+        let is_first_and_slow = !self.anchored && lag > FIRST_LAG_MAX;
+        self.may_lag =
+            self.may_lag.filter(|at| now - *at < READ_TOGETHER).or(is_first_and_slow.then_some(now));
         (self.bounds, self.at, self.lag, self.anchored) = (bounds, now, lag, true);
         let wall = self.wall(now);
         let still_good = saved.is_some_and(|saved| {
@@ -101,7 +105,7 @@ impl Clock {
             let error = (likeliest(saved.bounds) + age).0.abs_diff(likeliest(bounds).0);
             saved.boot == self.start.boot && age < SAVE_INTERVAL && error < 100
         });
-        (!still_good && !self.may_lag).then_some(Anchor {
+        (!still_good && self.may_lag.is_none()).then_some(Anchor {
             bounds,
             lag: self.lag,
             since_boot: now.0,

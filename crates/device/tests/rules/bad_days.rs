@@ -270,8 +270,11 @@ fn a_first_welcome_that_is_read_late_dates_nothing() {
     alice.shake_hands();
     let waiting = authority.welcome("north", alice.time());
     alice.now = alice.now + 2 * HOUR;
-    alice.hear(Down::Welcome(waiting));
-    assert!(alice.submits().is_empty());
+    // Nor does a second one that has waited with it.
+    for _ in 0..2 {
+        alice.hear(Down::Welcome(waiting.clone()));
+        assert!(alice.submits().is_empty());
+    }
     alice.wait(millis(1200));
     assert!(alice.drain().iter().any(|frame| matches!(frame, Up::Hello(_))));
     alice.hear(Down::Welcome(authority.welcome("north", alice.time())));
