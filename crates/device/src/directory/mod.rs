@@ -153,6 +153,10 @@ impl Directory {
         self.known.directory < self.checkpoint.1
     }
 
+    pub(crate) fn oldest_signer(&self) -> u32 {
+        self.keys.oldest_signer()
+    }
+
     pub(crate) fn is_retired_signer(&self, signer: u32) -> bool {
         self.keys.is_retired(signer)
     }

@@ -44,6 +44,8 @@ pub(super) struct Link {
     greeted_at: Option<BootTime>,
     /// How far the relay takes the device's directory to go.
     directory_through: u64,
+    /// The oldest signing key that was in force when it last sent papers.
+    papers_under: Option<u32>,
     refresh_at: Option<BootTime>,
     refreshes: u32,
     pub wants_welcome: bool,
@@ -72,6 +74,7 @@ impl Link {
             intake: Intake::default(),
             greeted_at: None,
             directory_through: 0,
+            papers_under: None,
             refresh_at: None,
             refreshes: 0,
             wants_welcome: false,
@@ -98,6 +101,7 @@ impl Link {
     /// Whether the relay would leave out papers that the device has since come to doubt.
     pub(super) fn skips_papers(&self, parts: &Parts) -> bool {
         self.directory_through > parts.directory.through()
+            || self.papers_under.is_some_and(|signer| parts.directory.is_retired_signer(signer))
     }
 
     pub(super) fn has_greeted(&self) -> bool {
@@ -216,6 +220,7 @@ impl Link {
                 }
                 let is_sound = parts.take_directory(&update)?;
                 self.directory_through = parts.directory.through();
+                self.papers_under = Some(parts.directory.oldest_signer());
                 return Ok(is_sound);
             }
             (Frame::Answers(answers), _) => {

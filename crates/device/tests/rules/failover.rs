@@ -349,6 +349,32 @@ mod distrust {
     }
 
     #[test]
+    fn the_directory_is_fetched_again_even_from_a_relay_that_had_promised_no_number() {
+        let (authority, mut alice, _, _) = pair();
+        let retiring = |oldest_signer| pb::Bulletin { number: 1, oldest_signer, ..Default::default() };
+        alice.set_mode(Mode::SendOnly);
+        welcome(&mut alice, &authority, &retiring(2));
+        alice.restart();
+        alice.set_mode(Mode::SendOnly);
+        assert_eq!(welcome(&mut alice, &authority, &retiring(2)).directory, 0);
+        alice.hear(Down::Directory(pb::Directory::default()));
+        let (network, third) = (key("root").public().network(), key("third signer"));
+        let mut later = authority.welcome(&alice.wires.dialled[alice.link.0 as usize], alice.time());
+        later.signers.push(pb::SignerCard { epoch: 3, key: third.public().to_bytes() }.sign(
+            network,
+            0,
+            &key("root"),
+        ));
+        later.bulletin = Some(retiring(3).sign(network, 3, &third));
+        let checkpoint = later.lease.as_mut().unwrap().checkpoint.as_mut().unwrap();
+        *checkpoint = pb::Checkpoint::sign_payload(checkpoint.payload.clone(), network, 3, &third);
+        assert!(alice.wires.open.contains_key(&alice.link));
+        let link = alice.link;
+        alice.answer(Down::Welcome(later));
+        assert!(!alice.wires.open.contains_key(&link));
+    }
+
+    #[test]
     fn the_directory_is_fetched_again_once_a_relay_that_was_used_is_revoked() {
         for (revoked, is_fetched) in [("west", true), ("elsewhere", false)] {
             let (authority, mut alice, _, _) = pair();
