@@ -88,14 +88,13 @@ fn write_off(world: &mut World, relay: HostId) {
         let Ok(Response::WrittenOff(preview)) = answer else {
             return world.after(SECOND, move |world| write_off(world, relay));
         };
+        // Also while the order is pending, which may be for want of those witnesses.
+        watch_witnesses(world, relay);
         let root_order = preview.needs_root.then(|| Attested::by_root(&preview.order, &world.roster.root));
         world.ask(
             Request::WriteOff(WriteOff { root_order, preview: false, ..order }),
             move |world, answer| match answer {
-                Ok(_) => {
-                    trace::count("relay written off");
-                    watch_witnesses(world, relay);
-                }
+                Ok(_) => trace::count("relay written off"),
                 Err(_) => world.after(SECOND, move |world| write_off(world, relay)),
             },
         );
