@@ -17,9 +17,9 @@ use tokio::time::{sleep, timeout};
 use crate::audience::Rivalry;
 use crate::error::Error;
 use crate::node::{Node, Raft};
-use crate::rpc::{Standing, probe};
+use crate::rpc::{ProbeAnswer, probe};
 use crate::stage::Stage;
-use crate::storage::Mark;
+use crate::storage::Position;
 use crate::types::{LogId, Vote, node_id};
 
 const PROBE_TIME_MAX: Duration = Duration::from_millis(1_500);
@@ -31,7 +31,7 @@ pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {
     let mut warned = BootTime::now();
     let answers = loop {
         let round = ask_all(node).await?;
-        let own = node.log.mark();
+        let own = node.log.position();
         if !node.log.is_rejoining() && round.answers.iter().any(|answer| own.is_behind(&answer.yours)) {
             tracing::error!(
                 "this node's data is older than another node remembers; repairing from the other nodes"
@@ -54,11 +54,11 @@ pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {
         sleep(RETRY_AFTER).await;
     };
     // A restored backup comes with no vote, and no term may start below that of its last entry.
-    let restored = node.log.mark().last.map(|last| last.leader_id);
-    for leader in answers.iter().filter_map(|answer| Some(answer.mark.vote?.leader_id)).chain(restored) {
+    let restored = node.log.position().last.map(|last| last.leader_id);
+    for leader in answers.iter().filter_map(|answer| Some(answer.position.vote?.leader_id)).chain(restored) {
         // Whether that vote won is for its leader to say.
         let vote = Vote::new(leader.term, leader.node_id);
-        if node.log.mark().vote < Some(vote) {
+        if node.log.position().vote < Some(vote) {
             node.log.clone().save_vote(&vote).await?;
         }
     }
@@ -68,7 +68,7 @@ pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {
 }
 
 pub(crate) async fn catch_up(node: &Node, raft: &Raft, mut floor: Option<LogId>) -> Result<(), Error> {
-    while node.log.durable_mark().last < floor {
+    while node.log.durable_position().last < floor {
         // The longest log may have been that of a node that has since been lost.
         let round = ask_all(node).await?;
         if round.is_enough(node) {
@@ -78,7 +78,7 @@ pub(crate) async fn catch_up(node: &Node, raft: &Raft, mut floor: Option<LogId>)
         sleep(RETRY_AFTER).await;
     }
     let roster = node.roster();
-    if node.log.mark().last.is_none() && roster.is_voter(node.key) {
+    if node.log.position().last.is_none() && roster.is_voter(node.key) {
         if node.log.is_rejoining() {
             tracing::error!(
                 "every authority node has lost its data; starting again from what the relays hold"
@@ -99,7 +99,7 @@ pub(crate) async fn catch_up(node: &Node, raft: &Raft, mut floor: Option<LogId>)
     Ok(())
 }
 
-/// Keeps up what the nodes know of each other: marks, wall clocks, audiences and the roster.
+/// Keeps up what the nodes know of each other: positions, wall clocks, audiences and the roster.
 pub(crate) async fn keep_in_touch(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
     let (mut silent, mut rivalry) = (Vec::new(), Rivalry::default());
     loop {
@@ -125,7 +125,7 @@ pub(crate) async fn keep_in_touch(node: Arc<Node>, raft: Raft) -> Result<(), Err
 }
 
 struct Round {
-    answers: Vec<Standing>,
+    answers: Vec<ProbeAnswer>,
     /// Who gave each.
     answered: Vec<PublicKey>,
     /// Voters that did not answer.
@@ -141,8 +141,8 @@ impl Round {
     }
 }
 
-fn longest_log(answers: &[Standing]) -> Option<LogId> {
-    answers.iter().filter_map(|answer| answer.mark.last).max()
+fn longest_log(answers: &[ProbeAnswer]) -> Option<LogId> {
+    answers.iter().filter_map(|answer| answer.position.last).max()
 }
 
 async fn ask_all(node: &Node) -> Result<Round, Error> {
@@ -154,8 +154,10 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
     let answered = peers.iter().zip(outcomes).filter_map(|(peer, answer)| Some((peer.key, answer?)));
     let (keys, answers): (Vec<_>, Vec<_>) = answered.unzip();
     for (key, answer) in keys.iter().zip(&answers) {
-        if let Some(mark) = answer.durable.filter(|mark| *mark != node.log.remembered(node_id(*key))) {
-            node.log.remember(node_id(*key), mark)?;
+        if let Some(position) =
+            answer.durable.filter(|position| *position != node.log.remembered(node_id(*key)))
+        {
+            node.log.remember(node_id(*key), position)?;
         }
         if answer.was_in_use {
             node.note_use();
@@ -171,13 +173,13 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
     Ok(Round { answers, answered: keys, silent })
 }
 
-async fn ask(node: &Node, peer: &Contact) -> Option<Standing> {
+async fn ask(node: &Node, peer: &Contact) -> Option<ProbeAnswer> {
     let asked = BootTime::now();
     let answer = timeout(PROBE_TIME_MAX, probe(&node.host, peer)).await.ok().and_then(Result::ok);
-    let index = |mark: Mark| mark.last.map_or(0, |last| last.index);
+    let index = |position: Position| position.last.map_or(0, |last| last.index);
     let news =
         answer.as_ref().map(|it| NodeNews { version: it.version.clone(), saved: it.durable.map(index) });
-    let (key, own_saved) = (peer.key, index(node.log.durable_mark()));
+    let (key, own_saved) = (peer.key, index(node.log.durable_position()));
     node.host.run(move |host| host.logic.hear_node(key, news, own_saved, BootTime::now()));
     let answer = answer?;
     let (reading, kept, now) = (answer.wall_clock, answer.kept_time, BootTime::now());

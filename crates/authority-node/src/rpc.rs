@@ -5,5 +5,5 @@ mod messages;
 mod server;
 
 pub(crate) use self::client::{Connector, probe};
-pub(crate) use self::messages::Standing;
+pub(crate) use self::messages::ProbeAnswer;
 pub(crate) use self::server::serve;

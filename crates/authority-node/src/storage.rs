@@ -22,7 +22,7 @@ use postern_wire::PublicKey;
 pub(crate) use self::damage::Damage;
 use self::files::{DRAFT_PREFIX, LOG, SNAPSHOT, set_aside};
 pub(crate) use self::log::LogStore;
-pub(crate) use self::log_file::Mark;
+pub(crate) use self::log_file::Position;
 use self::log_file::{Change, Log};
 use self::log_writer::LogWriter;
 pub(crate) use self::machine::Machine;

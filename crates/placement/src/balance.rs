@@ -21,14 +21,14 @@ const STOP_PERCENT: u64 = 8;
 pub(crate) fn drain(layout: &mut Layout) {
     let mut allowance = Allowance::left_in(layout);
     for partition in 0..layout.shares.len() {
-        for seat in 0..ZONES {
+        for zone in 0..ZONES {
             let share = &layout.shares[partition];
             if allowance.is_open()
-                && layout.members[share.seats[seat]].relay.duty == Duty::Draining
+                && layout.members[share.custodians[zone]].relay.duty == Duty::Draining
                 && layout.is_settled(share)
-                && let Some(successor) = layout.successor(partition, seat, MOVE_BYTES_MAX)
+                && let Some(successor) = layout.successor(partition, zone, MOVE_BYTES_MAX)
             {
-                layout.reseat(partition, seat, successor);
+                layout.reassign(partition, zone, successor);
                 allowance.spend(&layout.shares[partition]);
             }
         }
@@ -36,7 +36,7 @@ pub(crate) fn drain(layout: &mut Layout) {
 }
 
 pub(crate) fn even_out(layout: &mut Layout) {
-    let mut zones: Vec<_> = (0..ZONES).filter_map(|seat| Zone::if_uneven(layout, seat)).collect();
+    let mut zones: Vec<_> = (0..ZONES).filter_map(|zone| Zone::if_uneven(layout, zone)).collect();
     let mut allowance = Allowance::left_in(layout);
     // The zones take turns, since a partition moves in only one of them at a time.
     while !zones.is_empty() {
@@ -84,15 +84,15 @@ fn tolerance(mean: u64, percent: u64) -> u64 {
 }
 
 struct Zone {
-    seat: usize,
+    zone: usize,
     mean: u64,
     /// Relays that may yet take a partition in this plan.
     receivers: Vec<usize>,
 }
 
 impl Zone {
-    fn if_uneven(layout: &Layout, seat: usize) -> Option<Self> {
-        let members = layout.zones[seat].iter().copied();
+    fn if_uneven(layout: &Layout, zone: usize) -> Option<Self> {
+        let members = layout.zones[zone].iter().copied();
         // What the others leave behind evens the zone out first.
         let is_leaving = |member: usize| {
             let member = &layout.members[member];
@@ -106,9 +106,9 @@ impl Zone {
         let receivers: Vec<_> = members.filter(|member| layout.members[*member].can_receive()).collect();
         let weights = || receivers.iter().map(|member| layout.members[*member].weight);
         let mean = weights().sum::<u64>().checked_div(receivers.len() as u64)?;
-        let percent = if layout.moving[seat] { STOP_PERCENT } else { START_PERCENT };
+        let percent = if layout.moving[zone] { STOP_PERCENT } else { START_PERCENT };
         weights().any(|weight| weight.abs_diff(mean) > tolerance(mean, percent)).then_some(Self {
-            seat,
+            zone,
             mean,
             receivers,
         })
@@ -118,7 +118,7 @@ impl Zone {
         self.receivers.sort_by_key(|member| (Reverse(layout.members[*member].weight), *member));
         while let Some(&receiver) = self.receivers.last() {
             if let Some(partition) = self.best_for(layout, receiver) {
-                layout.reseat(partition, self.seat, receiver);
+                layout.reassign(partition, self.zone, receiver);
                 return Some(partition);
             }
             self.receivers.pop();
@@ -133,7 +133,7 @@ impl Zone {
         }
         let slack = tolerance(self.mean, STOP_PERCENT);
         let options = layout.shares.iter().enumerate().filter_map(|(partition, share)| {
-            let donor = &layout.members[share.seats[self.seat]];
+            let donor = &layout.members[share.custodians[self.zone]];
             // Every move narrows the gap between its two ends, so moves come to an end.
             let helps = held + share.weight() < donor.weight
                 && donor.weight > self.mean
@@ -145,15 +145,15 @@ impl Zone {
             if !allowed {
                 return None;
             }
-            let cost = layout.link_cost(partition, self.seat, receiver);
+            let cost = layout.link_cost(partition, self.zone, receiver);
             let is_far = |weight: u64| weight.abs_diff(self.mean) > tolerance(self.mean, START_PERCENT);
             if cost.excess > 0 && !is_far(held) && !is_far(donor.weight) {
                 return None;
             }
             // Taking from the donor's thinnest links lets those links end.
             let shared = share
-                .others(self.seat)
-                .map(|other| layout.peers.shared_between(share.seats[self.seat], other));
+                .others(self.zone)
+                .map(|other| layout.peers.shared_between(share.custodians[self.zone], other));
             // One heavy partition does the work of many light ones.
             let size = Reverse(share.weight().ilog2());
             Some((cost.excess, size, cost.new_links, Reverse(donor.weight), shared[0] + shared[1], partition))

@@ -24,9 +24,9 @@ pub(crate) fn place(situation: &Situation) -> Option<pb::Placement> {
     let count = situation.partitions as usize;
     let mut partitions = vec![pb::Custody { since: vec![1; ZONES], ..Default::default() }; count];
     let arc = count / zones.values().map(Vec::len).max()?;
-    for (seat, members) in zones.values().take(ZONES).enumerate() {
+    for (zone, members) in zones.values().take(ZONES).enumerate() {
         let mut ring: Vec<usize> = (0..count).collect();
-        ring.sort_by_key(|partition| (partition + partition % LANES * seat * arc) % count);
+        ring.sort_by_key(|partition| (partition + partition % LANES * zone * arc) % count);
         for (rank, partition) in ring.into_iter().enumerate() {
             partitions[partition].custodians.push(members[rank * members.len() / count]);
         }

@@ -41,10 +41,10 @@ impl Member<'_> {
 
 #[derive(Default)]
 pub(crate) struct Share {
-    pub seats: [usize; ZONES],
+    pub custodians: [usize; ZONES],
     since: [u64; ZONES],
     pub former: Vec<usize>,
-    /// By seat: reported whole, by a custodian that knew of the newest change.
+    /// By zone: reported whole, by a custodian that knew of the newest change.
     whole: [bool; ZONES],
     pub bytes: u64,
     rate: u64,
@@ -55,8 +55,8 @@ impl Share {
         IDLE_WEIGHT + self.bytes / BYTES_A_WEIGHT + self.rate
     }
 
-    pub(crate) fn others(&self, seat: usize) -> [usize; 2] {
-        [self.seats[(seat + 1) % ZONES], self.seats[(seat + 2) % ZONES]]
+    pub(crate) fn others(&self, zone: usize) -> [usize; 2] {
+        [self.custodians[(zone + 1) % ZONES], self.custodians[(zone + 2) % ZONES]]
     }
 
     fn newest(&self) -> u64 {
@@ -74,9 +74,9 @@ pub(crate) struct Layout<'a> {
     pub members: Vec<Member<'a>>,
     pub shares: Vec<Share>,
     pub peers: Peers,
-    /// By seat: the members in that seat's zone.
+    /// The members, by zone.
     pub zones: [Vec<usize>; ZONES],
-    /// By seat: whether the present placement shows partitions moving within that zone.
+    /// By zone: whether the present placement shows partitions moving within that zone.
     pub moving: [bool; ZONES],
 }
 
@@ -88,19 +88,20 @@ impl<'a> Layout<'a> {
         let indexes = |relays: &[u32]| relays.iter().map(index).collect::<Option<Vec<_>>>();
         let shares = present.partitions.iter().map(|custody| {
             Some(Share {
-                seats: indexes(&custody.custodians)?.try_into().ok()?,
+                custodians: indexes(&custody.custodians)?.try_into().ok()?,
                 since: custody.since[..].try_into().ok()?,
                 former: indexes(&custody.former)?,
                 ..Share::default()
             })
         });
         let shares = shares.collect::<Option<Vec<_>>>()?;
-        let zone = |member: usize| &members[member].relay.card.zone;
-        let sample = shares.first()?.seats;
-        let zones =
-            sample.map(|seated| (0..members.len()).filter(|member| zone(*member) == zone(seated)).collect());
+        let zone_of = |member: usize| &members[member].relay.card.zone;
+        let sample = shares.first()?.custodians;
+        let zones = sample.map(|custodian| {
+            (0..members.len()).filter(|member| zone_of(*member) == zone_of(custodian)).collect()
+        });
         let formers = || shares.iter().flat_map(|share| &share.former);
-        let moving = sample.map(|seated| formers().any(|former| zone(*former) == zone(seated)));
+        let moving = sample.map(|custodian| formers().any(|former| zone_of(*former) == zone_of(custodian)));
         let mut layout = Self {
             epoch: present.epoch + 1,
             effective_epoch: situation.effective_epoch,
@@ -120,8 +121,10 @@ impl<'a> Layout<'a> {
             let Some(report) = member.relay.report.filter(|_| member.up) else { continue };
             for partition in &report.partitions {
                 let Some(share) = self.shares.get_mut(partition.partition as usize) else { continue };
-                let Some(seat) = share.seats.iter().position(|seated| *seated == index) else { continue };
-                share.whole[seat] = partition.whole && report.placement_epoch >= share.newest();
+                let Some(zone) = share.custodians.iter().position(|custodian| *custodian == index) else {
+                    continue;
+                };
+                share.whole[zone] = partition.whole && report.placement_epoch >= share.newest();
                 share.bytes = share.bytes.max(partition.bundle_bytes.min(REPORTED_MAX));
             }
             let Ok(id) = RelayId::parse(&member.relay.card.relay) else { continue };
@@ -135,11 +138,11 @@ impl<'a> Layout<'a> {
 
     fn add_up(&mut self) {
         for share in &self.shares {
-            self.peers.add(share.seats);
+            self.peers.add(share.custodians);
             let copying = self.is_transferring(share);
-            for (seated, whole) in share.seats.into_iter().zip(share.whole) {
-                self.members[seated].weight += share.weight();
-                self.members[seated].incoming_bytes += if copying && !whole { share.bytes } else { 0 };
+            for (custodian, whole) in share.custodians.into_iter().zip(share.whole) {
+                self.members[custodian].weight += share.weight();
+                self.members[custodian].incoming_bytes += if copying && !whole { share.bytes } else { 0 };
             }
         }
     }
@@ -147,7 +150,9 @@ impl<'a> Layout<'a> {
     /// Has a transfer that is unfinished, and that no absent custodian keeps from finishing.
     pub(crate) fn is_transferring(&self, share: &Share) -> bool {
         let finished = share.is_whole() && self.may_change(share);
-        !share.former.is_empty() && !finished && share.seats.iter().all(|seated| self.members[*seated].up)
+        !share.former.is_empty()
+            && !finished
+            && share.custodians.iter().all(|custodian| self.members[*custodian].up)
     }
 
     pub(crate) fn is_catching_up(&self) -> bool {
@@ -161,11 +166,11 @@ impl<'a> Layout<'a> {
 
     /// Has three whole copies and no transfer, so one of them can move at no risk.
     pub(crate) fn is_settled(&self, share: &Share) -> bool {
-        let is_heard = |seated: &usize| self.members[*seated].relay.silent_for < JUST_HEARD;
+        let is_heard = |custodian: &usize| self.members[*custodian].relay.silent_for < JUST_HEARD;
         share.former.is_empty()
             && share.is_whole()
             && self.may_change(share)
-            && share.seats.iter().all(is_heard)
+            && share.custodians.iter().all(is_heard)
     }
 
     pub(crate) fn forget_written_off(&mut self) {
@@ -182,8 +187,8 @@ impl<'a> Layout<'a> {
         }
     }
 
-    pub(crate) fn link_cost(&self, partition: usize, seat: usize, receiver: usize) -> LinkCost {
-        self.peers.cost(receiver, self.shares[partition].others(seat))
+    pub(crate) fn link_cost(&self, partition: usize, zone: usize, receiver: usize) -> LinkCost {
+        self.peers.cost(receiver, self.shares[partition].others(zone))
     }
 
     /// Whether the receiver can take the partition within `bytes_max`. One partition always fits.
@@ -192,27 +197,27 @@ impl<'a> Layout<'a> {
         incoming == 0 || incoming + self.shares[partition].bytes <= bytes_max
     }
 
-    /// The relay that should take the seat from one that is leaving, if it can do so now.
-    pub(crate) fn successor(&self, partition: usize, seat: usize, bytes_max: u64) -> Option<usize> {
+    /// The relay that should take over from one that is leaving, if it can do so now.
+    pub(crate) fn successor(&self, partition: usize, zone: usize, bytes_max: u64) -> Option<usize> {
         let share = &self.shares[partition];
-        let able = || self.zones[seat].iter().copied().filter(|member| self.members[*member].can_receive());
+        let able = || self.zones[zone].iter().copied().filter(|member| self.members[*member].can_receive());
         let lightest = able().map(|member| self.members[member].weight).min()?;
         able()
-            .filter(|member| *member != share.seats[seat])
+            .filter(|member| *member != share.custodians[zone])
             .min_by_key(|member| {
-                let (cost, weight) = (self.link_cost(partition, seat, *member), self.members[*member].weight);
+                let (cost, weight) = (self.link_cost(partition, zone, *member), self.members[*member].weight);
                 // A link that exists is worth a little unevenness, but not a slow repair onto one relay.
                 (cost.excess, weight + cost.new_links as u64 * (share.weight() + lightest / 16))
             })
             .filter(|member| self.has_room(*member, partition, bytes_max))
     }
 
-    pub(crate) fn reseat(&mut self, partition: usize, seat: usize, receiver: usize) {
+    pub(crate) fn reassign(&mut self, partition: usize, zone: usize, receiver: usize) {
         let share = &mut self.shares[partition];
-        self.peers.remove(share.seats);
-        let replaced = std::mem::replace(&mut share.seats[seat], receiver);
-        self.peers.add(share.seats);
-        share.since[seat] = self.epoch;
+        self.peers.remove(share.custodians);
+        let replaced = std::mem::replace(&mut share.custodians[zone], receiver);
+        self.peers.add(share.custodians);
+        share.since[zone] = self.epoch;
         share.whole = [false; ZONES];
         share.former.retain(|former| *former != receiver);
         if self.members[replaced].relay.duty != Duty::WrittenOff {
@@ -225,7 +230,7 @@ impl<'a> Layout<'a> {
 
     pub(crate) fn write(&self, authorities: &[pb::Contact]) -> pb::Placement {
         let mut listed: Vec<bool> = self.members.iter().map(|member| !member.is_gone()).collect();
-        for member in self.shares.iter().flat_map(|share| share.seats.iter().chain(&share.former)) {
+        for member in self.shares.iter().flat_map(|share| share.custodians.iter().chain(&share.former)) {
             listed[*member] = true;
         }
         let (mut relays, mut renumbered) = (Vec::new(), Vec::new());
@@ -235,7 +240,7 @@ impl<'a> Layout<'a> {
         }
         let renumber = |members: &[usize]| members.iter().map(|member| renumbered[*member]).collect();
         let partitions = self.shares.iter().map(|share| pb::Custody {
-            custodians: renumber(&share.seats),
+            custodians: renumber(&share.custodians),
             since: share.since.to_vec(),
             former: renumber(&share.former),
         });

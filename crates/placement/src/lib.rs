@@ -1,7 +1,7 @@
 //! Decides which relays keep each partition. [`plan`] is pure: the same situation gives the same answer.
 //!
-//! Safety does not rest on the choices made here but on the two marks that every change leaves:
-//! the seat's `since`, and the replaced custodian among the partition's `former`s.
+//! Safety does not rest on the choices made here but on the two traces that every change leaves:
+//! the new custodian's `since`, and the replaced custodian among the partition's `former`s.
 
 // The rules are in `clippy.toml`.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]

@@ -23,8 +23,8 @@ impl Peers {
         Self { shared: vec![Vec::new(); relays] }
     }
 
-    pub(crate) fn add(&mut self, seats: [usize; ZONES]) {
-        for (relay, peer) in pairs(seats) {
+    pub(crate) fn add(&mut self, custodians: [usize; ZONES]) {
+        for (relay, peer) in pairs(custodians) {
             match self.shared[relay].iter_mut().find(|(known, _)| *known == peer) {
                 Some((_, count)) => *count += 1,
                 None => self.shared[relay].push((peer, 1)),
@@ -32,8 +32,8 @@ impl Peers {
         }
     }
 
-    pub(crate) fn remove(&mut self, seats: [usize; ZONES]) {
-        for (relay, peer) in pairs(seats) {
+    pub(crate) fn remove(&mut self, custodians: [usize; ZONES]) {
+        for (relay, peer) in pairs(custodians) {
             self.shared[relay].retain_mut(|(known, count)| {
                 *count -= u32::from(*known == peer);
                 *count > 0
@@ -41,7 +41,7 @@ impl Peers {
         }
     }
 
-    /// The cost of seating `relay` beside `others`.
+    /// The cost of placing `relay` beside `others`.
     pub(crate) fn cost(&self, relay: usize, others: [usize; 2]) -> LinkCost {
         let mut cost = LinkCost::default();
         for other in others.into_iter().filter(|other| self.shared_between(relay, *other) == 0) {

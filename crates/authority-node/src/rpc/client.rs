@@ -17,7 +17,7 @@ use postern_authority::Contact;
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 
-use super::messages::{Request, Response, Standing, encode};
+use super::messages::{ProbeAnswer, Request, Response, encode};
 use crate::host::Handle;
 use crate::node::Node;
 use crate::raft_links::Lane;
@@ -27,9 +27,9 @@ use crate::types::{Peer, Snapshot, Types, Vote};
 /// Requests under way on one link, so that a long round trip does not limit the rate.
 const WINDOW: usize = 32;
 
-pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<Standing> {
+pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnswer> {
     match call(host, peer, Lane::Probe, &Request::Probe).await? {
-        Response::Probed(standing) => Ok(*standing),
+        Response::Probed(answer) => Ok(*answer),
         _ => Err(unexpected()),
     }
 }

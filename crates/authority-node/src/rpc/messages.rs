@@ -9,7 +9,7 @@ use postern_wire::Time;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::roster::Roster;
-use crate::storage::Mark;
+use crate::storage::Position;
 use crate::types::{LogId, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub(super) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Response {
-    Probed(Box<Standing>),
+    Probed(Box<ProbeAnswer>),
     Voted(VoteResponse<Types>),
     TakingOver(TransferLeaderResponse<Types>),
     Appended(Option<LogId>),
@@ -46,12 +46,12 @@ pub(super) enum Response {
 
 /// What a node says of itself and of the caller.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Standing {
-    pub mark: Mark,
-    /// The part of `mark` that is on its disk. Absent until it has caught up after its start.
-    pub durable: Option<Mark>,
+pub(crate) struct ProbeAnswer {
+    pub position: Position,
+    /// The part of `position` that is on its disk. Absent until it has caught up after its start.
+    pub durable: Option<Position>,
     /// How far it remembers that the caller had come.
-    pub yours: Mark,
+    pub yours: Position,
     pub roster: Roster,
     pub was_in_use: bool,
     pub wall_clock: Time,

@@ -8,7 +8,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError};
 use postern_wire::{BootTime, Network, Time};
 use tokio::task::block_in_place;
 
-use super::messages::{Request, Response, Standing, encode};
+use super::messages::{ProbeAnswer, Request, Response, encode};
 use crate::node::{Node, Raft, read_metrics};
 use crate::raft_links::Caller;
 use crate::stage::Stage;
@@ -37,7 +37,7 @@ struct Session<'a> {
 impl Session<'_> {
     async fn answer(&mut self, request: Request) -> io::Result<Response> {
         Ok(match request {
-            Request::Probe => Response::Probed(Box::new(self.standing().await?)),
+            Request::Probe => Response::Probed(Box::new(self.answer_probe().await?)),
             Request::PreVote(request) => Response::Voted(
                 self.voter_for(request.last_log_id)?.pre_vote(request).await.map_err(io::Error::other)?,
             ),
@@ -46,7 +46,7 @@ impl Session<'_> {
             ),
             Request::TakeOver(request) => {
                 // Only a node that could vote for itself may stand.
-                let raft = self.voter_for(self.node.log.mark().last)?;
+                let raft = self.voter_for(self.node.log.position().last)?;
                 Response::TakingOver(raft.handle_transfer_leader(request).await.map_err(io::Error::other)?)
             }
             Request::Append(request) => self.append(request).await?,
@@ -69,13 +69,13 @@ impl Session<'_> {
         })
     }
 
-    async fn standing(&self) -> io::Result<Standing> {
+    async fn answer_probe(&self) -> io::Result<ProbeAnswer> {
         let (audience, kept_time) =
             self.node.host.ask(|host| (host.audience.size(), host.logic.kept_time(BootTime::now()))).await?;
         let log = &self.node.log;
-        Ok(Standing {
-            mark: log.mark(),
-            durable: (self.node.stage() == Stage::Member).then(|| log.durable_mark()),
+        Ok(ProbeAnswer {
+            position: log.position(),
+            durable: (self.node.stage() == Stage::Member).then(|| log.durable_position()),
             yours: log.remembered(self.caller),
             roster: self.node.roster(),
             was_in_use: self.node.was_in_use(),

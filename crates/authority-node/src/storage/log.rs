@@ -8,7 +8,7 @@ use std::{io, thread};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use tokio::sync::{oneshot, watch};
 
-use super::log_file::{Change, Log, Mark};
+use super::log_file::{Change, Log, Position};
 use super::log_writer::{Job, LogWriter};
 use crate::types::{Entry, LogId, Types, Vote, entry_bytes};
 
@@ -19,15 +19,15 @@ const REQUEST_BYTES_MAX: usize = 1 << 20;
 pub(crate) struct LogStore {
     log: Arc<Mutex<Log>>,
     writer: mpsc::Sender<Job>,
-    durable: watch::Receiver<Mark>,
+    durable: watch::Receiver<Position>,
 }
 
 impl LogStore {
     pub(super) fn start(file: LogWriter) -> io::Result<Self> {
         let (log, (writer, jobs)) = (file.log(), mpsc::channel());
-        let (publisher, durable) = watch::channel(Mark::default());
+        let (publisher, durable) = watch::channel(Position::default());
         let store = Self { log, writer, durable };
-        publisher.send_replace(store.mark());
+        publisher.send_replace(store.position());
         thread::Builder::new().name("raft-log".into()).spawn(move || file.run(&jobs, &publisher))?;
         Ok(store)
     }
@@ -37,11 +37,11 @@ impl LogStore {
         self.save_all(Vec::new()).await
     }
 
-    pub(crate) fn mark(&self) -> Mark {
-        self.lock().mark()
+    pub(crate) fn position(&self) -> Position {
+        self.lock().position()
     }
 
-    pub(crate) fn durable_mark(&self) -> Mark {
+    pub(crate) fn durable_position(&self) -> Position {
         *self.durable.borrow()
     }
 
@@ -63,13 +63,13 @@ impl LogStore {
         self.save(Change::Rejoining(rejoining)).await
     }
 
-    pub(crate) fn remembered(&self, node: u64) -> Mark {
+    pub(crate) fn remembered(&self, node: u64) -> Position {
         self.lock().remembered.get(&node).copied().unwrap_or_default()
     }
 
-    pub(crate) fn remember(&self, node: u64, mark: Mark) -> io::Result<()> {
+    pub(crate) fn remember(&self, node: u64, position: Position) -> io::Result<()> {
         // A failed write also fails the next one, which Raft waits for.
-        self.submit(vec![Change::Remember { node, mark }], drop)
+        self.submit(vec![Change::Remember { node, position }], drop)
     }
 
     fn lock(&self) -> MutexGuard<'_, Log> {
@@ -85,7 +85,7 @@ impl LogStore {
         let mut log = self.lock();
         changes.iter().try_for_each(|change| log.apply(change.clone()))?;
         let whole = matches!(changes[..], [Change::Purge(_)]).then(|| log.clone());
-        let job = Job { changes, whole, mark: log.mark(), done: Box::new(done) };
+        let job = Job { changes, whole, position: log.position(), done: Box::new(done) };
         self.writer.send(job).map_err(|_| writer_ended())
     }
 
@@ -144,7 +144,7 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         let log = self.lock();
-        Ok(LogState { last_purged_log_id: log.purged, last_log_id: log.mark().last })
+        Ok(LogState { last_purged_log_id: log.purged, last_log_id: log.position().last })
     }
 
     async fn get_log_reader(&mut self) -> Self {

@@ -16,12 +16,12 @@ const VERSION: u32 = 1;
 
 /// How far a node has come. On a disk that forgets nothing, it does not go back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mark {
+pub(crate) struct Position {
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
 }
 
-impl Mark {
+impl Position {
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
         self.vote < other.vote || self.last < other.last
     }
@@ -38,7 +38,7 @@ pub(super) enum Change {
     Rejoining(bool),
     Remember {
         node: u64,
-        mark: Mark,
+        position: Position,
     },
 }
 
@@ -50,7 +50,7 @@ pub(super) struct Log {
     /// This node may have forgotten promises, and has not caught up since.
     pub rejoining: bool,
     /// How far the other nodes had come.
-    pub remembered: BTreeMap<u64, Mark>,
+    pub remembered: BTreeMap<u64, Position>,
 }
 
 impl Log {
@@ -71,7 +71,7 @@ impl Log {
             }
             Change::Vote(vote) => self.vote = Some(vote),
             Change::Rejoining(rejoining) => self.rejoining = rejoining,
-            Change::Remember { node, mark } => drop(self.remembered.insert(node, mark)),
+            Change::Remember { node, position } => drop(self.remembered.insert(node, position)),
         }
         Ok(())
     }
@@ -86,13 +86,15 @@ impl Log {
         [held, self.purged].into_iter().flatten().find(|id| id.index == index)
     }
 
-    pub(super) fn mark(&self) -> Mark {
-        Mark { vote: self.vote, last: self.entries.back().map(|entry| entry.log_id).or(self.purged) }
+    pub(super) fn position(&self) -> Position {
+        Position { vote: self.vote, last: self.entries.back().map(|entry| entry.log_id).or(self.purged) }
     }
 
     fn changes(&self) -> impl Iterator<Item = Change> {
-        let remembered =
-            self.remembered.iter().map(|(node, mark)| Change::Remember { node: *node, mark: *mark });
+        let remembered = self
+            .remembered
+            .iter()
+            .map(|(node, position)| Change::Remember { node: *node, position: *position });
         let start = [
             Some(Change::Rejoining(self.rejoining)),
             self.vote.map(Change::Vote),

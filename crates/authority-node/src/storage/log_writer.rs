@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::damage::Damage;
 use super::files::{LOG, SNAPSHOT, Stamp, link_aside};
-use super::log_file::{self, Change, Log, Mark};
+use super::log_file::{self, Change, Log, Position};
 use super::snapshot_file::SnapshotFile;
 use crate::error::about;
 
@@ -27,7 +27,7 @@ pub(super) struct Job {
     pub changes: Vec<Change>,
     /// The whole log after these changes, if the file is to be written anew.
     pub whole: Option<Log>,
-    pub mark: Mark,
+    pub position: Position,
     pub done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -52,7 +52,7 @@ impl LogWriter {
         self.log.clone()
     }
 
-    pub(super) fn run(mut self, jobs: &mpsc::Receiver<Job>, durable: &watch::Sender<Mark>) {
+    pub(super) fn run(mut self, jobs: &mpsc::Receiver<Job>, durable: &watch::Sender<Position>) {
         // After a failed sync the kernel may have dropped the pages, so no later success means anything.
         let mut failure = None;
         while let Ok(first) = jobs.recv() {
@@ -64,7 +64,7 @@ impl LogWriter {
                 if let Some(failure) = &failure {
                     (job.done)(Err(io::Error::new(failure.kind(), failure.to_string())));
                 } else {
-                    durable.send_replace(job.mark);
+                    durable.send_replace(job.position);
                     (job.done)(Ok(()));
                 }
             }

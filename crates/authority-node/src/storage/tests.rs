@@ -75,7 +75,7 @@ async fn everything_survives_a_restart() {
     let (mut log, mut machine, faults) = start(dir.path());
     assert_eq!((faults, log.is_rejoining()), (0, false));
     assert_eq!(ids(&mut log).await, expected);
-    assert_eq!(log.mark().vote, Some(Vote::new(Term(3), 2)));
+    assert_eq!(log.position().vote, Some(Vote::new(Term(3), 2)));
     assert_eq!(machine.applied_state().await.unwrap().0, Some(id(1, 3)));
 }
 
@@ -83,7 +83,7 @@ async fn everything_survives_a_restart() {
 async fn every_flipped_bit_and_every_cut_is_noticed() {
     let (dir, _) = used().await;
     let sound = [LOG, SNAPSHOT].map(|name| (name, fs::read(dir.path().join(name)).unwrap()));
-    let whole = open(dir.path(), root().public()).unwrap().log.mark();
+    let whole = open(dir.path(), root().public()).unwrap().log.position();
     for (name, bytes) in &sound {
         // Every byte of the log; a spread of the snapshot's.
         for (at, cut) in
@@ -98,8 +98,8 @@ async fn every_flipped_bit_and_every_cut_is_noticed() {
             let Opened { mut log, damage, .. } = open(dir.path(), root().public()).unwrap();
             let case = format!("{name}, byte {at}, cut {cut}");
             if cut && *name == LOG {
-                // Only its peers can tell this from a crash, by its mark.
-                assert!(log.mark().is_behind(&whole), "{case}");
+                // Only its peers can tell this from a crash, by its position.
+                assert!(log.position().is_behind(&whole), "{case}");
             } else {
                 assert!(damage.files() > 0 && log.is_rejoining(), "{case}");
                 assert!(open(dir.path(), root().public()).unwrap().log.is_rejoining(), "{case}");
@@ -143,7 +143,7 @@ async fn version_1_files_open() {
     assert_eq!((faults, log.is_rejoining()), (0, false));
     assert_eq!(log.try_get_log_entries(..).await.unwrap(), sample_entries()[1..]);
     assert_eq!(log.get_log_state().await.unwrap().last_purged_log_id, Some(id(1, 0)));
-    assert_eq!([log.mark(), log.remembered(2)], [sample_mark(); 2]);
+    assert_eq!([log.position(), log.remembered(2)], [sample_position(); 2]);
     let (applied, members) = machine.applied_state().await.unwrap();
     assert_eq!((applied, members.voter_ids().collect()), (Some(id(1, 1)), vec![1]));
 }
@@ -158,8 +158,8 @@ fn sample_entries() -> [Entry; 4] {
     ]
 }
 
-fn sample_mark() -> Mark {
-    Mark { vote: Some(Vote::new_committed(Term(2), 1)), last: Some(id(2, 3)) }
+fn sample_position() -> Position {
+    Position { vote: Some(Vote::new_committed(Term(2), 1)), last: Some(id(2, 3)) }
 }
 
 #[tokio::test]
@@ -172,7 +172,7 @@ async fn write_samples() {
     log.purge(id(1, 0)).await.unwrap();
     log.truncate_after(Some(id(1, 1))).await.unwrap();
     log.append(rest, IOFlushed::noop()).await.unwrap();
-    log.remember(2, sample_mark()).unwrap();
-    log.save_vote(&sample_mark().vote.unwrap()).await.unwrap();
+    log.remember(2, sample_position()).unwrap();
+    log.save_vote(&sample_position().vote.unwrap()).await.unwrap();
     println!("{}", dir.keep().display());
 }

@@ -153,7 +153,7 @@ impl Reign {
         if is_witness && !self.leases.has_served(applicant.relay) {
             self.holders.takeover_ends = self.began + LEASE_WAIT_OUT;
         }
-        self.watch.hear(applicant.relay, turn.now);
+        self.tracker.hear(applicant.relay, turn.now);
     }
 
     fn applicant_frame(
@@ -223,7 +223,7 @@ impl Reign {
             Kind::Confirm(confirm) => self.leases.confirm(turn.state, &mut self.holders, link, &confirm)?,
             Kind::Hello(_) | Kind::Recalled(_) => return None,
         };
-        self.watch.hear(relay, turn.now);
+        self.tracker.hear(relay, turn.now);
         Some(())
     }
 }

@@ -1,4 +1,4 @@
-//! Logs the clearances of custodians that cannot reach their fellows, so that they can go on releasing.
+//! Logs the clearances of custodians that cannot reach the others, so that they can go on releasing.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,12 @@ use crate::state::{Change, Clearance};
 type Requests = BTreeMap<(LinkId, DeviceId), pb::Clear>;
 
 #[derive(Default)]
-pub(super) struct Clearances {
+pub(super) struct ClearanceRequests {
     asked: Requests,
     logging: Option<(Ticket, Requests)>,
 }
 
-impl Clearances {
+impl ClearanceRequests {
     pub(super) fn queue(&mut self, link: LinkId, clear: pb::Clear) {
         if let Ok(device) = DeviceId::parse(&clear.device) {
             self.asked.insert((link, device), clear);

@@ -1,4 +1,4 @@
-//! What a relay's papers prove to a leader, and how the audit trail records what is taken from them.
+//! What a relay's signed records prove to a leader, and how the audit trail records what is taken from them.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ pub(super) const ADOPT_REVOCATION: &str = "adopt revocation";
 const ADOPT_DIRECTORY: &str = "adopt directory";
 const ADOPT_RETIREMENT: &str = "adopt retirement";
 pub(super) const MISLED: &str =
-    "the restored log took papers under a retired key, which may be forged; restore it once more";
+    "the restored log took records under a retired key, which may be forged; restore it once more";
 
 /// An entry for a change that no operator asked for. `by` says who brought it about.
 pub(super) fn audit(
@@ -120,7 +120,7 @@ pub(super) fn proven_revocations(
 }
 
 /// One entry for a batch of adopted cards and grants, with the devices' names.
-pub(super) fn audit_papers(turn: &Turn, changes: &[Change]) -> Change {
+pub(super) fn audit_directory(turn: &Turn, changes: &[Change]) -> Change {
     let name = |change: &Change| match change {
         Change::AdoptCard(Proto(card)) => {
             turn.state.keys.names.open(DeviceId::parse(&card.device).ok()?, &card.sealed_name).ok()

@@ -79,7 +79,7 @@ impl Reign {
             FeedLink { relay, follower: None, followed: 0, common_saved: 0, heard_at: now, rests_until: now };
         let feed = self.feeds.links.entry(link).or_insert(fresh);
         feed.heard_at = now;
-        self.watch.hear(relay, now);
+        self.tracker.hear(relay, now);
         // A copy, since parts of the frame are kept, and it pins the link's whole read buffer.
         match pb::FeedRequest::decode(&frame[..]).map(|request| request.kind) {
             Ok(Some(Kind::Follow(follow))) => {
@@ -93,7 +93,7 @@ impl Reign {
             Ok(Some(Kind::Followed(number))) => feed.followed = number,
             Ok(Some(Kind::CommonSaved(number))) => feed.common_saved = number,
             Ok(Some(Kind::Report(report))) => {
-                self.watch.take_report(relay, report, now);
+                self.tracker.take_report(relay, report, now);
                 // Lets the relay tell a quiet link from a dead one.
                 send(turn.net, link, ReplyKind::Feed(pb::Feed::default()));
             }

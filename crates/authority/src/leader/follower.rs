@@ -104,7 +104,7 @@ impl Follower {
                 self.mark_sent(device);
                 directory.cards.push(signatures.card(state, device));
             }
-            Item::Staff(id) => directory.cards.extend(signatures.staff_card(state, id)),
+            Item::Keyless(id) => directory.cards.extend(signatures.keyless_card(state, id)),
             Item::Grant(index) => {
                 let grant = &state.directory.grants()[index];
                 for end in [grant.sender, grant.recipient] {

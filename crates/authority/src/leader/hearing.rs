@@ -43,7 +43,7 @@ pub(super) struct Hearing {
     /// The newest placement that the log lacks, with its epoch and who had it.
     offered: Option<(u64, String, pb::Signed)>,
     doubt_ends: Option<BootTime>,
-    /// The proposal of signing keys or a retirement. Until it is applied, no paper can be judged.
+    /// The proposal of signing keys or a retirement. Until it is applied, no signature can be judged.
     learning: Option<Ticket>,
     lists: Vec<Lacked>,
     proposed: BTreeSet<RequestId>,
@@ -346,7 +346,7 @@ impl Hearing {
     fn adopt_staff(&mut self, turn: &Turn, log: &mut Proposer) {
         let mut changes = self.staff.drain();
         if !changes.is_empty() {
-            changes.push(evidence::audit_papers(turn, &changes));
+            changes.push(evidence::audit_directory(turn, &changes));
             self.adopted = log.propose(turn.now, changes);
         }
     }
@@ -379,7 +379,7 @@ impl Hearing {
         let mut changes: Vec<_> =
             cards.map(Change::AdoptCard).chain(grants.map(Change::AdoptGrant)).collect();
         if !changes.is_empty() {
-            changes.push(evidence::audit_papers(turn, &changes));
+            changes.push(evidence::audit_directory(turn, &changes));
             self.directory_adopted = log.propose(turn.now, changes);
         }
         turn.wake_at(turn.now);

@@ -9,12 +9,12 @@ use crate::state::State;
 
 /// How far a relay or a checkpoint has come in the two things that commit.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Marks {
+pub(super) struct Versions {
     pub revocation: u64,
     pub epoch: u64,
 }
 
-impl Marks {
+impl Versions {
     pub(super) fn logged(state: &State) -> Self {
         Self { revocation: state.revocations.latest(), epoch: state.roster.epoch() }
     }
@@ -35,14 +35,14 @@ impl Marks {
 /// One boot of one relay.
 #[derive(Default)]
 struct Holder {
-    confirmed: Marks,
+    confirmed: Versions,
     /// The least that each of its checkpoints says, and when that one is waited out. Oldest first.
-    leases: VecDeque<(Marks, BootTime)>,
+    leases: VecDeque<(Versions, BootTime)>,
 }
 
 pub(super) struct Holders {
     holders: BTreeMap<(RelayId, BootId), Holder>,
-    saved: BTreeMap<RelayId, Marks>,
+    saved: BTreeMap<RelayId, Versions>,
     /// When the leases that earlier leaders gave, to holders unknown, are waited out.
     pub takeover_ends: BootTime,
 }
@@ -53,24 +53,24 @@ impl Holders {
     }
 
     /// Called when a checkpoint is proposed, not when it is signed: a revocation that is logged in
-    /// between must find the holder. `marks` may be lower than what the checkpoint will say.
-    pub(super) fn record(&mut self, relay: RelayId, boot: BootId, marks: Marks, now: BootTime) {
+    /// between must find the holder. `versions` may be lower than what the checkpoint will say.
+    pub(super) fn record(&mut self, relay: RelayId, boot: BootId, versions: Versions, now: BootTime) {
         let leases = &mut self.holders.entry((relay, boot)).or_default().leases;
-        leases.pop_back_if(|(earlier, _)| *earlier == marks);
-        leases.push_back((marks, now + LEASE_WAIT_OUT));
+        leases.pop_back_if(|(earlier, _)| *earlier == versions);
+        leases.push_back((versions, now + LEASE_WAIT_OUT));
     }
 
     /// What a boot confirms says nothing about the relay's earlier boots, which may still be running.
-    pub(super) fn confirm(&mut self, relay: RelayId, boot: BootId, marks: Marks) {
+    pub(super) fn confirm(&mut self, relay: RelayId, boot: BootId, versions: Versions) {
         let holder = self.holders.entry((relay, boot)).or_default();
-        holder.confirmed = holder.confirmed.higher(marks);
+        holder.confirmed = holder.confirmed.higher(versions);
     }
 
-    pub(super) fn set_saved(&mut self, relay: RelayId, marks: Marks) {
-        self.saved.insert(relay, marks);
+    pub(super) fn set_saved(&mut self, relay: RelayId, versions: Versions) {
+        self.saved.insert(relay, versions);
     }
 
-    pub(super) fn saved(&self, relay: RelayId) -> Marks {
+    pub(super) fn saved(&self, relay: RelayId) -> Versions {
         self.saved.get(&relay).copied().unwrap_or_default()
     }
 
@@ -86,8 +86,8 @@ impl Holders {
 
     /// What may be committed now. It counts only once it has gone through the log, which shows that
     /// no other leader had taken over by then.
-    pub(super) fn committable(&self, state: &State, now: BootTime) -> Marks {
-        let committed = Marks::committed(state);
+    pub(super) fn committable(&self, state: &State, now: BootTime) -> Versions {
+        let committed = Versions::committed(state);
         if now < self.takeover_ends {
             return committed;
         }
@@ -95,7 +95,7 @@ impl Holders {
             .holders
             .values()
             .filter_map(|holder| Some(holder.confirmed.higher(holder.leases.front()?.0)));
-        let fenced = allowed.fold(Marks::logged(state), Marks::lower);
+        let fenced = allowed.fold(Versions::logged(state), Versions::lower);
         let revocation = state.roster.majority_reached(|relay| self.saved(relay).revocation);
         let revocation = revocation.min(fenced.revocation).max(committed.revocation);
         // New witnesses take over only with all that the old ones were witnesses to.
@@ -104,15 +104,17 @@ impl Holders {
                 .filter(|saved| saved.revocation >= revocation)
                 .map_or(0, |saved| saved.epoch)
         });
-        Marks { revocation, epoch: epoch.min(fenced.epoch).max(committed.epoch) }
+        Versions { revocation, epoch: epoch.min(fenced.epoch).max(committed.epoch) }
     }
 
     /// Each relay that holds a lease, and until when it holds that revocation up, if it does.
     pub(super) fn blocking(&self, revocation: u64, now: BootTime) -> BTreeMap<RelayId, Option<BootTime>> {
         let mut relays = BTreeMap::<_, Option<BootTime>>::new();
         for ((relay, _), holder) in &self.holders {
-            let older =
-                holder.leases.iter().rfind(|(marks, ends)| marks.revocation < revocation && *ends > now);
+            let older = holder
+                .leases
+                .iter()
+                .rfind(|(versions, ends)| versions.revocation < revocation && *ends > now);
             let until = relays.entry(*relay).or_default();
             *until =
                 older.filter(|_| holder.confirmed.revocation < revocation).map(|(_, ends)| *ends).max(*until);

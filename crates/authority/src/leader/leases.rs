@@ -11,7 +11,7 @@ use postern_wire::{
 };
 
 use super::Turn;
-use super::holders::{Holders, Marks};
+use super::holders::{Holders, Versions};
 use super::placements::{Held, Placements};
 use super::proposer::Proposer;
 use crate::state::{Change, State};
@@ -33,13 +33,13 @@ pub(super) fn frame(kind: Kind) -> Vec<u8> {
 /// What a checkpoint says that relays should not wait for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 struct News {
-    marks: Marks,
+    versions: Versions,
     effective_epoch: u64,
 }
 
 impl News {
     fn of(state: &State) -> Self {
-        Self { marks: Marks::logged(state), effective_epoch: state.roster.effective_epoch }
+        Self { versions: Versions::logged(state), effective_epoch: state.roster.effective_epoch }
     }
 }
 
@@ -48,7 +48,7 @@ pub(super) struct LeaseLink {
     boot: BootId,
     key: PublicKey,
     is_witness: bool,
-    saved: Marks,
+    saved: Versions,
     nonce: Option<(Nonce, BootTime)>,
     /// What its last lease said, and when that one's nonce came.
     leased: Option<(News, BootTime)>,
@@ -74,7 +74,7 @@ impl LeaseLink {
             boot,
             key,
             is_witness: hello.checkpoint.is_some(),
-            saved: Marks::default(),
+            saved: Versions::default(),
             nonce,
             leased: None,
             sent_signers: 0,
@@ -198,8 +198,8 @@ impl Leases {
         let is_this_list = state.revocations.starts_with(confirm.revocation, &confirm.revocation_hash);
         let revocation = if is_this_list { confirm.revocation } else { 0 };
         let epoch = if confirm.placement_epoch <= state.roster.epoch() { confirm.placement_epoch } else { 0 };
-        holders.confirm(served.relay, served.boot, Marks { revocation, epoch });
-        served.saved = Marks {
+        holders.confirm(served.relay, served.boot, Versions { revocation, epoch });
+        served.saved = Versions {
             revocation: revocation.min(confirm.revocation_saved),
             epoch: epoch.min(confirm.placement_saved),
         };
@@ -265,7 +265,7 @@ impl Leases {
                 self.links.iter_mut().filter(|(_, served)| is_regular || served.is_urgent(news))
             {
                 let Some((nonce, came)) = served.nonce.take() else { continue };
-                holders.record(served.relay, served.boot, news.marks, now);
+                holders.record(served.relay, served.boot, news.versions, now);
                 leaves.push(merkle::leaf(served.key, served.boot, nonce));
                 waiting.push((*link, nonce, came));
             }
@@ -286,8 +286,8 @@ impl Leases {
 
     fn answer(&mut self, turn: &mut Turn, holders: &mut Holders, round: Round, checkpoint: &pb::Checkpoint) {
         let signed = turn.state.keys.sign(checkpoint);
-        let marks = Marks { revocation: checkpoint.revocation, epoch: checkpoint.placement_epoch };
-        let news = News { marks, effective_epoch: checkpoint.effective_epoch };
+        let versions = Versions { revocation: checkpoint.revocation, epoch: checkpoint.placement_epoch };
+        let news = News { versions, effective_epoch: checkpoint.effective_epoch };
         for (leaf, (link, nonce, came)) in round.waiting.into_iter().enumerate() {
             let Some(served) = self.links.get_mut(&link) else { continue };
             served.update(

@@ -15,7 +15,7 @@ mod proposer;
 mod recovery;
 mod runs;
 mod signatures;
-mod watch;
+mod tracker;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -31,14 +31,14 @@ use crate::state::{Change, Entry, State};
 use crate::{Authority, Command, Contact, Metrics, guide};
 use admin::Sessions;
 use admission::Applicant;
-use clearances::Clearances;
+use clearances::ClearanceRequests;
 use enrolments::Enrolments;
 use feeds::Feeds;
 use hearing::Hearing;
-use holders::{Holders, Marks};
+use holders::{Holders, Versions};
 use leases::Leases;
 use proposer::{Proposer, Ticket};
-use watch::Watch;
+use tracker::RelayTracker;
 
 /// How long an answer waits for the slowest custodians to have the cards or grants that it speaks of.
 const FOLLOW_WAIT: Duration = Duration::from_secs(1);
@@ -123,8 +123,8 @@ struct Reign {
     holders: Holders,
     feeds: Feeds,
     enrolments: Enrolments,
-    clearances: Clearances,
-    watch: Watch,
+    clearances: ClearanceRequests,
+    tracker: RelayTracker,
     testimony: VecDeque<Change>,
     /// This and the next two: the last proposal of its kind, which the next one waits for.
     committing: Ticket,
@@ -150,8 +150,8 @@ impl Leader {
             holders: Holders::new(if state.lead.has_leased { now + LEASE_WAIT_OUT } else { now }),
             feeds: Feeds::default(),
             enrolments: Enrolments::default(),
-            clearances: Clearances::default(),
-            watch: Watch::new(now),
+            clearances: ClearanceRequests::default(),
+            tracker: RelayTracker::new(now),
             testimony: VecDeque::new(),
             committing: Ticket::default(),
             announcing: Ticket::default(),
@@ -273,7 +273,7 @@ impl Reign {
         self.leases.propose(turn, &mut self.log, &mut self.holders, time);
         self.clearances.poll(turn, &mut self.log);
         self.announce_members(turn);
-        self.watch.place(turn, &mut self.log, &self.leases, time.late);
+        self.tracker.place(turn, &mut self.log, &self.leases, time.late);
         self.propose_bulk(turn);
         // Relays keep their old numbers until all is adopted, so that a next leader would ask them again.
         if self.hearing.is_directory_adopted(&self.log) {
@@ -320,16 +320,17 @@ impl Reign {
     }
 
     fn commit(&mut self, turn: &mut Turn, time: TimeBounds) {
-        let committed = Marks::committed(turn.state);
-        if committed == Marks::logged(turn.state) || !self.log.is_applied(self.committing) {
+        let committed = Versions::committed(turn.state);
+        if committed == Versions::logged(turn.state) || !self.log.is_applied(self.committing) {
             return;
         }
         if let Some(next) = self.holders.wait_out(turn.now) {
             turn.wake_at(next);
         }
-        let marks = self.holders.committable(turn.state, turn.now);
-        if marks != committed {
-            let commit = Change::Commit { revocation: marks.revocation, epoch: marks.epoch, at: time.late };
+        let versions = self.holders.committable(turn.state, turn.now);
+        if versions != committed {
+            let commit =
+                Change::Commit { revocation: versions.revocation, epoch: versions.epoch, at: time.late };
             self.committing = self.log.propose(turn.now, vec![commit]);
         }
     }

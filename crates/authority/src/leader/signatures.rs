@@ -101,8 +101,8 @@ impl Signatures {
         signed
     }
 
-    pub(super) fn staff_card(&mut self, state: &State, id: [u8; 16]) -> Option<pb::Signed> {
-        let (card, subject) = (state.directory.staff_card(id)?, DeviceId(id));
+    pub(super) fn keyless_card(&mut self, state: &State, id: [u8; 16]) -> Option<pb::Signed> {
+        let (card, subject) = (state.directory.keyless_card(id)?, DeviceId(id));
         self.cost += 2 * ENCODING_COST + SIGNING_COST;
         Some(state.keys.sign(&pb::DeviceCard {
             number: card.number,

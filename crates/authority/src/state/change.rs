@@ -91,7 +91,7 @@ pub(crate) enum Change {
     SetOperator(Operator),
     RotateSigner {
         signer: NewSigner,
-        /// Set only in logs of format 1, which retired a key before its papers were signed again.
+        /// Set only in logs of format 1, which retired a key before its records were signed again.
         retire_older: bool,
     },
     Audit(AuditEntry, Option<RequestId>),

@@ -1,4 +1,4 @@
-//! Clearances for which the authority stood in as the second zone, since no fellow custodian answered.
+//! Clearances for which the authority stood in as the second zone, since no other custodian answered.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

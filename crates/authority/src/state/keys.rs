@@ -73,7 +73,7 @@ impl Keys {
         T::sign_payload(signed.payload.clone(), self.ring.network(), self.epoch, &self.key)
     }
 
-    /// A paper from the log, as relays will take it.
+    /// A signed record from the log, as relays will take it.
     pub(crate) fn renewed<T: Signable>(&self, logged: &pb::Signed) -> pb::Signed {
         if logged.signer == self.epoch { logged.clone() } else { self.sign_again::<T>(logged) }
     }

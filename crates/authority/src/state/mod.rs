@@ -4,12 +4,12 @@ mod audit;
 mod change;
 mod clearances;
 mod directory;
+mod keyless_cards;
 mod keys;
 mod operators;
 mod restrict;
 mod revocations;
 mod roster;
-mod staff;
 mod table;
 
 use std::collections::BTreeSet;

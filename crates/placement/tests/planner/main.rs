@@ -47,8 +47,8 @@ fn a_dead_relay_is_replaced_after_a_minute_by_many_peers() {
         assert_eq!(world.moves, 0);
         world.run(1);
         assert!(world.held_by(0).is_empty());
-        let seats = world.seats();
-        let takers: BTreeSet<_> = orphans.iter().map(|partition| seats[*partition][0]).collect();
+        let custodians = world.custodians();
+        let takers: BTreeSet<_> = orphans.iter().map(|partition| custodians[*partition][0]).collect();
         assert!(takers.len() >= takers_min, "{takers:?}");
         world.settle();
         println!(
@@ -102,7 +102,7 @@ fn maintenance_a_cut_from_the_authority_and_its_outage_move_nothing() {
 }
 
 #[test]
-fn a_relay_that_is_only_cut_from_the_authority_does_not_hasten_a_dead_fellows_replacement() {
+fn a_relay_that_is_only_cut_from_the_authority_does_not_hasten_a_dead_peers_replacement() {
     let mut world = World::new(3, 256);
     world.relays[1].alive = false;
     [2, 5].into_iter().for_each(|west| world.relays[west].reaches_authority = false);
@@ -113,14 +113,14 @@ fn a_relay_that_is_only_cut_from_the_authority_does_not_hasten_a_dead_fellows_re
 #[test]
 fn of_two_dead_custodians_the_one_that_went_first_is_replaced() {
     let mut world = World::new(3, 256);
-    let shared = world.seats().iter().position(|seats| seats[0] == 0).unwrap();
-    let west = world.seats()[shared][2];
+    let shared = world.custodians().iter().position(|custodians| custodians[0] == 0).unwrap();
+    let west = world.custodians()[shared][2];
     world.relays[west].alive = false;
     world.run(20);
     world.relays[0].alive = false;
     world.run(12);
-    assert_eq!(world.seats()[shared][0], 0);
-    assert_ne!(world.seats()[shared][2], west);
+    assert_eq!(world.custodians()[shared][0], 0);
+    assert_ne!(world.custodians()[shared][2], west);
 }
 
 #[test]
@@ -224,7 +224,7 @@ fn any_mix_of_events_ends_with_three_live_custodians() {
         world.run(70);
         world.settle();
         assert!(!world.has_formers());
-        for relay in world.seats().into_iter().flatten().map(|relay| &world.relays[relay]) {
+        for relay in world.custodians().into_iter().flatten().map(|relay| &world.relays[relay]) {
             assert!(relay.alive && matches!(relay.duty, Duty::Active | Duty::Maintenance));
         }
     }
@@ -254,12 +254,12 @@ fn peers_stay_few_through_years_of_replacements() {
 fn no_move_begins_beside_a_custodian_that_has_just_fallen_silent() {
     let mut world = World::new(10, 256);
     world.settle();
-    let before = world.seats();
+    let before = world.custodians();
     let (draining, silent) = (before[0][0], before[0][2]);
     world.relays[silent].reaches_authority = false;
     world.run(1);
     world.relays[draining].duty = Duty::Draining;
     world.run(2);
-    let moved: Vec<_> = before.iter().zip(world.seats()).filter(|(old, new)| *old != new).collect();
+    let moved: Vec<_> = before.iter().zip(world.custodians()).filter(|(old, new)| *old != new).collect();
     assert!(!moved.is_empty() && moved.iter().all(|(old, _)| !old.contains(&silent)), "{moved:?}");
 }

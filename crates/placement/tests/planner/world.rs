@@ -62,7 +62,7 @@ impl World {
         self.placement.as_ref().expect("a placement")
     }
 
-    pub(crate) fn seats(&self) -> Vec<Vec<usize>> {
+    pub(crate) fn custodians(&self) -> Vec<Vec<usize>> {
         self.placement()
             .partitions
             .iter()
@@ -71,26 +71,26 @@ impl World {
     }
 
     pub(crate) fn held_by(&self, relay: usize) -> Vec<usize> {
-        self.seats()
+        self.custodians()
             .iter()
             .enumerate()
-            .filter(|(_, seats)| seats.contains(&relay))
+            .filter(|(_, custodians)| custodians.contains(&relay))
             .map(|(at, _)| at)
             .collect()
     }
 
     pub(crate) fn counts(&self) -> Vec<usize> {
         let mut counts = vec![0; self.relays.len()];
-        self.seats().iter().flatten().for_each(|relay| counts[*relay] += 1);
+        self.custodians().iter().flatten().for_each(|relay| counts[*relay] += 1);
         counts
     }
 
     pub(crate) fn most_peers(&self) -> usize {
-        let mut fellows = vec![BTreeSet::<usize>::new(); self.relays.len()];
-        for seats in self.seats() {
-            seats.iter().for_each(|relay| fellows[*relay].extend(&seats));
+        let mut peers = vec![BTreeSet::<usize>::new(); self.relays.len()];
+        for custodians in self.custodians() {
+            custodians.iter().for_each(|relay| peers[*relay].extend(&custodians));
         }
-        fellows.iter().map(|fellows| fellows.len().saturating_sub(1)).max().unwrap()
+        peers.iter().map(|peers| peers.len().saturating_sub(1)).max().unwrap()
     }
 
     pub(crate) fn has_formers(&self) -> bool {
@@ -152,9 +152,9 @@ impl World {
         let placement_epoch = self.epochs.len() as u64;
         let mut reports = vec![pb::RelayReport { placement_epoch, ..Default::default() }; self.relays.len()];
         for (partition, custody) in self.placement.iter().flat_map(|placed| &placed.partitions).enumerate() {
-            let seats = numbers(self.placement(), &custody.custodians);
-            let dead = seats.iter().map(|relay| &self.relays[*relay]).filter(|relay| !relay.alive);
-            for relay in &seats {
+            let custodians = numbers(self.placement(), &custody.custodians);
+            let dead = custodians.iter().map(|relay| &self.relays[*relay]).filter(|relay| !relay.alive);
+            for relay in &custodians {
                 reports[*relay].unreachable.extend(dead.clone().map(|dead| dead.card.relay.clone()));
                 reports[*relay].partitions.push(pb::PartitionReport {
                     partition: partition as u32,
@@ -185,12 +185,12 @@ impl World {
         let Some(present) = &self.placement else { return };
         for (old, new) in present.partitions.iter().zip(&next.partitions) {
             let (before, after) = (numbers(present, &old.custodians), numbers(next, &new.custodians));
-            let changed: Vec<_> = (0..3).filter(|seat| before[*seat] != after[*seat]).collect();
-            assert!(changed.len() <= 1, "two seats changed at once");
-            for seat in 0..3 {
+            let changed: Vec<_> = (0..3).filter(|zone| before[*zone] != after[*zone]).collect();
+            assert!(changed.len() <= 1, "two custodians changed at once");
+            for zone in 0..3 {
                 assert_eq!(
-                    new.since[seat],
-                    if changed.contains(&seat) { next.epoch } else { old.since[seat] }
+                    new.since[zone],
+                    if changed.contains(&zone) { next.epoch } else { old.since[zone] }
                 );
             }
             let reported_whole = before.iter().all(|relay| self.reported_whole(*relay, old, present));
@@ -203,8 +203,8 @@ impl World {
                 "a former left early"
             );
             assert!(before.iter().all(accounted), "a replaced custodian is not a former");
-            for seat in changed {
-                let (leaving, coming) = (&self.relays[before[seat]], &self.relays[after[seat]]);
+            for zone in changed {
+                let (leaving, coming) = (&self.relays[before[zone]], &self.relays[after[zone]]);
                 assert!(old.since.iter().all(|since| *since <= effective_epoch), "two changes are pending");
                 assert_ne!(leaving.duty, Duty::Maintenance);
                 assert_eq!(coming.duty, Duty::Active);

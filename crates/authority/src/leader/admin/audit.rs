@@ -2,7 +2,7 @@
 
 use postern_admin::{AuditEntry, AuditQuery, NodeRequest, Response};
 
-use super::desk::{Desk, Outcome, Step, done};
+use super::call::{Call, Outcome, Step, done};
 use super::names::{NAMES_IN_A_ROW, is_found, names};
 use super::search::Search;
 use crate::state::State;
@@ -38,17 +38,17 @@ pub(super) fn list(state: &State, query: &AuditQuery) -> Outcome {
     done(Response::Audit(query.paging.page(matches, describe)))
 }
 
-pub(super) fn pass_to_node(desk: &mut Desk, request: NodeRequest) -> Outcome {
+pub(super) fn pass_to_node(call: &mut Call, request: NodeRequest) -> Outcome {
     match &request {
         NodeRequest::List => {}
         NodeRequest::Replace { zone, address, .. } => {
-            let audit = desk.audit("authority replace", format!("{zone:.128} at {address:.260}"));
-            return desk.log(vec![audit], |desk| desk.confirm(|_| Ok(Step::ToNode(request))));
+            let audit = call.audit("authority replace", format!("{zone:.128} at {address:.260}"));
+            return call.log(vec![audit], |call| call.confirm(|_| Ok(Step::ToNode(request))));
         }
         // It changes nothing, and must work while relays are down.
         NodeRequest::Backup => {
-            let audit = desk.audit("authority backup", String::new());
-            desk.reign.log.propose(desk.turn.now, vec![audit]);
+            let audit = call.audit("authority backup", String::new());
+            call.reign.log.propose(call.turn.now, vec![audit]);
         }
     }
     Ok(Step::ToNode(request))

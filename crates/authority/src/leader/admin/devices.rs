@@ -8,8 +8,8 @@ use postern_admin::limits::{FRAME_ROWS_MAX, INVITE_VALIDITY_DEFAULT, INVITE_VALI
 use postern_admin::{AddDevices, DeviceInvite, DeviceRow, DevicesAdded, Error, Reply, Response, name_key};
 use postern_wire::{Time, pb};
 
+use super::call::{BACKLOG_MAX, Call, Outcome, Step, done, repeat};
 use super::check::{self, Faults};
-use super::desk::{BACKLOG_MAX, Desk, Outcome, Step, done, repeat};
 use super::import::import;
 use super::names;
 use crate::state::{Change, Device, LOST_MISSION, NewDevice, Rows, State};
@@ -105,9 +105,9 @@ fn holder<'a>(state: &'a State, name: &str) -> Option<&'a Device> {
     state.directory.device_by_name(name).map(|index| &state.directory.devices()[index])
 }
 
-pub(super) fn invite_expiry(desk: &Desk, valid_ms: Option<u64>) -> Result<Time, Error> {
+pub(super) fn invite_expiry(call: &Call, valid_ms: Option<u64>) -> Result<Time, Error> {
     let valid = valid_ms.map(|millis| check::validity(millis, INVITE_VALIDITY_MAX)).transpose()?;
-    Ok(desk.validity_start() + valid.unwrap_or(INVITE_VALIDITY_DEFAULT))
+    Ok(call.validity_start() + valid.unwrap_or(INVITE_VALIDITY_DEFAULT))
 }
 
 pub(super) fn invite(state: &State, device: &Device) -> DeviceInvite {
@@ -125,8 +125,8 @@ pub(super) fn invite(state: &State, device: &Device) -> DeviceInvite {
     }
 }
 
-pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Outcome {
-    rows.extend(desk.state(), add.rows);
+pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Outcome {
+    rows.extend(call.state(), add.rows);
     let DeviceRows { count, names, mut new, corrections, faults, .. } = rows;
     check::row_count(count)?;
     faults.into_result()?;
@@ -136,7 +136,7 @@ pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Out
             known.name
         )));
     }
-    let invite_expiry = invite_expiry(desk, add.invite_valid_ms)?;
+    let invite_expiry = invite_expiry(call, add.invite_valid_ms)?;
     let (corrected, unchanged) = (corrections.len(), count - new.len() - corrections.len());
     let mut added = DevicesAdded { added: new.len(), corrected, unchanged, ..Default::default() };
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
@@ -144,59 +144,59 @@ pub(super) fn add(desk: &mut Desk, mut rows: DeviceRows, add: AddDevices) -> Out
     let audit = match &new[..] {
         _ if add.dry_run => return done(Response::DevicesAdded(added)),
         [] => Vec::new(),
-        [only] if corrected == 0 => vec![desk.audit("device add", only.name.to_string())],
-        all => vec![desk.audit(
+        [only] if corrected == 0 => vec![call.audit("device add", only.name.to_string())],
+        all => vec![call.audit(
             "device import",
             format!("{}: {}", check::count(all.len(), "device"), names::of_import(all)),
         )],
     };
     import(
-        desk,
+        call,
         new,
         move |rows| Rows::Devices { invite_expiry, rows },
         audit,
-        |desk| hand_out_invites(desk, names, added),
+        |call| hand_out_invites(call, names, added),
     )
 }
 
 /// Once the devices' cards are saved, also those of an earlier attempt.
-pub(super) fn hand_out_invites(desk: &mut Desk, names: Vec<Arc<str>>, added: DevicesAdded) -> Outcome {
-    let state = desk.state();
+pub(super) fn hand_out_invites(call: &mut Call, names: Vec<Arc<str>>, added: DevicesAdded) -> Outcome {
+    let state = call.state();
     let partitions: Vec<_> = if names.len() > LOOK_UPS_MAX {
         (0..state.directory.partitions()).collect()
     } else {
         names.iter().filter_map(|name| Some(holder(state, name)?.partition)).collect()
     };
-    desk.spread(partitions, added.added + added.corrected, |_| send_invites(names, added))
+    call.spread(partitions, added.added + added.corrected, |_| send_invites(names, added))
 }
 
 fn send_invites(names: Vec<Arc<str>>, mut added: DevicesAdded) -> Outcome {
     let mut names = names.into_iter();
-    repeat(move |desk| {
-        if desk.turn.net.backlog(desk.link) > BACKLOG_MAX {
+    repeat(move |call| {
+        if call.turn.net.backlog(call.link) > BACKLOG_MAX {
             return Ok(Step::Wait);
         }
-        let (state, now) = (desk.state(), desk.time().late);
+        let (state, now) = (call.state(), call.time().late);
         let devices = names.by_ref().take(FRAME_ROWS_MAX / 2).filter_map(|name| holder(state, &name));
         let awaited = devices.filter(|device| {
             let is_open =
                 device.keys.is_none() && now < device.invite_expiry && !device.restriction.is_revoked();
-            is_open && device.issue.by == desk.operator
+            is_open && device.issue.by == call.operator
         });
         let invites = awaited.map(|device| invite(state, device)).collect();
         if names.len() == 0 {
             return done(Response::DevicesAdded(DevicesAdded { invites, ..std::mem::take(&mut added) }));
         }
-        desk.send(&Reply::Invites(invites));
-        desk.go_on();
+        call.send(&Reply::Invites(invites));
+        call.go_on();
         Ok(Step::Wait)
     })
 }
 
-pub(super) fn reinvite(desk: &mut Desk, name: &str, valid_ms: Option<u64>) -> Outcome {
-    let index = check::device(desk.state(), name)?;
-    let unjoined = move |desk: &Desk| {
-        let device = &desk.state().directory.devices()[index];
+pub(super) fn reinvite(call: &mut Call, name: &str, valid_ms: Option<u64>) -> Outcome {
+    let index = check::device(call.state(), name)?;
+    let unjoined = move |call: &Call| {
+        let device = &call.state().directory.devices()[index];
         if device.keys.is_none() && !device.restriction.is_revoked() {
             return Ok(device.clone());
         }
@@ -206,15 +206,15 @@ pub(super) fn reinvite(desk: &mut Desk, name: &str, valid_ms: Option<u64>) -> Ou
             device.name
         )))
     };
-    let (old, mut expires_at) = (unjoined(desk)?.invite_expiry, invite_expiry(desk, valid_ms)?);
+    let (old, mut expires_at) = (unjoined(call)?.invite_expiry, invite_expiry(call, valid_ms)?);
     if expires_at == old {
         expires_at = old + Duration::from_millis(1);
     }
     let changes = vec![
-        Change::Reinvite { device: index, issue: desk.issue(), expires_at },
-        desk.audit("device invite", name.to_owned()),
+        Change::Reinvite { device: index, issue: call.issue(), expires_at },
+        call.audit("device invite", name.to_owned()),
     ];
-    let partition = desk.state().directory.devices()[index].partition;
-    let answer = move |desk: &mut Desk| done(Response::Invite(invite(desk.state(), &unjoined(desk)?)));
-    desk.log(changes, move |desk| desk.spread([partition], 1, answer))
+    let partition = call.state().directory.devices()[index].partition;
+    let answer = move |call: &mut Call| done(Response::Invite(invite(call.state(), &unjoined(call)?)));
+    call.log(changes, move |call| call.spread([partition], 1, answer))
 }

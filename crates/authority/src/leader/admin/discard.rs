@@ -6,17 +6,17 @@ use postern_admin::{DiscardQuarantine, Error, Response, Restricted};
 use postern_wire::Hash;
 use postern_wire::pb::MeasureKind;
 
+use super::call::{Call, Outcome, done};
 use super::check::{self, Faults};
-use super::desk::{Desk, Outcome, done};
 use super::quarantine::is_quarantined;
 use super::restrict::{answer, subject};
 use super::selection::{Selected, check_as_shown, check_subject_count};
 use crate::state::{GrantIndex, State, measure};
 
-pub(super) fn discard(desk: &mut Desk, discard: DiscardQuarantine) -> Outcome {
+pub(super) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
     let DiscardQuarantine { request, devices, released_too, reason, preview, shown } = discard;
     check::reason(&reason)?;
-    let (state, mut grants, mut idle) = (desk.state(), BTreeSet::new(), Faults::default());
+    let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
     for name in &devices {
         let sent = state.directory.grants_from_name(check::device(state, name)?);
         let edges: Vec<_> = sent.filter(|grant| is_quarantined(state, *grant)).collect();
@@ -37,7 +37,7 @@ pub(super) fn discard(desk: &mut Desk, discard: DiscardQuarantine) -> Outcome {
         ..Selected::of_grants(grants).summary(state)
     };
     if !preview && state.revocations.number_of(request).is_some() {
-        return answer(desk, request, Restricted::default());
+        return answer(call, request, Restricted::default());
     } else if summary.edges == 0 {
         return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));
     } else if preview {
@@ -45,8 +45,8 @@ pub(super) fn discard(desk: &mut Desk, discard: DiscardQuarantine) -> Outcome {
     }
     check_as_shown(shown, summary.fingerprint)?;
     check::request_id(request)?;
-    let changes = desk.order(request, vec![discard], "quarantine discard", subject(&summary), reason);
-    desk.log(changes, move |desk| answer(desk, request, summary))
+    let changes = call.order(request, vec![discard], "quarantine discard", subject(&summary), reason);
+    call.log(changes, move |call| answer(call, request, summary))
 }
 
 /// Relays free whole edges, so a discard would take what a release has freed and nobody has collected yet.

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use postern_admin::{LargeQueue, LargeSender, RelayInfo};
 use postern_wire::{DeviceId, GrantId, IdSet, pb};
 
-use super::desk::Desk;
+use super::call::Call;
 use super::problems::argument;
 use crate::state::{Device, State};
 
@@ -15,14 +15,17 @@ const NOTABLE_PART: u64 = 10;
 
 /// Each id once, at the relay where it takes most, largest first.
 fn largest<'a>(
-    desk: &'a Desk,
+    call: &'a Call,
     relays: &'a [RelayInfo],
     list: fn(&pb::Usage) -> &[pb::Holding],
 ) -> impl Iterator<Item = (&'a RelayInfo, &'a pb::Holding)> {
     let mut all = Vec::new();
     for relay in relays {
-        let usage =
-            desk.reign.watch.recent_report(relay.id, desk.turn.now).and_then(|report| report.usage.as_ref());
+        let usage = call
+            .reign
+            .tracker
+            .recent_report(relay.id, call.turn.now)
+            .and_then(|report| report.usage.as_ref());
         all.extend(usage.into_iter().flat_map(list).map(|holding| (relay, holding)));
     }
     all.sort_by_key(|(_, holding)| Reverse(holding.bytes));
@@ -34,9 +37,9 @@ fn sender<'a>(state: &'a State, holding: &pb::Holding) -> Option<&'a Device> {
     Some(&state.directory.devices()[state.directory.device_by_id(DeviceId::parse(&holding.id).ok()?)?])
 }
 
-pub(super) fn largest_senders(desk: &Desk, relays: &[RelayInfo]) -> Vec<LargeSender> {
+pub(super) fn largest_senders(call: &Call, relays: &[RelayInfo]) -> Vec<LargeSender> {
     let describe = |(relay, holding): (&RelayInfo, &pb::Holding)| {
-        let device = sender(desk.state(), holding)?;
+        let device = sender(call.state(), holding)?;
         Some(LargeSender {
             name: device.name.to_string(),
             id: device.id,
@@ -45,11 +48,11 @@ pub(super) fn largest_senders(desk: &Desk, relays: &[RelayInfo]) -> Vec<LargeSen
             bytes: holding.bytes,
         })
     };
-    largest(desk, relays, |usage| &usage.senders).filter_map(describe).take(LISTED_MAX).collect()
+    largest(call, relays, |usage| &usage.senders).filter_map(describe).take(LISTED_MAX).collect()
 }
 
-pub(super) fn largest_queues(desk: &Desk, relays: &[RelayInfo]) -> Vec<LargeQueue> {
-    let directory = &desk.state().directory;
+pub(super) fn largest_queues(call: &Call, relays: &[RelayInfo]) -> Vec<LargeQueue> {
+    let directory = &call.state().directory;
     let describe = |(_, holding): (_, &pb::Holding)| {
         let grant = &directory.grants()[directory.grant_by_id(GrantId::parse(&holding.id).ok()?)?];
         let [from, to] = [grant.sender, grant.recipient].map(|end| &directory.devices()[end]);
@@ -62,10 +65,10 @@ pub(super) fn largest_queues(desk: &Desk, relays: &[RelayInfo]) -> Vec<LargeQueu
             bytes: holding.bytes,
         })
     };
-    largest(desk, relays, |usage| &usage.queues).filter_map(describe).take(LISTED_MAX).collect()
+    largest(call, relays, |usage| &usage.queues).filter_map(describe).take(LISTED_MAX).collect()
 }
 
-/// Why a relay is short of space, and the command that would help. Draining it would not: its fellows
+/// Why a relay is short of space, and the command that would help. Draining it would not: its peers
 /// hold the same bundles, and its zone may have no other relay.
 pub(super) fn advice(state: &State, zone: &str, usage: &pb::Usage) -> (String, Option<String>) {
     let notable = usage.senders.iter().filter(|holding| holding.bytes >= usage.held_bytes / NOTABLE_PART);

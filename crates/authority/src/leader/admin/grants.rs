@@ -11,8 +11,8 @@ use postern_admin::{
 use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Hash, Partition, RequestId, Time};
 
+use super::call::{Call, Outcome, Step, done, repeat, when};
 use super::check::{self, Faults};
-use super::desk::{Desk, Outcome, Step, done, repeat, when};
 use super::import::import;
 use super::quarantine::is_quarantined;
 use super::selection::{check_as_shown, check_subject_count};
@@ -90,37 +90,37 @@ struct Plan {
     added: GrantsAdded,
 }
 
-pub(super) fn add(desk: &mut Desk, mut rows: GrantRows, add: AddGrants) -> Outcome {
+pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outcome {
     let AddGrants { rows: last_rows, mission, regrant, sync, dry_run, shown } = add;
-    rows.extend(desk.state(), last_rows);
+    rows.extend(call.state(), last_rows);
     check::row_count(rows.count)?;
     sync.map_or(Ok(()), check::request_id)?;
     if let Some(mission) = mission {
-        expiry(mission.validity, desk.validity_start())?;
-        rows.add_mission(desk.state(), mission)?;
+        expiry(mission.validity, call.validity_start())?;
+        rows.add_mission(call.state(), mission)?;
     }
     if sync.is_some() && rows.count == 0 {
         return Err(check::bad_input("no grant is listed, so a sync would revoke every edge"));
     }
-    let added = GrantsAdded { at: desk.validity_start(), ..Default::default() };
+    let added = GrantsAdded { at: call.validity_start(), ..Default::default() };
     let mut plan = Plan {
         rows: rows.rows.into_iter(),
         faults: rows.faults,
         regrant,
-        may_revoke: desk.state().operators.all[desk.operator].role.covers(Role::Revoker),
+        may_revoke: call.state().operators.all[call.operator].role.covers(Role::Revoker),
         shown,
         sync,
         dry_run,
         added,
         ..Default::default()
     };
-    repeat(move |desk| {
-        if plan.advance(desk.state()) {
+    repeat(move |call| {
+        if plan.advance(call.state()) {
             let plan = std::mem::take(&mut plan);
-            let start = desk.turn.now + plan.regrant_wait(desk);
-            return when(move |desk| desk.has_reached(start), |desk| plan.carry_out(desk));
+            let start = call.turn.now + plan.regrant_wait(call);
+            return when(move |call| call.has_reached(start), |call| plan.carry_out(call));
         }
-        desk.go_on();
+        call.go_on();
         Ok(Step::Wait)
     })
 }
@@ -242,12 +242,12 @@ impl Plan {
         }
     }
 
-    fn regrant_wait(&self, desk: &Desk) -> Duration {
+    fn regrant_wait(&self, call: &Call) -> Duration {
         let overruled = self.new.iter().map(|grant| grant.overrules).max().filter(|_| !self.dry_run);
-        overruled.map_or(Duration::ZERO, |number| desk.wait_for_senders(number))
+        overruled.map_or(Duration::ZERO, |number| call.wait_for_senders(number))
     }
 
-    fn carry_out(self, desk: &mut Desk) -> Outcome {
+    fn carry_out(self, call: &mut Call) -> Outcome {
         let Self { faults, sync, new, partitions, withdrawn, held, withdrawals, mut added, .. } = self;
         faults.into_result()?;
         check_subject_count(withdrawn.len() + held.len())?;
@@ -256,8 +256,8 @@ impl Plan {
         added.fingerprint = Hash::of(&[&Hash::of(&[&withdrawal.subjects]).0, &hold.subjects]);
         let mut changes = match (&new[..], added.changes.first()) {
             ([], _) => Vec::new(),
-            ([_], Some(only)) => vec![desk.audit("grant add", format!("{} to {}", only.from, only.to))],
-            (all, _) => vec![desk.audit("grant import", check::count(all.len(), "edge"))],
+            ([_], Some(only)) => vec![call.audit("grant add", format!("{} to {}", only.from, only.to))],
+            (all, _) => vec![call.audit("grant import", check::count(all.len(), "edge"))],
         };
         added.changes.splice(..0, withdrawals);
         if self.dry_run {
@@ -265,11 +265,11 @@ impl Plan {
         }
         if let Some(request) = sync.filter(|_| added.withdrawn > 0) {
             check_as_shown(self.shown, added.fingerprint)?;
-            if desk.state().revocations.number_of(request).is_some() {
+            if call.state().revocations.number_of(request).is_some() {
                 return Err(check::refused("edges have been granted since this sync was done; sync again"));
             }
             let (measures, subject) = (vec![withdrawal, hold], check::count(added.withdrawn, "edge"));
-            changes.extend(desk.order(
+            changes.extend(call.order(
                 request,
                 measures,
                 "grant sync",
@@ -277,15 +277,15 @@ impl Plan {
                 "no longer listed".to_owned(),
             ));
         }
-        let (not_before, total) = (desk.time().early, new.len());
+        let (not_before, total) = (call.time().early, new.len());
         import(
-            desk,
+            call,
             new,
             move |rows| Rows::Grants { not_before, rows },
             changes,
-            move |desk| {
-                added.revocation = sync.and_then(|request| desk.state().revocations.number_of(request));
-                desk.spread(partitions, total, |_| done(Response::GrantsAdded(added)))
+            move |call| {
+                added.revocation = sync.and_then(|request| call.state().revocations.number_of(request));
+                call.spread(partitions, total, |_| done(Response::GrantsAdded(added)))
             },
         )
     }

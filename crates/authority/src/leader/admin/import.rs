@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use postern_admin::Reply;
 
-use super::desk::{Desk, Outcome, when};
+use super::call::{Call, Outcome, when};
 use crate::leader::BULK_IN_FLIGHT_MAX;
 use crate::state::{Batch, Change, Rows};
 
@@ -13,49 +13,49 @@ const BATCH_ROWS: usize = 4_096;
 
 /// Logs the rows together with `changes`, and goes on with `then` once they are issued.
 pub(super) fn import<R: Clone + Send + 'static>(
-    desk: &mut Desk,
+    call: &mut Call,
     rows: Vec<R>,
     wrap: impl Fn(Vec<R>) -> Rows + Send + 'static,
     mut changes: Vec<Change>,
-    then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static,
+    then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let (issue, total) = (desk.issue(), rows.len());
-    let batch = move |desk: &mut Desk, rows: &[R]| {
-        Arc::new(Batch { issue, seed: desk.turn.entropy.bytes(), rows: wrap(rows.to_vec()) })
+    let (issue, total) = (call.issue(), rows.len());
+    let batch = move |call: &mut Call, rows: &[R]| {
+        Arc::new(Batch { issue, seed: call.turn.entropy.bytes(), rows: wrap(rows.to_vec()) })
     };
     if total <= BATCH_ROWS {
-        changes.insert(0, Change::Issue(batch(desk, &rows)));
-        return desk.log(changes, then);
+        changes.insert(0, Change::Issue(batch(call, &rows)));
+        return call.log(changes, then);
     }
 
-    let import = *desk.trail.staging.insert(desk.turn.entropy.number());
+    let import = *call.so_far.staging.insert(call.turn.entropy.number());
     let mut staged = 0;
-    let stage_one = move |desk: &mut Desk| {
-        if desk.reign.log.in_flight() < BULK_IN_FLIGHT_MAX {
-            let batch = batch(desk, &rows[staged..total.min(staged + BATCH_ROWS)]);
-            desk.reign.log.propose(desk.turn.now, vec![Change::Stage { import, batch }]);
+    let stage_one = move |call: &mut Call| {
+        if call.reign.log.in_flight() < BULK_IN_FLIGHT_MAX {
+            let batch = batch(call, &rows[staged..total.min(staged + BATCH_ROWS)]);
+            call.reign.log.propose(call.turn.now, vec![Change::Stage { import, batch }]);
             staged += BATCH_ROWS;
             // No row is done yet, but an operator who hears nothing starts over.
-            desk.send(&Reply::Progress { done: 0, total: total as u64 });
-            desk.go_on();
+            call.send(&Reply::Progress { done: 0, total: total as u64 });
+            call.go_on();
         }
         staged >= total
     };
     changes.insert(0, Change::Activate { import });
-    when(stage_one, move |desk| desk.log(changes, move |desk| await_issue(desk, total, then)))
+    when(stage_one, move |call| call.log(changes, move |call| await_issue(call, total, then)))
 }
 
 fn await_issue(
-    desk: &mut Desk,
+    call: &mut Call,
     total: usize,
-    then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static,
+    then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let (mut reported, last) = desk.state().directory.import_progress();
-    let is_issued = move |desk: &mut Desk| {
-        let (issued, _) = desk.state().directory.import_progress();
+    let (mut reported, last) = call.state().directory.import_progress();
+    let is_issued = move |call: &mut Call| {
+        let (issued, _) = call.state().directory.import_progress();
         if std::mem::replace(&mut reported, issued) != issued {
             let left = last.saturating_sub(issued) as usize * BATCH_ROWS;
-            desk.send(&Reply::Progress { done: total.saturating_sub(left) as u64, total: total as u64 });
+            call.send(&Reply::Progress { done: total.saturating_sub(left) as u64, total: total as u64 });
         }
         issued >= last
     };

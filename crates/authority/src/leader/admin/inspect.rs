@@ -9,7 +9,7 @@ use postern_admin::{
 use postern_wire::pb::Reason;
 use postern_wire::{GrantId, IdMap, Partition, RelayId, Time, pb};
 
-use super::desk::{Desk, Outcome, Step, done, repeat};
+use super::call::{Call, Outcome, Step, done, repeat};
 use super::listing::{device_state, grant_info};
 use super::problems::{argument, problem};
 use super::quarantine::is_quarantined;
@@ -29,11 +29,11 @@ fn partition_of(state: &State, grant: GrantIndex) -> Partition {
 }
 
 fn ask_custodians(
-    desk: &mut Desk,
+    call: &mut Call,
     grants: &[GrantIndex],
-    then: impl Fn(&mut Desk, &Answers) -> Outcome + Send + 'static,
+    then: impl Fn(&mut Call, &Answers) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let (state, mut questions) = (desk.state(), BTreeMap::<_, Vec<_>>::new());
+    let (state, mut questions) = (call.state(), BTreeMap::<_, Vec<_>>::new());
     let mut shelves = vec![Vec::new(); state.directory.partitions() as usize];
     for &grant in grants {
         shelves[partition_of(state, grant) as usize].push(state.directory.grants()[grant].id);
@@ -45,26 +45,26 @@ fn ask_custodians(
     }
     let asked = questions
         .iter()
-        .filter_map(|(relay, ids)| Some((*relay, desk.reign.feeds.inspect(desk.turn, *relay, ids)?)));
+        .filter_map(|(relay, ids)| Some((*relay, call.reign.feeds.inspect(call.turn, *relay, ids)?)));
     let (mut open, mut answers) = (asked.collect::<Vec<_>>(), Answers::new());
-    let deadline = desk.turn.now + ANSWER_WAIT + ANSWER_WAIT_AN_EDGE * grants.len() as u32;
-    repeat(move |desk| {
+    let deadline = call.turn.now + ANSWER_WAIT + ANSWER_WAIT_AN_EDGE * grants.len() as u32;
+    repeat(move |call| {
         open.retain(|(relay, request)| {
-            let Some(edges) = desk.reign.feeds.take_inspection(*request) else { return true };
+            let Some(edges) = call.reign.feeds.take_inspection(*request) else { return true };
             answers.insert(*relay, edges);
             false
         });
-        if open.is_empty() || desk.has_reached(deadline) { then(desk, &answers) } else { Ok(Step::Wait) }
+        if open.is_empty() || call.has_reached(deadline) { then(call, &answers) } else { Ok(Step::Wait) }
     })
 }
 
 pub(super) fn quarantine(
-    desk: &mut Desk,
+    call: &mut Call,
     device: Option<&str>,
     revocation: Option<u64>,
     paging: Paging,
 ) -> Outcome {
-    let state = desk.state();
+    let state = call.state();
     let directory = &state.directory;
     let mut grants: Vec<_> = match device {
         Some(name) => directory.grants_from_name(check::device(state, name)?).collect(),
@@ -79,8 +79,8 @@ pub(super) fn quarantine(
     });
     grants.sort_unstable();
     grants.dedup();
-    ask_custodians(desk, &grants.clone(), move |desk, answers| {
-        let state = desk.state();
+    ask_custodians(call, &grants.clone(), move |call, answers| {
+        let state = call.state();
         let mut most = IdMap::<_, u64>::default();
         for edge in answers.values().flatten().filter(|edge| edge.bundles > 0) {
             let Ok(grant) = GrantId::parse(&edge.grant) else { continue };
@@ -95,12 +95,12 @@ pub(super) fn quarantine(
             (index, most.get(&state.directory.grants()[index].id).copied().or(none))
         });
         let waiting = counted.filter(|(_, bundles)| *bundles != Some(0));
-        pages::answer(desk, paging, waiting, quarantined_edge, Response::Quarantine)
+        pages::answer(call, paging, waiting, quarantined_edge, Response::Quarantine)
     })
 }
 
-fn quarantined_edge(desk: &Desk, (index, bundles): (GrantIndex, Option<u64>)) -> QuarantinedEdge {
-    let directory = &desk.state().directory;
+fn quarantined_edge(call: &Call, (index, bundles): (GrantIndex, Option<u64>)) -> QuarantinedEdge {
+    let directory = &call.state().directory;
     let (devices, grant) = (directory.devices(), &directory.grants()[index]);
     QuarantinedEdge {
         from: devices[grant.sender].name.to_string(),
@@ -112,8 +112,8 @@ fn quarantined_edge(desk: &Desk, (index, bundles): (GrantIndex, Option<u64>)) ->
     }
 }
 
-pub(super) fn why(desk: &mut Desk, from: &str, to: &str) -> Outcome {
-    let (state, now) = (desk.state(), desk.time().late);
+pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
+    let (state, now) = (call.state(), call.time().late);
     let (sender, recipient) = (check::device(state, from)?, check::device(state, to)?);
     let devices = state.directory.devices();
     let mut obstacles: Vec<_> =
@@ -149,13 +149,13 @@ pub(super) fn why(desk: &mut Desk, from: &str, to: &str) -> Outcome {
             grant_again(""),
         ));
     }
-    if survey(state, &desk.reign.watch, desk.turn.now).is_delayed(devices[recipient].partition) {
+    if survey(state, &call.reign.tracker, call.turn.now).is_delayed(devices[recipient].partition) {
         let message = "fewer than two of the mailbox's custodians are whole and fresh";
         obstacles.push(problem("delayed", message, "postern status".to_owned()));
     }
-    ask_custodians(desk, &[index], move |desk, answers| {
-        let custodians = desk.state().roster.custodians(partition_of(desk.state(), index));
-        let views = custodians.map(|relay| view(desk.state(), relay, info.id, answers));
+    ask_custodians(call, &[index], move |call, answers| {
+        let custodians = call.state().roster.custodians(partition_of(call.state(), index));
+        let views = custodians.map(|relay| view(call.state(), relay, info.id, answers));
         let (custodians, mut obstacles) = (views.collect::<Vec<_>>(), obstacles.clone());
         if custodians.iter().any(|view| view.bundles > 0)
             && !custodians.iter().any(|view| view.recipient_connected)

@@ -8,7 +8,7 @@ use postern_admin::{
 };
 use postern_wire::Time;
 
-use super::desk::{Desk, Outcome, done};
+use super::call::{Call, Outcome, done};
 use super::search::Search;
 use super::{check, pages};
 use crate::state::{Device, Grant, Restriction, State, relay_id};
@@ -62,8 +62,8 @@ pub(super) fn grant_info(state: &State, grant: &Grant, now: Time) -> GrantInfo {
     }
 }
 
-pub(super) fn devices(desk: &mut Desk, query: &DeviceQuery) -> Outcome {
-    let (state, now, search) = (desk.state(), desk.time().late, Search::new(query.search.as_deref())?);
+pub(super) fn devices(call: &mut Call, query: &DeviceQuery) -> Outcome {
+    let (state, now, search) = (call.state(), call.time().late, Search::new(query.search.as_deref())?);
     let mission = query.mission.as_deref().map(name_key);
     let matches = state.directory.name_holders().filter(|index| {
         let device = &state.directory.devices()[*index];
@@ -72,12 +72,12 @@ pub(super) fn devices(desk: &mut Desk, query: &DeviceQuery) -> Outcome {
             && search.finds_in([&*device.name, &*device.mission])
     });
     let describe =
-        move |desk: &Desk, index| device_info(desk.state(), &desk.state().directory.devices()[index], now);
-    pages::answer(desk, query.paging, matches, describe, Response::Devices)
+        move |call: &Call, index| device_info(call.state(), &call.state().directory.devices()[index], now);
+    pages::answer(call, query.paging, matches, describe, Response::Devices)
 }
 
-pub(super) fn device(desk: &Desk, name: &str) -> Outcome {
-    let (state, now) = (desk.state(), desk.time().late);
+pub(super) fn device(call: &Call, name: &str) -> Outcome {
+    let (state, now) = (call.state(), call.time().late);
     let index = check::device(state, name)?;
     let (directory, device) = (&state.directory, &state.directory.devices()[index]);
     let listed = directory.grants_of(index).take(LISTED_MAX);
@@ -93,8 +93,8 @@ pub(super) fn device(desk: &Desk, name: &str) -> Outcome {
     }))
 }
 
-pub(super) fn grants(desk: &mut Desk, query: &GrantQuery) -> Outcome {
-    let (state, now) = (desk.state(), desk.time().late);
+pub(super) fn grants(call: &mut Call, query: &GrantQuery) -> Outcome {
+    let (state, now) = (call.state(), call.time().late);
     let directory = &state.directory;
     let named = |name: &Option<String>| name.as_deref().map(|name| check::device(state, name)).transpose();
     let (from, to) = (named(&query.from)?, named(&query.to)?);
@@ -110,6 +110,6 @@ pub(super) fn grants(desk: &mut Desk, query: &GrantQuery) -> Outcome {
             && query.state.is_none_or(|wanted| grant_state(state, grant, now) == wanted)
     });
     let describe =
-        move |desk: &Desk, index| grant_info(desk.state(), &desk.state().directory.grants()[index], now);
-    pages::answer(desk, query.paging, matches.map(|(index, _)| index), describe, Response::Grants)
+        move |call: &Call, index| grant_info(call.state(), &call.state().directory.grants()[index], now);
+    pages::answer(call, query.paging, matches.map(|(index, _)| index), describe, Response::Grants)
 }

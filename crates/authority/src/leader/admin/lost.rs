@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use postern_admin::{Action, Error, ErrorKind, Problem, Request, Restrict, Selection, Target};
 
+use super::call::Call;
 use super::check::{self, Faults};
-use super::desk::Desk;
 use super::diagnosis::View;
 use super::problems::problem;
 use crate::leader::Reign;
@@ -43,10 +43,10 @@ pub(super) fn name_the_doubtful(
 }
 
 /// While custodians are unheard, only what they could not change the meaning of is done.
-pub(super) fn check_request(desk: &Desk, request: &Request) -> Result<(), Error> {
-    let is_in_doubt = desk.state().directory.is_recovering()
+pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error> {
+    let is_in_doubt = call.state().directory.is_recovering()
         && match request {
-            Request::Restrict(restrict) => !is_beyond_doubt(desk, restrict),
+            Request::Restrict(restrict) => !is_beyond_doubt(call, restrict),
             _ => matches!(
                 request,
                 Request::AddDevices(_)
@@ -57,7 +57,7 @@ pub(super) fn check_request(desk: &Desk, request: &Request) -> Result<(), Error>
                     | Request::ReleaseQuarantine(_)
             ),
         };
-    if is_in_doubt { Err(unheard(desk.view())) } else { check_invites(desk.state(), request) }
+    if is_in_doubt { Err(unheard(call.view())) } else { check_invites(call.state(), request) }
 }
 
 /// Only a retirement that relays know of has a restored authority ask the root key for its invite key.
@@ -78,11 +78,11 @@ fn check_invites(state: &State, request: &Request) -> Result<(), Error> {
 }
 
 /// What the log does not have, an unheard custodian may.
-pub(super) fn qualify(desk: &Desk, error: Error) -> Error {
-    if error.kind == ErrorKind::NotFound && desk.state().directory.is_recovering() {
+pub(super) fn qualify(call: &Call, error: Error) -> Error {
+    if error.kind == ErrorKind::NotFound && call.state().directory.is_recovering() {
         return Error::new(
             ErrorKind::Unavailable,
-            format!("{}, but {}", error.message, unheard(desk.view()).message),
+            format!("{}, but {}", error.message, unheard(call.view()).message),
         );
     }
     error
@@ -105,8 +105,8 @@ pub(super) fn qualify_refusal(
 }
 
 /// A phone can still be cut off by name, unless it is revoked: its name may then have a successor.
-fn is_beyond_doubt(desk: &Desk, restrict: &Restrict) -> bool {
-    let (directory, unheard) = (&desk.state().directory, desk.reign.hearing.recovery.unheard());
+fn is_beyond_doubt(call: &Call, restrict: &Restrict) -> bool {
+    let (directory, unheard) = (&call.state().directory, call.reign.hearing.recovery.unheard());
     let is_certain = |device: DeviceIndex, is_dead: bool| {
         !is_dead || unheard.binary_search(&directory.devices()[device].partition).is_err()
     };
@@ -123,7 +123,7 @@ fn is_beyond_doubt(desk: &Desk, restrict: &Restrict) -> bool {
         Target::Mission { .. } => false,
     };
     let Selection { targets, issued_by, .. } = &restrict.selection;
-    desk.state().revocations.number_of(restrict.request).is_some()
+    call.state().revocations.number_of(restrict.request).is_some()
         || (restrict.action != Action::Resume && issued_by.is_none() && targets.iter().all(is_plain))
 }
 

@@ -2,14 +2,14 @@
 
 use postern_admin::{DeviceState, MissionInfo, Response, SearchQuery};
 
-use super::desk::{Desk, Outcome, done};
+use super::call::{Call, Outcome, done};
 use super::listing::device_state;
 use super::search::Search;
 use crate::state::DeviceIndex;
 
-pub(super) fn list(desk: &Desk, query: &SearchQuery) -> Outcome {
+pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
     let (directory, now, search) =
-        (&desk.state().directory, desk.time().late, Search::new(query.search.as_deref())?);
+        (&call.state().directory, call.time().late, Search::new(query.search.as_deref())?);
     let name = |members: &[DeviceIndex]| &*directory.devices()[members[0]].mission;
     let describe = |members: &[DeviceIndex]| {
         let mut mission = MissionInfo { name: name(members).to_owned(), ..MissionInfo::default() };

@@ -1,8 +1,8 @@
 //! Operators' links. Each has at most one request under way, which is worked on in bounded steps.
 
 mod audit;
+mod call;
 mod check;
-mod desk;
 mod devices;
 mod diagnosis;
 mod discard;
@@ -42,7 +42,7 @@ use super::proposer::Ticket;
 use super::{Reign, Turn};
 use crate::guide;
 use crate::state::{Change, OperatorIndex, State};
-use desk::{BACKLOG_MAX, Desk, Outcome, Step, Task, Trail};
+use call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
 pub(super) use diagnosis::{View, diagnose};
 use dispatch::{RowsAhead, dispatch};
 use queue::Queue;
@@ -59,7 +59,7 @@ struct Session {
     operator: Option<OperatorIndex>,
     frames: Queue,
     phase: Phase,
-    trail: Trail,
+    so_far: SoFar,
     for_node: Option<NodeRequest>,
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
@@ -84,7 +84,7 @@ impl Sessions {
             operator: state.operators.by_key(key),
             frames: Queue::default(),
             phase: Phase::Idle,
-            trail: Trail { role: Role::Admin, staging: None, is_proven: false, is_unconfirmed: false },
+            so_far: SoFar { role: Role::Admin, staging: None, is_proven: false, is_unconfirmed: false },
             for_node: None,
             rows: Ok(RowsAhead::default()),
         });
@@ -115,7 +115,7 @@ impl Sessions {
     }
 
     pub(super) fn forget(&mut self, link: LinkId) {
-        self.abandoned.extend(self.sessions.remove(&link).and_then(|session| session.trail.staging));
+        self.abandoned.extend(self.sessions.remove(&link).and_then(|session| session.so_far.staging));
     }
 
     pub(super) fn take_node_requests(&mut self) -> Vec<(LinkId, NodeRequest)> {
@@ -160,7 +160,7 @@ impl Session {
         };
         (self.frames, self.rows) = (Queue::default(), Ok(RowsAhead::default()));
         // A change that was logged while the key was valid is still answered.
-        if !(matches!(self.phase, Phase::Working(..)) && self.trail.is_proven) {
+        if !(matches!(self.phase, Phase::Working(..)) && self.so_far.is_proven) {
             self.phase = Phase::Refusing(
                 reign.log.next_ticket(),
                 lost::qualify_refusal(turn.state, reign, self.operator, error),
@@ -188,7 +188,7 @@ impl Session {
             }
             Phase::Parked(request) => request,
             Phase::Working(operator, mut task) => {
-                let outcome = task(&mut Desk { turn, reign, link, operator, trail: &mut self.trail });
+                let outcome = task(&mut Call { turn, reign, link, operator, so_far: &mut self.so_far });
                 self.phase = Phase::Working(operator, task);
                 return self.go_on(turn, reign, link, operator, outcome);
             }
@@ -210,17 +210,17 @@ impl Session {
     fn start(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, request: Request) {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.is_open || matches!(request, Request::Status | Request::ListRelays);
-        self.trail = Trail { role: request.role(), staging: None, is_proven, is_unconfirmed: false };
+        self.so_far = SoFar { role: request.role(), staging: None, is_proven, is_unconfirmed: false };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
-            .and_then(|operator| authorize(turn, reign, operator, self.trail.role).map(|()| operator));
+            .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
         let rows = std::mem::replace(&mut self.rows, Ok(RowsAhead::default()));
         let is_rows = matches!(request, Request::DeviceRows(_) | Request::GrantRows(_));
         match allowed.and_then(|operator| Ok((operator, rows?))) {
             Ok((operator, mut rows)) => {
-                let desk = &mut Desk { turn, reign, link, operator, trail: &mut self.trail };
+                let call = &mut Call { turn, reign, link, operator, so_far: &mut self.so_far };
                 let outcome =
-                    lost::check_request(desk, &request).and_then(|()| dispatch(desk, request, &mut rows));
+                    lost::check_request(call, &request).and_then(|()| dispatch(call, request, &mut rows));
                 if is_rows {
                     self.rows = Ok(rows);
                 }
@@ -248,28 +248,28 @@ impl Session {
             Ok(Step::ToNode(request)) => (self.phase, self.for_node) = (Phase::Idle, Some(request)),
             // A revocation is answered at once, and is done when it is committed.
             Ok(Step::Done(response))
-                if self.trail.is_unconfirmed
+                if self.so_far.is_unconfirmed
                     && !matches!(*response, Response::Restricted(_) | Response::Revocation(_)) =>
             {
-                let desk = &mut Desk { turn, reign, link, operator, trail: &mut self.trail };
-                let outcome = desk.confirm(|_| Ok(Step::Done(response)));
+                let call = &mut Call { turn, reign, link, operator, so_far: &mut self.so_far };
+                let outcome = call.confirm(|_| Ok(Step::Done(response)));
                 self.go_on(turn, reign, link, operator, outcome);
             }
             Ok(Step::Done(response)) => self.answer(turn, reign, link, Reply::Done(*response).encode()),
             Ok(Step::Encoded(reply)) => self.answer(turn, reign, link, reply),
             Err(error) => {
                 let error =
-                    lost::qualify(&Desk { turn, reign, link, operator, trail: &mut self.trail }, error);
+                    lost::qualify(&Call { turn, reign, link, operator, so_far: &mut self.so_far }, error);
                 self.answer(turn, reign, link, Reply::Failed(error).encode());
             }
         }
     }
 
     fn answer(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, reply: Vec<u8>) {
-        if let Some(import) = self.trail.staging.take() {
+        if let Some(import) = self.so_far.staging.take() {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
-        if self.trail.is_proven {
+        if self.so_far.is_proven {
             turn.net.send(link, &reply);
             self.phase = Phase::Idle;
         } else {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_admin::{AddOperator, Error, OperatorInfo, Response, Role};
 use postern_wire::pb::MeasureKind;
 
-use super::desk::{Desk, Outcome, done};
+use super::call::{Call, Outcome, done};
 use super::{check, revocations};
 use crate::state::{Change, Operator, OperatorIndex, ROOT_OPERATOR, State, measure};
 
@@ -41,28 +41,28 @@ pub(super) fn list(state: &State) -> Outcome {
 }
 
 /// Only the root key, which is kept offline, could add an operator after the last admin had gone.
-fn check_not_last_admin(desk: &Desk, index: OperatorIndex) -> Result<(), Error> {
-    let mut others = people(desk.state()).filter(|(other, _)| *other != index);
-    if others.any(|(_, operator)| operator.role == Role::Admin && operator.is_valid(desk.time().late)) {
+fn check_not_last_admin(call: &Call, index: OperatorIndex) -> Result<(), Error> {
+    let mut others = people(call.state()).filter(|(other, _)| *other != index);
+    if others.any(|(_, operator)| operator.role == Role::Admin && operator.is_valid(call.time().late)) {
         return Ok(());
     }
     Err(check::refused("this is the last admin; add another first"))
 }
 
-pub(super) fn add(desk: &mut Desk, add: AddOperator) -> Outcome {
+pub(super) fn add(call: &mut Call, add: AddOperator) -> Outcome {
     let AddOperator { name, key, role, valid_ms } = add;
     check::name("operator's name", &name)?;
-    check_not_root(desk.state(), &name)?;
-    let expires_at = Some(desk.validity_start() + check::validity(valid_ms, VALIDITY_MAX)?);
+    check_not_root(call.state(), &name)?;
+    let expires_at = Some(call.validity_start() + check::validity(valid_ms, VALIDITY_MAX)?);
     if !key.is_strong() {
         return Err(check::bad_input("the key is not a usable Ed25519 key"));
     }
-    let operators = &desk.state().operators;
+    let operators = &call.state().operators;
     let holder = operators.named(&name).into_iter().find(|index| operators.all[*index].revoked.is_none());
     match (operators.by_key(key), holder) {
         (None, None) => {}
         (Some(known), Some(holder)) if known == holder && role == Role::Admin => {}
-        (Some(known), Some(holder)) if known == holder => check_not_last_admin(desk, known)?,
+        (Some(known), Some(holder)) if known == holder => check_not_last_admin(call, known)?,
         (Some(known), _) => {
             return Err(check::refused(format!(
                 "the key is, or was, that of operator {:?}",
@@ -73,28 +73,28 @@ pub(super) fn add(desk: &mut Desk, add: AddOperator) -> Outcome {
             return Err(check::refused(format!("operator {name:?} has another key; revoke that first")));
         }
     }
-    let audit = desk.audit("operator add", format!("{name} as {}", format!("{role:?}").to_lowercase()));
-    let operator = Operator { name, key, role, expires_at, added_by: desk.operator, revoked: None };
-    desk.log(vec![Change::SetOperator(operator), audit], move |desk| {
-        let index = desk.state().operators.by_key(key).ok_or_else(super::unknown_key)?;
-        done(Response::Operator(describe(desk.state(), index)))
+    let audit = call.audit("operator add", format!("{name} as {}", format!("{role:?}").to_lowercase()));
+    let operator = Operator { name, key, role, expires_at, added_by: call.operator, revoked: None };
+    call.log(vec![Change::SetOperator(operator), audit], move |call| {
+        let index = call.state().operators.by_key(key).ok_or_else(super::unknown_key)?;
+        done(Response::Operator(describe(call.state(), index)))
     })
 }
 
-pub(super) fn revoke(desk: &mut Desk, name: &str, reason: String) -> Outcome {
+pub(super) fn revoke(call: &mut Call, name: &str, reason: String) -> Outcome {
     check::reason(&reason)?;
-    check_not_root(desk.state(), name)?;
-    let operators = &desk.state().operators;
+    check_not_root(call.state(), name)?;
+    let operators = &call.state().operators;
     let (gone, live): (Vec<_>, Vec<_>) =
         operators.named(name).into_iter().partition(|index| operators.all[*index].revoked.is_some());
     if live.is_empty() {
         let number = gone.last().and_then(|index| operators.all[*index].revoked);
         return done(Response::Revocation(revocations::describe(
-            desk,
+            call,
             number.ok_or_else(|| check::not_found("operator", name))?,
         )?));
     }
-    live.iter().try_for_each(|index| check_not_last_admin(desk, *index))?;
+    live.iter().try_for_each(|index| check_not_last_admin(call, *index))?;
     let keys = measure(MeasureKind::RevokeOperator, live.iter().map(|index| operators.id(*index).0));
-    revocations::issue(desk, keys, "operator revoke", name, reason)
+    revocations::issue(call, keys, "operator revoke", name, reason)
 }

@@ -6,8 +6,8 @@ use postern_admin::{Error, ReleaseQuarantine, Response, Restricted};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, Time, pb};
 
+use super::call::{Call, Outcome, done};
 use super::check::{self, Faults};
-use super::desk::{Desk, Outcome, done};
 use super::restrict::{answer, subject};
 use super::selection::{Selected, check_as_shown, check_subject_count};
 use crate::state::{DeviceIndex, GrantIndex, State, measure};
@@ -19,13 +19,13 @@ pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
     sender.is_revoked() && !edge.is_revoked() && !recipient.is_revoked() && !is_discarded
 }
 
-pub(super) fn release(desk: &mut Desk, release: ReleaseQuarantine) -> Outcome {
+pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     let ReleaseQuarantine { request, devices, before, reason, preview, shown } = release;
     check::reason(&reason)?;
-    if before > desk.time().late {
+    if before > call.time().late {
         return Err(check::bad_input("a release cannot reach into the future"));
     }
-    let (state, mut grants, mut idle) = (desk.state(), BTreeSet::new(), Faults::default());
+    let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
     for name in &devices {
         match releasable(state, check::device(state, name)?, before) {
             Ok(edges) => grants.extend(edges),
@@ -46,7 +46,7 @@ pub(super) fn release(desk: &mut Desk, release: ReleaseQuarantine) -> Outcome {
         ..Selected::of_grants(grants).summary(state)
     };
     if !preview && state.revocations.number_of(request).is_some() {
-        return answer(desk, request, summary);
+        return answer(call, request, summary);
     }
     if ids.is_empty() {
         return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));
@@ -56,8 +56,8 @@ pub(super) fn release(desk: &mut Desk, release: ReleaseQuarantine) -> Outcome {
     }
     check_as_shown(shown, summary.fingerprint)?;
     check::request_id(request)?;
-    let changes = desk.order(request, vec![release], "quarantine release", subject(&summary), reason);
-    desk.log(changes, move |desk| answer(desk, request, summary))
+    let changes = call.order(request, vec![release], "quarantine release", subject(&summary), reason);
+    call.log(changes, move |call| answer(call, request, summary))
 }
 
 /// The quarantined edges of the one phone that the time vouches for, or why there are none.

@@ -9,7 +9,7 @@ use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{RelayId, pb};
 
-use super::desk::{Desk, Outcome, done, when};
+use super::call::{Call, Outcome, done, when};
 use super::problems::argument;
 use super::survey::survey;
 use super::{check, revocations, status};
@@ -37,8 +37,8 @@ fn check_address(address: &str) -> Result<(), Error> {
     }
 }
 
-pub(super) fn add(desk: &mut Desk, relays: Vec<AddRelay>) -> Outcome {
-    let (roster, now) = (&desk.state().roster, desk.time().late);
+pub(super) fn add(call: &mut Call, relays: Vec<AddRelay>) -> Outcome {
+    let (roster, now) = (&call.state().roster, call.time().late);
     let is_listed = |relay: &Relay| relay.key.is_none() && relays.iter().any(|new| new.name == relay.name);
     if roster.relays.values().filter(|relay| !relay.is_gone()).count() + relays.len() > RELAYS_MAX {
         return Err(check::bad_input(format!("a network is limited to {RELAYS_MAX} relays")));
@@ -63,17 +63,17 @@ pub(super) fn add(desk: &mut Desk, relays: Vec<AddRelay>) -> Outcome {
         zones.insert(zone);
         let invited = roster.by_name(name).filter(|id| !roster.relays[id].is_gone());
         let open_expiry = invited.map(|id| roster.relays[&id].invite_expiry).filter(|expiry| now < *expiry);
-        let id = invited.unwrap_or_else(|| RelayId(desk.turn.entropy.bytes()));
+        let id = invited.unwrap_or_else(|| RelayId(call.turn.entropy.bytes()));
         let (name, zone, address) = (name.clone(), zone.clone(), address.clone());
-        changes.push(desk.audit("relay add", name.clone()));
-        let invite_expiry = open_expiry.unwrap_or(desk.validity_start() + INVITE_VALIDITY_DEFAULT);
+        changes.push(call.audit("relay add", name.clone()));
+        let invite_expiry = open_expiry.unwrap_or(call.validity_start() + INVITE_VALIDITY_DEFAULT);
         changes.push(Change::InviteRelay(
             id,
             Relay { name, zone, address, key: None, invite_expiry, duty: Duty::Active, revoked: None },
         ));
     }
-    desk.log(changes, move |desk| {
-        let invites = relays.iter().map(|added| invite(desk.state(), added)).collect::<Option<_>>();
+    call.log(changes, move |call| {
+        let invites = relays.iter().map(|added| invite(call.state(), added)).collect::<Option<_>>();
         let invites =
             invites.ok_or_else(|| check::refused("another request has just taken one of the names"))?;
         done(Response::RelayInvites(invites))
@@ -99,27 +99,27 @@ fn invite(state: &State, added: &AddRelay) -> Option<RelayInvite> {
     })
 }
 
-pub(super) fn change(desk: &mut Desk, name: &str, change: RelayChange) -> Outcome {
-    let (roster, id) = (&desk.state().roster, find(desk.state(), name)?);
+pub(super) fn change(call: &mut Call, name: &str, change: RelayChange) -> Outcome {
+    let (roster, id) = (&call.state().roster, find(call.state(), name)?);
     let relay = &roster.relays[&id];
-    let share = survey(desk.state(), &desk.reign.watch, desk.turn.now).share(id);
+    let share = survey(call.state(), &call.reign.tracker, call.turn.now).share(id);
     let (action, duty) = match change {
-        RelayChange::Remove if relay.is_gone() && share.seats + share.former == 0 => {
+        RelayChange::Remove if relay.is_gone() && share.partitions + share.former == 0 => {
             ("relay remove", Duty::Removed)
         }
         _ if relay.is_gone() => {
             return Err(check::refused(format!("relay {name:?} is out of service for good")));
         }
-        RelayChange::Address(address) => return set_address(desk, id, address),
+        RelayChange::Address(address) => return set_address(call, id, address),
         RelayChange::Activate => ("relay activate", Duty::Active),
         RelayChange::Maintenance { for_ms } => (
             "relay maintenance",
-            Duty::Maintenance { until: desk.validity_start() + check::validity(for_ms, MAINTENANCE_MAX)? },
+            Duty::Maintenance { until: call.validity_start() + check::validity(for_ms, MAINTENANCE_MAX)? },
         ),
         RelayChange::Drain => {
             let can_receive =
                 |other: &Relay| other.zone == relay.zone && !other.is_gone() && other.duty != Duty::Draining;
-            if share.seats > 0
+            if share.partitions > 0
                 && !roster.relays.iter().any(|(other, known)| *other != id && can_receive(known))
             {
                 return Err(check::refused(format!(
@@ -131,8 +131,8 @@ pub(super) fn change(desk: &mut Desk, name: &str, change: RelayChange) -> Outcom
         }
         RelayChange::Remove => {
             let holds_bundles =
-                desk.reign.watch.recent_report(id, desk.turn.now).is_some_and(|report| report.bundles > 0);
-            if share.seats + share.former > 0 || holds_bundles {
+                call.reign.tracker.recent_report(id, call.turn.now).is_some_and(|report| report.bundles > 0);
+            if share.partitions + share.former > 0 || holds_bundles {
                 let name = argument(name);
                 return Err(check::refused(format!(
                     "the relay's copies are still needed: `postern relay drain {name}` moves them, and `postern relay write-off {name}` gives them up"
@@ -141,34 +141,34 @@ pub(super) fn change(desk: &mut Desk, name: &str, change: RelayChange) -> Outcom
             ("relay remove", Duty::Removed)
         }
     };
-    let changes = vec![Change::SetDuty(id, duty), desk.audit(action, name.to_owned())];
-    desk.log(changes, move |desk| await_change(desk, id))
+    let changes = vec![Change::SetDuty(id, duty), call.audit(action, name.to_owned())];
+    call.log(changes, move |call| await_change(call, id))
 }
 
-fn set_address(desk: &mut Desk, id: RelayId, address: String) -> Outcome {
+fn set_address(call: &mut Call, id: RelayId, address: String) -> Outcome {
     check_address(&address)?;
-    let roster = &desk.state().roster;
+    let roster = &call.state().roster;
     let is_taken =
         |(other, relay): (&RelayId, &Relay)| *other != id && !relay.is_gone() && relay.address == address;
     if roster.relays.iter().any(is_taken) {
         return Err(check::refused(format!("another relay has the address {address}")));
     }
-    let audit = desk.audit("relay set-address", format!("{} to {address}", roster.name(id)));
-    desk.log(vec![Change::SetAddress(id, address), audit], move |desk| await_change(desk, id))
+    let audit = call.audit("relay set-address", format!("{} to {address}", roster.name(id)));
+    call.log(vec![Change::SetAddress(id, address), audit], move |call| await_change(call, id))
 }
 
 /// A removed relay must keep running until the witnesses have changed, or it may cost them their majority.
-fn await_change(desk: &mut Desk, id: RelayId) -> Outcome {
-    let is_needed = move |desk: &Desk| {
-        let roster = &desk.state().roster;
+fn await_change(call: &mut Call, id: RelayId) -> Outcome {
+    let is_needed = move |call: &Call| {
+        let roster = &call.state().roster;
         roster.relays[&id].duty == Duty::Removed && roster.is_witness(id)
     };
-    let deadline = desk.turn.now + 2 * LEASE_WAIT_OUT;
+    let deadline = call.turn.now + 2 * LEASE_WAIT_OUT;
     when(
-        move |desk| !is_needed(desk) || desk.has_reached(deadline),
-        move |desk| {
-            let info = status::relay(desk, id);
-            if info.state == RelayState::Removed && is_needed(desk) {
+        move |call| !is_needed(call) || call.has_reached(deadline),
+        move |call| {
+            let info = status::relay(call, id);
+            if info.state == RelayState::Removed && is_needed(call) {
                 return Err(Error::new(
                     ErrorKind::Unavailable,
                     "the relay is still needed as a witness; leave it running and ask again",
@@ -179,14 +179,14 @@ fn await_change(desk: &mut Desk, id: RelayId) -> Outcome {
     )
 }
 
-pub(super) fn revoke(desk: &mut Desk, name: &str, reason: String) -> Outcome {
+pub(super) fn revoke(call: &mut Call, name: &str, reason: String) -> Outcome {
     check::reason(&reason)?;
-    let id = find(desk.state(), name)?;
-    if let Some(number) = desk.state().roster.relays[&id].revoked {
-        return done(Response::Revocation(revocations::describe(desk, number)?));
+    let id = find(call.state(), name)?;
+    if let Some(number) = call.state().roster.relays[&id].revoked {
+        return done(Response::Revocation(revocations::describe(call, number)?));
     }
     revocations::issue(
-        desk,
+        call,
         measure(MeasureKind::RevokeRelay, [id.0].into_iter()),
         "relay revoke",
         name,

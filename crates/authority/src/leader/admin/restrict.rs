@@ -4,8 +4,8 @@ use postern_admin::{Action, Response, Restrict, Restricted, Target};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, RequestId};
 
+use super::call::{Call, Outcome, done, when};
 use super::check;
-use super::desk::{Desk, Outcome, done, when};
 use super::revocations::{describe, describe_request};
 use super::selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count};
 use crate::state::{State, measure};
@@ -23,7 +23,7 @@ pub(super) fn subject(summary: &Restricted) -> String {
     }
 }
 
-pub(super) fn restrict(desk: &mut Desk, restrict: Restrict) -> Outcome {
+pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
     check::reason(&restrict.reason)?;
     let selection = &restrict.selection;
     let by_mission = selection.targets.iter().any(|target| matches!(target, Target::Mission { .. }));
@@ -31,21 +31,21 @@ pub(super) fn restrict(desk: &mut Desk, restrict: Restrict) -> Outcome {
         Err(check::bad_input("--since narrows --issued-by, which is missing"))
     } else if selection.issued_by.is_some() || by_mission {
         // An import that is activated but not fully issued may add to what these select.
-        let (_, last) = desk.state().directory.import_progress();
+        let (_, last) = call.state().directory.import_progress();
         when(
-            move |desk| desk.state().directory.import_progress().0 >= last,
-            |desk| select_and_log(desk, restrict),
+            move |call| call.state().directory.import_progress().0 >= last,
+            |call| select_and_log(call, restrict),
         )
     } else if selection.targets.is_empty() {
         Err(check::bad_input("nothing is selected"))
     } else {
-        select_and_log(desk, restrict)
+        select_and_log(call, restrict)
     }
 }
 
-fn select_and_log(desk: &mut Desk, restrict: Restrict) -> Outcome {
+fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let Restrict { request, action, selection, reason, skip_unknown, preview, shown } = restrict;
-    let state = desk.state();
+    let state = call.state();
     let (mut selected, unknown) = Selected::by(state, &selection)?;
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
@@ -62,7 +62,7 @@ fn select_and_log(desk: &mut Desk, restrict: Restrict) -> Outcome {
     }
     let request = effective_request(state, request);
     if !preview && state.revocations.number_of(request).is_some() {
-        return answer(desk, request, summary);
+        return answer(call, request, summary);
     }
 
     let is_empty = devices.is_empty() && grants.is_empty();
@@ -84,7 +84,7 @@ fn select_and_log(desk: &mut Desk, restrict: Restrict) -> Outcome {
     };
     if restrictions().all(|restriction| restriction.is_revoked()) {
         // Commits go in order, so the last of them speaks for all.
-        summary.revocation = Some(describe(desk, last_revoked)?);
+        summary.revocation = Some(describe(call, last_revoked)?);
         return done(Response::Restricted(summary));
     }
 
@@ -98,13 +98,13 @@ fn select_and_log(desk: &mut Desk, restrict: Restrict) -> Outcome {
         measure(kind, subjects.iter().filter(|(_, restriction)| !restriction.is_revoked()).map(|(id, _)| *id))
     });
     check::request_id(request)?;
-    let changes = desk.order(request, measures.into(), name, subject(&summary), reason);
+    let changes = call.order(request, measures.into(), name, subject(&summary), reason);
     let (partitions, edges) = (selected.held_partitions(state), summary.edges);
     let makes_grants = action == Action::Resume && !partitions.is_empty();
-    let then = move |desk: &mut Desk| answer(desk, request, summary);
-    desk.log(
+    let then = move |call: &mut Call| answer(call, request, summary);
+    call.log(
         changes,
-        move |desk| if makes_grants { desk.spread(partitions, edges, then) } else { then(desk) },
+        move |call| if makes_grants { call.spread(partitions, edges, then) } else { then(call) },
     )
 }
 
@@ -130,6 +130,6 @@ fn effective_request(state: &State, mut request: RequestId) -> RequestId {
 }
 
 /// For a request that has been through the log.
-pub(super) fn answer(desk: &mut Desk, request: RequestId, summary: Restricted) -> Outcome {
-    done(Response::Restricted(Restricted { revocation: Some(describe_request(desk, request)?), ..summary }))
+pub(super) fn answer(call: &mut Call, request: RequestId, summary: Restricted) -> Outcome {
+    done(Response::Restricted(Restricted { revocation: Some(describe_request(call, request)?), ..summary }))
 }

@@ -7,8 +7,8 @@ use postern_admin::*;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{RequestId, pb};
 
+use super::call::{Call, Outcome, done, when};
 use super::check;
-use super::desk::{Desk, Outcome, done, when};
 use super::names::{NAMES_IN_A_ROW, is_found, names};
 use super::search::Search;
 use crate::state::{Revocation, State, subjects};
@@ -41,18 +41,18 @@ fn summary(measures: &[pb::Measure]) -> String {
     measures.iter().map(summarize).collect::<Vec<_>>().join(", ")
 }
 
-pub(super) fn describe(desk: &Desk, number: u64) -> Result<RevocationStatus, Error> {
-    describe_found(desk, number, &Search::default(), NAMES_OF_ONE)
+pub(super) fn describe(call: &Call, number: u64) -> Result<RevocationStatus, Error> {
+    describe_found(call, number, &Search::default(), NAMES_OF_ONE)
 }
 
 /// *Committed* comes from the log alone. The rest is this leader's view.
 fn describe_found(
-    desk: &Desk,
+    call: &Call,
     number: u64,
     search: &Search,
     names_max: usize,
 ) -> Result<RevocationStatus, Error> {
-    let (state, holders, now) = (desk.state(), &desk.reign.holders, desk.turn.now);
+    let (state, holders, now) = (call.state(), &call.reign.holders, call.turn.now);
     let revocation = find(state, number)?;
     let measures = revocation.measures();
     let mut status = RevocationStatus {
@@ -95,36 +95,36 @@ fn describe_found(
 }
 
 /// For a request that has been through the log.
-pub(super) fn describe_request(desk: &Desk, request: RequestId) -> Result<RevocationStatus, Error> {
-    describe(desk, desk.state().revocations.number_of(request).unwrap_or(0))
+pub(super) fn describe_request(call: &Call, request: RequestId) -> Result<RevocationStatus, Error> {
+    describe(call, call.state().revocations.number_of(request).unwrap_or(0))
 }
 
 /// Logs a revocation that its operator gave no request id, and answers with where it stands.
 pub(super) fn issue(
-    desk: &mut Desk,
+    call: &mut Call,
     measure: pb::Measure,
     action: &str,
     name: &str,
     reason: String,
 ) -> Outcome {
-    let request = RequestId(desk.turn.entropy.bytes());
-    let changes = desk.order(request, vec![measure], action, name.to_owned(), reason);
-    desk.log(changes, move |desk| done(Response::Revocation(describe_request(desk, request)?)))
+    let request = RequestId(call.turn.entropy.bytes());
+    let changes = call.order(request, vec![measure], action, name.to_owned(), reason);
+    call.log(changes, move |call| done(Response::Revocation(describe_request(call, request)?)))
 }
 
-pub(super) fn await_commit(desk: &mut Desk, number: u64, wait_ms: u64) -> Outcome {
-    find(desk.state(), number)?;
+pub(super) fn await_commit(call: &mut Call, number: u64, wait_ms: u64) -> Outcome {
+    find(call.state(), number)?;
     // *Committed* comes from the log, and *pending* promises nothing.
-    desk.trail.is_proven = true;
-    let deadline = desk.turn.now + Duration::from_millis(wait_ms).min(WAIT_MAX);
+    call.so_far.is_proven = true;
+    let deadline = call.turn.now + Duration::from_millis(wait_ms).min(WAIT_MAX);
     when(
-        move |desk| desk.state().revocations.committed() >= number || desk.has_reached(deadline),
-        move |desk| done(Response::Revocation(describe(desk, number)?)),
+        move |call| call.state().revocations.committed() >= number || call.has_reached(deadline),
+        move |call| done(Response::Revocation(describe(call, number)?)),
     )
 }
 
-pub(super) fn list(desk: &Desk, query: &SearchQuery) -> Outcome {
-    let (state, search) = (desk.state(), Search::new(query.search.as_deref())?);
+pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
+    let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
     let is_wanted = |revocation: &Revocation| {
         let measures = revocation.measures();
         let own = [state.operators.name(revocation.issue.by), &revocation.reason, &summary(&measures)];
@@ -134,6 +134,6 @@ pub(super) fn list(desk: &Desk, query: &SearchQuery) -> Outcome {
     let matches =
         numbers.filter(|number| search.is_empty() || state.revocations.get(*number).is_some_and(is_wanted));
     let Page { items, total, next } =
-        query.paging.page(matches, |number| describe_found(desk, number, &search, NAMES_IN_A_ROW));
+        query.paging.page(matches, |number| describe_found(call, number, &search, NAMES_IN_A_ROW));
     done(Response::Revocations(Page { items: items.into_iter().flatten().collect(), total, next }))
 }

@@ -5,21 +5,21 @@ use std::collections::BTreeSet;
 use postern_admin::{Condition, RelayInfo, RelayState, Status};
 use postern_wire::RelayId;
 
-use super::desk::Desk;
+use super::call::Call;
 use super::diagnosis::{Findings, diagnose};
 use super::disks::{largest_queues, largest_senders};
 use super::survey::is_fresh;
 use crate::state::{Duty, Relay};
 
-pub(super) fn status(desk: &Desk) -> Status {
-    let (state, reign, now) = (desk.state(), &*desk.reign, desk.turn.now);
-    let (roster, findings) = (&state.roster, diagnose(desk.view()));
+pub(super) fn status(call: &Call) -> Status {
+    let (state, reign, now) = (call.state(), &*call.reign, call.turn.now);
+    let (roster, findings) = (&state.roster, diagnose(call.view()));
     let own =
-        desk.turn.members.unwrap_or(&roster.authorities).iter().find(|node| node.key == desk.turn.own_key);
-    let relays = describe_all(desk, &findings);
+        call.turn.members.unwrap_or(&roster.authorities).iter().find(|node| node.key == call.turn.own_key);
+    let relays = describe_all(call, &findings);
     let Findings { diagnosis, problems, notes, authority, survey, .. } = findings;
-    let all_fresh = survey.relays.iter().filter(|(_, share)| share.seats > 0).all(|(relay, _)| {
-        reign.leases.has_leased(*relay) && reign.watch.recent_report(*relay, now).is_some_and(is_fresh)
+    let all_fresh = survey.relays.iter().filter(|(_, share)| share.partitions > 0).all(|(relay, _)| {
+        reign.leases.has_leased(*relay) && reign.tracker.recent_report(*relay, now).is_some_and(is_fresh)
     });
     Status {
         network: state.keys.ring().network(),
@@ -28,7 +28,7 @@ pub(super) fn status(desk: &Desk) -> Status {
         term: reign.term,
         ready: reign.is_open && survey.copies.short_of_copies == 0 && all_fresh,
         checkpoint: state.lead.checkpoint,
-        time: desk.time(),
+        time: call.time(),
         signer: state.keys.ring().complete_through(),
         oldest_signer: Some(state.roster.oldest_signer),
         revocation: state.revocations.latest(),
@@ -37,8 +37,8 @@ pub(super) fn status(desk: &Desk) -> Status {
         effective_epoch: roster.effective_epoch,
         devices: state.directory.unrevoked_devices(),
         grants: state.directory.grants().len(),
-        largest_queues: largest_queues(desk, &relays),
-        largest_senders: largest_senders(desk, &relays),
+        largest_queues: largest_queues(call, &relays),
+        largest_senders: largest_senders(call, &relays),
         relays,
         copies: survey.copies,
         problems,
@@ -48,17 +48,17 @@ pub(super) fn status(desk: &Desk) -> Status {
     }
 }
 
-pub(super) fn relays(desk: &Desk) -> Vec<RelayInfo> {
-    describe_all(desk, &diagnose(desk.view()))
+pub(super) fn relays(call: &Call) -> Vec<RelayInfo> {
+    describe_all(call, &diagnose(call.view()))
 }
 
-pub(super) fn relay(desk: &Desk, id: RelayId) -> RelayInfo {
-    describe(desk, &diagnose(desk.view()), &desk.reign.leases.connected(), id)
+pub(super) fn relay(call: &Call, id: RelayId) -> RelayInfo {
+    describe(call, &diagnose(call.view()), &call.reign.leases.connected(), id)
 }
 
 /// Relays that are gone are left out once no placement names them.
-fn describe_all(desk: &Desk, findings: &Findings) -> Vec<RelayInfo> {
-    let (roster, connected) = (&desk.state().roster, desk.reign.leases.connected());
+fn describe_all(call: &Call, findings: &Findings) -> Vec<RelayInfo> {
+    let (roster, connected) = (&call.state().roster, call.reign.leases.connected());
     let is_shown = |id, relay: &Relay| {
         !relay.is_gone()
             || findings.survey.relays.contains_key(id)
@@ -66,18 +66,18 @@ fn describe_all(desk: &Desk, findings: &Findings) -> Vec<RelayInfo> {
             || roster.is_witness(*id)
     };
     let shown = roster.relays.iter().filter(|(id, relay)| is_shown(*id, relay));
-    let mut relays: Vec<_> = shown.map(|(id, _)| describe(desk, findings, &connected, *id)).collect();
+    let mut relays: Vec<_> = shown.map(|(id, _)| describe(call, findings, &connected, *id)).collect();
     relays.sort_by(|a, b| (&a.zone, a.name.len(), &a.name).cmp(&(&b.zone, b.name.len(), &b.name)));
     relays
 }
 
-fn describe(desk: &Desk, findings: &Findings, connected: &BTreeSet<RelayId>, id: RelayId) -> RelayInfo {
-    let (relay, share, now) = (&desk.state().roster.relays[&id], findings.survey.share(id), desk.turn.now);
-    let reported = desk.reign.watch.report(id, now);
+fn describe(call: &Call, findings: &Findings, connected: &BTreeSet<RelayId>, id: RelayId) -> RelayInfo {
+    let (relay, share, now) = (&call.state().roster.relays[&id], findings.survey.share(id), call.turn.now);
+    let reported = call.reign.tracker.report(id, now);
     let silent_ms = reported.map(|(_, age)| age.as_millis() as u64);
     let nothing = Default::default();
     let report = reported.map_or(&nothing, |(report, _)| report);
-    let is_empty = share.seats + share.former == 0 && reported.is_some() && report.bundles == 0;
+    let is_empty = share.partitions + share.former == 0 && reported.is_some() && report.bundles == 0;
     let condition = findings.condition(id);
     RelayInfo {
         name: relay.name.clone(),
@@ -91,19 +91,19 @@ fn describe(desk: &Desk, findings: &Findings, connected: &BTreeSet<RelayId>, id:
             _ if relay.key.is_none() => RelayState::Invited,
             Duty::Draining if is_empty => RelayState::Drained,
             Duty::Draining => RelayState::Draining,
-            Duty::Maintenance { until } if desk.time().late < until => RelayState::Maintenance,
+            Duty::Maintenance { until } if call.time().late < until => RelayState::Maintenance,
             Duty::Maintenance { .. } | Duty::Active => RelayState::Active,
         },
         condition,
         reporting: condition > Condition::CutFromAuthority
-            && desk.reign.watch.recent_report(id, now).is_some(),
+            && call.reign.tracker.recent_report(id, now).is_some(),
         version: Some(report.version.clone()).filter(|version| !version.is_empty()),
-        connected: connected.contains(&id) && desk.reign.watch.is_up(id, now),
+        connected: connected.contains(&id) && call.reign.tracker.is_up(id, now),
         silent_ms,
         // While it is silent, nobody renews its lease.
         checkpoint_age_ms: report.checkpoint_age_ms.map(|age| age.saturating_add(silent_ms.unwrap_or(0))),
-        revocation: desk.reign.holders.confirmed(id).max(desk.reign.holders.saved(id).revocation),
-        partitions: share.seats,
+        revocation: call.reign.holders.confirmed(id).max(call.reign.holders.saved(id).revocation),
+        partitions: share.partitions,
         partitions_whole: share.whole,
         bundles: report.bundles,
         bundle_bytes: report.bundle_bytes,

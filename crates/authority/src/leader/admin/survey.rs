@@ -6,7 +6,7 @@ use postern_admin::Copies;
 use postern_wire::limits::LEASE_FENCE_AGE;
 use postern_wire::{BootTime, Partition, RelayId, pb};
 
-use crate::leader::watch::Watch;
+use crate::leader::tracker::RelayTracker;
 use crate::state::{State, relay_id};
 
 #[derive(Default)]
@@ -17,13 +17,13 @@ pub(in crate::leader) struct Survey {
     /// For each partition, the custodians that have it whole.
     whole: Vec<Vec<RelayId>>,
     /// For each relay, those that it shares a partition with.
-    fellows: BTreeMap<RelayId, BTreeSet<RelayId>>,
+    peers: BTreeMap<RelayId, BTreeSet<RelayId>>,
 }
 
 /// Counts of one relay's partitions.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Share {
-    pub seats: usize,
+    pub partitions: usize,
     pub whole: usize,
     pub in_step: usize,
     /// Those that it was replaced in, but is still needed for.
@@ -39,8 +39,8 @@ impl Survey {
         self.whole.get(partition as usize).is_some_and(|whole| whole.contains(&relay))
     }
 
-    pub(super) fn fellows(&self, relay: RelayId) -> impl Iterator<Item = RelayId> {
-        self.fellows.get(&relay).into_iter().flatten().copied()
+    pub(super) fn peers(&self, relay: RelayId) -> impl Iterator<Item = RelayId> {
+        self.peers.get(&relay).into_iter().flatten().copied()
     }
 
     pub(super) fn share(&self, relay: RelayId) -> Share {
@@ -55,14 +55,14 @@ pub(super) fn is_fresh(report: &pb::RelayReport) -> bool {
 /// For each partition, the recent reports of those custodians that know of its newest change.
 pub(super) fn copies<'a>(
     state: &State,
-    watch: &'a Watch,
+    tracker: &'a RelayTracker,
     now: BootTime,
 ) -> Vec<Vec<(RelayId, &'a pb::RelayReport, &'a pb::PartitionReport)>> {
     let Some(placement) = state.roster.placement() else { return Vec::new() };
     let mut copies = vec![Vec::new(); placement.partitions.len()];
     for (index, id) in (0..).zip(placement.relays.iter().map(relay_id)) {
         let is_in_service = state.roster.refusal(id).is_none();
-        let Some(report) = watch.recent_report(id, now).filter(|_| is_in_service) else { continue };
+        let Some(report) = tracker.recent_report(id, now).filter(|_| is_in_service) else { continue };
         for copy in &report.partitions {
             if let Some(custody) = state.roster.custody(copy.partition)
                 && custody.custodians.contains(&index)
@@ -75,7 +75,7 @@ pub(super) fn copies<'a>(
     copies
 }
 
-pub(in crate::leader) fn survey(state: &State, watch: &Watch, now: BootTime) -> Survey {
+pub(in crate::leader) fn survey(state: &State, tracker: &RelayTracker, now: BootTime) -> Survey {
     let (roster, mut survey) = (&state.roster, Survey::default());
     let totals = &mut survey.copies;
     totals.partitions = state.directory.partitions() as usize;
@@ -84,11 +84,11 @@ pub(in crate::leader) fn survey(state: &State, watch: &Watch, now: BootTime) -> 
         survey.delayed = (0..state.directory.partitions()).collect();
         return survey;
     };
-    for ((partition, custody), copies) in (0..).zip(&placement.partitions).zip(copies(state, watch, now)) {
+    for ((partition, custody), copies) in (0..).zip(&placement.partitions).zip(copies(state, tracker, now)) {
         for relay in roster.custodians(partition).map(relay_id) {
-            survey.relays.entry(relay).or_default().seats += 1;
+            survey.relays.entry(relay).or_default().partitions += 1;
             let others = roster.custodians(partition).map(relay_id).filter(|other| *other != relay);
-            survey.fellows.entry(relay).or_default().extend(others);
+            survey.peers.entry(relay).or_default().extend(others);
         }
         roster
             .formers(partition)

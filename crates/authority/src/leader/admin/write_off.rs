@@ -5,29 +5,29 @@ use std::collections::BTreeSet;
 use postern_admin::{Error, ErrorKind, Response, WitnessWriteOff, WriteOff, WrittenOff};
 use postern_wire::RelayId;
 
+use super::call::{Call, Outcome, done};
 use super::check;
-use super::desk::{Desk, Outcome, done};
 use super::problems::argument;
 use super::relays::find;
 use super::survey::copies;
 use crate::state::{Change, Duty, relay_id};
 
-pub(super) fn write_off(desk: &mut Desk, write_off: WriteOff) -> Outcome {
+pub(super) fn write_off(call: &mut Call, write_off: WriteOff) -> Outcome {
     check::reason(&write_off.reason)?;
-    let (state, now) = (desk.state(), desk.turn.now);
+    let (state, now) = (call.state(), call.turn.now);
     let ids = write_off.relays.iter().map(|name| find(state, name)).collect::<Result<BTreeSet<_>, _>>()?;
     if ids.is_empty() {
         return Err(check::bad_input("no relay is named"));
     }
     let is_running =
-        |id: &&RelayId| desk.reign.watch.is_up(**id, now) && state.roster.refusal(**id).is_none();
+        |id: &&RelayId| call.reign.tracker.is_up(**id, now) && state.roster.refusal(**id).is_none();
     if let Some(running) = ids.iter().find(is_running) {
         let name = argument(&state.roster.name(*running));
         return Err(check::refused(format!(
             "relay {name} is running; `postern relay drain {name}` moves its copies without loss"
         )));
     }
-    let outcome = assess(desk, &ids);
+    let outcome = assess(call, &ids);
     if write_off.preview {
         return done(Response::WrittenOff(outcome));
     }
@@ -56,24 +56,24 @@ pub(super) fn write_off(desk: &mut Desk, write_off: WriteOff) -> Outcome {
         }
         None => {}
     }
-    changes.push(desk.audit_with_reason("relay write-off", write_off.relays.join(", "), &write_off.reason));
-    desk.log(changes, |_| done(Response::WrittenOff(outcome)))
+    changes.push(call.audit_with_reason("relay write-off", write_off.relays.join(", "), &write_off.reason));
+    call.log(changes, |_| done(Response::WrittenOff(outcome)))
 }
 
-fn assess(desk: &Desk, ids: &BTreeSet<RelayId>) -> WrittenOff {
-    let (state, watch, now) = (desk.state(), &desk.reign.watch, desk.turn.now);
+fn assess(call: &Call, ids: &BTreeSet<RelayId>) -> WrittenOff {
+    let (state, tracker, now) = (call.state(), &call.reign.tracker, call.turn.now);
     let can_witness = |id| !ids.contains(&id) && state.roster.refusal(id).is_none();
     let mut outcome = WrittenOff {
         order: WitnessWriteOff { relays: ids.iter().copied().collect() },
-        needs_root: !desk.reign.is_open
-            || state.roster.short_of_majority(|id| can_witness(id) && watch.is_up(id, now)) > 0,
+        needs_root: !call.reign.is_open
+            || state.roster.short_of_majority(|id| can_witness(id) && tracker.is_up(id, now)) > 0,
         bundles: ids
             .iter()
-            .filter_map(|id| watch.report(*id, now))
+            .filter_map(|id| tracker.report(*id, now))
             .fold(0, |sum, (report, _)| report.bundles.saturating_add(sum)),
         ..Default::default()
     };
-    for (partition, copies) in (0..).zip(copies(state, watch, now)) {
+    for (partition, copies) in (0..).zip(copies(state, tracker, now)) {
         if state.roster.keepers(partition).any(|card| ids.contains(&relay_id(card))) {
             outcome.partitions += 1;
             if copies.iter().filter(|(relay, _, copy)| copy.whole && !ids.contains(relay)).count() < 2 {

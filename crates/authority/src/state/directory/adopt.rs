@@ -46,7 +46,7 @@ impl Directory {
                 let has_lost_keys = self.devices()[known].keys.is_none() && keys_in(card).is_some();
                 has_lost_keys || self.revision(known) < card.revision
             }
-            None => self.staff_card(id.0).is_none_or(|known| known.revision < card.revision),
+            None => self.keyless_card(id.0).is_none_or(|known| known.revision < card.revision),
         }
     }
 

@@ -109,22 +109,22 @@ impl Directory {
         self.mission(mission).map_or(mission, |members| &self.devices()[members[0]].mission).clone()
     }
 
-    pub(crate) fn staff_card(&self, id: [u8; 16]) -> Option<&StaffCard> {
-        self.added.staff.get(&id)
+    pub(crate) fn keyless_card(&self, id: [u8; 16]) -> Option<&KeylessCard> {
+        self.added.keyless.get(&id)
     }
 
     /// Without a `revision` the dossier is new.
-    pub(in crate::state) fn set_staff_card(
+    pub(in crate::state) fn set_keyless_card(
         &mut self,
         id: [u8; 16],
         dossier: pb::Dossier,
         revision: Option<u64>,
     ) {
-        let next = self.staff_card(id).map_or(0, |known| known.revision).max(self.number()) + 1;
-        let card = StaffCard { number: 0, revision: revision.unwrap_or(next), dossier: Proto(dossier) };
-        Arc::make_mut(&mut self.added.staff).insert(id, card);
+        let next = self.keyless_card(id).map_or(0, |known| known.revision).max(self.number()) + 1;
+        let card = KeylessCard { number: 0, revision: revision.unwrap_or(next), dossier: Proto(dossier) };
+        Arc::make_mut(&mut self.added.keyless).insert(id, card);
         if self.added.has_fresh_numbers {
-            self.publish_staff_card(id);
+            self.publish_keyless_card(id);
         }
     }
 
@@ -136,13 +136,13 @@ impl Directory {
     pub(in crate::state) fn resume_numbers(&mut self, after: u64) {
         self.skip_to(after);
         self.added.has_fresh_numbers = true;
-        let waiting = self.added.staff.iter().filter(|(_, card)| card.number == 0).map(|(id, _)| *id);
-        waiting.collect::<Vec<_>>().into_iter().for_each(|id| self.publish_staff_card(id));
+        let waiting = self.added.keyless.iter().filter(|(_, card)| card.number == 0).map(|(id, _)| *id);
+        waiting.collect::<Vec<_>>().into_iter().for_each(|id| self.publish_keyless_card(id));
     }
 
-    fn publish_staff_card(&mut self, id: [u8; 16]) {
+    fn publish_keyless_card(&mut self, id: [u8; 16]) {
         self.records.number += 1;
-        Arc::make_mut(&mut self.added.staff).entry(id).and_modify(|card| card.number = self.records.number);
-        self.note_in_history(self.added.staff[&id].partition(id, self.partitions()), Item::Staff(id));
+        Arc::make_mut(&mut self.added.keyless).entry(id).and_modify(|card| card.number = self.records.number);
+        self.note_in_history(self.added.keyless[&id].partition(id, self.partitions()), Item::Keyless(id));
     }
 }

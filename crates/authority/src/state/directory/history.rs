@@ -30,10 +30,10 @@ impl History {
                 entries.extend((card > grant.number).then_some((card, Item::Card(far))));
             }
         }
-        for (id, card) in directory.additions().staff.iter() {
+        for (id, card) in directory.additions().keyless.iter() {
             logs[card.partition(*id, records.partitions).min(records.partitions) as usize]
                 .entries
-                .push((card.number, Item::Staff(*id)));
+                .push((card.number, Item::Keyless(*id)));
         }
         for log in &mut logs {
             log.entries.sort_unstable();

@@ -196,7 +196,7 @@ impl Directory {
         match item {
             Item::Card(device) => self.devices()[device].number,
             Item::Grant(grant) => self.grants()[grant].number,
-            Item::Staff(id) => self.staff_card(id).map_or(0, |card| card.number),
+            Item::Keyless(id) => self.keyless_card(id).map_or(0, |card| card.number),
         }
     }
 

@@ -128,7 +128,7 @@ pub(crate) enum Item {
     Card(DeviceIndex),
     Grant(GrantIndex),
     /// By the id of the operator, the relay or the audit entry.
-    Staff([u8; 16]),
+    Keyless([u8; 16]),
 }
 
 /// New devices or grants. Their ids are derived from `seed`, which keeps log entries small.
@@ -182,14 +182,14 @@ pub(crate) struct DirectoryRecords {
 
 /// The card of an operator, a relay or an audit entry.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct StaffCard {
+pub(crate) struct KeylessCard {
     /// 0 until it is published.
     pub number: u64,
     pub revision: u64,
     pub dossier: Proto<pb::Dossier>,
 }
 
-impl StaffCard {
+impl KeylessCard {
     /// Every relay keeps what operators have done. Joins are too many for that.
     pub(crate) fn partition(&self, id: [u8; 16], partitions: u32) -> Partition {
         match &self.dossier.0.kind {
@@ -209,7 +209,7 @@ pub(crate) struct DirectoryAdditions {
     pub(super) has_fresh_numbers: bool,
     /// Only those that are not the first.
     pub(super) revisions: Arc<BTreeMap<DeviceIndex, u64>>,
-    pub(super) staff: Arc<BTreeMap<[u8; 16], StaffCard>>,
+    pub(super) keyless: Arc<BTreeMap<[u8; 16], KeylessCard>>,
 }
 
 impl DirectoryRecords {
@@ -226,7 +226,7 @@ impl DirectoryRecords {
         let is_item = |item: &Item| match *item {
             Item::Card(device) => is_device(device),
             Item::Grant(grant) => (grant as usize) < self.grants.len(),
-            Item::Staff(_) => false,
+            Item::Keyless(_) => false,
         };
         let is_sound =
             self.devices.iter().all(|device| device.partition < self.partitions && is_device(device.line))

@@ -61,7 +61,7 @@ impl Directory {
             match self.records.outdated.pop_front() {
                 Some(Item::Card(device)) => self.publish_card(device),
                 Some(Item::Grant(grant)) => self.publish_grant(grant),
-                Some(Item::Staff(_)) | None => return,
+                Some(Item::Keyless(_)) | None => return,
             }
         }
     }
@@ -70,7 +70,7 @@ impl Directory {
         match item {
             Some(Item::Card(device)) => &mut self.records.devices[device].restriction,
             Some(Item::Grant(grant)) => &mut self.records.grants[grant].restriction,
-            Some(Item::Staff(_)) | None => {
+            Some(Item::Keyless(_)) | None => {
                 Arc::make_mut(&mut self.records.unmatched).entry(subject).or_default()
             }
         }
@@ -84,7 +84,7 @@ impl Directory {
                 device
             }
             Item::Grant(grant) => self.grants()[grant].recipient,
-            Item::Staff(_) => return None,
+            Item::Keyless(_) => return None,
         };
         Some(self.devices()[recipient].partition)
     }

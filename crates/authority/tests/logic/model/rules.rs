@@ -16,7 +16,7 @@ struct Issue {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Standing {
+enum Status {
     Good,
     Suspended,
     Revoked(Step),
@@ -24,7 +24,7 @@ enum Standing {
 
 #[derive(Clone)]
 struct Phone {
-    standing: Standing,
+    status: Status,
     issue: Issue,
 }
 
@@ -38,7 +38,7 @@ struct Person {
 /// Between two names, whatever phones they have.
 #[derive(Clone)]
 struct Edge {
-    standing: Standing,
+    status: Status,
     until_day: u64,
     issue: Issue,
     /// The last two phones that it was open between, unless what they sent is discarded.
@@ -69,7 +69,7 @@ pub(super) struct Model {
     bundles: Vec<Bundle>,
 }
 
-impl Standing {
+impl Status {
     fn is_revoked(self) -> bool {
         matches!(self, Self::Revoked(_))
     }
@@ -91,7 +91,7 @@ impl Model {
 
     /// Returns the bundle's number.
     pub(super) fn send(&mut self, from: PhoneId, to: PhoneId, sent: Step) -> usize {
-        let is_purged = self.edges.get(&(from.0, to.0)).is_none_or(|edge| edge.standing.is_revoked());
+        let is_purged = self.edges.get(&(from.0, to.0)).is_none_or(|edge| edge.status.is_revoked());
         self.bundles.push(Bundle { from, to, sent, is_purged, is_released: false });
         self.bundles.len() - 1
     }
@@ -99,16 +99,16 @@ impl Model {
     pub(super) fn may_collect(&self, bundle: usize) -> bool {
         let Bundle { from, to, is_purged, is_released, .. } = self.bundles[bundle];
         !is_purged
-            && self.edges[&(from.0, to.0)].standing == Standing::Good
-            && self.standing(to) == Standing::Good
-            && (self.standing(from) == Standing::Good || is_released)
+            && self.edges[&(from.0, to.0)].status == Status::Good
+            && self.status(to) == Status::Good
+            && (self.status(from) == Status::Good || is_released)
     }
 
     /// The edges on which what is sent now must arrive, each with its last day.
     pub(super) fn open_edges(&self) -> impl Iterator<Item = (Ends, u64)> {
-        let is_good = |name| self.phone_of(name).is_ok_and(|phone| self.standing(phone) == Standing::Good);
+        let is_good = |name| self.phone_of(name).is_ok_and(|phone| self.status(phone) == Status::Good);
         let is_open = move |((from, to), edge): &(&Ends, &Edge)| {
-            edge.standing == Standing::Good && is_good(from) && is_good(to)
+            edge.status == Status::Good && is_good(from) && is_good(to)
         };
         self.edges.iter().filter(is_open).map(|(ends, edge)| (*ends, edge.until_day))
     }
@@ -125,14 +125,14 @@ impl Model {
     fn note_phones(&mut self) {
         for ends in self.edges.keys().copied().collect::<Vec<_>>() {
             let phones = [ends.0, ends.1].map(|name| self.phone_of(name).unwrap());
-            if self.edges[&ends].standing == Standing::Good && self.revoked(phones) == [false; 2] {
+            if self.edges[&ends].status == Status::Good && self.revoked(phones) == [false; 2] {
                 self.edges.get_mut(&ends).unwrap().phones = Some(phones);
             }
         }
     }
 
     fn revoked(&self, phones: [PhoneId; 2]) -> [bool; 2] {
-        phones.map(|phone| self.standing(phone).is_revoked())
+        phones.map(|phone| self.status(phone).is_revoked())
     }
 
     fn has_quarantine(&self, ends: Ends) -> bool {
@@ -144,7 +144,7 @@ impl Model {
         match command {
             Command::AddDevices(rows) => {
                 for &(name, mission) in rows {
-                    let phones = vec![Phone { standing: Standing::Good, issue }];
+                    let phones = vec![Phone { status: Status::Good, issue }];
                     require(
                         self.people.entry(name).or_insert(Person { mission, phones }).mission == mission,
                     )?;
@@ -154,7 +154,7 @@ impl Model {
             Command::ReplaceRevoked(names) => {
                 for name in names {
                     let phone = self.phone_of(name)?;
-                    if self.standing(phone).is_revoked() {
+                    if self.status(phone).is_revoked() {
                         self.replace(phone, issue);
                     }
                 }
@@ -176,8 +176,8 @@ impl Model {
     }
 
     fn replace(&mut self, old: PhoneId, issue: Issue) {
-        self.phone_mut(old).standing.take(Action::Revoke, issue.step);
-        self.people.get_mut(old.0).unwrap().phones.push(Phone { standing: Standing::Good, issue });
+        self.phone_mut(old).status.take(Action::Revoke, issue.step);
+        self.people.get_mut(old.0).unwrap().phones.push(Phone { status: Status::Good, issue });
     }
 
     fn grant(&mut self, edges: &Edges, until_day: u64, regrant: bool, issue: Issue) -> Result<(), Refusal> {
@@ -185,7 +185,7 @@ impl Model {
             Edges::Import(listed) | Edges::Sync(listed) => listed.clone(),
             Edges::Mission(mission) => {
                 let mut phones = self.members(mission)?;
-                phones.retain(|phone| !self.standing(*phone).is_revoked());
+                phones.retain(|phone| !self.status(*phone).is_revoked());
                 let pairs = phones.iter().flat_map(|from| phones.iter().map(|to| (from.0, to.0)));
                 pairs.filter(|(from, to)| from != to).collect()
             }
@@ -194,22 +194,22 @@ impl Model {
         for &ends in &listed {
             let phones = [self.phone_of(ends.0)?, self.phone_of(ends.1)?];
             let known = self.edges.get(&ends);
-            if phones.iter().any(|phone| self.standing(*phone).is_revoked()) {
+            if phones.iter().any(|phone| self.status(*phone).is_revoked()) {
                 // A sync may list such an edge to keep it for the next phone.
-                require(is_sync && known.is_some_and(|edge| !edge.standing.is_revoked()))?;
+                require(is_sync && known.is_some_and(|edge| !edge.status.is_revoked()))?;
                 continue;
             }
-            let standing = match known {
-                Some(edge) if edge.standing.is_revoked() => {
+            let status = match known {
+                Some(edge) if edge.status.is_revoked() => {
                     require(regrant).and(self.require_role(issue, Role::Admin))?;
-                    Standing::Good
+                    Status::Good
                 }
                 Some(edge) if edge.until_day >= until_day => continue,
-                Some(edge) => edge.standing,
-                None => Standing::Good,
+                Some(edge) => edge.status,
+                None => Status::Good,
             };
             let phones = known.and_then(|edge| edge.phones);
-            self.edges.insert(ends, Edge { standing, until_day, issue, phones });
+            self.edges.insert(ends, Edge { status, until_day, issue, phones });
         }
         let unlisted = self.edges.keys().filter(|ends| is_sync && !listed.contains(ends));
         for ends in unlisted.copied().collect::<Vec<_>>() {
@@ -225,12 +225,12 @@ impl Model {
             match *selector {
                 Selector::Device(name) => {
                     let phone = self.phone_of(name)?;
-                    require(action != Action::Resume || !self.standing(phone).is_revoked())?;
+                    require(action != Action::Resume || !self.status(phone).is_revoked())?;
                     phones.insert(phone);
                 }
                 Selector::Edge(ends) => {
                     let edge = self.edges.get(&ends).ok_or(Refusal)?;
-                    require(action != Action::Resume || !edge.standing.is_revoked())?;
+                    require(action != Action::Resume || !edge.status.is_revoked())?;
                     edges.insert(ends);
                 }
                 Selector::Mission(mission) => phones.extend(self.members(mission)?),
@@ -243,16 +243,16 @@ impl Model {
                 }
             }
         }
-        let standings = phones.iter().map(|phone| self.standing(*phone));
-        let mut standings = standings.chain(edges.iter().map(|ends| self.edges[ends].standing));
-        require(standings.any(|standing| action == Action::Revoke || !standing.is_revoked()))?;
-        phones.into_iter().for_each(|phone| self.phone_mut(phone).standing.take(action, step));
+        let statuses = phones.iter().map(|phone| self.status(*phone));
+        let mut statuses = statuses.chain(edges.iter().map(|ends| self.edges[ends].status));
+        require(statuses.any(|status| action == Action::Revoke || !status.is_revoked()))?;
+        phones.into_iter().for_each(|phone| self.phone_mut(phone).status.take(action, step));
         edges.into_iter().for_each(|ends| self.restrict_edge(ends, action, step));
         Ok(())
     }
 
     fn restrict_edge(&mut self, ends: Ends, action: Action, step: Step) {
-        self.edges.get_mut(&ends).unwrap().standing.take(action, step);
+        self.edges.get_mut(&ends).unwrap().status.take(action, step);
         for bundle in self.bundles.iter_mut().filter(|bundle| (bundle.from.0, bundle.to.0) == ends) {
             bundle.is_purged |= action == Action::Revoke;
         }
@@ -262,9 +262,9 @@ impl Model {
     fn release(&mut self, name: Name, before: Step) -> Result<(), Refusal> {
         let present = self.phone_of(name)?;
         let was_unrevoked =
-            |phone: &PhoneId| matches!(self.standing(*phone), Standing::Revoked(step) if step > before);
+            |phone: &PhoneId| matches!(self.status(*phone), Status::Revoked(step) if step > before);
         let phone = (0..present.1).map(|turn| (name, turn)).find(was_unrevoked).unwrap_or(present);
-        require(self.standing(phone).is_revoked())?;
+        require(self.status(phone).is_revoked())?;
         for bundle in &mut self.bundles {
             bundle.is_released |= bundle.from == phone && bundle.sent < before;
         }
@@ -273,7 +273,7 @@ impl Model {
 
     fn discard(&mut self, name: Name) -> Result<(), Refusal> {
         let present = self.phone_of(name)?;
-        let is_present_revoked = self.standing(present).is_revoked();
+        let is_present_revoked = self.status(present).is_revoked();
         for bundle in self.bundles.iter_mut().filter(|bundle| bundle.from.0 == name) {
             bundle.is_purged |= bundle.from != present || is_present_revoked;
         }
@@ -303,8 +303,8 @@ impl Model {
         self.people.iter().flat_map(|(name, person)| (0..).map(|turn| (*name, turn)).zip(&person.phones))
     }
 
-    fn standing(&self, (name, turn): PhoneId) -> Standing {
-        self.people[name].phones[turn].standing
+    fn status(&self, (name, turn): PhoneId) -> Status {
+        self.people[name].phones[turn].status
     }
 
     fn phone_mut(&mut self, (name, turn): PhoneId) -> &mut Phone {

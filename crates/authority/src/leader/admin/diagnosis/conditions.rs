@@ -25,10 +25,10 @@ pub(super) struct Conditions {
 
 impl Conditions {
     pub(super) fn find(view: View, survey: &Survey) -> Self {
-        let (roster, watch, now) = (&view.state.roster, &view.reign.watch, view.now);
+        let (roster, tracker, now) = (&view.state.roster, &view.reign.tracker, view.now);
         let connected = view.reign.leases.connected();
         let reports: BTreeMap<_, _> =
-            connected.iter().filter_map(|id| Some((*id, watch.recent_report(*id, now)?))).collect();
+            connected.iter().filter_map(|id| Some((*id, tracker.recent_report(*id, now)?))).collect();
         let mut misses = BTreeSet::new();
         for (id, report) in &reports {
             misses.extend(
@@ -37,35 +37,35 @@ impl Conditions {
         }
         let is_steady = |id| {
             reports.contains_key(&id)
-                && watch.runs(id).is_some_and(|runs| runs.steady_for(now) >= FOUND_WITHIN)
+                && tracker.runs(id).is_some_and(|runs| runs.steady_for(now) >= FOUND_WITHIN)
         };
         let cuts: BTreeSet<_> =
             misses.iter().copied().filter(|(a, b)| is_steady(*a) && is_steady(*b)).collect();
 
         let condition = |id: RelayId| {
-            let fellows: Vec<_> = survey.fellows(id).filter(|fellow| reports.contains_key(fellow)).collect();
+            let peers: Vec<_> = survey.peers(id).filter(|peer| reports.contains_key(peer)).collect();
             let all =
-                |holds: &dyn Fn(RelayId) -> bool| !fellows.is_empty() && fellows.iter().all(|it| holds(*it));
+                |holds: &dyn Fn(RelayId) -> bool| !peers.is_empty() && peers.iter().all(|it| holds(*it));
             match reports.get(&id) {
                 None => {
-                    let is_missed = fellows.iter().any(|fellow| misses.contains(&(*fellow, id)));
-                    of_absent(view, id, (!fellows.is_empty()).then_some(is_missed))
+                    let is_missed = peers.iter().any(|peer| misses.contains(&(*peer, id)));
+                    of_absent(view, id, (!peers.is_empty()).then_some(is_missed))
                 }
-                Some(_) if watch.runs(id).is_some_and(|runs| runs.has_twin()) => Condition::Cloned,
-                Some(_) if all(&|fellow| cuts.contains(&(id, fellow))) && fellows.len() > 1 => {
+                Some(_) if tracker.runs(id).is_some_and(|runs| runs.has_twin()) => Condition::Cloned,
+                Some(_) if all(&|peer| cuts.contains(&(id, peer))) && peers.len() > 1 => {
                     Condition::CutFromPeers
                 }
-                Some(_) if all(&|fellow| cuts.contains(&(fellow, id)) && !cuts.contains(&(id, fellow))) => {
+                Some(_) if all(&|peer| cuts.contains(&(peer, id)) && !cuts.contains(&(id, peer))) => {
                     Condition::Unreachable
                 }
-                Some(report) => of_report(report, survey.share(id).whole < survey.share(id).seats),
+                Some(report) => of_report(report, survey.share(id).whole < survey.share(id).partitions),
             }
         };
         let serving = roster.relays.iter().filter(|(_, relay)| relay.key.is_some() && !relay.is_gone());
         let conditions: BTreeMap<_, _> = serving.map(|(id, _)| (*id, condition(*id))).collect();
         let are_known = conditions
             .iter()
-            .all(|(id, condition)| *condition != Condition::Unheard || survey.share(*id).seats == 0);
+            .all(|(id, condition)| *condition != Condition::Unheard || survey.share(*id).partitions == 0);
         Self { conditions, cuts, are_known }
     }
 
@@ -96,12 +96,12 @@ impl Conditions {
 /// `is_missed` is absent if no peer can say.
 fn of_absent(view: View, id: RelayId, is_missed: Option<bool>) -> Condition {
     let (reign, now) = (view.reign, view.now);
-    let last_report = reign.watch.report(id, now).map(|(_, age)| age);
+    let last_report = reign.tracker.report(id, now).map(|(_, age)| age);
     let silence = last_report.unwrap_or(now - reign.began);
-    let is_expected = reign.watch.is_up(id, now) || (silence < SETTLING && is_missed != Some(true));
+    let is_expected = reign.tracker.is_up(id, now) || (silence < SETTLING && is_missed != Some(true));
     if last_report.is_none() && is_expected {
         Condition::Unheard
-    } else if is_missed == Some(false) && silence >= MISSED_WITHIN && !reign.watch.is_up(id, now) {
+    } else if is_missed == Some(false) && silence >= MISSED_WITHIN && !reign.tracker.is_up(id, now) {
         Condition::CutFromAuthority
     } else {
         Condition::Silent

@@ -16,7 +16,7 @@ const NAMED_MAX: usize = 10;
 
 pub(super) fn add_forgetful(view: View, problems: &mut Vec<Problem>, notes: &mut Vec<Problem>) {
     let directory = &view.state.directory;
-    let reports = view.state.roster.relays.keys().filter_map(|id| view.reign.watch.report(*id, view.now));
+    let reports = view.state.roster.relays.keys().filter_map(|id| view.reign.tracker.report(*id, view.now));
     let mut lapses = BTreeMap::<_, (u32, u64)>::new();
     for told in reports.flat_map(|(report, _)| &report.forgetful) {
         let Some(index) = DeviceId::parse(&told.device).ok().and_then(|id| directory.device_by_id(id)) else {

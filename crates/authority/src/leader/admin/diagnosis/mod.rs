@@ -49,14 +49,14 @@ impl Findings {
 }
 
 pub(in crate::leader) fn diagnose(view: View) -> Findings {
-    let mut survey = survey(view.state, &view.reign.watch, view.now);
+    let mut survey = survey(view.state, &view.reign.tracker, view.now);
     let (conditions, authority) = (Conditions::find(view, &survey), authority_nodes(view));
     survey.copies.known = conditions.are_known() && view.state.roster.placed.is_some();
     let (mut problems, mut notes) = (leading_problems(view), Vec::new());
     problems.extend(relays::problems(view, &survey, &conditions));
     problems.extend(authority.iter().filter_map(node_problem));
     let is_counted =
-        |relay| conditions.of(relay) == Condition::Unheard || view.reign.watch.is_up(relay, view.now);
+        |relay| conditions.of(relay) == Condition::Unheard || view.reign.tracker.is_up(relay, view.now);
     problems.extend(trailing_problems(view, &survey, is_counted));
     devices::add_forgetful(view, &mut problems, &mut notes);
     if problems.is_empty() && survey.copies.known {
@@ -100,7 +100,7 @@ fn node_problem(AuthorityNode { zone, address, state, .. }: &AuthorityNode) -> O
 
 fn mixed_versions(view: View, authority: &[AuthorityNode]) -> Option<Problem> {
     let reports =
-        view.state.roster.relays.keys().filter_map(|id| view.reign.watch.recent_report(*id, view.now));
+        view.state.roster.relays.keys().filter_map(|id| view.reign.tracker.recent_report(*id, view.now));
     let of_nodes = authority
         .iter()
         .filter(|node| node.state != NodeState::Silent)

@@ -49,7 +49,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             )),
             Condition::DiskFull | Condition::DiskCrowded => problems.extend(each(short_of_space)),
             Condition::CatchingUp => {
-                let partitions = ids.iter().map(|id| survey.share(*id).seats - survey.share(*id).whole).sum();
+                let partitions = ids.iter().map(|id| survey.share(*id).partitions - survey.share(*id).whole).sum();
                 let awaited = awaited_by(view, ids.iter().copied());
                 let from = if awaited.is_empty() { String::new() } else { format!(" from {}", names(view, &awaited)) };
                 problems.extend(all("relay_catching_up", &format!("catching {} up{from}", count(partitions, "partition"))));
@@ -77,8 +77,12 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
 
 /// The cause of a shortfall that nothing else explains.
 pub(super) fn missed_copies(view: View, survey: &Survey) -> Option<Problem> {
-    let behind: Vec<_> =
-        survey.relays.iter().filter(|(_, share)| share.in_step < share.seats).map(|(id, _)| *id).collect();
+    let behind: Vec<_> = survey
+        .relays
+        .iter()
+        .filter(|(_, share)| share.in_step < share.partitions)
+        .map(|(id, _)| *id)
+        .collect();
     let message =
         format!("{}: fetching copies that were missed while a link was down or busy", subject(view, &behind));
     (!behind.is_empty()).then(|| problem("relay_merging", message, None))
@@ -114,7 +118,7 @@ fn cloned(view: View, id: RelayId) -> Option<Problem> {
 
 fn unreachable(view: View, id: RelayId) -> Option<Problem> {
     let Relay { name, address, .. } = &view.state.roster.relays[&id];
-    let (name, port) = (argument(name), view.reign.watch.report(id, view.now)?.0.port);
+    let (name, port) = (argument(name), view.reign.tracker.report(id, view.now)?.0.port);
     let (host, listed) = address.rsplit_once(':')?;
     let (cause, new) = if port != 0 && listed.parse() != Ok(port) {
         (
@@ -130,7 +134,7 @@ fn unreachable(view: View, id: RelayId) -> Option<Problem> {
 }
 
 fn short_of_space(view: View, id: RelayId) -> Option<Problem> {
-    let (relay, report) = (&view.state.roster.relays[&id], view.reign.watch.report(id, view.now)?.0);
+    let (relay, report) = (&view.state.roster.relays[&id], view.reign.tracker.report(id, view.now)?.0);
     let (cause, mend) = disks::advice(view.state, &relay.zone, &report.usage.clone().unwrap_or_default());
     let (code, what) = if report.disk_full {
         ("disk_full", "has a full disk, and takes no new bundles")
@@ -143,10 +147,10 @@ fn short_of_space(view: View, id: RelayId) -> Option<Problem> {
 /// A write-off is offered only for a relay that has been replaced, and that others still wait for.
 fn gone(survey: &Survey, id: &RelayId, relay: &Relay, is_missed: bool) -> Option<Problem> {
     let (share, name) = (survey.share(*id), argument(&relay.name));
-    if relay.is_gone() && share.seats > 0 {
+    if relay.is_gone() && share.partitions > 0 {
         let message = format!(
             "relay {name} is gone, and {} need another relay in its zone",
-            count(share.seats, "partition")
+            count(share.partitions, "partition")
         );
         let mend = format!("postern relay add NAME --zone {} --address HOST:PORT", argument(&relay.zone));
         Some(problem("relay_unreplaced", message, mend))
@@ -164,7 +168,7 @@ fn gone(survey: &Survey, id: &RelayId, relay: &Relay, is_missed: bool) -> Option
 
 fn awaited_by(view: View, ids: impl Iterator<Item = RelayId>) -> Vec<RelayId> {
     let copies = ids
-        .filter_map(|id| view.reign.watch.recent_report(id, view.now))
+        .filter_map(|id| view.reign.tracker.recent_report(id, view.now))
         .flat_map(|report| &report.partitions);
     let awaited: BTreeSet<_> =
         copies.flat_map(|copy| &copy.awaits).filter_map(|id| RelayId::parse(id).ok()).collect();

@@ -20,7 +20,7 @@ struct Tally {
     exposed: usize,
 }
 
-struct Seat {
+struct Custodian {
     relay: RelayId,
     stores: bool,
     releases: bool,
@@ -150,7 +150,7 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
     let (roster, mut tally) = (&view.state.roster, Tally::default());
     for partition in 0..view.state.directory.partitions() {
         let since = roster.custody(partition).map_or(&[][..], |custody| &custody.since);
-        let seat = |(card, since): (_, &u64)| {
+        let custodian = |(card, since): (_, &u64)| {
             let relay = relay_id(card);
             let (stores, releases) = match conditions.of(relay) {
                 Condition::Unheard => (is_hopeful, is_hopeful),
@@ -158,35 +158,38 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
                 Condition::CutFromAuthority => (true, false),
                 _ => view
                     .reign
-                    .watch
+                    .tracker
                     .report(relay, view.now)
                     .map_or((false, false), |(report, _)| (!report.disk_full, is_fresh(report))),
             };
             let is_whole = survey.is_whole(partition, relay) || conditions.of(relay) == Condition::Unheard;
-            Seat { relay, stores: stores && *since <= roster.effective_epoch, releases, is_whole }
+            Custodian { relay, stores: stores && *since <= roster.effective_epoch, releases, is_whole }
         };
-        let seats: Vec<_> = roster.custodians(partition).zip(since).map(seat).collect();
+        let custodians: Vec<_> = roster.custodians(partition).zip(since).map(custodian).collect();
         // The first of a pair is the one that a device talks to.
-        let has_pair = |without: Option<RelayId>, fits: &dyn Fn(&Seat) -> bool| {
-            let fit = || seats.iter().filter(|seat| fits(seat) && Some(seat.relay) != without);
+        let has_pair = |without: Option<RelayId>, fits: &dyn Fn(&Custodian) -> bool| {
+            let fit =
+                || custodians.iter().filter(|custodian| fits(custodian) && Some(custodian.relay) != without);
             let firsts = fit().filter(|first| conditions.of(first.relay) != Condition::Unreachable);
             firsts.into_iter().any(|first| {
                 fit().any(|other| other.relay != first.relay && !conditions.is_cut(first.relay, other.relay))
             })
         };
-        let accepts = |without| has_pair(without, &|seat| seat.stores);
-        let vouches = |without| has_pair(without, &|seat| seat.releases && seat.is_whole);
-        let releases =
-            seats.iter().any(|seat| seat.releases && conditions.of(seat.relay) != Condition::Unreachable);
+        let accepts = |without| has_pair(without, &|custodian| custodian.stores);
+        let vouches = |without| has_pair(without, &|custodian| custodian.releases && custodian.is_whole);
+        let releases = custodians
+            .iter()
+            .any(|custodian| custodian.releases && conditions.of(custodian.relay) != Condition::Unreachable);
         // A merge among all three finds every accepted bundle too.
-        let all_meet = seats.iter().all(|first| {
-            first.releases && seats.iter().all(|other| !conditions.is_cut(first.relay, other.relay))
+        let all_meet = custodians.iter().all(|first| {
+            first.releases && custodians.iter().all(|other| !conditions.is_cut(first.relay, other.relay))
         });
         tally.refusing += usize::from(!accepts(None));
         tally.closed += usize::from(!releases);
         tally.delayed += usize::from(releases && !vouches(None) && !all_meet);
-        tally.exposed +=
-            usize::from(seats.iter().any(|lost| !accepts(Some(lost.relay)) || !vouches(Some(lost.relay))));
+        tally.exposed += usize::from(
+            custodians.iter().any(|lost| !accepts(Some(lost.relay)) || !vouches(Some(lost.relay))),
+        );
     }
     tally
 }

@@ -89,12 +89,12 @@ impl Accounts {
             };
             let logged = state.clearances.before(number, device.id);
             let lapses = state.clearances.lapses_before(number);
-            let standing = testimony.standing(&keepers, (device.id, device.partition), logged, lapses);
-            account.silent_custodians.extend(standing.silent.iter().map(|relay| state.roster.name(*relay)));
-            account.vouched &= standing.is_vouched;
-            account.doubt_until = account.doubt_until.max(standing.bounds.doubt_until());
+            let certainty = testimony.certainty(&keepers, (device.id, device.partition), logged, lapses);
+            account.silent_custodians.extend(certainty.silent.iter().map(|relay| state.roster.name(*relay)));
+            account.vouched &= certainty.is_vouched;
+            account.doubt_until = account.doubt_until.max(certainty.bounds.doubt_until());
             for grant in indexes.iter().map(|index| &grants[*index]) {
-                let Some((tally, named)) = testimony.take_tally(grant.id, &standing) else { continue };
+                let Some((tally, named)) = testimony.take_tally(grant.id, &certainty) else { continue };
                 let from = &devices[grant.sender].name;
                 account.total = account.total.plus(tally);
                 let unnamed = tally.exposed().saturating_sub(named.len() as u64);

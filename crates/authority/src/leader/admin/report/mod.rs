@@ -12,7 +12,7 @@ use std::time::Duration;
 use postern_admin::*;
 use postern_wire::{DeviceId, Time};
 
-use super::desk::{Desk, Outcome, Step, done, repeat, when};
+use super::call::{Call, Outcome, Step, done, repeat, when};
 use super::pages;
 use super::revocations::find;
 use accounts::Accounts;
@@ -20,9 +20,9 @@ use accounts::Accounts;
 /// Testimony follows a confirmation closely, so a report asked for at once waits this long for it.
 const TESTIMONY_WAIT: Duration = Duration::from_secs(2);
 
-pub(super) fn report(desk: &mut Desk, number: u64) -> Outcome {
-    with_accounts(desk, number, None, move |desk, committed_at, devices| {
-        let state = desk.state();
+pub(super) fn report(call: &mut Call, number: u64) -> Outcome {
+    with_accounts(call, number, None, move |call, committed_at, devices| {
+        let state = call.state();
         let revocation = find(state, number)?;
         let report = RevocationReport {
             network: state.keys.ring().network(),
@@ -32,17 +32,17 @@ pub(super) fn report(desk: &mut Desk, number: u64) -> Outcome {
             issued_at: revocation.issue.at,
             reason: revocation.reason.clone(),
             committed_at,
-            reported_at: desk.time().late,
+            reported_at: call.time().late,
             devices,
         };
         let attest = state.keys.attester();
-        desk.respond_aside(move || Response::Report(attest(&report)))
+        call.respond_aside(move || Response::Report(attest(&report)))
     })
 }
 
-pub(super) fn exposure(desk: &mut Desk, number: u64, paging: Paging) -> Outcome {
-    with_accounts(desk, number, None, move |desk, _, mut devices| {
-        let directory = &desk.state().directory;
+pub(super) fn exposure(call: &mut Call, number: u64, paging: Paging) -> Outcome {
+    with_accounts(call, number, None, move |call, _, mut devices| {
+        let directory = &call.state().directory;
         devices.sort_by_key(|device| Reverse(device.total.exposed()));
         let describe = |account: DeviceAccount| ExposedDevice {
             replaced: directory.device_by_name(&account.name) != directory.device_by_id(account.id),
@@ -56,42 +56,42 @@ pub(super) fn exposure(desk: &mut Desk, number: u64, paging: Paging) -> Outcome 
     })
 }
 
-pub(super) fn bundles(desk: &mut Desk, number: u64, device: Option<DeviceId>, paging: Paging) -> Outcome {
-    with_accounts(desk, number, device, move |desk, _, devices| {
+pub(super) fn bundles(call: &mut Call, number: u64, device: Option<DeviceId>, paging: Paging) -> Outcome {
+    with_accounts(call, number, device, move |call, _, devices| {
         let rows = devices.into_iter().flat_map(|DeviceAccount { name, id, bundles, .. }| {
             bundles.into_iter().map(move |bundle| ReportedBundle { to: name.clone(), device: id, bundle })
         });
         // The newest first, since a thief can have read only those.
         let mut rows: Vec<_> = rows.collect();
         rows.sort_by_key(|row| Reverse(row.bundle.handed_at.unwrap_or(row.bundle.sent_at)));
-        pages::answer(desk, paging, rows.into_iter(), |_, row| row, Response::ReportedBundles)
+        pages::answer(call, paging, rows.into_iter(), |_, row| row, Response::ReportedBundles)
     })
 }
 
 /// `respond` also gets the time of the commit.
 fn with_accounts(
-    desk: &mut Desk,
+    call: &mut Call,
     number: u64,
     only: Option<DeviceId>,
-    respond: impl Fn(&mut Desk, Time, Vec<DeviceAccount>) -> Outcome + Send + 'static,
+    respond: impl Fn(&mut Call, Time, Vec<DeviceAccount>) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let Some(committed_at) = find(desk.state(), number)?.committed_at else {
+    let Some(committed_at) = find(call.state(), number)?.committed_at else {
         return Err(Error::new(ErrorKind::Unavailable, format!("revocation {number} is still pending")));
     };
-    let deadline = desk.turn.now + TESTIMONY_WAIT.min((committed_at + TESTIMONY_WAIT) - desk.time().late);
-    let has_testimony = move |desk: &mut Desk| {
-        let is_complete = desk.state().revocations.get(number).is_none_or(|revocation| {
+    let deadline = call.turn.now + TESTIMONY_WAIT.min((committed_at + TESTIMONY_WAIT) - call.time().late);
+    let has_testimony = move |call: &mut Call| {
+        let is_complete = call.state().revocations.get(number).is_none_or(|revocation| {
             revocation.custodians.values().flatten().all(|relay| revocation.testimony.contains_key(relay))
         });
-        let is_complete = is_complete && !desk.state().revocations.is_recovered(number);
-        is_complete || desk.has_reached(deadline)
+        let is_complete = is_complete && !call.state().revocations.is_recovered(number);
+        is_complete || call.has_reached(deadline)
     };
-    when(has_testimony, move |desk| {
-        let mut accounts = Accounts::begin(desk.state(), number, find(desk.state(), number)?, only);
-        repeat(move |desk| match accounts.step(desk.state()) {
-            Some(devices) => respond(desk, committed_at, devices),
+    when(has_testimony, move |call| {
+        let mut accounts = Accounts::begin(call.state(), number, find(call.state(), number)?, only);
+        repeat(move |call| match accounts.step(call.state()) {
+            Some(devices) => respond(call, committed_at, devices),
             None => {
-                desk.go_on();
+                call.go_on();
                 Ok(Step::Wait)
             }
         })

@@ -12,12 +12,12 @@ use crate::state::Lapse;
 
 /// How one custodian stood in one partition.
 #[derive(Clone, Copy)]
-struct Seat {
+struct Custodian {
     tenure: u64,
     epoch: u64,
     is_whole: bool,
     is_after_purge: bool,
-    /// No other boot or custodian has had the seat since this time.
+    /// No other boot or custodian has had its place since this time.
     unbroken_since: Time,
 }
 
@@ -25,7 +25,7 @@ struct Seat {
 pub(super) struct Testimony {
     /// For each relay that has testified, whether it did so promptly.
     witnesses: BTreeMap<RelayId, bool>,
-    seats: IdMap<(RelayId, Partition), Seat>,
+    custodians: IdMap<(RelayId, Partition), Custodian>,
     clearances: IdMap<DeviceId, Vec<pb::Clearance>>,
     edges: IdMap<GrantId, Vec<pb::EdgeEvidence>>,
     first_release: FirstRelease,
@@ -39,7 +39,7 @@ pub(super) struct Keepers {
 }
 
 /// What can be said of one mailbox.
-pub(super) struct Standing {
+pub(super) struct Certainty {
     pub silent: Vec<RelayId>,
     pub is_vouched: bool,
     pub bounds: Bounds,
@@ -52,8 +52,9 @@ impl Testimony {
         for pb::Seats { partitions, tenure, epoch, whole, after_purge } in evidence.seats {
             // An epoch is a time. A replaced custodian may go on for one lease.
             let unbroken_since = Time(evidence.booted_by).max(Time(epoch) + LEASE_WAIT_OUT);
-            let seat = Seat { tenure, epoch, is_whole: whole, is_after_purge: after_purge, unbroken_since };
-            self.seats.extend(partitions.into_iter().map(|partition| ((relay, partition), seat)));
+            let custodian =
+                Custodian { tenure, epoch, is_whole: whole, is_after_purge: after_purge, unbroken_since };
+            self.custodians.extend(partitions.into_iter().map(|partition| ((relay, partition), custodian)));
         }
         for mailbox in evidence.mailboxes {
             let Ok(device) = DeviceId::parse(&mailbox.device) else { continue };
@@ -72,48 +73,59 @@ impl Testimony {
         present: impl Iterator<Item = RelayId>,
     ) -> Keepers {
         let kept =
-            self.witnesses.keys().copied().filter(|relay| self.seats.contains_key(&(*relay, partition)));
+            self.witnesses.keys().copied().filter(|relay| self.custodians.contains_key(&(*relay, partition)));
         Keepers { relays: kept.chain(present).collect::<BTreeSet<_>>().into_iter().collect(), are_all: false }
     }
 
     /// Whatever is on disk in two zones is with one of two whole custodians, or with one of all `keepers`,
     /// if they spoke at about the same time.
-    fn is_enough(&self, keepers: &Keepers, partition: Partition, counts: impl Fn(&Seat) -> bool) -> bool {
+    fn is_enough(
+        &self,
+        keepers: &Keepers,
+        partition: Partition,
+        counts: impl Fn(&Custodian) -> bool,
+    ) -> bool {
         let Keepers { relays: keepers, are_all } = keepers;
-        let seat = |relay: &RelayId| self.seats.get(&(*relay, partition));
-        let whole: Vec<_> = keepers.iter().filter_map(seat).filter(|it| it.is_whole && counts(it)).collect();
-        let has_spoken = |relay| self.witnesses.get(relay) == Some(&true) && seat(relay).is_none_or(&counts);
+        let custodian = |relay: &RelayId| self.custodians.get(&(*relay, partition));
+        let whole: Vec<_> =
+            keepers.iter().filter_map(custodian).filter(|it| it.is_whole && counts(it)).collect();
+        let has_spoken =
+            |relay| self.witnesses.get(relay) == Some(&true) && custodian(relay).is_none_or(&counts);
         whole.iter().any(|one| whole.iter().filter(|other| other.epoch == one.epoch).count() > 1)
             || (*are_all && !keepers.is_empty() && keepers.iter().all(has_spoken))
     }
 
     /// `logged` are the device's clearances in the authority's own log, which lacks those of the `lapses`.
-    pub(super) fn standing(
+    pub(super) fn certainty(
         &self,
         known: &Keepers,
         (device, partition): (DeviceId, Partition),
         logged: impl Iterator<Item = pb::Clearance>,
         lapses: impl Iterator<Item = Lapse>,
-    ) -> Standing {
+    ) -> Certainty {
         let keepers = &known.relays;
         if self.is_first_release() {
             let silent: Vec<_> =
                 keepers.iter().copied().filter(|it| !self.first_release.vouches(*it, partition)).collect();
             let is_vouched = silent.is_empty() && !keepers.is_empty();
-            return Standing { silent, is_vouched, bounds: Bounds::UNKNOWN };
+            return Certainty { silent, is_vouched, bounds: Bounds::UNKNOWN };
         }
-        let seat = |relay: &RelayId| self.seats.get(&(*relay, partition));
-        let is_vouched = self.is_enough(known, partition, |seat| !seat.is_after_purge);
+        let custodian = |relay: &RelayId| self.custodians.get(&(*relay, partition));
+        let is_vouched = self.is_enough(known, partition, |custodian| !custodian.is_after_purge);
         let is_silent = |relay: &RelayId| match is_vouched {
             true => !self.witnesses.contains_key(relay),
-            false => !seat(relay).is_some_and(|seat| seat.is_whole && !seat.is_after_purge),
+            false => {
+                !custodian(relay).is_some_and(|custodian| custodian.is_whole && !custodian.is_after_purge)
+            }
         };
         // Clearances are never purged.
         let mut bounds =
             if self.is_enough(known, partition, |_| true) { Bounds::default() } else { Bounds::UNKNOWN };
         // Any one custodian may have had the only other copy, and only its own boot is sure to have it still.
         let is_spanned = |lapse: &Lapse| {
-            keepers.iter().all(|relay| seat(relay).is_some_and(|seat| seat.unbroken_since <= lapse.from))
+            keepers
+                .iter()
+                .all(|relay| custodian(relay).is_some_and(|custodian| custodian.unbroken_since <= lapse.from))
         };
         let lost = lapses
             .filter(|lapse| !is_spanned(lapse))
@@ -122,24 +134,24 @@ impl Testimony {
         {
             bounds.cleared = bounds.cleared.max(clearance.until);
             if clearance.tenure == 0
-                || !keepers.iter().filter_map(seat).any(|it| it.tenure == clearance.tenure)
+                || !keepers.iter().filter_map(custodian).any(|it| it.tenure == clearance.tenure)
             {
                 bounds.doubt = bounds.doubt.max(clearance.until);
             }
         }
-        Standing { silent: keepers.iter().copied().filter(is_silent).collect(), is_vouched, bounds }
+        Certainty { silent: keepers.iter().copied().filter(is_silent).collect(), is_vouched, bounds }
     }
 
     /// `None` if no custodian knew of any bundle. It frees the edge's evidence, or the last step would free it all.
     pub(super) fn take_tally(
         &mut self,
         grant: GrantId,
-        standing: &Standing,
+        certainty: &Certainty,
     ) -> Option<(Tally, Vec<(pb::NamedBundle, Exposed)>)> {
         if self.is_first_release() {
-            return Some((self.first_release.tally(grant, standing.is_vouched)?, Vec::new()));
+            return Some((self.first_release.tally(grant, certainty.is_vouched)?, Vec::new()));
         }
-        Some(edge::tally(&self.edges.remove(&grant)?, standing.bounds))
+        Some(edge::tally(&self.edges.remove(&grant)?, certainty.bounds))
     }
 
     fn is_first_release(&self) -> bool {

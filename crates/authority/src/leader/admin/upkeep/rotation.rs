@@ -8,32 +8,32 @@ use std::time::Duration;
 use postern_admin::{Error, ErrorKind, InviteKeys, NewSigner, Reply, Response};
 use postern_wire::pb::RelayReport;
 
+use crate::leader::admin::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::check;
-use crate::leader::admin::desk::{Desk, Outcome, Step, done, repeat};
 use crate::leader::evidence::MISLED;
 use crate::state::Change;
 
 /// How long a slow relay is waited for. A seized one must not put a retirement off for good.
 const PATIENCE: Duration = Duration::from_secs(15);
-const PATIENCE_A_PAPER: Duration = Duration::from_micros(100);
+const PATIENCE_A_SIGNATURE: Duration = Duration::from_micros(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(in crate::leader::admin) fn rotate_signer(
-    desk: &mut Desk,
+    call: &mut Call,
     signer: NewSigner,
     retire_older: bool,
     invite_keys: &InviteKeys,
 ) -> Outcome {
-    if desk.state().is_misled {
+    if call.state().is_misled {
         return Err(check::refused(MISLED));
     }
-    let keys = &desk.state().keys;
+    let keys = &call.state().keys;
     let unproven =
         |error| Error::new(ErrorKind::Forbidden, format!("the root key has not certified this key: {error}"));
     let (epoch, key) = signer.open(&mut keys.ring().clone()).map_err(unproven)?;
     let (public, next) = (key.public(), keys.ring().complete_through() + 1);
     let mut changes = Vec::new();
-    let (is_new, oldest) = (keys.may_rotate_to(&signer), desk.state().roster.oldest_signer);
+    let (is_new, oldest) = (keys.may_rotate_to(&signer), call.state().roster.oldest_signer);
     let invite_epoch = match retire_older {
         true => (is_new || keys.public() == public && oldest < epoch).then_some(epoch),
         // A restore has brought back a retired key, and lost the invite key that replaced that one's.
@@ -42,11 +42,11 @@ pub(in crate::leader::admin) fn rotate_signer(
     if is_new {
         changes.push(Change::RotateSigner { signer, retire_older: false });
         changes.extend(retire_older.then_some(Change::VoidInvites));
-        changes.push(desk.audit("authority rotate-key", format!("epoch {epoch}")));
+        changes.push(call.audit("authority rotate-key", format!("epoch {epoch}")));
     }
     changes.extend(invite_epoch.and_then(|epoch| Some(Change::SetInviteKey(epoch, invite_keys.of(epoch)?))));
-    desk.log(changes, move |desk| {
-        if desk.state().keys.public() != public {
+    call.log(changes, move |call| {
+        if call.state().keys.public() != public {
             return Err(check::refused(format!(
                 "the next signing key must have epoch {next}, and this one has {epoch}"
             )));
@@ -54,56 +54,56 @@ pub(in crate::leader::admin) fn rotate_signer(
         if !retire_older {
             return done(Response::Done);
         }
-        let directory = &desk.state().directory;
-        let papers = (directory.devices().len() + directory.grants().len()) as u32;
+        let directory = &call.state().directory;
+        let signatures = (directory.devices().len() + directory.grants().len()) as u32;
         let is_signed_again = move |report: &RelayReport| report.signer_saved >= epoch;
-        await_relays(desk, PATIENCE + PATIENCE_A_PAPER * papers, is_signed_again, move |desk| {
-            retire(desk, epoch)
+        await_relays(call, PATIENCE + PATIENCE_A_SIGNATURE * signatures, is_signed_again, move |call| {
+            retire(call, epoch)
         })
     })
 }
 
-fn retire(desk: &mut Desk, epoch: u32) -> Outcome {
+fn retire(call: &mut Call, epoch: u32) -> Outcome {
     let mut changes = Vec::new();
-    if desk.state().roster.oldest_signer < epoch {
+    if call.state().roster.oldest_signer < epoch {
         changes.push(Change::RetireBefore(epoch));
-        changes.push(desk.audit("authority retire-keys", format!("epochs before {epoch}")));
+        changes.push(call.audit("authority retire-keys", format!("epochs before {epoch}")));
     }
     let knows = move |report: &RelayReport| report.oldest_signer_saved >= epoch;
-    let conclude = move |desk: &mut Desk| match desk.state().keys.ring().has_twins(epoch) {
+    let conclude = move |call: &mut Call| match call.state().keys.ring().has_twins(epoch) {
         true => Err(check::refused(format!(
             "a rotation that a restore lost has left a second key of epoch {epoch}; run this again to retire that too"
         ))),
         false => done(Response::Done),
     };
-    desk.log(changes, move |desk| await_relays(desk, PATIENCE, knows, conclude))
+    call.log(changes, move |call| await_relays(call, PATIENCE, knows, conclude))
 }
 
 /// Goes on once every relay in reach is ready, or after `patience`; but never without a majority.
 fn await_relays(
-    desk: &Desk,
+    call: &Call,
     patience: Duration,
     is_ready: impl Fn(&RelayReport) -> bool + Send + 'static,
-    then: impl Fn(&mut Desk) -> Outcome + Send + 'static,
+    then: impl Fn(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let (deadline, mut report_at) = (desk.turn.now + patience, desk.turn.now + PROGRESS_INTERVAL);
-    repeat(move |desk| {
-        let is_late = desk.has_reached(deadline);
-        let (roster, watch, now) = (&desk.state().roster, &desk.reign.watch, desk.turn.now);
-        let has_saved = |relay| watch.report(relay, now).is_some_and(|(report, _)| is_ready(report));
+    let (deadline, mut report_at) = (call.turn.now + patience, call.turn.now + PROGRESS_INTERVAL);
+    repeat(move |call| {
+        let is_late = call.has_reached(deadline);
+        let (roster, tracker, now) = (&call.state().roster, &call.reign.tracker, call.turn.now);
+        let has_saved = |relay| tracker.report(relay, now).is_some_and(|(report, _)| is_ready(report));
         let in_reach =
-            roster.relays.keys().filter(|id| watch.is_up(**id, now) && roster.refusal(**id).is_none());
+            roster.relays.keys().filter(|id| tracker.is_up(**id, now) && roster.refusal(**id).is_none());
         let total = in_reach.clone().count() as u64;
         let saved = in_reach.filter(|relay| has_saved(**relay)).count() as u64;
         if roster.short_of_majority(has_saved) == 0 && (saved == total || is_late) {
-            return then(desk);
+            return then(call);
         }
         if is_late {
             let message = "the new key is in use, but too few relays are in reach to retire the old ones; repeat this once they are back";
             return Err(Error::new(ErrorKind::Unavailable, message));
         }
-        if desk.has_reached(report_at) {
-            desk.send(&Reply::Progress { done: saved, total });
+        if call.has_reached(report_at) {
+            call.send(&Reply::Progress { done: saved, total });
             report_at = now + PROGRESS_INTERVAL;
         }
         Ok(Step::Wait)

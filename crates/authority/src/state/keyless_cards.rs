@@ -45,7 +45,7 @@ impl State {
             return;
         }
         // An entry never changes, so it has one revision.
-        self.directory.set_staff_card(id, pb::Dossier { kind: Some(Kind::Audit(dossier)) }, Some(1));
+        self.directory.set_keyless_card(id, pb::Dossier { kind: Some(Kind::Audit(dossier)) }, Some(1));
     }
 
     pub(super) fn witness_operator(&mut self, index: OperatorIndex) {
@@ -84,9 +84,9 @@ impl State {
 
     fn witness(&mut self, id: [u8; 16], kind: Kind) {
         let dossier = pb::Dossier { kind: Some(kind) };
-        let is_news = self.directory.staff_card(id).is_none_or(|known| known.dossier.0 != dossier);
+        let is_news = self.directory.keyless_card(id).is_none_or(|known| known.dossier.0 != dossier);
         if is_news && self.directory.is_upgraded() {
-            self.directory.set_staff_card(id, dossier, None);
+            self.directory.set_keyless_card(id, dossier, None);
         }
     }
 
@@ -113,7 +113,7 @@ impl State {
         let is_outdated = matches!(&opened.kind, Some(Kind::Relay(said))
             if said.duty() != pb::Duty::WrittenOff && self.roster.relays[&relay].duty == Duty::WrittenOff);
         self.directory.skip_to(card.number);
-        self.directory.set_staff_card(id.0, opened, Some(card.revision));
+        self.directory.set_keyless_card(id.0, opened, Some(card.revision));
         if is_outdated {
             self.witness_relay(relay);
         }

@@ -29,7 +29,7 @@ pub(super) const BACKLOG_MAX: usize = 4 << 20;
 
 pub(super) type Outcome = Result<Step, Error>;
 /// Called at every poll until it returns something other than [`Step::Wait`].
-pub(super) type Task = Box<dyn FnMut(&mut Desk) -> Outcome + Send>;
+pub(super) type Task = Box<dyn FnMut(&mut Call) -> Outcome + Send>;
 
 pub(super) enum Step {
     Done(Box<Response>),
@@ -46,40 +46,40 @@ pub(super) fn done(response: Response) -> Outcome {
     Ok(Step::Done(Box::new(response)))
 }
 
-pub(super) fn repeat(task: impl FnMut(&mut Desk) -> Outcome + Send + 'static) -> Outcome {
+pub(super) fn repeat(task: impl FnMut(&mut Call) -> Outcome + Send + 'static) -> Outcome {
     Ok(Step::Then(Box::new(task)))
 }
 
 /// Goes on with `then` as soon as `is_ready`.
 pub(super) fn when(
-    mut is_ready: impl FnMut(&mut Desk) -> bool + Send + 'static,
-    then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static,
+    mut is_ready: impl FnMut(&mut Call) -> bool + Send + 'static,
+    then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
     let mut then = Some(then);
-    repeat(move |desk| then.take_if(|_| is_ready(desk)).map_or(Ok(Step::Wait), |then| then(desk)))
+    repeat(move |call| then.take_if(|_| is_ready(call)).map_or(Ok(Step::Wait), |then| then(call)))
 }
 
 /// What one request has done so far.
-pub(super) struct Trail {
+pub(super) struct SoFar {
     /// The role that it needs.
     pub role: Role,
     /// An import to discard if the request fails or the link ends.
     pub staging: Option<u64>,
     /// Whether its answer holds even if this node has been deposed without knowing it.
     pub is_proven: bool,
-    /// Whether it has made or repeated a change, whose answer must wait for [`Desk::confirm`].
+    /// Whether it has made or repeated a change, whose answer must wait for [`Call::confirm`].
     pub is_unconfirmed: bool,
 }
 
-pub(super) struct Desk<'a, 't> {
+pub(super) struct Call<'a, 't> {
     pub turn: &'a mut Turn<'t>,
     pub reign: &'a mut Reign,
     pub link: LinkId,
     pub operator: OperatorIndex,
-    pub trail: &'a mut Trail,
+    pub so_far: &'a mut SoFar,
 }
 
-impl<'t> Desk<'_, 't> {
+impl<'t> Call<'_, 't> {
     pub(super) fn state(&self) -> &'t State {
         self.turn.state
     }
@@ -122,10 +122,10 @@ impl<'t> Desk<'_, 't> {
     pub(super) fn respond_aside(&mut self, respond: impl FnOnce() -> Response + Send + 'static) -> Outcome {
         let (sender, encoded) = mpsc::channel();
         (self.turn.worker)(Box::new(move || drop(sender.send(Reply::Done(respond()).encode()))));
-        repeat(move |desk| match encoded.try_recv() {
+        repeat(move |call| match encoded.try_recv() {
             Ok(reply) => Ok(Step::Encoded(reply)),
             Err(TryRecvError::Empty) => {
-                desk.turn.wake_at(desk.turn.now + WORKER_CHECK_INTERVAL);
+                call.turn.wake_at(call.turn.now + WORKER_CHECK_INTERVAL);
                 Ok(Step::Wait)
             }
             Err(TryRecvError::Disconnected) => {
@@ -170,30 +170,30 @@ impl<'t> Desk<'_, 't> {
     pub(super) fn log(
         &mut self,
         changes: Vec<Change>,
-        then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static,
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
-        super::authorize(self.turn, self.reign, self.operator, self.trail.role)?;
-        (self.trail.staging, self.trail.is_proven) = (None, true);
-        self.trail.is_unconfirmed = self.trail.role != Role::Viewer;
+        super::authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
+        (self.so_far.staging, self.so_far.is_proven) = (None, true);
+        self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
         let ticket = self.reign.log.propose(self.turn.now, changes);
-        when(move |desk| desk.reign.log.is_applied(ticket), then)
+        when(move |call| call.reign.log.is_applied(ticket), then)
     }
 
     /// Goes on with `then` once most relays have saved the common cards as they are now: the operators, the
     /// relays, and the request's entry in the audit trail. Any hearing then brings those back.
-    pub(super) fn confirm(&mut self, then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static) -> Outcome {
-        self.trail.is_unconfirmed = false;
+    pub(super) fn confirm(&mut self, then: impl FnOnce(&mut Call) -> Outcome + Send + 'static) -> Outcome {
+        self.so_far.is_unconfirmed = false;
         let (deadline, mut number) = (self.turn.now + FOLLOW_WAIT + SAVE_WAIT, None);
         // Cards get no numbers during the hearing.
-        let mut is_saved = move |desk: &Desk| {
-            let last = || desk.state().directory.last_number_in(COMMON);
-            desk.reign.is_open
-                && desk.reign.feeds.has_common_cards(desk.state(), *number.get_or_insert_with(last))
+        let mut is_saved = move |call: &Call| {
+            let last = || call.state().directory.last_number_in(COMMON);
+            call.reign.is_open
+                && call.reign.feeds.has_common_cards(call.state(), *number.get_or_insert_with(last))
         };
         let mut then = Some(then);
-        repeat(move |desk| match then.take_if(|_| is_saved(desk)) {
-            Some(then) => then(desk),
-            None if desk.has_reached(deadline) => Err(Error::new(
+        repeat(move |call| match then.take_if(|_| is_saved(call)) {
+            Some(then) => then(call),
+            None if call.has_reached(deadline) => Err(Error::new(
                 ErrorKind::Unavailable,
                 "it is logged, but pending until most relays have saved it",
             )),
@@ -207,9 +207,9 @@ impl<'t> Desk<'_, 't> {
         &mut self,
         partitions: impl IntoIterator<Item = Partition>,
         rows: usize,
-        then: impl FnOnce(&mut Desk) -> Outcome + Send + 'static,
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
-        self.trail.is_unconfirmed = true;
+        self.so_far.is_unconfirmed = true;
         let directory = &self.state().directory;
         let partitions: BTreeSet<_> = partitions.into_iter().collect();
         let mut unsaved: Vec<_> = partitions
@@ -219,20 +219,20 @@ impl<'t> Desk<'_, 't> {
         let number = directory.number();
         let slowest_due = self.turn.now + FOLLOW_WAIT + FOLLOW_WAIT_A_ROW * rows as u32;
         let (mut report_at, mut then) = (self.turn.now + PROGRESS_INTERVAL, Some(then));
-        repeat(move |desk| {
-            if desk.has_reached(report_at) {
-                desk.send(&Reply::Progress { done: rows as u64, total: rows as u64 });
-                report_at = desk.turn.now + PROGRESS_INTERVAL;
+        repeat(move |call| {
+            if call.has_reached(report_at) {
+                call.send(&Reply::Progress { done: rows as u64, total: rows as u64 });
+                report_at = call.turn.now + PROGRESS_INTERVAL;
             }
-            if desk.reign.feeds.followed_by_all(desk.turn.now) < number && !desk.has_reached(slowest_due) {
+            if call.reign.feeds.followed_by_all(call.turn.now) < number && !call.has_reached(slowest_due) {
                 return Ok(Step::Wait);
             }
-            let is_saved = desk.reign.feeds.confirmations(desk.state());
+            let is_saved = call.reign.feeds.confirmations(call.state());
             unsaved.retain(|(partition, number)| !is_saved(*partition, *number));
             drop(is_saved);
             match then.take_if(|_| unsaved.is_empty()) {
-                Some(then) => then(desk),
-                None if desk.has_reached(slowest_due + SAVE_WAIT) => Err(Error::new(
+                Some(then) => then(call),
+                None if call.has_reached(slowest_due + SAVE_WAIT) => Err(Error::new(
                     ErrorKind::Unavailable,
                     "it is logged, but pending until two of its custodians and most relays have saved it",
                 )),

@@ -21,7 +21,7 @@ const UP_WITHIN: Duration = Duration::from_secs(4);
 /// A longer gap between plans means that the leader itself was away.
 const OWN_ABSENCE: Duration = Duration::from_secs(2);
 
-pub(super) struct Watch {
+pub(super) struct RelayTracker {
     heard: BTreeMap<RelayId, BootTime>,
     reports: BTreeMap<RelayId, (pb::RelayReport, BootTime)>,
     runs: BTreeMap<RelayId, Runs>,
@@ -35,7 +35,7 @@ pub(super) struct Watch {
     placeable: (usize, BootTime),
 }
 
-impl Watch {
+impl RelayTracker {
     pub(super) fn new(now: BootTime) -> Self {
         Self {
             heard: BTreeMap::new(),
@@ -141,8 +141,9 @@ impl Watch {
 /// Names the relays that take on copies, each with how many.
 fn describe(state: &State, placement: &pb::Placement) -> String {
     let mut gains = BTreeMap::<_, usize>::new();
-    let seats = placement.partitions.iter().flat_map(|custody| custody.custodians.iter().zip(&custody.since));
-    for (relay, _) in seats.filter(|(_, since)| **since == placement.epoch) {
+    let starts =
+        placement.partitions.iter().flat_map(|custody| custody.custodians.iter().zip(&custody.since));
+    for (relay, _) in starts.filter(|(_, since)| **since == placement.epoch) {
         *gains.entry(relay_id(&placement.relays[*relay as usize])).or_default() += 1;
     }
     let gains = gains.into_iter().map(|(relay, count)| format!(", {} +{count}", state.roster.name(relay)));
@@ -163,7 +164,7 @@ fn duty(relay: &Relay, time: Time) -> postern_placement::Duty {
 /// So that no epoch that a lost log gave to another placement is used again.
 fn number_by_time(placement: &mut pb::Placement, time: Time) {
     let (planned, epoch) = (placement.epoch, placement.epoch.max(time.0));
-    let seats = placement.partitions.iter_mut().flat_map(|custody| &mut custody.since);
-    seats.filter(|since| **since == planned).for_each(|since| *since = epoch);
+    let starts = placement.partitions.iter_mut().flat_map(|custody| &mut custody.since);
+    starts.filter(|since| **since == planned).for_each(|since| *since = epoch);
     placement.epoch = epoch;
 }
