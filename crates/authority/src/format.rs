@@ -3,31 +3,15 @@
 use std::io::{self, BufWriter, Read, Write};
 
 use bytes::Bytes;
-use postern_wire::{Message, WireError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::FormatError;
 use crate::state::{Additions, Entry, Image, State};
 
 /// Postcard has no field names, so a stored type cannot change. Version 2 only adds: variants at the ends of
 /// enums, and [`Additions`] at the end of a snapshot.
 const VERSION: u8 = 2;
-
-#[derive(Debug, thiserror::Error)]
-pub enum FormatError {
-    #[error("the authority's data has version {0}, which this release does not know")]
-    UnknownVersion(u8),
-    #[error("the authority's data is damaged: {0}")]
-    Damaged(#[from] postcard::Error),
-    #[error("the authority's keys are unusable: {0}")]
-    Keys(#[from] WireError),
-    #[error("a network has 1 to {max} partitions, not {0}", max = crate::PARTITIONS_MAX)]
-    Partitions(u32),
-    #[error("the authority's data is damaged: it refers to a device, grant or partition that it lacks")]
-    Dangling,
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// One entry of the replicated log.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,21 +74,5 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
         Some((1..=VERSION, rest)) => Ok(postcard::from_bytes(rest)?),
         Some((&version, _)) => Err(FormatError::UnknownVersion(version)),
         None => Err(postcard::Error::DeserializeUnexpectedEnd.into()),
-    }
-}
-
-/// Stores a protobuf message in its own encoding.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Proto<M>(pub M);
-
-impl<M: Message> Serialize for Proto<M> {
-    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(&self.0.encode_to_vec())
-    }
-}
-
-impl<'de, M: Message + Default> Deserialize<'de> for Proto<M> {
-    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        M::decode(Bytes::deserialize(from)?).map(Self).map_err(serde::de::Error::custom)
     }
 }

@@ -12,11 +12,13 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod clock;
+mod error;
 mod format;
 mod genesis;
 mod guide;
 mod leader;
 mod nodes;
+mod proto;
 mod state;
 
 use std::collections::BTreeMap;
@@ -28,7 +30,8 @@ use postern_wire::{BootTime, Entropy, LinkId, Network, Node, PublicKey, Service,
 
 pub use clock::KeptTime;
 use clock::Readings;
-pub use format::{Command, FormatError, Restored, Snapshot};
+pub use error::FormatError;
+pub use format::{Command, Restored, Snapshot};
 pub use genesis::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 use leader::{Leader, Turn};
 pub use nodes::NodeNews;

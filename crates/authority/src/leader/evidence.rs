@@ -6,7 +6,7 @@ use postern_admin::AuditEntry;
 use postern_wire::{DeviceId, Hash, KeyRing, RequestId, Signable, WireError, pb};
 
 use super::Turn;
-use crate::format::Proto;
+use crate::proto::Proto;
 use crate::state::{Change, State};
 
 pub(super) const ADOPT_PLACEMENT: &str = "adopt placement";

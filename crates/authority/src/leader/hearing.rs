@@ -16,7 +16,7 @@ use super::evidence::{self, audit, checkpoint_in};
 use super::proposer::{Proposer, Ticket};
 use super::recovery::Recovery;
 use crate::clock::{Reading, RelayWalls};
-use crate::format::Proto;
+use crate::proto::Proto;
 use crate::state::{Change, State, describe};
 use staff::LackedStaff;
 

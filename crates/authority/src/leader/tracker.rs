@@ -11,7 +11,7 @@ use super::evidence::audit;
 use super::leases::Leases;
 use super::proposer::{Proposer, Ticket};
 use super::runs::Runs;
-use crate::format::Proto;
+use crate::proto::Proto;
 use crate::state::{Change, Duty, Relay, State, relay_id};
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(250);

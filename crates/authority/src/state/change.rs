@@ -7,9 +7,13 @@ use postern_admin::{AuditEntry, NewSigner};
 use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Clearance, DeviceIndex, DeviceKeys, Duty, Issue, Operator, Order, Relay};
+use super::clearances::Clearance;
+use super::directory::{Batch, DeviceIndex, DeviceKeys};
+use super::operators::{Issue, Operator};
+use super::revocations::Order;
+use super::roster::{Duty, Relay};
 use crate::Contact;
-use crate::format::Proto;
+use crate::proto::Proto;
 
 /// Changes that apply together.
 ///

@@ -4,8 +4,10 @@ use postern_admin::{AuditEntry, Role};
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{DeviceId, PublicKey, RelayId, RequestId, Time, pb};
 
+use super::State;
 use super::audit::is_adoption;
-use super::{Duty, Operator, OperatorIndex, Relay, State};
+use super::operators::{Operator, OperatorIndex};
+use super::roster::{Duty, Relay};
 
 impl State {
     /// A reign begins. From the first such entry on, all apply by the present rules.

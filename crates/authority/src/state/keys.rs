@@ -6,7 +6,7 @@ use postern_wire::{Hash, KeyRing, PublicKey, Signable, SigningKey, Time, WireErr
 use serde::{Deserialize, Serialize};
 
 use crate::Genesis;
-use crate::format::Proto;
+use crate::proto::Proto;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct KeyRecords {

@@ -1,4 +1,8 @@
 //! The replicated state. It depends on the log alone, so every node's is the same.
+//!
+//! Each part imports only those before it: `table` and `measures`; `keys`, `operators`, `roster`, `clearances` and
+//! `audit`; `revocations` and `directory`; `change`. What spans parts is a method of [`State`], here or in
+//! `restrict` and `keyless_cards`.
 
 mod audit;
 mod change;
@@ -6,6 +10,7 @@ mod clearances;
 mod directory;
 mod keyless_cards;
 mod keys;
+mod measures;
 mod operators;
 mod restrict;
 mod revocations;
@@ -26,8 +31,9 @@ pub(crate) use clearances::Lapse;
 pub(crate) use directory::*;
 use keys::KeyRecords;
 pub(crate) use keys::Keys;
-pub(crate) use operators::{Operator, OperatorIndex, Operators, ROOT_OPERATOR};
-pub(crate) use revocations::{Order, Revocation, describe, measure, subjects};
+pub(crate) use measures::{describe, measure, subjects};
+pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR};
+pub(crate) use revocations::{Order, Revocation};
 use revocations::{RevocationRecords, Revocations};
 pub(crate) use roster::{Duty, Relay, Roster, relay_id};
 use table::Table;

@@ -2,7 +2,7 @@ use postern_admin::Role;
 use postern_wire::{OperatorId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Table;
+use super::table::Table;
 
 pub(crate) type OperatorIndex = u32;
 /// The root key is an admin that cannot be revoked, so that a stolen admin key cannot lock the others out.
@@ -12,6 +12,13 @@ pub(crate) const UNKNOWN_OPERATOR: OperatorIndex = u32::MAX;
 const UNKNOWN_NAME: &str = "(unknown)";
 /// Of an operator who is known only by id. It is of small order, so no caller is let in with it.
 const NO_KEY: PublicKey = PublicKey([0; 32]);
+
+/// Who did it, and when.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Issue {
+    pub by: OperatorIndex,
+    pub at: Time,
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Operator {

@@ -7,8 +7,12 @@ use postern_admin::AuditEntry;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb};
 
-use super::{Issue, Order, Revocation, State, describe, relay_id, subjects};
-use crate::format::Proto;
+use super::State;
+use super::measures::{describe, subjects};
+use super::operators::Issue;
+use super::revocations::{Order, Revocation};
+use super::roster::relay_id;
+use crate::proto::Proto;
 
 fn is_resumption(measure: &pb::Measure) -> bool {
     matches!(measure.kind(), MeasureKind::ResumeDevice | MeasureKind::ResumeGrant)

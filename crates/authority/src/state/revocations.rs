@@ -8,8 +8,10 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Hash, Partition, RelayId, RequestId, Signable, Time, pb};
 use serde::{Deserialize, Serialize};
 
-use super::{Issue, Table};
-use crate::format::Proto;
+use super::measures::subjects;
+use super::operators::Issue;
+use super::table::Table;
+use crate::proto::Proto;
 
 /// A revocation before it has a number.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,24 +20,6 @@ pub(crate) struct Order {
     pub issue: Issue,
     pub reason: String,
     pub measures: Vec<Proto<pb::Measure>>,
-}
-
-pub(crate) fn measure(kind: MeasureKind, subjects: impl Iterator<Item = [u8; 16]>) -> pb::Measure {
-    pb::Measure { kind: kind.into(), subjects: subjects.flatten().collect(), before: 0 }
-}
-
-pub(crate) fn subjects(measure: &pb::Measure) -> impl ExactSizeIterator<Item = [u8; 16]> {
-    measure.subjects.as_chunks().0.iter().copied()
-}
-
-/// What a revocation does, such as "suspend device: 2".
-pub(crate) fn describe(signed: &pb::Signed) -> String {
-    let measures = pb::Revocation::unverified(signed).unwrap_or_default().measures;
-    let describe = |measure: &pb::Measure| {
-        let kind = measure.kind().as_str_name().trim_start_matches("MEASURE_KIND_").replace('_', " ");
-        format!("{}: {}", kind.to_lowercase(), subjects(measure).len())
-    };
-    measures.iter().map(describe).collect::<Vec<_>>().join(", ")
 }
 
 #[derive(Clone, Serialize, Deserialize)]

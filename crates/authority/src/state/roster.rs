@@ -7,7 +7,7 @@ use postern_wire::{Partition, PublicKey, RelayId, Signable, Time, pb};
 use serde::{Deserialize, Serialize};
 
 use crate::Contact;
-use crate::format::Proto;
+use crate::proto::Proto;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Relay {

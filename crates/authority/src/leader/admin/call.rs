@@ -8,8 +8,8 @@ use postern_admin::{AuditEntry, Error, ErrorKind, NodeRequest, Reply, Response, 
 use postern_wire::{BootTime, COMMON, LinkId, Partition, RequestId, Time, TimeBounds, pb};
 
 use super::diagnosis::View;
-use crate::format::Proto;
 use crate::leader::{FOLLOW_WAIT, Reign, Turn};
+use crate::proto::Proto;
 use crate::state::{Change, Issue, OperatorIndex, Order, State};
 
 /// Tells the operator that the wait goes on.

@@ -1,4 +1,4 @@
-//! Which handler takes which request.
+//! Which handler takes which request. A new command gets an arm here, and a function in its noun's file.
 
 use postern_admin::{Request, Response};
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{COMMON, DeviceId, OperatorId, RelayId, Signable, WireError, pb};
 
-use crate::format::Proto;
+use crate::proto::Proto;
 use crate::state::{Change, State};
 
 /// The latest revision of each.

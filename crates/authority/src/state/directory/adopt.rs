@@ -8,8 +8,7 @@ use postern_seal::NamesKey;
 use postern_wire::{DeviceId, GrantId, Time, pb};
 
 use super::*;
-use crate::state::Operators;
-use crate::state::operators::UNKNOWN_OPERATOR;
+use crate::state::operators::{Issue, Operators, UNKNOWN_OPERATOR};
 
 const SKIPS_KEPT: usize = 4_096;
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use postern_wire::{Time, pb};
 
 use super::*;
-use crate::format::Proto;
-use crate::state::Operators;
+use crate::proto::Proto;
+use crate::state::operators::{Issue, Operators};
 
 /// Stands for the mission of a device that came back on a card without a dossier.
 pub(crate) const LOST_MISSION: &str = "recovered";

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use postern_wire::{GrantId, Time, pb};
 
 use super::*;
-use crate::state::subjects;
+use crate::state::measures::subjects;
 
 /// What there is between two devices.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use postern_wire::{COMMON, Partition};
 
-use super::{Directory, Item};
+use super::records::{DirectoryAdditions, DirectoryRecords, Item};
 
 /// An item may appear under numbers that it has outgrown. The last log is that of the common cards.
 #[derive(Default)]
@@ -15,8 +15,7 @@ struct Log {
 }
 
 impl History {
-    pub(super) fn rebuild(directory: &Directory) -> Self {
-        let records = directory.records();
+    pub(super) fn rebuild(records: &DirectoryRecords, added: &DirectoryAdditions) -> Self {
         let mut logs = vec![Log::default(); records.partitions as usize + 1];
         for (index, device) in records.devices.indexed() {
             logs[device.partition as usize].entries.push((device.number, Item::Card(index)));
@@ -30,7 +29,7 @@ impl History {
                 entries.extend((card > grant.number).then_some((card, Item::Card(far))));
             }
         }
-        for (id, card) in directory.additions().keyless.iter() {
+        for (id, card) in added.keyless.iter() {
             logs[card.partition(*id, records.partitions).min(records.partitions) as usize]
                 .entries
                 .push((card.number, Item::Keyless(*id)));
@@ -44,15 +43,21 @@ impl History {
         Self(logs)
     }
 
-    pub(super) fn push(&mut self, directory: &Directory, partition: Partition, item: Item) {
+    pub(super) fn push(
+        &mut self,
+        records: &DirectoryRecords,
+        added: &DirectoryAdditions,
+        partition: Partition,
+        item: Item,
+    ) {
         let at = self.position(partition);
-        let (log, entry) = (&mut self.0[at], (directory.number(), item));
+        let (log, entry) = (&mut self.0[at], (records.number, item));
         if log.entries.last() == Some(&entry) {
             return;
         }
         log.entries.push(entry);
         if log.entries.len() > 2 * log.length_when_pruned + 64 {
-            log.entries.retain(|(number, item)| directory.number_of(*item) == *number);
+            log.entries.retain(|(number, item)| item.number(records, added) == *number);
             log.length_when_pruned = log.entries.len();
         }
     }

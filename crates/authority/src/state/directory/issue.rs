@@ -5,6 +5,7 @@ use std::sync::Arc;
 use postern_wire::{DeviceId, GrantId, Hash, Partition, Time};
 
 use super::*;
+use crate::state::operators::Issue;
 
 const GRANT_ID_DOMAIN: &[u8] = b"postern/1/grant-id";
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use postern_admin::name_key;
 use postern_wire::Partition;
 
-use super::{Device, DeviceIndex};
-use crate::state::Table;
+use super::records::{Device, DeviceIndex};
+use crate::state::table::Table;
 
 /// So many of a mission's devices share a partition before the mission goes on in another.
 const RUN_MAX: u32 = 256;

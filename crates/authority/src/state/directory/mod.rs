@@ -15,7 +15,7 @@ use std::sync::Arc;
 use postern_admin::name_key;
 use postern_wire::{DeviceId, GrantId, Partition, Time};
 
-use super::Table;
+use super::table::Table;
 pub(crate) use dossier::LOST_MISSION;
 pub(crate) use edges::Edge;
 use history::History;
@@ -63,7 +63,7 @@ impl Directory {
         for (index, grant) in directory.records.grants.indexed() {
             directory.incoming[grant.recipient as usize].push(index);
         }
-        directory.history = History::rebuild(&directory);
+        directory.history = History::rebuild(&directory.records, &directory.added);
         directory
     }
 
@@ -193,17 +193,11 @@ impl Directory {
     }
 
     pub(crate) fn number_of(&self, item: Item) -> u64 {
-        match item {
-            Item::Card(device) => self.devices()[device].number,
-            Item::Grant(grant) => self.grants()[grant].number,
-            Item::Keyless(id) => self.keyless_card(id).map_or(0, |card| card.number),
-        }
+        item.number(&self.records, &self.added)
     }
 
     fn note_in_history(&mut self, partition: Partition, item: Item) {
-        let mut history = std::mem::take(&mut self.history);
-        history.push(self, partition, item);
-        self.history = history;
+        self.history.push(&self.records, &self.added, partition, item);
     }
 
     fn index_device(&mut self, index: DeviceIndex) {

@@ -7,19 +7,13 @@ use std::sync::Arc;
 use postern_wire::{COMMON, DeviceId, GrantId, Partition, PublicKey, Time, pb};
 use serde::{Deserialize, Serialize};
 
-use crate::format::Proto;
-use crate::state::{OperatorIndex, Table};
+use crate::proto::Proto;
+use crate::state::operators::Issue;
+use crate::state::table::Table;
 use crate::{FormatError, PARTITIONS_MAX};
 
 pub(crate) type DeviceIndex = u32;
 pub(crate) type GrantIndex = u32;
-
-/// Who did it, and when.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Issue {
-    pub by: OperatorIndex,
-    pub at: Time,
-}
 
 /// The numbers of the revocations in force, or 0.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -129,6 +123,16 @@ pub(crate) enum Item {
     Grant(GrantIndex),
     /// By the id of the operator, the relay or the audit entry.
     Keyless([u8; 16]),
+}
+
+impl Item {
+    pub(super) fn number(self, records: &DirectoryRecords, added: &DirectoryAdditions) -> u64 {
+        match self {
+            Self::Card(device) => records.devices[device].number,
+            Self::Grant(grant) => records.grants[grant].number,
+            Self::Keyless(id) => added.keyless.get(&id).map_or(0, |card| card.number),
+        }
+    }
 }
 
 /// New devices or grants. Their ids are derived from `seed`, which keeps log entries small.
