@@ -36,6 +36,8 @@ const NOTHING: pb::Recall =
 pub(super) struct Hearing {
     /// Whether each is a witness: a relay with an empty disk is none until it has had a checkpoint.
     heard: BTreeMap<RelayId, bool>,
+    /// The same for cards and grants. Those of a relay that has missed a retirement prove nothing.
+    heard_on_directory: BTreeMap<RelayId, bool>,
     clocks: BTreeMap<RelayId, Reading>,
     pub walls: RelayWalls,
     /// The highest that any witness has seen.
@@ -208,6 +210,7 @@ impl Hearing {
         // A relay that missed a retirement has kept its disk, though its checkpoint proves nothing more.
         let is_witness = matches!(checkpoint, Ok(_) | Err(WireError::RetiredSigner(_)));
         *self.heard.entry(relay).or_default() |= is_witness;
+        *self.heard_on_directory.entry(relay).or_default() |= checkpoint.is_ok();
         let Ok(checkpoint) = checkpoint else { return is_witness };
         if hello.time_early != 0 && hello.time_early <= hello.time_late {
             let bounds = TimeBounds { early: Time(hello.time_early), late: Time(hello.time_late) };
@@ -286,7 +289,7 @@ impl Hearing {
         is_recalling: impl Fn() -> bool,
     ) {
         if turn.state.directory.is_recovering()
-            && self.recovery.review(turn, &self.heard, is_recalling())
+            && self.recovery.review(turn, &self.heard_on_directory, is_recalling())
             && self.is_directory_adopted(log)
         {
             tracing::info!("the custodians are heard, and the directory is whole again");

@@ -306,3 +306,21 @@ fn what_a_log_adopted_before_the_retirement_is_no_reason_to_distrust_it() {
     assert!(rig.has_problem("signer_retired"));
     rotate(&mut rig, false);
 }
+
+#[test]
+fn a_custodian_that_missed_a_retirement_does_not_stand_in_for_a_silent_one() {
+    let mut leak = Leak::new();
+    let rig = &mut leak.rig;
+    rig.relays[2].silent = true;
+    rotate(rig, true);
+    rig.relays[2].restart();
+    (rig.relays[0].silent, rig.relays[2].silent) = (true, false);
+    rig.take_over(Some(&leak.backup));
+    rig.run(seconds(10));
+    assert!(rig.has_problem("custodians_unheard"));
+    rig.relays[0].restart();
+    rig.relays[0].silent = false;
+    rig.run(seconds(5));
+    rotate(rig, false);
+    leak.assert_as_it_was();
+}
