@@ -4,8 +4,8 @@ import { el, fill, number, table } from "./dom.js";
 
 const PAGE_ROWS = 50;
 
-/** `load(search, paging)` returns one page. */
-export function pagedList(page, { placeholder, load, headings, cells, empty, pause = 2000 }) {
+/** `load(search, paging)` returns one page. It is first called `after` that promise. */
+export function pagedList(page, { placeholder, load, headings, cells, empty, pause = 2000, after }) {
   const [results, position] = [el("div.card.flush"), el("span", { role: "status" })];
   let [offset, total, latest] = [0, 0, 0];
   const show = async () => {
@@ -36,6 +36,8 @@ export function pagedList(page, { placeholder, load, headings, cells, empty, pau
   const previous = el("button", { onclick: () => offset > 0 && go(offset - PAGE_ROWS) }, "Previous");
   const next = el("button", { onclick: () => offset + PAGE_ROWS < total && go(offset + PAGE_ROWS) }, "Next");
   const pager = el("div.pager", { hidden: true }, position, previous, next);
-  page.every(pause, show);
-  return { search, results, pager, restart: () => go(0) };
+  const { promise: drawn, resolve } = Promise.withResolvers();
+  const refresh = () => show().finally(resolve);
+  Promise.resolve(after).then(() => page.every(pause, refresh));
+  return { search, results, pager, drawn, restart: () => go(0) };
 }

@@ -13,8 +13,9 @@ export function quarantinePage(page, device = null) {
 }
 
 /** `of` may name a `device` or a `revocation`. */
-export function quarantineList(page, of) {
+export function quarantineList(page, of, after) {
   return pagedList(page, {
+    after,
     pause: 5000,
     load: (_, paging) => ask({ list_quarantine: { ...of, paging } }),
     headings: ["From", "To", "Bundles", "Revocation", "Released before", ""],

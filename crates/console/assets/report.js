@@ -32,7 +32,9 @@ export function showReport(page, section, revocation) {
       device.silent_custodians.join(", ") || "–",
     ],
   });
+  // The authority answers one at a time, so what is at the top is asked for first.
   const bundles = pagedList(page, {
+    after: devices.drawn,
     pause: PAUSE_MS,
     load: (_, paging) => ask({ reported_bundles: { number: revocation, paging } }),
     headings: ["To", "From", "Fate", "Sent", "Handed over", "Bundle"],
@@ -62,6 +64,6 @@ export function showReport(page, section, revocation) {
     caveat,
     part("report", "What they got", devices, button("devices", "Export CSV", "csv"), button("signed", "Signed report", "json")),
     part("exposed", "Orders that were exposed", bundles, button("bundles", "Export CSV", "csv")),
-    part("held", "What they sent, in quarantine", quarantineList(page, { revocation })),
+    part("held", "What they sent, in quarantine", quarantineList(page, { revocation }, bundles.drawn)),
   );
 }
