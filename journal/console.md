@@ -54,3 +54,17 @@ The figures above were taken with no phone connected. `bench/operators` now keep
 of which 3,000 were just revoked, and 8,000 connected, on 32 cores **shared with other builds and tests**, so they are only a guide. Each cell is the median and
 the worst of nine, in milliseconds, until the rows are drawn.
 
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| `bench/operators` with | `--thin 20 --rate 1000` | `--thin 10` | `--thin 10` |
+| Accepted a second; copies queued | 1,130; 2.8 million | 5,670; 6.0 million | 5,680; 5.8 million |
+| Load average | 31 | 99 | 59 |
+| Overview | 37 (49) | 84 (**576**) | 50 (74) |
+| Devices; one device | 36 (40); 26 (33) | 64 (87); 92 (174) | 58 (73); 44 (62) |
+| Missions; revocations | 31 (41); 24 (32) | 145 (228); 141 (201) | 44 (99); 47 (87) |
+| The report on 3,000 devices | 147 (170) | **467 (1,172)** | 153 (228) |
+| Quarantine | 58 (68) | **366 (427)** | 95 (99) |
+| Audit | 27 (44) | 128 (236) | 42 (51) |
+
+Bold figures miss the 300 ms. Until run 3 the report asked for its three lists at once, and the leader answers one at a time. It now asks in turn. How much
+that gained is not known, since the load fell too. In run 3 the console's own server was a debug build.
