@@ -27,13 +27,11 @@ impl Browser {
 
     pub(super) fn start() -> Self {
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0");
+        // Its own choice is free for IPv6, and may be taken for IPv4.
+        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        command.arg(format!("--port={port}"));
         let mut driver = Running::start(command);
-        let port = loop {
-            if let Some((_, port)) = driver.next_line().split_once("successfully on port ") {
-                break port.trim().trim_end_matches('.').to_owned();
-            }
-        };
+        while !driver.next_line().contains("successfully") {}
         let mut flags =
             vec!["--headless", "--disable-gpu", "--disable-quic", "--disable-background-networking"];
         flags.extend([
