@@ -105,6 +105,47 @@ that nothing is left: `e21e06c` passed too, with 35 still in it, and from `13bd9
 
 Runs were stopped to move to a newer commit, or once they had failed.
 
+## With the faults whole
+
+The aim became 300,000 fresh seeds, with restores to any entry and both checkers strict on branches. **It is not met: the last run had
+one failure.** Runs were split over 8 to 40 machines of 8 cores, in batches of 5,000 seeds or more, so each batch owed every rare path.
+A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a seed that passes later proves nothing.
+
+| commit | seeds | failed | causes |
+| --- | --- | --- | --- |
+| `7ffed98` | 8,000, from 40000000 | 0 | |
+| `7ffed98` | 80,000, from 41000000 | 7 | 37, 39, 40, 41 twice, a report, a time in doubt |
+| `7ffed98` | 400,000: 50,000 from each of 42000000, 42100000, … 42700000 | 28 | 36, 37, 41, the checker, reports, order, authority time. Not every one was traced to its end |
+| `e296615` | 200,000, from 43000000 | 9 | 37, 38, 39; four of order, from a lease that was read late |
+| `683d4eb` with the fix for 37 | 300,000, from 44000000 | about 200 | Nearly all 42. A miscounted notice (44104513) and two or more of order were not traced |
+| A draft of the fix for 42, only seeds with rotations and restores | 407, from 45000000 | 8 | The simulated operator restored the same backup again and again, and started nodes too early |
+| `bb0d0a1` | 300,000, from 46000000 | 6 | 43, 44, 45, 46 twice. 46210267 is **not fixed**: a restored sender's dates went back by 8 s, and a later bundle came first |
+| `777f1ca` | **300,000, from 47000000** | **1** | 47. No rare path was missed. 3,877 simulated hours |
+
+| # | where | what | remedy |
+| --- | --- | --- | --- |
+| 36 | keys | A restore lost a rotation that only an absent relay or a phone had. The next rotation took the same epoch, and they refused everything for good | An epoch may have several keys |
+| 37 | authority | A restored log adopted the newest placement before it was in effect, and waited for a majority of its own old witnesses, long removed. `status` also hid a removed relay that was still needed | Each placement carries the witnesses |
+| 38 | authority | A delayed Hello from a relay's earlier boot reset what the running one had saved. Nothing committed any more | It is counted anew with each lease |
+| 39 | authority | Directory numbers started from the late bound, which was seconds ahead in a lost reign. Phones passed over later cards, and their own revocation | They start from the wall clock, within the bounds. A revoked card counts whatever its number |
+| 40 | device | A phone alone knew of a retirement | It tells the relay |
+| 41 | device | Two Welcomes that were read late put the late bound, and with it the dates, 10 s ahead | Dates go by the early bound |
+| 42 | authority | A log was distrusted for what it had adopted before the retirement. And the simulated operator did not restore once more when asked | The bulletin's time counts too, and it does |
+| 43 | device | A second Welcome that had waited with the first ended the doubt about the clock. Bundles were dated 6 s early | It must come 500 ms later |
+| 44 | device | After a retirement a phone did not fetch its directory again from a relay that had promised no number, and believed no receipt | It goes by the key too |
+| 45 | authority | A recovery ended on two custodians that had missed a retirement, without the third. A confirmed grant was missing | They do not count |
+| 46 | simulated operator | It went for the root key only once a write-off had been answered, which those witnesses held up | It watches from the start |
+| 47 | device | **P5, not fixed** (47030004). A backup held a bundle undated, and two restored copies dated it 4.5 s apart. The recipient was told *expired*, got later ones, and then got it from the other branch | Perhaps: remember the ids that a notice has named |
+
+For 36, epochs taken from the clock were considered and not built. They change what operators see, and a second restore can still bring
+back a key that a phone has never had.
+
+39 is made rarer, not impossible: wall clocks that are ahead while the bounds are wide still give high numbers. The exact cure is to tell relays
+which ranges were skipped, so that they distrust a phone's number from one. It was not built.
+
+The checker was wrong once more. A history has one expiry for a bundle, and one that was dated twice has two. It is now owed until the
+earlier and barred after the later, and the simulator holds each parcel to its own envelope's.
+
 ## Wrong guesses
 
 - **That random faults would do.** Builds without the hearing, or without the majority that saves a revocation, passed 600 seeds.
