@@ -132,13 +132,19 @@ def gaps(history: History) -> Findings:
         if copy.accepted != NEVER:
             waiting[copy.edge, history.life(copy.edge[0], copy.sent["at"])].append(copy)
     notices: Counter[Edge] = Counter()
+    # Edges of restored senders that have had a least count.
+    open_ended: set[Edge] = set()
     for event in history.timeline:
         if event["ev"] == "skipped" and event["reason"] != "restored":
             notices[event["from"], event["device"]] += event["count"]
+            if event.get("at_least") and history.rollbacks[event["from"]]:
+                open_ended.add((event["from"], event["device"]))
             yield unless(event["reason"] != "unopenable", "an honest sender's bundle did not open:", event)
             for named in filter(None, (history.copies.get((each, event["device"])) for each in event.get("ids", ()))):
                 early = event["reason"] == "expired" and event["at"] + EXPIRY_MARGIN < named.sent["expires_at"]
                 yield unless(not early, named, "was called expired at", event["at"])
+                came = any(at < event["at"] for at in named.deliveries) and not history.rollbacks[event["device"]]
+                yield unless(not came, named, "had come, and was named in a notice at", event["at"])
         elif event["ev"] == "delivered" and (delivered := history.copy_of(event)):
             earlier = waiting[delivered.edge, history.life(event["from"], delivered.sent["at"])]
             while earlier and earlier[-1].sent["n"] < delivered.sent["n"]:
@@ -147,18 +153,19 @@ def gaps(history: History) -> Findings:
                     continue
                 notices[copy.edge] -= 1
                 yield unless(copy.sent["expires_at"] < event["at"] + EXPIRY_MARGIN, copy, "was passed over:", event)
-                yield unless(notices[copy.edge] >= 0, copy, "left a gap with no notice before", event)
+                is_told = notices[copy.edge] >= 0 or copy.edge in open_ended
+                yield unless(is_told, copy, "left a gap with no notice before", event)
                 notices[copy.edge] = max(notices[copy.edge], 0)
 
 
 def spare_notices(history: History) -> Findings:
-    """No bundle is told twice, as two notices or as a notice and a delivery. A restored device may be."""
+    """No bundle is told twice, as two notices or as a notice and a delivery. A restored recipient may be."""
     missing = Counter(copy.edge for copy in history.copies.values() if not copy.deliveries)
     told: Counter[Edge] = Counter()
     for notice in history.events["skipped"]:
         told[notice["from"], notice["device"]] += notice["count"]
     for edge, count in told.items():
-        if not any(history.rollbacks[device] for device in edge):
+        if not history.rollbacks[edge[1]]:
             yield unless(count <= missing[edge], edge, "had notices of", count, "bundles, and lacks", missing[edge])
 
 

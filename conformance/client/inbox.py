@@ -46,6 +46,8 @@ class Edge:
     # How far the expired prefixes go that the application has heard of. Their runs may be unknown.
     prefix_seq: int = 0
     prefix_horizon: int = 0
+    # How many bundles have been delivered or counted, on all branches.
+    told: int = 0
     # Runs that are known only as the parent of another, and how far they went.
     parents: dict[int, int] = field(default_factory=dict)
     download: tuple[Envelope, list[bytes]] | None = None
@@ -60,6 +62,12 @@ class Edge:
 
     def had_notice(self, seq: int, expired_by: int) -> bool:
         return seq <= self.prefix_seq and expired_by <= self.prefix_horizon
+
+    def count(self, seq: int, passed: int) -> dict:
+        """A line holds no bundle twice, so what goes beyond all that was told is new."""
+        least = min(passed, max(seq - self.told, 0))
+        self.told += least
+        return {"count": least} if least == passed else {"count": least, "at_least": True}
 
     def skips_of(self, position: Position) -> list[Skip]:
         if position.run not in self.skips:
@@ -150,12 +158,14 @@ class Inbox:
         edge.to_acknowledge[header.position.run] = header
         if (edge.sender, header.bundle) not in self._had:
             self._had.add((edge.sender, header.bundle))
+            edge.told += 1
             self.bundles.append(Bundle(header.bundle.hex(), edge.sender, payload))
             self._tell("delivered", edge, id=header.bundle.hex(), digest=sha256(payload).hex())
 
     def _skip_ancestors(self, edge: Edge, header: Header) -> None:
         position, last = header.position, header.position.seq - 1
         had = edge.latest_ancestor(position)
+        known = edge.reached(position.run) or min(edge.reached(position.parent), position.first - 1)
         edge.skips_of(position)
         if had < last:
             edge.add_skip(position, Skip(had + 1, last, EXPIRED))
@@ -164,18 +174,27 @@ class Inbox:
             edge.skips[position.parent] = list(edge.skips[position.run])
         if position.seq > position.first:
             edge.take(Position(position.run, last, position.first, position.parent))
-        if not edge.had_notice(last, header.horizon):
-            self._tell("skipped", edge, count=max(last - max(had, edge.prefix_seq), 1), reason="expired")
-        edge.prefix_seq, edge.prefix_horizon = max(edge.prefix_seq, last), max(edge.prefix_horizon, header.horizon)
+        count = edge.count(last, last - known)
+        if edge.had_notice(last, header.horizon):
+            if not count["count"]:
+                return
+        elif not known and position.first > 2:
+            count["at_least"] = True
+            edge.prefix_seq = max(edge.prefix_seq, position.first - 2)
+            edge.prefix_horizon = max(edge.prefix_horizon, header.horizon)
+        self._tell("skipped", edge, reason="expired", **count)
 
     def _skip(self, edge: Edge, header: Header, reason: int) -> None:
         position = header.position
         edge.add_skip(position, Skip(position.seq, position.seq, reason))
         edge.take(position)
         edge.to_acknowledge[position.run] = header
-        if reason != EXPIRED or not edge.had_notice(position.seq, max(header.horizon, header.expires_at)):
+        if (edge.sender, header.bundle) in self._had:
+            return
+        count, latest = edge.count(position.seq, 1), max(header.horizon, header.expires_at)
+        if count["count"] or reason != EXPIRED or not edge.had_notice(position.seq, latest):
             why = "expired" if reason == EXPIRED else "unopenable"
-            self._tell("skipped", edge, count=1, reason=why, ids=[header.bundle.hex()])
+            self._tell("skipped", edge, reason=why, ids=[header.bundle.hex()], **count)
 
     def _tell(self, ev: str, edge: Edge, **fields: object) -> None:
         self.recorder.note(ev, {"from": edge.sender, **fields}, device=self.identity.name_of(self.identity.id))

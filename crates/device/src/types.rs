@@ -176,6 +176,9 @@ pub struct Skipped {
     pub reason: Skip,
     /// Those that the device knows.
     pub ids: Vec<BundleId>,
+    /// The device cannot rule out that it stands for more than `count`, which may then be 0.
+    #[serde(default, deserialize_with = "crate::records::added_in_format_2")]
+    pub at_least: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

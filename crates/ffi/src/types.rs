@@ -87,6 +87,8 @@ pub enum Event {
         count: u64,
         reason: String,
         ids: Vec<String>,
+        /// It may stand for more than `count`.
+        at_least: bool,
     },
     /// Bundles that relays keep back, and that do not stand in the way of being caught up.
     Held {
@@ -124,9 +126,9 @@ impl Event {
                     payload: payload.into(),
                 }
             }
-            device::Event::Skipped(device::Skipped { number, from, count, reason, ids }) => {
+            device::Event::Skipped(device::Skipped { number, from, count, reason, ids, at_least }) => {
                 let ids = ids.iter().map(ToString::to_string).collect();
-                Self::Skipped { number, sender: from, count, reason: reason.code().into(), ids }
+                Self::Skipped { number, sender: from, count, reason: reason.code().into(), ids, at_least }
             }
             device::Event::Held { from, count, reason } => {
                 Self::Held { sender: from, count, reason: reason.code() }

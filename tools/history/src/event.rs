@@ -60,6 +60,8 @@ pub enum Event<S = String> {
         reason: S,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         ids: Vec<S>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        at_least: bool,
     },
     Online {
         at: Micros,

@@ -80,7 +80,7 @@ impl<'a> Recorder<'a> {
                     digest: fingerprint(digest.as_ref()),
                 });
             }
-            Event::Skipped { at, device, from, count, reason, ids } => {
+            Event::Skipped { at, device, from, count, reason, ids, at_least } => {
                 let kind = match reason.as_ref() {
                     "expired" => NoticeKind::Expired,
                     "quarantined" | "revoked" | "branched" | "restored" => NoticeKind::Remark,
@@ -88,7 +88,14 @@ impl<'a> Recorder<'a> {
                 };
                 let (ends, ids) =
                     (self.ends(from, device), ids.iter().map(|id| Id::of(id.as_ref())).collect());
-                self.records.notices.push(Notice { ends, at: *at, count: *count, kind, ids });
+                self.records.notices.push(Notice {
+                    ends,
+                    at: *at,
+                    count: *count,
+                    at_least: *at_least,
+                    kind,
+                    ids,
+                });
             }
             Event::Online { at, device, .. } => self.about(*at, device, Fact::Online),
             Event::CaughtUp { at, device, asked_at } => {

@@ -73,6 +73,8 @@ pub(crate) struct Notice {
     pub(crate) ends: Ends,
     pub(crate) at: Micros,
     pub(crate) count: u64,
+    /// It says that it may stand for more.
+    pub(crate) at_least: bool,
     pub(crate) kind: NoticeKind,
     pub(crate) ids: Vec<Id>,
 }

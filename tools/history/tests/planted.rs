@@ -63,6 +63,12 @@ impl Story {
         self.line("skipped", at, json!({"device": "b", "from": "a", "count": count, "reason": reason}))
     }
 
+    fn at_least(self, at: f64, count: u64) -> Self {
+        let notice =
+            json!({"device": "b", "from": "a", "count": count, "reason": "expired", "at_least": true});
+        self.line("skipped", at, notice)
+    }
+
     fn notice(self, at: f64) -> Self {
         self.skipped(at, 1, "expired")
     }
@@ -280,14 +286,14 @@ fn a_notice_stands_only_for_what_had_expired() {
 }
 
 #[test]
-fn notices_fall_short_by_no_more_than_a_restored_sender_forgot() {
+fn only_a_least_count_falls_short_and_by_no_more_than_a_restored_sender_forgot() {
     let restored = |snapshot| {
         let story = Story::new().sent(5.0, "lost", 15.0).fault(snapshot, "snapshot", "device:a");
         let story = story.fault(10.0, "rollback", "device:a").sent(11.0, "x", 15.0).sent(12.0, "y", 15.0);
         story.sent(13.0, "z", FAR)
     };
-    let counted =
-        |snapshot, count| restored(snapshot).skipped(20.0, count, "expired").got(21.0, "z").reconnect(30.0);
+    let counted = |snapshot, count| restored(snapshot).at_least(20.0, count).got(21.0, "z").reconnect(30.0);
+    restored(3.0).skipped(20.0, 2, "expired").got(21.0, "z").reconnect(30.0).breaks(&["P5"]);
     counted(3.0, 2).passes();
     counted(3.0, 1).breaks(&["P5"]);
     // This backup holds everything, so nothing branches.
@@ -315,13 +321,16 @@ fn what_a_restored_sender_gave_up_needs_its_notice_but_not_before_later_bundles(
 }
 
 #[test]
-fn only_a_bundle_that_waited_in_a_backup_may_be_counted_twice() {
+fn a_bundle_on_two_branches_is_not_counted_twice_or_after_it_came() {
     let counted = |snapshot, count| {
         let story = Story::new().sent(5.0, "x", 15.0).fault(snapshot, "snapshot", "device:a");
         story.fault(10.0, "rollback", "device:a").skipped(20.0, count, "expired")
     };
-    counted(5.05, 2).passes();
-    counted(5.05, 3).breaks(&["P1"]);
+    counted(5.05, 1).passes();
+    counted(5.05, 2).breaks(&["P1"]);
+    counted(5.05, 1).got(7.0, "x").breaks(&["P1"]);
+    let named = json!({"device": "b", "from": "a", "count": 0, "reason": "expired", "ids": ["x"]});
+    Story::new().sent(5.0, "x", 15.0).got(7.0, "x").line("skipped", 20.0, named).breaks(&["P1"]);
     counted(6.0, 2).breaks(&["P1"]);
 }
 

@@ -2,6 +2,7 @@
 
 use postern_wire::{BundleId, GrantId};
 
+use super::tally::Count;
 use crate::directory::Directory;
 use crate::records::{self, InboxItem};
 use crate::transaction::Transaction;
@@ -11,13 +12,14 @@ pub(super) fn notice(
     tx: &mut Transaction,
     directory: &Directory,
     grant: GrantId,
-    count: u64,
+    count: Count,
     reason: Skip,
     id: Option<BundleId>,
 ) -> Result<()> {
     let from = directory.sender_of(grant).unwrap_or_default().to_owned();
+    let Count { least: count, may_be_more: at_least } = count;
     add_to_inbox(tx, |number| {
-        InboxItem::Skipped(Skipped { number, from, count, reason, ids: Vec::from_iter(id) })
+        InboxItem::Skipped(Skipped { number, from, count, reason, ids: Vec::from_iter(id), at_least })
     })
 }
 

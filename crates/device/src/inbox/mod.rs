@@ -10,6 +10,7 @@ mod open;
 mod order;
 mod runs;
 mod seen;
+mod tally;
 mod version1;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ use download::Downloads;
 pub(crate) use intake::Intake;
 use items::notice;
 pub(crate) use open::{Parcel, open_ahead};
+use tally::Count;
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
@@ -82,7 +84,7 @@ impl Inbox {
                 _ => continue,
             };
             self.receiving.get_mut(edge.grant).end_noticed = true;
-            notice(tx, directory, edge.grant, 0, reason, None)?;
+            notice(tx, directory, edge.grant, Count::exactly(0), reason, None)?;
         }
         Ok(())
     }

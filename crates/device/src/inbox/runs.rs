@@ -9,6 +9,7 @@ use postern_wire::{self as wire, GrantId, Header, Place, Receipt, SkipReason};
 
 use super::Inbox;
 use super::items::notice;
+use super::tally::Count;
 use crate::directory::Directory;
 use crate::records::{self, Run, SkipRange};
 use crate::transaction::Transaction;
@@ -40,22 +41,22 @@ impl Inbox {
         self.make_current(tx, grant, Run { tip: place, ..run })
     }
 
-    /// Puts the predecessor of `place` on record. Returns the sequence number that was accounted for before.
+    /// Puts the predecessor of `place` on record.
     pub(super) fn move_up_to(
         &mut self,
         tx: &mut Transaction,
         grant: GrantId,
         place: Place,
         reason: SkipReason,
-    ) -> Result<u64> {
+    ) -> Result<()> {
         let mut run = self.ancestry(tx, grant, place)?;
-        let (known, seq) = (run.tip.seq, place.seq - 1);
+        let seq = place.seq - 1;
         self.miss(grant, &mut run, seq, reason);
         self.close_parent(tx, grant, place, &run)?;
         if seq >= place.first {
             self.make_current(tx, grant, Run { tip: Place { seq, ..place }, ..run })?;
         }
-        Ok(known)
+        Ok(())
     }
 
     /// Lets the run of `place` go on without its predecessor, and says nothing of any other run.
@@ -67,16 +68,18 @@ impl Inbox {
         place: Place,
     ) -> Result<()> {
         let (mut run, seq) = (self.ancestry(tx, grant, place)?, place.seq - 1);
-        let count = seq - run.tip.seq;
+        let count = (seq - run.tip.seq).max(1);
+        self.count_forgotten(tx, grant, count);
         run.skip_to(seq, SkipReason::Unknown);
         self.make_current(tx, grant, Run { tip: Place { seq, ..place }, ..run })?;
-        notice(tx, directory, grant, count.max(1), Skip::Restored, None)
+        notice(tx, directory, grant, Count::exactly(count), Skip::Restored, None)
     }
 
     /// Goes by a receipt that this device signed before it was restored. Returns how many positions that passes.
     pub(super) fn move_to_receipt(&mut self, tx: &mut Transaction, receipt: &Receipt) -> Result<u64> {
         let Receipt { grant, place, .. } = *receipt;
         let known = self.ancestry(tx, grant, place)?.tip.seq;
+        self.count_forgotten(tx, grant, place.seq - known);
         let run = Run { tip: place, skips: receipt.skips.iter().copied().map(SkipRange).collect() };
         self.close_parent(tx, grant, place, &run)?;
         self.make_current(tx, grant, run)?;

@@ -3,31 +3,41 @@
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{DeviceId, Header};
 
+use crate::Result;
+use crate::records::{self, Key};
 use crate::transaction::Transaction;
-use crate::{Result, records};
 
 const DAY_MS: u64 = 86_400_000;
 
-/// Notes the bundle, and returns whether it has come before.
-///
-/// If the backup held it undated, its two envelopes expire at different times. So it is filed under the
-/// day after its expiry, and looked for under the days around; on a branch, under all that are possible.
+/// Files the bundle under the day after its expiry.
+pub(super) fn note_seen(tx: &mut Transaction, sender: DeviceId, header: &Header) -> Result<()> {
+    tx.records.put(&key(day_after(header).saturating_mul(DAY_MS), sender, header), &())
+}
+
+/// If the backup held it undated, its two envelopes expire at different times. So it is looked for under the
+/// days around its own; on a branch, under all that are possible.
 pub(super) fn has_seen(
     tx: &mut Transaction,
     sender: DeviceId,
     header: &Header,
     is_branch: bool,
 ) -> Result<bool> {
-    let key = |until: u64| records::seen().number(until).id(&sender.0).id(&header.bundle().0);
-    let day = header.expires_at.0.div_ceil(DAY_MS) + 1;
+    let day = day_after(header);
     let reach = if is_branch { VALIDITY_MAX.as_millis() as u64 / DAY_MS + 2 } else { 1 };
     let days = (day.saturating_sub(reach)..=day + reach).map(|day| day.saturating_mul(DAY_MS));
     // Format 1 filed it under its expiry.
     for until in days.chain([header.expires_at.0]) {
-        if tx.records.find(&key(until))?.is_some() {
+        if tx.records.find(&key(until, sender, header))?.is_some() {
             return Ok(true);
         }
     }
-    tx.records.put(&key(day.saturating_mul(DAY_MS)), &())?;
     Ok(false)
+}
+
+fn day_after(header: &Header) -> u64 {
+    header.expires_at.0.div_ceil(DAY_MS) + 1
+}
+
+fn key(until: u64, sender: DeviceId, header: &Header) -> Key<()> {
+    records::seen().number(until).id(&sender.0).id(&header.bundle().0)
 }

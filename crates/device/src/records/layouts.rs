@@ -105,11 +105,33 @@ pub(crate) struct Receiving {
     /// The run that moved last. The others have records of their own.
     pub current: Run,
     pub highest: u64,
-    /// The highest sequence number and latest expiry among the ancestors that headers have stood for.
+    /// The highest sequence number and latest expiry in the runs that headers have stood for without naming them.
     pub expired_prefix: (u64, Time),
     /// Set once the device is found to have been restored. Up to here, runs that it collected may be missing.
     pub forgotten: Option<u64>,
     pub end_noticed: bool,
+    #[serde(deserialize_with = "added_in_format_2")]
+    pub tally: Tally,
+}
+
+/// What keeps the counts of an edge's notices from being too high.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// How many bundles have been delivered or counted, on all branches.
+    pub told: u64,
+    /// None of them was queued later.
+    pub queued_by: Option<Time>,
+    /// What the current line has next may have been on another branch, unless it was queued after this.
+    pub doubt_until: Option<Time>,
+}
+
+/// For the last field of a record, which in format 1 ends before it.
+pub(crate) fn added_in_format_2<'de, D, T>(rest: D) -> Result<T, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: Default + Deserialize<'de>,
+{
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// How far a run has been received, and what the application missed on the way there.

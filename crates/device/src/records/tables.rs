@@ -77,7 +77,7 @@ tables! {
     counted_times = b"q": Time;
     /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up
     /// can have sent them at a position of its own, of which no receipt tells this one.
-    inherited = b"g": ();
+    inherited = b"l": ();
     /// By number.
     outcomes = b"m": Outcome;
     /// By bundle and the name's hash.

@@ -127,6 +127,49 @@ fn a_bundle_on_two_branches_is_delivered_once() {
 }
 
 #[test]
+fn a_bundle_on_two_branches_is_not_counted_twice_or_after_it_came() {
+    for (came, wait, story) in [
+        (true, 2 * HOUR, &["once", "0 branched"][..]),
+        (true, 100 * HOUR, &["once", "0 branched", "0+ expired"]),
+        (false, 2 * HOUR, &["1 expired", "0 branched", "0+ expired"]),
+    ] {
+        let mut authority = Authority::default();
+        let (mut alice, mut bob) = (Phone::join(&mut authority, "alice"), Phone::join(&mut authority, "bob"));
+        alice.send_for(&["bob"], b"once", HOUR);
+        let backup = alice.store.snapshot();
+        authority.grant(alice.device.id(), bob.device.id(), EPOCH);
+        let first = alice.post(&authority).remove(0);
+        alice.restore(backup);
+        let second = alice.post(&authority).remove(0);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(came.then(|| first.clone()));
+        bob.set_mode(Mode::Offline);
+        bob.wait(wait);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all([shrunk(&first), shrunk(&second)]);
+        assert_eq!(bob.story(), story);
+    }
+}
+
+#[test]
+fn each_branch_has_its_own_count() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let backup = alice.store.snapshot();
+    let mut headers = Vec::new();
+    for length in [3, 1] {
+        (0..length).for_each(|_| _ = alice.send_for(&["bob"], b"brief", HOUR));
+        headers.extend(alice.post(&authority).last().map(shrunk));
+        alice.wait(millis(5000));
+        alice.restore(backup.snapshot());
+        alice.post(&authority);
+    }
+    bob.wait(2 * HOUR);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(headers);
+    assert_eq!(bob.story(), ["3 expired", "0 branched", "1 expired"]);
+}
+
+#[test]
 fn a_restored_recipient_is_told_what_it_had_collected_and_carries_on() {
     let (authority, mut alice, mut bob, _) = pair();
     let bob_backup = bob.store.snapshot();
@@ -228,7 +271,7 @@ fn a_receipt_does_not_call_expired_what_came_before_a_shorter_branch() {
     bob.wait(2 * HOUR);
     bob.connect(&authority, Mode::Collect);
     bob.hear(shrunk(&parcels[1]));
-    assert_eq!(bob.story(), ["1", "2", "0 branched", "sibling", "2 expired"]);
+    assert_eq!(bob.story(), ["1", "2", "0 branched", "sibling", "1+ expired"]);
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
     assert_eq!(delivered.map(|sent| alice.state(sent)), [State::Unknown; 2]);
@@ -252,10 +295,10 @@ fn a_valid_bundle_outlives_ancestors_that_a_sibling_branch_stood_for() {
         bob.connect(&authority, Mode::Collect);
         if valid_comes_first {
             serve(&mut bob, &[valid, header]);
-            assert_eq!(bob.story(), ["1 expired", "valid", "2 expired", "CaughtUp"]);
+            assert_eq!(bob.story(), ["1 expired", "valid", "1+ expired", "CaughtUp"]);
         } else {
             serve(&mut bob, &[header, valid]);
-            assert_eq!(bob.story(), ["3 expired", "0 branched", "valid", "CaughtUp"]);
+            assert_eq!(bob.story(), ["3+ expired", "0 branched", "valid", "CaughtUp"]);
         }
     }
 }
@@ -272,7 +315,7 @@ fn a_late_header_from_an_expired_prefix_is_not_counted_twice() {
     bob.hear(parcels[0].clone());
     bob.wait(millis(2000));
     bob.hear_all([shrunk(&parcels[3]), shrunk(&parcels[1])]);
-    assert_eq!(bob.story(), ["brief", "3 expired"]);
+    assert_eq!(bob.story(), ["brief", "3+ expired"]);
 }
 
 #[test]
@@ -411,7 +454,7 @@ fn a_mark_still_stands_in_for_a_receipt_that_the_first_release_dropped() {
     serve(&mut bob, &[marked(&alice, &waiting[0]), waiting[1].clone()]);
     assert_eq!(
         bob.story(),
-        ["9 restored", "1 restored", "1 abandoned", "0 branched", "next run", "CaughtUp"]
+        ["9 restored", "1 restored", "0+ abandoned", "0 branched", "next run", "CaughtUp"]
     );
 }
 

@@ -75,7 +75,7 @@ fn one_header_stands_for_an_expired_prefix() {
     bob.wait(millis(2000));
     bob.drain();
     bob.hear_all([shrunk(&parcels[2]), parcels[3].clone(), shrunk(&parcels[0]), shrunk(&parcels[1])]);
-    assert_eq!(bob.story(), ["3 expired", "4"]);
+    assert_eq!(bob.story(), ["3+ expired", "4"]);
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
     let states: Vec<_> = sent.into_iter().map(|sent| alice.state(sent)).collect();

@@ -451,7 +451,10 @@ impl Phone {
     pub(crate) fn story(&mut self) -> Vec<String> {
         let word = |event| match event {
             Event::Bundle(bundle) => String::from_utf8_lossy(&bundle.payload).into_owned(),
-            Event::Skipped(skipped) => format!("{} {}", skipped.count, Skip::code(skipped.reason)),
+            Event::Skipped(skipped) => {
+                let more = if skipped.at_least { "+" } else { "" };
+                format!("{}{more} {}", skipped.count, Skip::code(skipped.reason))
+            }
             Event::Delivery(delivery) => delivery.state.code().into(),
             Event::Delayed(delay) => delay.code(),
             other => format!("{other:?}"),

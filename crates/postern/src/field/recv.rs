@@ -36,12 +36,33 @@ pub(crate) struct Options {
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Line<'a> {
-    Bundle { id: BundleId, from: &'a str, seq: u64, payload_base64: String },
-    Skipped { from: &'a str, count: u64, reason: &'static str },
-    Held { from: &'a str, count: u64, reason: String },
-    Outcome { id: BundleId, to: &'a str, state: &'static str },
+    Bundle {
+        id: BundleId,
+        from: &'a str,
+        seq: u64,
+        payload_base64: String,
+    },
+    Skipped {
+        from: &'a str,
+        count: u64,
+        reason: &'static str,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        at_least: bool,
+    },
+    Held {
+        from: &'a str,
+        count: u64,
+        reason: String,
+    },
+    Outcome {
+        id: BundleId,
+        to: &'a str,
+        state: &'static str,
+    },
     CaughtUp,
-    Delayed { reason: String },
+    Delayed {
+        reason: String,
+    },
     Revoked,
 }
 
@@ -172,13 +193,14 @@ fn print(event: &Event, options: &Options, out: Output) -> Result<Option<u64>> {
             )?;
             return Ok(Some(bundle.number));
         }
-        Event::Skipped(Skipped { number, from, count: skipped, reason, .. }) => {
-            let what = if *skipped == 0 {
-                "notice".into()
-            } else {
-                format!("{} skipped", count(*skipped, "bundle"))
+        Event::Skipped(Skipped { number, from, count: skipped, reason, at_least, .. }) => {
+            let what = match (*skipped, at_least) {
+                (0, false) => "notice".into(),
+                (0, true) => "bundles may have been skipped".into(),
+                (_, false) => format!("{} skipped", count(*skipped, "bundle")),
+                (_, true) => format!("at least {} skipped", count(*skipped, "bundle")),
             };
-            let line = Line::Skipped { from, count: *skipped, reason: reason.code() };
+            let line = Line::Skipped { from, count: *skipped, reason: reason.code(), at_least: *at_least };
             out.result(&line, format!("({from}: {what}: {})", reason.code()))?;
             return Ok(Some(*number));
         }

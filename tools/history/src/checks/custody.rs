@@ -1,9 +1,10 @@
 //! P1: an accepted bundle reaches every recipient that is still authorized, and is never lost.
 
 use super::Check;
-use crate::edge::Edge;
+use crate::Finding;
+use crate::edge::{Edge, Parcel};
 use crate::records::NoticeKind;
-use crate::{Finding, Micros};
+use crate::timeline::NEVER;
 
 pub(super) const CHECK: Check =
     Check { name: "P1 custody", unit: "accepted bundles", each_edge, overall: |_, _| {} };
@@ -21,13 +22,15 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     nothing_expires_early(edge, finding);
 }
 
-/// A bundle that is dropped while it is valid is lost, even if it has expired by the end.
+/// A bundle that is dropped while it is valid is lost, even if it has expired by the end. And no notice
+/// counts or names a bundle that has come, or counts one twice, on however many branches it is.
 fn nothing_expires_early(edge: &Edge, finding: &mut Finding) {
     let mut notices = edge.notices.iter().filter(|notice| notice.kind == NoticeKind::Expired).peekable();
     if notices.peek().is_none() {
         return;
     }
-    let mut expiries: Vec<_> = edge.parcels.iter().map(|parcel| parcel.sent.expires_at).collect();
+    let mut expiries: Vec<_> =
+        edge.parcels.iter().filter(|it| may_be_counted(edge, it)).map(|it| it.sent.expires_at).collect();
     expiries.sort_unstable();
     let (mut reported, mut last_at) = (0u64, 0);
     for notice in notices {
@@ -36,11 +39,13 @@ fn nothing_expires_early(edge: &Edge, finding: &mut Finding) {
         reported = if restored { notice.count } else { reported.saturating_add(notice.count) };
         last_at = notice.at;
         let expired = expiries.partition_point(|&expires_at| edge.may_be_over(expires_at, notice.at)) as u64;
-        let expired = expired + expired_on_further_branches(edge, notice.at);
         let time = || edge.context.time(notice.at);
         let mut named = notice.ids.iter().filter_map(|&id| edge.parcel(id));
-        if let Some(valid) = named.find(|parcel| !edge.may_be_over(parcel.sent.expires_at, notice.at)) {
-            finding.violation(|| format!("{} was reported as expired at {}", edge.describe(valid), time()));
+        let has_come =
+            |it: &Parcel| it.delivered_at < notice.at && !edge.recipient.forgot(it.delivered_at, notice.at);
+        if let Some(wrong) = named.find(|it| !edge.may_be_over(it.sent.expires_at, notice.at) || has_come(it))
+        {
+            finding.violation(|| format!("{} was reported as expired at {}", edge.describe(wrong), time()));
         } else if reported > expired {
             finding.violation(|| {
                 format!("{edge}: {reported} reported as expired by {}, but {expired} were", time())
@@ -49,12 +54,13 @@ fn nothing_expires_early(edge: &Edge, finding: &mut Finding) {
     }
 }
 
-/// A bundle that waits in a backup without a position takes one on each branch, and a header that
-/// stands for it does not name it. So the recipient may count it once more for each such restore.
-fn expired_on_further_branches(edge: &Edge, by: Micros) -> u64 {
-    let restores = edge.sender.restores.iter().filter(|restore| restore.at < by);
-    let waiting = restores.flat_map(|restore| {
-        edge.parcels.iter().filter(|parcel| (parcel.sent.at..parcel.accepted_at).contains(&restore.snapshot))
-    });
-    waiting.filter(|parcel| edge.may_be_over(parcel.sent.expires_at, by)).count() as u64
+/// A delivered bundle may be counted only by a recipient that has forgotten it, or before a restored sender
+/// dated it anew.
+fn may_be_counted(edge: &Edge, parcel: &Parcel) -> bool {
+    let (expires_at, delivered_at) = (parcel.sent.expires_at, parcel.delivered_at);
+    let came_again = || {
+        edge.sender.restores.iter().any(|restore| (parcel.sent.at..delivered_at).contains(&restore.at))
+            && edge.notices.iter().any(|it| it.at <= delivered_at && edge.may_be_over(expires_at, it.at))
+    };
+    !parcel.is_delivered() || edge.recipient.forgot(delivered_at, NEVER) || came_again()
 }

@@ -6,39 +6,43 @@ use crate::records::NoticeKind;
 
 pub(super) struct Notices<'a> {
     edge: &'a Edge<'a>,
-    /// When each came, and how much of its count no gap has taken yet.
-    unspent: Vec<(Micros, u64)>,
-    /// How many gaps have shared a notice whose count was spent.
+    /// When each came, how much of its count no gap has taken yet, and whether that is a least count.
+    unspent: Vec<(Micros, u64, bool)>,
+    /// How many gaps have shared a least count that was spent.
     uncounted: usize,
 }
 
 impl<'a> Notices<'a> {
     pub(super) fn of(edge: &'a Edge<'a>) -> Self {
         let of_gaps = edge.notices.iter().filter(|notice| notice.kind != NoticeKind::Remark);
-        Self { edge, unspent: of_gaps.map(|notice| (notice.at, notice.count)).collect(), uncounted: 0 }
+        Self {
+            edge,
+            unspent: of_gaps.map(|notice| (notice.at, notice.count, notice.at_least)).collect(),
+            uncounted: 0,
+        }
     }
 
     /// Whether a notice that came between the parcel's expiry and `by` can stand for it. As `by` only
     /// rises from call to call, taking the earliest notice leaves the most for later gaps.
     pub(super) fn account_for(&mut self, parcel: &Parcel, by: Micros) -> bool {
         let (edge, sent) = (self.edge, parcel.sent);
-        let first = self.unspent.partition_point(|&(at, _)| {
+        let first = self.unspent.partition_point(|&(at, ..)| {
             at + edge.context.clock_error < sent.at || !edge.may_be_over(sent.expires_at, at)
         });
-        let end = self.unspent.partition_point(|&(at, _)| at <= by).max(first);
+        let end = self.unspent.partition_point(|&(at, ..)| at <= by).max(first);
         let fitting = &mut self.unspent[first..end];
-        if let Some((_, count)) = fitting.iter_mut().find(|(_, count)| *count > 0) {
+        if let Some((_, count, _)) = fitting.iter_mut().find(|(_, count, _)| *count > 0) {
             *count -= 1;
             return true;
         }
-        let shares = fitting.last().is_some_and(|&(at, _)| self.uncounted < numbers_used_twice(edge, at));
+        let open = fitting.iter().rfind(|(.., at_least)| *at_least);
+        let shares = open.is_some_and(|&(at, ..)| self.uncounted < numbers_used_twice(edge, at));
         self.uncounted += usize::from(shares);
         shares
     }
 }
 
-/// One header stands for an expired prefix, which the recipient counts by sequence numbers. A restored
-/// sender uses the numbers of what it forgot again, and two bundles with one number may count as one.
+/// Even a least count is short by no more than the numbers that a restored sender has used again.
 fn numbers_used_twice(edge: &Edge, by: Micros) -> usize {
     let by = by + edge.context.clock_error;
     edge.parcels.iter().filter(|parcel| edge.sender.forgot(parcel.sent.at, by)).count()

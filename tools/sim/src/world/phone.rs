@@ -127,7 +127,7 @@ impl World {
                 self.observer.record(Line::Delivered { at, id, device, from: bundle.from, digest });
                 confirmed = Some(bundle.number);
             }
-            Event::Skipped(Skipped { number, from, count, reason, ids }) => {
+            Event::Skipped(Skipped { number, from, count, reason, ids, at_least }) => {
                 trace::count(reason.code());
                 let ids = ids.iter().map(BundleId::to_string).collect();
                 self.observer.record(Line::Skipped {
@@ -137,6 +137,7 @@ impl World {
                     count,
                     reason: reason.code().into(),
                     ids,
+                    at_least,
                 });
                 confirmed = Some(number);
             }

@@ -79,7 +79,15 @@ impl Phone {
                     let ids: Vec<_> = skipped.ids.iter().map(|id| Hex::of(id.0)).collect();
                     let (from, count, reason) = (&skipped.from[..], skipped.count, skipped.reason.code());
                     let ids = ids.iter().map(Hex::as_str).collect();
-                    world.observer.record(Event::Skipped { at, device, from, count, reason, ids });
+                    world.observer.record(Event::Skipped {
+                        at,
+                        device,
+                        from,
+                        count,
+                        reason,
+                        ids,
+                        at_least: skipped.at_least,
+                    });
                 }
                 Told::CaughtUp => {
                     if let Some(session) = &mut self.session {
