@@ -55,6 +55,9 @@ pub(crate) fn enrol(records: &mut Records, invite: &pb::Invite, entropy: &mut En
         let same = earlier.is_some_and(|earlier| (earlier.root, earlier.id) == (root, id));
         return if same { records.0.commit() } else { Err(Error::AlreadyJoined) };
     }
+    if earlier.is_none() {
+        records.put(&records::format(), &crate::migrate::FORMAT)?;
+    }
     // The authority may have taken the earlier keys, with its reply lost on the way.
     let (signing_seed, sealing_key) = earlier.filter(|earlier| earlier.root == root).map_or_else(
         || (entropy.bytes(), entropy.bytes()),

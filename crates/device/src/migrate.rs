@@ -5,12 +5,13 @@ use crate::transaction::Transaction;
 use crate::{Delivery, Result, State, records};
 
 /// A store without a format record has format 1.
-const FORMAT: u8 = 2;
+pub(crate) const FORMAT: u8 = 2;
 
 pub(crate) fn migrate(tx: &mut Transaction, outcomes: &mut Outcomes) -> Result<()> {
     if tx.records.find(&records::format())? == Some(FORMAT) {
         return Ok(());
     }
+    tx.records.put(&records::from_first_release(), &())?;
     // Format 1 did not record whether a failure had been told, so each is told now.
     let mut sent_bundles = tx.records.all(&records::sent_bundles())?;
     sent_bundles.sort_by_key(|bundle| bundle.number);

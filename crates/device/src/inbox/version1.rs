@@ -27,8 +27,8 @@ impl OldReminders {
     }
 }
 
-/// Whether passing its predecessor can lose nothing. A mark says that it was accepted, so a relay would have it.
-/// One in another run is not freed by this run's receipt, and is still delivered if it comes.
+/// Whether its predecessor was accepted, so that a relay would have it. A mark says so. A sender that 0.1.0 set up
+/// also submits the start of a run only then.
 pub(super) fn can_go_alone(envelope: &Envelope) -> bool {
     envelope.is_marked() || envelope.header().place.seq == envelope.header().place.first
 }

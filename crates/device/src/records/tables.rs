@@ -48,6 +48,8 @@ macro_rules! tables {
 
 tables! {
     format = b"v": u8;
+    /// Present if release 0.1.0 made the store.
+    from_first_release = b"V": ();
     identity = b"i": Identity;
     known = b"k": KnownNetwork;
     /// The latest, encoded, as relays are told of it.

@@ -1,6 +1,6 @@
 //! Edges on which the sender, the recipient or both are restored from a backup.
 
-use postern_device::{Mode, Sent, State};
+use postern_device::{Mode, Sent, State, Store};
 use postern_wire::{Envelope, Header, NetworkId, PublicKey, Receipt, pb};
 
 use crate::stage::*;
@@ -468,5 +468,24 @@ fn a_run_goes_on_without_proof_only_after_version_1_receipts() {
         let waiting = with_a_dropped_receipt(&authority, &mut alice, &mut bob, is_version_1);
         serve(&mut bob, &waiting[1..]);
         assert_eq!(bob.story(), story);
+    }
+}
+
+#[test]
+fn a_sender_from_the_first_release_submits_no_run_ahead_of_its_predecessor() {
+    for (is_old, at_once) in [(true, 1), (false, 2)] {
+        let (authority, mut alice, _, _) = pair();
+        if is_old {
+            // Format 1 has no record of its format.
+            let mut store = alice.store.snapshot();
+            store.begin().unwrap();
+            store.delete(b"v", b"w").unwrap();
+            store.commit().unwrap();
+            alice.restore(store);
+        }
+        send_in_new_run(&mut alice, "1");
+        send_in_new_run(&mut alice, "2");
+        alice.connect(&authority, Mode::SendOnly);
+        assert_eq!(alice.submits().len(), at_once);
     }
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use postern_device::{Clocks, Config, Device, Mode, SqliteStore, State, Store, Wait};
-use postern_wire::{BootTime, Entropy, Time};
+use postern_wire::{BootTime, Entropy, Envelope, Time};
 
 use crate::stage::*;
 
@@ -75,7 +75,16 @@ fn an_edge_that_the_first_format_blocked_flows_again() {
 
     phone.set_mode(Mode::SendOnly);
     let submits = phone.submits();
-    let [first, second] = [0, 1].map(|index| *envelope(&submits[index]).header());
+    let first = *envelope(&submits[0]).header();
+    // The second starts a run and waits for the first, so it is read from the store's last entry.
+    drop(phone);
+    let mut store = SqliteStore::open(&copy, None).unwrap();
+    store.begin().unwrap();
+    let entry = store.range(b"n", b"o", usize::MAX).unwrap().pop().unwrap();
+    let start = entry.windows(16).position(|bytes| bytes == first.grant.0).unwrap() - 4;
+    let second = Envelope::parse(entry.slice(start..start + 246)).unwrap();
+    assert!(second.wrapped_key().is_some());
+    let second = second.header();
     assert_eq!(
         (first.place.seq, second.place.seq, second.horizon),
         (2, 3, first.expires_at.max(first.horizon))
