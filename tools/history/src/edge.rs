@@ -206,9 +206,12 @@ impl<'a> Parcel<'a> {
             }
         }
         let sender = &context.timeline.devices[sent.ends.0 as usize];
-        let ends = answers
-            .iter()
-            .filter(|answer| matches!(answer.word, Word::Expired | Word::Barred | Word::Undelivered));
+        // It says "unknown" where another copy may have sent what has expired.
+        let is_over = |at: Micros| sent.expires_at <= at + context.clock_error + context.expiry_margin;
+        let ends = answers.iter().filter(|answer| match answer.word {
+            Word::Undelivered => is_over(answer.at),
+            word => matches!(word, Word::Expired | Word::Barred),
+        });
         let forgetful = ends.map(|answer| answer.at).filter(|at| sender.forgot(parcel.accepted_at, *at));
         parcel.given_up_at = forgetful.min().unwrap_or(NEVER);
         parcel.refused_at = parcel.refused_at.min(parcel.withheld_at).min(parcel.doubted_at);

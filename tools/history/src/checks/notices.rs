@@ -31,19 +31,23 @@ impl<'a> Notices<'a> {
         });
         let end = self.unspent.partition_point(|&(at, ..)| at <= by).max(first);
         let fitting = &mut self.unspent[first..end];
-        if let Some((_, count, _)) = fitting.iter_mut().find(|(_, count, _)| *count > 0) {
+        // A least count takes the gap before any later notice does, which a later gap may need.
+        let open = fitting.iter().rposition(|(.., at_least)| *at_least);
+        let open = open.filter(|&index| self.uncounted < numbers_used_twice(edge, fitting[index].0));
+        let mut counting = fitting.iter_mut().take(open.map_or(usize::MAX, |index| index + 1));
+        if let Some((_, count, _)) = counting.find(|(_, count, _)| *count > 0) {
             *count -= 1;
             return true;
         }
-        let open = fitting.iter().rfind(|(.., at_least)| *at_least);
-        let shares = open.is_some_and(|&(at, ..)| self.uncounted < numbers_used_twice(edge, at));
-        self.uncounted += usize::from(shares);
-        shares
+        self.uncounted += usize::from(open.is_some());
+        open.is_some()
     }
 }
 
-/// Even a least count is short by no more than the numbers that a restored sender has used again.
+/// Even a least count is short by no more than the numbers that a restored sender has used again,
+/// for each time that the recipient learns of them.
 fn numbers_used_twice(edge: &Edge, by: Micros) -> usize {
     let by = by + edge.context.clock_error;
-    edge.parcels.iter().filter(|parcel| edge.sender.forgot(parcel.sent.at, by)).count()
+    let forgotten = edge.parcels.iter().filter(|parcel| edge.sender.forgot(parcel.sent.at, by)).count();
+    forgotten * (1 + edge.recipient.restores.iter().filter(|restore| restore.at <= by).count())
 }

@@ -69,9 +69,11 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
     if report.all_named && left_out > excused {
         return Some(format!("claims to name all, but leaves out {left_out} that were handed over"));
     }
-    // A restore may have lost a lone custodian's clearance, and then nobody can say.
-    let mut faults = edge.context.timeline.faults.iter();
-    if report.in_doubt && faults.any(|it| it.action == "restore" && it.at < report.at) {
+    // A restore may have lost a lone custodian's clearance. Then nobody can say of what had been queued,
+    // or of what waits behind that. It has no bearing on an edge that came into use later.
+    let first_sent = edge.parcels.first()?.sent.at;
+    let mut restores = edge.context.timeline.faults.iter().filter(|it| it.action == "restore");
+    if report.in_doubt && restores.any(|it| it.at < report.at && first_sent < it.at + CLEARED_AFTER) {
         return None;
     }
     let revocations = [&edge.recipient.orders, &edge.permission.orders].map(|it| it.revoked());

@@ -28,7 +28,7 @@ impl Browser {
     pub(super) fn start() -> Self {
         let mut command = Command::new("chromedriver");
         // Its own choice is free for IPv6, and may be taken for IPv4.
-        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let port = postern_cluster::reserve_address().unwrap().port();
         command.arg(format!("--port={port}"));
         let mut driver = Running::start(command);
         while !driver.next_line().contains("successfully") {}
