@@ -120,6 +120,7 @@ impl Repairing<'_> {
                     more,
                     epoch,
                     logbooks,
+                    wants_logbooks: is_last_of_partition,
                 }),
             );
             if !more {

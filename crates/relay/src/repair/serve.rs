@@ -131,7 +131,7 @@ impl Repairing<'_> {
             send_part(net, link, summary.merge, Part::Directory(plan.directory));
         }
         // Only the last answer counts, and so it has the clearances as they are now.
-        if summary.mailbox.is_empty() && !plan.more && plan.unsure.is_empty() {
+        if summary.wants_logbooks && !plan.more && plan.unsure.is_empty() {
             for part in
                 self.custody.logbooks.missing_from(partition, &summary.logbooks).chunks(LOGBOOKS_A_FRAME)
             {
