@@ -14,3 +14,4 @@ mod shares;
 mod slow_upload;
 mod status;
 mod support;
+mod upgrade;
