@@ -88,3 +88,15 @@ A model that had written none of these changes compared each with its form in th
 | `merges` | Stricter | A receipt frees only its own run, so it sends that one, and buries it under 19 more |
 | `sample.rs`, `round_trips` | As strict | The stored samples are unchanged. Both versions are tried |
 | `planted::order_with_restored_devices` | Stricter | An order that passed now fails. Its excuse after a cut was the checkers' own narrowing |
+| The two-minute rule after a restore | **Weaker; narrowed** | The waiver follows from the report's stated limit, but covered every edge after any restore. Now only edges that were in use by then, with a planted test. It still takes the report's word that it is in doubt |
+| The checker's `given_up_at` | **Weaker; restored** | Any *unknown* excused a late bundle, and a planted test had been failing since. Now only once the bundle has expired |
+| `two_zones_out_of_space…` | **Weaker; restored** | Taking the inodes first follows from the shares. But the check that nothing is accepted on a later try had gone |
+| The browser's driver | **Racy; mended** | It found its port by binding port 0 and letting go. Now `reserve_address` |
+| A bundle that is dated twice | Follows | Each envelope is now held to its own expiry, which is stricter than one date for both |
+| `a_bundle_that_only_a_lost_relay_had…` | Follows | A run's first bundle waits for a peer, so the story uses the second. The assertions are the same |
+| The fence's thieves | Stricter | They keep the watch, and then wait for a pong or a hang-up |
+| `revoking.rs`, `a_sender_hears_each_end_once` | As strict | They wait for the time that each sleep stood for. No assertion changed |
+| `damage_to_any_kind_of_file…` | Follows | It waits until every custodian is whole before it kills the peers, as a lone restarted one no longer releases |
+| The model's `sync` | Follows | It suspends just the edges with a quarantine, by its own record of them |
+| `vanishing_data.rs`, the forked history, the stand-in's feed link | As strict | They fail if relays had to give anything back, and compare adoptions under each leader. A real link also drops what was meant for it |
+| The simulated operator | Follows | It applies two documented remedies, and restores again only when `status` says so. No check changed |

@@ -77,7 +77,8 @@ The price is availability. With one zone down and another's custodian restarted,
 the restarted disk may be old. Runs that the whole custodian had vouched for go on, and new ones wait. A restarted custodian that is alone releases nothing.
 Vacating the absent seat would end the first, and a stored record of what was vouched for would ease the second.
 
-Two copies of a phone that run at once can still be misordered in the middle of a run, at a custodian that has missed one's copies. To close that, every live bundle would wait for a peer.
+Two copies of a phone that run at once can still be misordered in the middle of a run, at a custodian that has missed one's copies. To close that, every live bundle would wait for a peer:
+a custodian that has missed them sees just what it would see with one copy. Neither copy knows of the other's bundles, so no sender's order is broken, and we left it.
 
 ### What a recipient must know
 
@@ -98,7 +99,27 @@ A backup that shows a bundle as never sent proves nothing, and no process can te
 calls it *expired* by itself. Another says *unknown*, and the receipt corrects that. A copy that had no position may have been given another by the
 original, so for that one even a receipt's *expired* is *unknown*. The checkers' excuse for this is gone.
 
-Counts of expired bundles on a branched edge are still inexact. Exact ones need a header for every expired run, where there is now one for the edge. That is not built.
+## Counting on a branched edge
+
+A notice counted places. So it could be low, where one header took in a sibling branch. It could also count twice, or name a bundle that had come, where a backup
+had held the bundle without a position and each copy gave it one.
+
+| option | verdict |
+| --- | --- |
+| Relays keep a header for each expired run | Not built. It ends the low counts only, as a header still does not name its ancestors. And an absent recipient's queue would grow with each restart of its sender |
+| Relays keep every header, and the recipient every id | Not built. Exact, but nothing that expires would ever leave a relay's index |
+| The recipient counts what is surely new, and says *at least* otherwise | **Chosen.** Three numbers for each edge, and no change to relays or frames |
+
+Two facts make a bundle surely new. A line holds no bundle twice, so a line of length n has at least n less all that was told so far. And a line
+is in the order of queueing, so once it reaches a bundle that was queued after everything on the other branches, nothing further can be a repeat.
+The first keeps the sum exact on an edge without branches. The second brings exact counts back after a restore.
+
+The price: a header whose parent run is unknown cannot show that there was no restore, so its count is called a least one though it is nearly always right.
+Expired bundles at the start of a branch can count as "at least 0". A `restored` notice still counts places, since a receipt names no bundles.
+
+Both checkers lost their excuses. The sum of counts may not pass the number of expired bundles that did not come, and may fall short only behind an *at least*.
+The first run failed 8 of 3,361 seeds with a restored phone, all for a shortfall. I traced one: a restored recipient hears of the dead branches again from its
+receipts, so the bound is once for each of its restores. The checker also gave gaps to later exact notices, ahead of a least count. With both mended, none failed.
 
 ## Collected copies
 
@@ -110,6 +131,10 @@ was never collected, so it stays until the recipient's next visit, but it does n
 
 Its stores may lack receipts already, and its phones do not sign for every run. So a version 1 receipt still frees what can be traced, and
 one rule of inference is left (`inbox/version1.rs`), which only 8 version 1 reminders can set off.
+
+That rule lets the start of a run pass a predecessor that no relay has. 0.1.0 submitted a run only once its predecessor was accepted, and we had dropped that
+round trip, so an unaccepted bundle could come after its successor. An edge can lack receipts only if 0.1.0 made its sender's store, and every backup of such a store goes
+through the migration. So the migration leaves a note, and those phones alone keep the round trip.
 
 Its library cannot read a version 2 envelope, and shows no text from a relay once it has joined. Sealing version 1 for such a recipient
 would keep the old cryptography in every sender. We let its mail wait instead. The phone says *delayed*, and only the operator is told why.

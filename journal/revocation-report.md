@@ -68,7 +68,7 @@ custodian releases, the report is never wrong, and *never handed* survives a res
 
 A restore is known if it came by `authority restore`, or if a relay in the hearing has a later checkpoint than the log. If the authority's disks are rolled back
 unannounced, and the lone custodian's is lost, and no relay that is heard saw anything later, that is two zones' copies lost in silence, as with two custodians' disks.
-The history checker waives its two-minute rule for an account in doubt after a restore.
+The history checker waives its two-minute rule for an account in doubt after a restore, on edges that were in use by two minutes after it.
 
 **A full disk** needs no veto on a clearance. The veto keeps one sender from crowding a disk. A clearance is one record for each device, goes to the
 reserve, and is answered only once it is fsynced. With the reserve spent there is no answer, so it can cost time and never truth.
