@@ -10,10 +10,18 @@ pub(crate) fn snapshot(relay: &Relay, links: usize, started: BootTime, now: Boot
     let partitions = |counts: fn(&pb::PartitionReport) -> bool| {
         report.partitions.iter().filter(|p| counts(p)).count() as f64
     };
+    let (reads, longest_wait) = (relay.read_load(), report.longest_wait_ms as f64 / 1e3);
+    let saturation = report.saturated.then(|| {
+        format!(
+            "{} devices wait their turn for the disk, for up to {longest_wait:.0} s",
+            report.drains_waiting
+        )
+    });
     let mut snapshot = Snapshot::new("relay");
     snapshot
         .check("accepting", relay.accepting().map_err(|reason| reason.to_string()))
         .check("releasing", relay.releasing(now).map_err(|reason| reason.to_string()))
+        .check("keeping_up", saturation.map_or(Ok(()), Err))
         .gauge("checkpoint_age_seconds", "Age of the lease; infinite before the first", checkpoint_age)
         .gauge("start_seconds", "When this worker started, since the machine booted", started.0.as_secs_f64())
         .gauge("placement_epoch", "The placement that the relay follows", report.placement_epoch as f64)
@@ -26,6 +34,11 @@ pub(crate) fn snapshot(relay: &Relay, links: usize, started: BootTime, now: Boot
         .gauge("peers_unreachable", "Fellow custodians out of reach", report.unreachable.len() as f64)
         .gauge("partitions", "Partitions that the relay has in custody", partitions(|_| true))
         .gauge("partitions_not_whole", "Partitions still to be merged from peers", partitions(|p| !p.whole))
+        .gauge("drains_waiting", "Devices that wait their turn to collect", report.drains_waiting as f64)
+        .gauge("longest_wait_seconds", "The longest present wait for the disk", longest_wait)
+        .gauge("reads_unfinished", "Reads that wait for the disk, or that it has", reads.unfinished as f64)
+        .counter("reads", "Reads of records that were not in memory", reads.started)
+        .counter("reads_cancelled", "Records that were no longer wanted by their turn", reads.cancelled)
         .counter("stored", "Bundles stored", report.stored)
         .counter("handed", "Bundles handed to devices", report.handed)
         .counter("repaired", "Bundles copied from peers by a merge", report.repaired)

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use postern_store::{Config, Event, FileDisk, Location, Room, Store};
+use postern_store::{Config, Event, FileDisk, Location, Room, Store, Urgency};
 use postern_wire::{BootTime, Entropy};
 use rustix::time::ClockId;
 
@@ -113,7 +113,8 @@ impl Bench {
     fn read(&mut self, name: &str, locations: &[Location]) {
         let start = Instant::now();
         for group in locations.chunks(256) {
-            let waiting = group.iter().filter(|&&at| self.store.read(at, 0).is_none()).count();
+            let waiting =
+                group.iter().filter(|&&at| self.store.read(at, 0, Urgency::Drain).is_none()).count();
             self.answers = 0;
             self.until(|bench| bench.answers == waiting);
         }

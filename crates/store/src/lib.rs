@@ -23,5 +23,6 @@ pub use disk::{
     Completion, Disk, FileDisk, FileName, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume,
 };
 pub use location::{Location, SegmentId, SyncPoint};
+pub use read::{ReadLoad, Urgency};
 pub use recover::{OpenError, Recovery};
 pub use store::{Event, Room, Store};

@@ -9,7 +9,7 @@ use postern_wire::BootTime;
 use crate::clean::Cleaner;
 use crate::commit::Writer;
 use crate::disk::{Completion, Disk, JobError, Lane, Op};
-use crate::read::Wanted;
+use crate::read::{Reads, Running};
 use crate::segment::Segment;
 use crate::space::Space;
 use crate::{Config, Location, SegmentId};
@@ -45,7 +45,7 @@ pub enum Event {
 pub(crate) enum Job {
     Commit,
     Bind { segment: SegmentId, spare: Option<u64> },
-    Read(Vec<Wanted>),
+    Read(Running),
     WriteIndex { segment: SegmentId, draft: u64 },
     MakeSpare(u64),
     Retire { segment: SegmentId, spare: Option<u64> },
@@ -61,8 +61,7 @@ pub struct Store {
     pub(crate) writer: Writer,
     pub(crate) space: Space,
     pub(crate) cleaner: Cleaner,
-    /// Reads that are not submitted yet, so that neighbours can share one.
-    pub(crate) wanted: Vec<Wanted>,
+    pub(crate) reads: Reads,
     pub(crate) events: VecDeque<Event>,
     /// The time of the latest poll.
     pub(crate) now: BootTime,
@@ -87,7 +86,7 @@ impl Store {
             writer: Writer::new(first_segment),
             space,
             cleaner: Cleaner::default(),
-            wanted: Vec::new(),
+            reads: Reads::default(),
             events: VecDeque::new(),
             now: BootTime::default(),
             failed: false,
@@ -99,24 +98,23 @@ impl Store {
         store
     }
 
-    /// Call this until it returns `None`: after each wake, and at least every 50 ms.
+    /// Call this until it returns `None`: after each wake, and at least every 50 ms. Waiting reads are started
+    /// only then, so a disk that is quicker than its owner cannot keep it here.
     pub fn poll(&mut self, now: BootTime) -> Option<Event> {
         (self.now, self.cleaner.is_moving) = (now, false);
-        self.submit_reads();
         loop {
             if let Some(event) = self.events.pop_front() {
                 self.cleaner.is_moving = matches!(event, Event::Sweep(_));
                 return Some(event);
             } else if let Some(completion) = self.disk.poll() {
                 self.complete(completion);
-            } else if self.failed {
-                return None;
-            } else if now >= self.next_chores {
+            } else if !self.failed && now >= self.next_chores {
                 self.next_chores = now + CHORE_INTERVAL;
                 self.tend_tail();
                 self.tend_files();
                 self.choose_pass();
-            } else if !self.advance_pass() {
+            } else if self.failed || !self.advance_pass() {
+                self.adapt_reading();
                 return None;
             }
         }
@@ -155,7 +153,7 @@ impl Store {
         match job {
             Job::Commit => self.committed(outcome),
             Job::Bind { segment, spare } => self.bound(segment, spare, outcome),
-            Job::Read(wanted) => self.answer_reads(&wanted, outcome),
+            Job::Read(running) => self.answer_reads(running, outcome),
             Job::WriteIndex { segment, draft } => self.index_written(segment, draft, outcome),
             Job::MakeSpare(spare) => self.spare_made(spare, outcome),
             Job::Retire { segment, spare } => self.retired(segment, spare, outcome),

@@ -131,7 +131,7 @@ fn start_time(relay: &Node) -> String {
 
 fn assert_returns_to_service(relay: &Node) {
     eventually("the relay is ready and whole", || {
-        get(relay, "/readyz") == "accepting: yes\nreleasing: yes\n"
+        get(relay, "/readyz") == "accepting: yes\nreleasing: yes\nkeeping_up: yes\n"
             && get(relay, "/metrics").contains("\npostern_relay_partitions_not_whole 0.0\n")
     });
 }

@@ -1,9 +1,10 @@
-//! Reads that run in parallel and are used in order.
+//! Reads that run in parallel and are used in order. Dropping them cancels them.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use postern_store::Location;
+use postern_store::{Location, Urgency};
 use postern_wire::{IdMap, LinkId};
 
 use super::Custody;
@@ -14,6 +15,8 @@ use crate::route::Route;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reader {
     Session(LinkId),
+    /// A session, for its backlog.
+    Drain(LinkId),
     Merges(ServerLink),
     /// For the receipts that a sender is owed.
     Sender(Route),
@@ -21,16 +24,36 @@ pub(crate) enum Reader {
     Testimony,
 }
 
+impl Reader {
+    fn urgency(self) -> Urgency {
+        match self {
+            Self::Session(_) | Self::Sender(_) => Urgency::Prompt,
+            Self::Drain(_) => Urgency::Drain,
+            Self::Merges(_) | Self::Expiry | Self::Testimony => Urgency::Background,
+        }
+    }
+}
+
 /// Reads that the store has been asked for.
 #[derive(Default)]
 pub(crate) struct Reads {
     next_token: u64,
-    waiting: IdMap<u64, (Reader, Location)>,
+    waiting: IdMap<u64, (Reader, Location, Weak<()>)>,
 }
 
 impl Reads {
     pub(crate) fn finish(&mut self, token: u64) -> Option<(Reader, Location)> {
-        self.waiting.remove(&token)
+        self.waiting.remove(&token).map(|(reader, at, _)| (reader, at))
+    }
+}
+
+impl Custody {
+    pub(crate) fn cancel_abandoned_reads(&mut self) {
+        let (before, waiting) = (self.reads.waiting.len(), &mut self.reads.waiting);
+        waiting.retain(|_, (.., interest)| interest.strong_count() > 0);
+        if waiting.len() < before {
+            self.store.cancel_reads(|token| !waiting.contains_key(&token));
+        }
     }
 }
 
@@ -46,18 +69,28 @@ pub(crate) type Records = Option<(Bytes, Option<Bytes>)>;
 pub(crate) struct ReadAhead<T> {
     items: VecDeque<Item<T>>,
     bytes: usize,
+    /// Its reads are wanted for as long as this lives.
+    interest: Option<Arc<()>>,
 }
 
 struct Item<T> {
     tag: T,
+    /// Above its own tokens and all earlier ones.
+    tokens_end: u64,
     first: Part,
     second: Option<Part>,
     bytes: usize,
 }
 
+impl<T> Item<T> {
+    fn is_waiting(&self) -> bool {
+        matches!(self.first, Part::Waiting(_)) || matches!(self.second, Some(Part::Waiting(_)))
+    }
+}
+
 impl<T> Default for ReadAhead<T> {
     fn default() -> Self {
-        Self { items: VecDeque::new(), bytes: 0 }
+        Self { items: VecDeque::new(), bytes: 0, interest: None }
     }
 }
 
@@ -70,6 +103,12 @@ impl<T> ReadAhead<T> {
         self.items.is_empty()
     }
 
+    /// Whether the oldest item waits for the disk.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.items.front().is_some_and(Item::is_waiting)
+    }
+
+    /// Returns whether it has to come from the disk.
     pub(crate) fn push(
         &mut self,
         custody: &mut Custody,
@@ -77,30 +116,45 @@ impl<T> ReadAhead<T> {
         tag: T,
         first: Location,
         second: Option<Location>,
-    ) {
+    ) -> bool {
         let mut read = |at: Location| {
             let token = custody.reads.next_token;
             custody.reads.next_token += 1;
-            custody.store.read(at, token).map(Part::Read).unwrap_or_else(|| {
-                custody.reads.waiting.insert(token, (reader, at));
+            custody.store.read(at, token, reader.urgency()).map(Part::Read).unwrap_or_else(|| {
+                custody
+                    .reads
+                    .waiting
+                    .insert(token, (reader, at, Arc::downgrade(self.interest.get_or_insert_default())));
                 Part::Waiting(token)
             })
         };
         let bytes = (first.bytes() + second.map_or(0, |at| at.bytes())) as usize;
+        let (first, second) = (read(first), second.map(read));
+        let item = Item { tag, tokens_end: custody.reads.next_token, first, second, bytes };
+        let is_waiting = item.is_waiting();
         self.bytes += bytes;
-        self.items.push_back(Item { tag, first: read(first), second: second.map(read), bytes });
+        self.items.push_back(item);
+        is_waiting
     }
 
     /// For a record that is in memory.
     pub(super) fn push_read(&mut self, tag: T, record: Bytes) {
         self.bytes += record.len();
-        self.items.push_back(Item { tag, bytes: record.len(), first: Part::Read(record), second: None });
+        let tokens_end = self.items.back().map_or(0, |item| item.tokens_end);
+        self.items.push_back(Item {
+            tag,
+            tokens_end,
+            bytes: record.len(),
+            first: Part::Read(record),
+            second: None,
+        });
     }
 
     /// Ignores a token that is not its own.
     pub(crate) fn arrived(&mut self, token: u64, record: &Option<Bytes>) {
-        let mut parts =
-            self.items.iter_mut().flat_map(|item| std::iter::once(&mut item.first).chain(&mut item.second));
+        let index = self.items.partition_point(|item| item.tokens_end <= token);
+        let Some(item) = self.items.get_mut(index) else { return };
+        let mut parts = std::iter::once(&mut item.first).chain(&mut item.second);
         if let Some(part) = parts.find(|part| matches!(part, Part::Waiting(awaited) if *awaited == token)) {
             *part = record.clone().map_or(Part::Failed, Part::Read);
         }
@@ -113,10 +167,7 @@ impl<T> ReadAhead<T> {
 
     /// The oldest item, once its reads have ended.
     pub(crate) fn pop(&mut self) -> Option<(T, Records)> {
-        let is_waiting = |part: &Part| matches!(part, Part::Waiting(_));
-        let item = self
-            .items
-            .pop_front_if(|item| !is_waiting(&item.first) && !item.second.as_ref().is_some_and(is_waiting))?;
+        let item = self.items.pop_front_if(|item| !item.is_waiting())?;
         self.bytes -= item.bytes;
         if self.items.is_empty() {
             self.items.shrink_to(2);

@@ -50,6 +50,10 @@ impl ReceiptFeed {
         self.edges.is_empty() && self.reading.is_empty() && self.batch.is_empty()
     }
 
+    pub(crate) fn is_reading(&self) -> bool {
+        self.reading.is_waiting()
+    }
+
     pub(crate) fn want(&mut self, grant: GrantId, more: Wanted) {
         let wanted = self.edges.entry(grant).or_insert(more);
         wanted.from = wanted.from.min(more.from);

@@ -82,13 +82,7 @@ impl Delivering<'_> {
             }
         }
         let Some(session) = self.sessions.wake(link) else { return Ok(()) };
-        let stream = session.stream.get_or_insert_with(|| {
-            let mut stream = Stream::new();
-            for (grant, queue) in self.custody.directory.waiting_for(device) {
-                stream.start(grant, queue);
-            }
-            stream
-        });
+        let stream = session.stream.get_or_insert_with(|| Stream::of(device, self.custody, self.view));
         stream.envelope_version = collect.envelope_version.max(1);
         stream.unblock();
         let partials = collect

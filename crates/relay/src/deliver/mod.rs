@@ -3,6 +3,7 @@
 //! 1. `session` takes the device's frames, and `greeting` finds out who it is.
 //! 2. `directory_sync` and `reminders` bring its grants and its own receipts up to date.
 //! 3. `stream` reads its mailbox in the order of `turns`, and hands each bundle to the fence with a permit.
+//!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so.
 //! 4. `caught_up` says when nothing is missing.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
 
@@ -10,8 +11,11 @@ mod caught_up;
 mod directory_sync;
 mod forgetful;
 mod greeting;
+mod line;
+mod load;
 mod receipts;
 mod reminders;
+mod rotation;
 mod session;
 mod stream;
 mod turns;
@@ -23,6 +27,8 @@ use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{DeviceId, Entropy, GrantId, IdMap, LinkId, RelayId};
 
 use self::forgetful::Forgetful;
+use self::line::Line;
+use self::load::Load;
 use self::receipts::ReceiptCopy;
 use self::session::Session;
 use crate::custody::Custody;
@@ -40,6 +46,8 @@ pub(crate) struct Sessions {
     by_device: IdMap<DeviceId, Vec<LinkId>>,
     /// Those with something to do at the end of this turn.
     awake: VecDeque<LinkId>,
+    line: Line,
+    load: Load,
     /// For each peer, and whether it should pass them on. Nobody waits for them, so they go once a tick.
     receipt_copies: BTreeMap<(RelayId, bool), Vec<ReceiptCopy>>,
     rounds: u64,

@@ -79,6 +79,7 @@ impl Sessions {
 
     pub(crate) fn remove(&mut self, link: LinkId) {
         let Some((device, _)) = self.all.remove(&link).and_then(|session| session.served()) else { return };
+        self.line.leave(device, link);
         let links = self.by_device.entry(device).or_default();
         links.retain(|other| *other != link);
         if links.is_empty() {
@@ -225,6 +226,16 @@ impl Delivering<'_> {
     }
 
     pub(crate) fn serve_sessions(&mut self, net: &mut Sockets) {
+        loop {
+            self.serve_awake(net);
+            self.call_drains(net);
+            if self.sessions.awake.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn serve_awake(&mut self, net: &mut Sockets) {
         while let Some(link) = self.sessions.awake.pop_front() {
             let Some(session) = self.sessions.all.get_mut(&link) else { continue };
             session.is_awake = false;
@@ -237,16 +248,22 @@ impl Delivering<'_> {
                 session.stream.iter_mut().for_each(Stream::unblock);
                 self.sync_directory(net, link);
             }
-            let session = self.sessions.all.get_mut(&link);
-            if session.is_some_and(|session| session.send_reminders(net, link, self.fence, self.custody)) {
-                self.release(net, link);
-                self.judge(net, link);
-            }
+            self.serve(net, link, false);
+        }
+    }
+
+    /// `is_called` says that its turn in the line has come.
+    pub(super) fn serve(&mut self, net: &mut Sockets, link: LinkId, is_called: bool) {
+        let session = self.sessions.all.get_mut(&link);
+        if session.is_some_and(|session| session.send_reminders(net, link, self.fence, self.custody)) {
+            self.release(net, link, is_called);
+            self.judge(net, link);
         }
     }
 
     pub(crate) fn tick_sessions(&mut self, net: &mut Sockets) {
         self.send_receipt_copies(net);
+        self.review_load(net);
         let troubled = self.troubled_partitions();
         let (mut silent, mut due) = (Vec::new(), Vec::new());
         for (link, session) in &mut self.sessions.all {

@@ -3,16 +3,18 @@
 //! The device is the judge of order. So when something arrives behind what has been sent, the edge simply
 //! starts again from there.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_gate::{Stamp, Verdict};
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::Reason;
-use postern_wire::{BootTime, BundleId, GrantId, IdMap, LinkId, Place, Time};
+use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, LinkId, Place, Time};
 
 use super::Delivering;
+use super::load::Wait;
+use super::rotation::Rotation;
 use super::turns::{Turn, Turns};
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
 use crate::effect::Effect;
@@ -28,6 +30,11 @@ const WINDOW_BYTES_MAX: usize = 256 << 10;
 /// A link that takes a whole window within this time gets a larger one.
 const QUICK_DRAIN: Duration = Duration::from_millis(20);
 const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A mailbox within both of these is read ahead of every drain.
+const SHORT_MAILBOX_BUNDLES: u64 = 32;
+const SHORT_MAILBOX_BYTES: u64 = 512 << 10;
+/// So is an edge that gets a bundle when it has no backlog, until it has fallen this many records behind.
+const PROMPT_READS_MAX: u8 = 64;
 
 /// How far one edge has been streamed.
 #[derive(Default)]
@@ -45,6 +52,8 @@ pub(super) struct Flow {
     /// Reads from before the last rewind are thrown away.
     rewinds: u32,
     has_turn: bool,
+    /// How many more records it may read from the disk without waiting in line.
+    prompt_reads: u8,
     pub(super) blocked: Option<Reason>,
     /// Bundles that were passed over, where an operator has released only some.
     pub(super) quarantined: u64,
@@ -63,7 +72,12 @@ struct Piece {
 
 pub(super) struct Stream {
     pub(super) flows: IdMap<GrantId, Flow>,
-    turns: VecDeque<GrantId>,
+    turns: Rotation,
+    /// The bundles that waited at the start, which decide its place in line.
+    bundles: u64,
+    /// It could take more, but has not been called.
+    is_in_line: bool,
+    pub(super) wait: Option<Wait>,
     blocked: Vec<GrantId>,
     retry_at: BootTime,
     reading: ReadAhead<Piece>,
@@ -91,13 +105,39 @@ struct Context<'a, 'net> {
     evidence: &'a mut Evidence,
     /// Only bundles that were queued before this may go.
     cleared_until: Time,
+    is_short_of_memory: bool,
+    /// Whether edges that are not prompt may read, and how many records they have asked the disk for.
+    may_drain: bool,
+    drained: u32,
 }
 
 impl Stream {
-    pub(super) fn new() -> Self {
+    pub(super) fn of(device: DeviceId, custody: &Custody, view: View) -> Self {
+        let unexpired = Stamp { expires_at: Time(u64::MAX), received_at: Time(u64::MAX) };
+        let is_held =
+            |grant| match view.gate.check(view.now, &custody.directory.edges[&grant].terms, unexpired) {
+                Verdict::Wait(reason) | Verdict::Refuse(reason) => !reason.concerns_relay(),
+                Verdict::Release(_) | Verdict::Notice(_) => false,
+            };
+        let due = custody.directory.waiting_for(device).filter(|(grant, _)| !is_held(*grant));
+        let (bundles, bytes) =
+            due.fold((0, 0), |sum, (_, queue)| (sum.0 + queue.bundles, sum.1 + queue.bytes));
+        let is_short = bundles <= SHORT_MAILBOX_BUNDLES && bytes <= SHORT_MAILBOX_BYTES;
+        let mut stream = Self::new(bundles);
+        for (grant, queue) in custody.directory.waiting_for(device) {
+            stream.flows.entry(grant).or_default().prompt_reads = if is_short { PROMPT_READS_MAX } else { 0 };
+            stream.start(grant, queue);
+        }
+        stream
+    }
+
+    fn new(bundles: u64) -> Self {
         Self {
             flows: IdMap::default(),
-            turns: VecDeque::new(),
+            turns: Rotation::default(),
+            bundles,
+            is_in_line: false,
+            wait: None,
             blocked: Vec::new(),
             retry_at: BootTime::default(),
             reading: ReadAhead::default(),
@@ -112,6 +152,14 @@ impl Stream {
 
     pub(super) fn has_more(&self) -> bool {
         !self.turns.is_empty()
+    }
+
+    pub(super) fn ahead_bytes(&self, net: &Sockets, link: LinkId) -> usize {
+        self.reading.bytes() + net.backlog(link)
+    }
+
+    pub(super) fn waits_for_disk(&self) -> bool {
+        self.is_in_line || self.reading.is_waiting()
     }
 
     pub(super) fn record_arrived(&mut self, token: u64, record: &Option<Bytes>) {
@@ -134,7 +182,17 @@ impl Stream {
             flow.rewind(turn);
         }
         if !std::mem::replace(&mut flow.has_turn, true) {
-            self.turns.push_back(grant);
+            self.turns.push(grant, flow.prompt_reads > 0);
+        }
+    }
+
+    /// An edge that has no backlog, or is keeping up, need not wait for any drain.
+    fn note_arrival(&mut self, grant: GrantId) {
+        let flow = self.flows.entry(grant).or_default();
+        if !flow.has_turn && flow.blocked.is_none() {
+            flow.prompt_reads = PROMPT_READS_MAX;
+        } else if flow.prompt_reads > 0 {
+            flow.prompt_reads = (flow.prompt_reads + 1).min(PROMPT_READS_MAX);
         }
     }
 
@@ -178,22 +236,25 @@ impl Stream {
                 && let Some((piece, records)) = self.reading.pop()
             {
                 self.write(context, &piece, records);
+                self.wait = None;
             }
             if self.turns.is_empty() || self.reading.bytes() as u64 >= context.fence.credit_left(context.link)
             {
                 return;
             }
             let backlog = context.net.backlog(context.link);
-            // The wait for a clearance is spent reading.
-            let window =
-                if self.uncleared(context.cleared_until).is_some() { WINDOW_BYTES_MAX } else { self.window };
+            let window = match self.uncleared(context.cleared_until) {
+                _ if context.is_short_of_memory => WINDOW_BYTES_MIN,
+                // The wait for a clearance is spent reading.
+                Some(_) => WINDOW_BYTES_MAX,
+                None => self.window,
+            };
             if self.reading.bytes() + backlog >= window {
                 self.filled_at = self.filled_at.or((backlog > 0).then_some(context.view.now));
                 return;
             }
-            if let Some(grant) = self.turns.pop_front() {
-                self.take_turn(context, grant);
-            }
+            let Some(grant) = self.turns.pop(context.may_drain) else { return self.is_in_line = true };
+            self.take_turn(context, grant);
         }
     }
 
@@ -246,11 +307,16 @@ impl Stream {
         };
         (flow.planned, flow.next_chunk) =
             if is_last { (turn.next(), None) } else { (turn, Some(next_chunk)) };
+        let reader =
+            if flow.prompt_reads > 0 { Reader::Session(context.link) } else { Reader::Drain(context.link) };
+        if self.reading.push(context.custody, reader, piece, at, second) {
+            context.drained += u32::from(flow.prompt_reads == 0);
+            flow.prompt_reads = flow.prompt_reads.saturating_sub(1);
+        }
         if !(is_last && is_edges_last) {
             flow.has_turn = true;
-            self.turns.push_back(grant);
+            self.turns.push(grant, flow.prompt_reads > 0);
         }
-        self.reading.push(context.custody, Reader::Session(context.link), piece, at, second);
     }
 
     fn write(&mut self, context: &mut Context, piece: &Piece, records: Option<(Bytes, Option<Bytes>)>) {
@@ -364,6 +430,7 @@ impl Delivering<'_> {
     /// Passes a newly kept bundle on to its recipient, if that is collecting here.
     pub(crate) fn stream(&mut self, grant: GrantId, place: Place) {
         let Some((stream, queue)) = self.stream_of(grant) else { return };
+        stream.note_arrival(grant);
         match stream.flows.entry(grant).or_default().order.add(queue, place) {
             Some(turn) => stream.include(grant, turn),
             None => stream.start(grant, queue),
@@ -381,7 +448,7 @@ impl Delivering<'_> {
         Some((self.sessions.wake_collector(edge.terms.recipient)?, edge.queue.as_deref()?))
     }
 
-    pub(super) fn release(&mut self, net: &mut Sockets, link: LinkId) {
+    pub(super) fn release(&mut self, net: &mut Sockets, link: LinkId, is_called: bool) {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         let (Some((device, partition)), Some(stream)) = (session.served(), &mut session.stream) else {
             return;
@@ -389,8 +456,12 @@ impl Delivering<'_> {
         let Some(replica) = self.replicas.get(partition) else { return };
         stream.is_paused &= !replica.is_whole();
         let cleared_until = self.evidence.cleared_until(self.view, device, partition);
+        stream.is_in_line = false;
         if !stream.is_paused {
-            stream.pump(&mut Context {
+            let (line, before) = (&mut self.sessions.line, stream.ahead_bytes(net, link));
+            let may_drain = is_called
+                || (stream.turns.has_backlog() && line.is_empty() && self.custody.store.has_room_to_drain());
+            let context = &mut Context {
                 net,
                 view: self.view,
                 link,
@@ -400,7 +471,18 @@ impl Delivering<'_> {
                 handed: &mut self.sessions.handed,
                 evidence: self.evidence,
                 cleared_until,
-            });
+                is_short_of_memory: self.sessions.load.is_short_of_memory(),
+                may_drain,
+                drained: 0,
+            };
+            stream.pump(context);
+            line.charge(device, context.drained);
+            self.sessions.load.add(stream.ahead_bytes(net, link).saturating_sub(before));
+            if stream.is_in_line {
+                line.join(self.view.now, device, link, stream.bundles);
+            } else if !stream.has_more() {
+                line.finish(device);
+            }
         }
         let (heard_at, waiting) = (session.heard_at, stream.uncleared(cleared_until));
         self.effects.push_back(Effect::Collecting { device, partition, heard_at, waiting });

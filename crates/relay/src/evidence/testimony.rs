@@ -298,7 +298,7 @@ impl Draft {
             let Some((index, grant, place)) = self.unread.pop() else { return };
             self.reads_left -= 1;
             let at = custody.directory.queue(grant).and_then(|it| it.get(&place)).map(|it| it.at);
-            at.into_iter().for_each(|at| self.reading.push(custody, Reader::Testimony, index, at, None));
+            at.into_iter().for_each(|at| _ = self.reading.push(custody, Reader::Testimony, index, at, None));
         }
     }
 

@@ -124,7 +124,9 @@ impl Relay {
                     self.write_off(&|other| other == at);
                 }
                 match reader {
-                    Reader::Session(link) => self.sessions.record_arrived(link, token, &record),
+                    Reader::Session(link) | Reader::Drain(link) => {
+                        self.sessions.record_arrived(link, token, &record)
+                    }
                     Reader::Merges(link) => self.repair().merge_record_arrived(net, link, token, &record),
                     Reader::Sender(route) => self.accept().owed_receipt_arrived(net, route, token, &record),
                     Reader::Testimony => {
@@ -165,6 +167,7 @@ impl Relay {
         if !self.evidence.witness().is_busy() {
             self.apply().purge_step();
         }
+        self.custody.cancel_abandoned_reads();
         self.custody.review_usage();
         self.custody.leave_thin_segments();
         if let Some(time) = self.view().gate.time(self.now) {

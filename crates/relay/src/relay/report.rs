@@ -1,13 +1,22 @@
 //! What a relay says about itself and its edges.
 
+use std::time::Duration;
+
 use postern_gate::{Stamp, Verdict};
-use postern_store::Room;
+use postern_store::{ReadLoad, Room};
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, GrantId, Partition, Time};
 
 use super::Relay;
 
+/// A relay is saturated while a device has got nothing for this long because of the disk.
+const SATURATED_AFTER: Duration = Duration::from_secs(2);
+
 impl Relay {
+    pub fn read_load(&self) -> ReadLoad {
+        self.custody.store.read_load()
+    }
+
     pub fn report(&self, now: BootTime) -> pb::RelayReport {
         let shelves = &self.custody.directory.shelves;
         let concerns = |partition: &Partition| {
@@ -15,7 +24,11 @@ impl Relay {
                 || shelves.get(partition).is_some_and(|shelf| shelf.bundles > 0)
         };
         let (view, durable) = (self.ledger.view(now), self.custody.store.durable());
+        let longest_wait = self.sessions.longest_wait().max(self.read_load().delay);
         pb::RelayReport {
+            drains_waiting: self.sessions.drains_waiting() as u64,
+            longest_wait_ms: longest_wait.as_millis() as u64,
+            saturated: longest_wait >= SATURATED_AFTER,
             signer_saved: self.uplink.signer_saved(durable),
             oldest_signer_saved: self.ledger.oldest_signer_saved(durable),
             boot: view.boot.to_bytes(),

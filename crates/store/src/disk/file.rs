@@ -20,9 +20,10 @@ use super::lanes::{JobQueue, Next};
 use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume};
 use crate::OpenError;
 
-const THREADS: [(Lane, &str, usize); 4] = [
+const THREADS: [(Lane, &str, usize); 5] = [
     (Lane::Commit, "store-commit", 1),
     (Lane::Prepare, "store-prepare", 1),
+    (Lane::PromptRead, "store-prompt", 4),
     (Lane::Read, "store-read", 8),
     (Lane::Bulk, "store-bulk", 2),
 ];
@@ -144,11 +145,12 @@ impl Shared {
             let outcome = quick.or_else(|| cached.read(&ops)).map_or_else(
                 || {
                     queue.step_away();
-                    if lane == Lane::Read {
+                    let left_at = Instant::now();
+                    if matches!(lane, Lane::PromptRead | Lane::Read) {
                         cached.open(&self.folder, &ops);
                     }
                     let outcome = Runner { folder: &self.folder, open: None }.run(ops);
-                    queue.attend();
+                    queue.come_back(left_at.elapsed());
                     outcome
                 },
                 Ok,

@@ -1,11 +1,12 @@
 //! Hands jobs to threads. Waking a thread costs more than a cached read, so another is woken only when all
-//! that are awake are waiting for the disk.
+//! that are awake are waiting for the disk, and the disk can take another job.
 
 use std::collections::VecDeque;
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use super::Op;
+use super::depth::Depth;
 
 pub(super) type Job = (u64, Vec<Op>);
 
@@ -22,8 +23,21 @@ struct State {
     /// Threads that will look for a job without waiting for the disk first.
     attentive: usize,
     sleeping: usize,
+    /// Threads that are waiting for the disk.
+    away: usize,
+    depth: Depth,
     is_summoning: bool,
     closed: bool,
+}
+
+impl State {
+    fn has_job(&self) -> bool {
+        !self.jobs.is_empty() && self.away < self.depth.get()
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        if self.has_job() { self.jobs.pop_front() } else { None }
+    }
 }
 
 #[derive(Default)]
@@ -38,7 +52,7 @@ impl JobQueue {
     }
 
     fn summon_if_needed(&self, mut state: MutexGuard<'_, State>) {
-        if !state.jobs.is_empty() && state.attentive == 0 && state.sleeping > 0 && !state.is_summoning {
+        if state.has_job() && state.attentive == 0 && state.sleeping > 0 && !state.is_summoning {
             state.is_summoning = true;
             drop(state);
             self.changed.notify_one();
@@ -51,7 +65,7 @@ impl JobQueue {
         self.summon_if_needed(state);
     }
 
-    /// A thread calls this when it starts, and when it is back from the disk.
+    /// A thread calls this when it starts.
     pub(super) fn attend(&self) {
         self.lock().attentive += 1;
     }
@@ -59,17 +73,24 @@ impl JobQueue {
     /// A thread calls this before it may have to wait for the disk.
     pub(super) fn step_away(&self) {
         let mut state = self.lock();
-        state.attentive -= 1;
+        (state.attentive, state.away) = (state.attentive - 1, state.away + 1);
         self.summon_if_needed(state);
     }
 
+    pub(super) fn come_back(&self, after: Duration) {
+        let mut state = self.lock();
+        let threads = state.attentive + state.sleeping + state.away;
+        state.depth.note(after, threads);
+        (state.attentive, state.away) = (state.attentive + 1, state.away - 1);
+    }
+
     pub(super) fn try_next(&self) -> Option<Job> {
-        self.lock().jobs.pop_front()
+        self.lock().take_job()
     }
 
     pub(super) fn next(&self, patience: Duration) -> Next {
         let mut state = self.lock();
-        if state.jobs.is_empty() && !state.closed {
+        if !state.has_job() && !state.closed {
             state.attentive -= 1;
             state.sleeping += 1;
             (state, _) = self.changed.wait_timeout(state, patience).unwrap_or_else(PoisonError::into_inner);
@@ -77,7 +98,7 @@ impl JobQueue {
             state.attentive += 1;
             state.is_summoning = false;
         }
-        match state.jobs.pop_front() {
+        match state.take_job() {
             Some(job) => Next::Job(job),
             None if state.closed => Next::Closed,
             None => Next::Idle,

@@ -2,6 +2,7 @@
 
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod cached_reads;
+mod depth;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod file;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
@@ -67,6 +68,8 @@ pub enum Lane {
     Commit,
     /// Gives the next segment its file.
     Prepare,
+    /// For reads that should not wait behind long runs of others.
+    PromptRead,
     Read,
     Bulk,
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_store::{Config, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, SyncPoint};
+use postern_store::{Config, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, SyncPoint, Urgency};
 use postern_wire::BootTime;
 
 pub(crate) const LABEL_BYTES: usize = 8;
@@ -92,7 +92,7 @@ impl Owner {
         if self.reads.contains_key(&key) {
             return;
         }
-        match self.store.read(at, key) {
+        match self.store.read(at, key, Urgency::Drain) {
             Some(record) => assert_eq!(record, contents(key, at.bytes() as usize)),
             None => _ = self.reads.insert(key, at.bytes() as usize),
         }

@@ -1,0 +1,96 @@
+//! Reads of one urgency. The disk is given only what it can finish in a moment. The rest waits here, where it
+//! can still be cancelled.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use postern_wire::BootTime;
+
+use super::Span;
+
+/// What a read costs beside its bytes. A disk of 3,000 reads and 125 MiB a second spends about as much.
+const SEEK_BYTES: u64 = 32 << 10;
+const WINDOW_MIN: u64 = 16 * SEEK_BYTES;
+/// Bounds the memory that is being filled, and what one turn of the owner's loop has to answer.
+const WINDOW_MAX: u64 = 1_024 * SEEK_BYTES;
+/// The window grows until the disk takes this long over it.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+pub(super) struct Queue {
+    waiting: VecDeque<Span>,
+    /// By the order of starting: when, and at what cost.
+    running: BTreeMap<u64, (BootTime, u64)>,
+    running_cost: u64,
+    started: u64,
+    window: u64,
+    /// The cost of what has finished, while more waited, since the window was last adapted.
+    earned: u64,
+    shrunk_at: BootTime,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            running: BTreeMap::new(),
+            running_cost: 0,
+            started: 0,
+            window: WINDOW_MIN,
+            earned: 0,
+            shrunk_at: BootTime::default(),
+        }
+    }
+}
+
+impl Queue {
+    pub(super) fn push(&mut self, span: Span) {
+        self.waiting.push_back(span);
+    }
+
+    /// The next span for the disk, if the window has room, and the number to finish it by.
+    pub(super) fn start(&mut self, now: BootTime) -> Option<(u64, Span)> {
+        let span = self.waiting.pop_front_if(|_| self.running_cost < self.window)?;
+        let cost = SEEK_BYTES + span.bytes();
+        self.started += 1;
+        self.running.insert(self.started, (now, cost));
+        self.running_cost += cost;
+        Some((self.started, span))
+    }
+
+    pub(super) fn finish(&mut self, number: u64) {
+        let (_, cost) = self.running.remove(&number).expect("a read finishes once");
+        self.running_cost -= cost;
+        self.earned += if self.waiting.is_empty() { 0 } else { cost };
+    }
+
+    /// Call it only when every completion is taken, so that a slow owner does not pass for a slow disk.
+    pub(super) fn adapt(&mut self, now: BootTime) {
+        let earned = std::mem::take(&mut self.earned);
+        if self.delay(now) < PATIENCE {
+            self.window = (self.window + earned).min(WINDOW_MAX);
+        } else if now - self.shrunk_at >= PATIENCE {
+            (self.window, self.shrunk_at) = ((self.window / 2).max(WINDOW_MIN), now);
+        }
+    }
+
+    /// How long the disk has had its oldest read.
+    pub(super) fn delay(&self, now: BootTime) -> Duration {
+        self.running.first_key_value().map_or(Duration::ZERO, |(_, (since, _))| now - *since)
+    }
+
+    pub(super) fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub(super) fn running(&self) -> usize {
+        self.running.len()
+    }
+
+    pub(super) fn started(&self) -> u64 {
+        self.started
+    }
+
+    pub(super) fn retain(&mut self, keep: impl FnMut(&mut Span) -> bool) {
+        self.waiting.retain_mut(keep);
+    }
+}
