@@ -25,6 +25,17 @@ tests:
           - { labels: '{alertname="PosternNoCheckpoints"}', value: 1 }
           - { labels: '{alertname="PosternRevocationPending"}', value: 1 }
           - { labels: '{alertname="PosternRelayNotReleasing"}', value: 1 }
+  - name: a moment of saturation raises nothing, and a lasting one pages
+    interval: 10s
+    input_series:
+      - { series: 'postern_authority_checkpoint{instance="a"}', values: 0+20x60 }
+      - { series: 'postern_relay_ready{instance="r",check="keeping_up"}', values: 1+0x20 0+0x2 1+0x20 0+0x15 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="PosternRelaySaturated"}', value: 1 }
   - name: the diagnosis warns of a dead authority node, and pages only once delivery suffers
     interval: 10s
     input_series:

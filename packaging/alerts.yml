@@ -91,6 +91,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} takes no new bundles. Its /readyz says why."
+      - alert: PosternRelaySaturated
+        expr: avg_over_time(postern_relay_ready{check="keeping_up"}[2m]) < 0.5
+        labels: { severity: page }
+        annotations:
+          summary: "Phones wait their turn for the disk of {{ $labels.instance }}. Do not restart it; give it a faster disk, or add a relay to its zone."
       - alert: PosternRelayCutFromPeers
         expr: postern_relay_peers_unreachable > 0
         for: 5m
