@@ -65,7 +65,7 @@ pub(crate) mod folder {
         assert!(!data.is_empty() || (shown.len(), recovery.damaged) == (RECORDS.into(), 0));
 
         for &(at, number) in &shown {
-            assert!(store.read(at, number.into(), Urgency::Prompt).is_none());
+            assert!(store.read(at, number.into(), postern_store::Urgency::Prompt).is_none());
         }
         let mut answers = 0;
         while let Some(event) = store.poll(BootTime(Duration::from_secs(1))) {
