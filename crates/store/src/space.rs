@@ -190,8 +190,15 @@ impl Store {
         self.space.hoarding_until = self.now + HOARDING;
     }
 
+    /// A store whose budget was lowered below its size keeps only the reserve, and so is full.
+    fn has_spare_too_many(&self) -> bool {
+        self.surplus() > self.surplus_max()
+            || (self.ready_segments() > i64::from(self.config.reserve_segments)
+                && self.disk_bytes() > self.config.disk_bytes_max)
+    }
+
     fn balance_spares(&mut self) {
-        while self.surplus() > self.surplus_max() && self.give_up_spare() {}
+        while self.has_spare_too_many() && self.give_up_spare() {}
         let wanted = if self.is_hurried() { HURRY_SPARES } else { 0 };
         let segment_bytes = u64::from(self.config.segment_bytes);
         loop {

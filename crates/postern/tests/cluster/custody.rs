@@ -124,7 +124,7 @@ fn damage_to_any_kind_of_file_is_reported_and_repaired() {
 fn full_disks_refuse_bundles_keep_revoking_and_recover() {
     const FULL: [&str; 2] = ["south", "west"];
     let story = Story::new(|work| {
-        // No sender can fill a disk, so the disks shrink to what is queued already.
+        // No sender can fill a disk, so the disks shrink to less than is queued already.
         work.untimed_phase("fill").send("a", &["b"], 10_000, 4_000);
         work.phase("overflow").online(&["a", "c"]);
         for t in (0..3_000).step_by(10) {
@@ -144,7 +144,7 @@ fn full_disks_refuse_bundles_keep_revoking_and_recover() {
             let relay = cluster.relay(zone, 0).unwrap();
             cluster.kill(&relay.name).unwrap();
             relay
-                .edit_config(|config| _ = config.insert("disk_bytes_max".into(), (72 << 20).into()))
+                .edit_config(|config| _ = config.insert("disk_bytes_max".into(), (60 << 20).into()))
                 .unwrap();
             cluster.start(&relay.name).unwrap();
         }
