@@ -6,7 +6,7 @@ use crate::layout::{IDLE_WEIGHT, Layout, Share};
 use crate::{Duty, ZONES};
 
 /// What one relay is given to copy at a time.
-const MOVE_BYTES_MAX: u64 = 256 << 20;
+pub(crate) const MOVE_BYTES_MAX: u64 = 256 << 20;
 /// At most one partition in this many moves at a time.
 const MOVING_ONE_IN: usize = 4;
 /// And at most one held byte in this many, so that live traffic hardly notices.
@@ -14,7 +14,7 @@ const MOVING_BYTES_ONE_IN: u64 = 64;
 /// But this much is always harmless.
 const MOVING_BYTES_MIN: u64 = 2 << 20;
 /// Evening out starts when a relay is this far from its zone's mean, in hundredths.
-const START_PERCENT: u64 = 25;
+pub(crate) const START_PERCENT: u64 = 25;
 /// Once started it goes on to here, so that a load near the threshold does not move data again and again.
 const STOP_PERCENT: u64 = 8;
 
@@ -48,13 +48,13 @@ pub(crate) fn even_out(layout: &mut Layout) {
 }
 
 /// What may yet start to move.
-struct Allowance {
+pub(crate) struct Allowance {
     partitions: usize,
     bytes: u64,
 }
 
 impl Allowance {
-    fn left_in(layout: &Layout) -> Self {
+    pub(crate) fn left_in(layout: &Layout) -> Self {
         let held: u64 = layout.shares.iter().map(|share| share.bytes).sum();
         let mut allowance = Self {
             partitions: layout.shares.len().div_ceil(MOVING_ONE_IN),
@@ -68,17 +68,17 @@ impl Allowance {
         allowance
     }
 
-    fn is_open(&self) -> bool {
+    pub(crate) fn is_open(&self) -> bool {
         self.partitions > 0 && self.bytes > 0
     }
 
-    fn spend(&mut self, share: &Share) {
+    pub(crate) fn spend(&mut self, share: &Share) {
         self.partitions = self.partitions.saturating_sub(1);
         self.bytes = self.bytes.saturating_sub(share.bytes);
     }
 }
 
-fn tolerance(mean: u64, percent: u64) -> u64 {
+pub(crate) fn tolerance(mean: u64, percent: u64) -> u64 {
     // With few partitions a relay, two more or less are not worth a move.
     (mean * percent / 100).max((2 * IDLE_WEIGHT).min(mean / 4))
 }

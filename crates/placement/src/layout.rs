@@ -260,7 +260,7 @@ fn members<'a>(situation: &Situation<'a>, present: &'a pb::Placement) -> Vec<Mem
         situation.relays.iter().map(|relay| (&relay.card.relay, relay)).collect();
     let placed = present.relays.iter().map(|card| match unplaced.remove(&card.relay) {
         Some(relay) => relay.clone(),
-        None => Relay { card, duty: Duty::Gone, silent_for: Duration::MAX, report: None },
+        None => Relay { card, duty: Duty::Gone, silent_for: Duration::MAX, back_for: None, report: None },
     });
     let mut relays: Vec<_> = placed.collect();
     relays.extend(situation.relays.iter().filter(|relay| unplaced.contains_key(&relay.card.relay)).cloned());

@@ -12,6 +12,7 @@ mod layout;
 mod peers;
 mod repair;
 mod traffic;
+mod trim;
 
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ pub struct Relay<'a> {
     /// Since the leader last heard from it, or since the leader's term began if that is later.
     /// So an outage of the authority counts against no relay.
     pub silent_for: Duration,
+    /// Since it came back, if this leader has ever missed it for as long as a lease lasts.
+    pub back_for: Option<Duration>,
     /// Its latest report to this leader.
     pub report: Option<&'a pb::RelayReport>,
 }
@@ -68,7 +71,7 @@ pub struct Situation<'a> {
     pub effective_epoch: u64,
     /// Since the present placement was logged, or since the leader's term began if that is later.
     pub unchanged_for: Duration,
-    /// In an order that stays the same from call to call. A relay that the placement names and
+    /// In order of name, which the first placement follows. A relay that the placement names and
     /// this list lacks counts as [`Duty::Gone`].
     pub relays: &'a [Relay<'a>],
     pub authorities: &'a [pb::Contact],
@@ -93,6 +96,7 @@ pub fn plan(situation: &Situation) -> Option<pb::Placement> {
         repair::replace_missed(&mut layout);
         balance::drain(&mut layout);
         balance::even_out(&mut layout);
+        trim::trim_links(&mut layout);
     }
     let next = layout.write(situation.authorities);
     let same = next.partitions == present.partitions

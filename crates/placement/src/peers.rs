@@ -5,6 +5,7 @@ use crate::ZONES;
 /// The planner gives a relay more peers than this only when it has no other way.
 pub const PEERS_MAX: usize = 16;
 
+#[derive(Clone)]
 pub(crate) struct Peers {
     /// For each relay: its peers, and how many partitions it shares with each.
     shared: Vec<Vec<(usize, u32)>>,
@@ -50,6 +51,12 @@ impl Peers {
             cost.excess += (self.shared[other].len() + 1).saturating_sub(PEERS_MAX);
         }
         cost
+    }
+
+    /// Every link of a relay that has too many: how many partitions it serves, and its ends.
+    pub(crate) fn surplus_links(&self) -> impl Iterator<Item = (u32, [usize; 2])> {
+        let crowded = self.shared.iter().enumerate().filter(|(_, peers)| peers.len() > PEERS_MAX);
+        crowded.flat_map(|(relay, peers)| peers.iter().map(move |(peer, count)| (*count, [relay, *peer])))
     }
 
     pub(crate) fn shared_between(&self, relay: usize, peer: usize) -> u32 {

@@ -22,8 +22,16 @@ pub(crate) fn replace_urgently(layout: &mut Layout) {
     });
 }
 
+/// A relay that was away with its whole zone gets its minute from when the first of that zone came back.
 pub(crate) fn replace_missed(layout: &mut Layout) {
-    replace(layout, REPAIR_BYTES_MAX, |layout, share, zone| is_missed(layout, share, zone, REPLACE_AFTER));
+    let has_stayed = |member: &usize| {
+        let member = &layout.members[*member];
+        member.up && member.relay.back_for.is_none_or(|back_for| back_for >= REPLACE_AFTER)
+    };
+    let is_steady = layout.zones.each_ref().map(|members| members.iter().any(has_stayed));
+    replace(layout, REPAIR_BYTES_MAX, |layout, share, zone| {
+        is_steady[zone] && is_missed(layout, share, zone, REPLACE_AFTER)
+    });
 }
 
 fn replace(layout: &mut Layout, bytes_max: u64, is_due: impl Fn(&Layout, &Share, usize) -> bool) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_placement::{Situation, Traffic, plan};
+use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, RelayId, Time, pb};
 
 use super::Turn;
@@ -23,6 +24,8 @@ const OWN_ABSENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct RelayTracker {
     heard: BTreeMap<RelayId, BootTime>,
+    /// When each relay was last found to have been silent for as long as a lease lasts.
+    missed: BTreeMap<RelayId, BootTime>,
     reports: BTreeMap<RelayId, (pb::RelayReport, BootTime)>,
     runs: BTreeMap<RelayId, Runs>,
     traffic: Traffic,
@@ -39,6 +42,7 @@ impl RelayTracker {
     pub(super) fn new(now: BootTime) -> Self {
         Self {
             heard: BTreeMap::new(),
+            missed: BTreeMap::new(),
             reports: BTreeMap::new(),
             runs: BTreeMap::new(),
             traffic: Traffic::default(),
@@ -109,17 +113,21 @@ impl RelayTracker {
         // A relay is no witness before its first checkpoint, so it must not count as one yet.
         let is_placeable = |id: &RelayId| placed.contains(id) || leases.has_leased(*id);
         let known = roster.relays.iter().filter(|(id, _)| is_placeable(id));
-        let cards: Vec<_> = known.map(|(id, relay)| (*id, relay, relay.card(*id))).collect();
+        let mut cards: Vec<_> = known.map(|(id, relay)| (*id, relay, relay.card(*id))).collect();
+        cards.sort_by_key(|(_, relay, _)| &relay.name);
         if self.placeable.0 != cards.len() {
             self.placeable = (cards.len(), now);
         }
         if self.epoch.0 != roster.epoch() {
             self.epoch = (roster.epoch(), now);
         }
+        let silent_for = |id| now - self.heard.get(id).map_or(self.since, |heard| self.since.max(*heard));
+        self.missed.extend(placed.iter().filter(|id| silent_for(*id) >= LEASE_WAIT_OUT).map(|id| (*id, now)));
         let relays = cards.iter().map(|(id, relay, card)| postern_placement::Relay {
             card,
             duty: duty(relay, time),
-            silent_for: now - self.heard.get(id).map_or(self.since, |heard| self.since.max(*heard)),
+            silent_for: silent_for(id),
+            back_for: self.missed.get(id).map(|missed| now - *missed),
             report: self.reports.get(id).filter(|(_, at)| *at >= self.since).map(|(report, _)| report),
         });
         let is_expected = |(id, relay): (&RelayId, &Relay)| {

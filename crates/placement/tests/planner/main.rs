@@ -124,6 +124,36 @@ fn of_two_dead_custodians_the_one_that_went_first_is_replaced() {
 }
 
 #[test]
+fn a_zone_that_returns_one_relay_at_a_time_keeps_its_partitions() {
+    for lag in [5, 55] {
+        let mut world = World::new(3, 256);
+        [2, 5, 8].into_iter().for_each(|west| world.relays[west].alive = false);
+        world.run(75);
+        world.relays[2].alive = true;
+        world.run(lag);
+        [5, 8].into_iter().for_each(|west| world.relays[west].alive = true);
+        world.run(120);
+        assert_eq!(world.moves, 0);
+    }
+}
+
+#[test]
+fn a_relay_that_stays_away_is_replaced_a_minute_after_its_zone_has_returned_or_at_once_by_a_new_one() {
+    for is_new in [false, true] {
+        let mut world = World::new(2, 64);
+        [2, 5].into_iter().for_each(|west| world.relays[west].alive = false);
+        world.run(75);
+        if is_new {
+            world.add(2)
+        } else {
+            world.relays[2].alive = true
+        }
+        world.run(if is_new { 2 } else { 62 });
+        assert!(world.held_by(5).is_empty());
+    }
+}
+
+#[test]
 fn a_revoked_relay_is_replaced_at_once() {
     let mut world = World::new(2, 64);
     world.relays[0].duty = Duty::Gone;
@@ -162,9 +192,7 @@ fn growing_and_draining_back() {
         );
         assert_even(&world, 25);
         assert!(world.moves <= least * 11 / 10);
-        // The one relay of a zone is a peer of every newcomer in the others, so that start overshoots.
-        let peers_max = if from == 1 { PEERS_MAX * 3 / 2 } else { PEERS_MAX };
-        assert!(world.most_peers() <= peers_max, "{} peers", world.most_peers());
+        assert!(world.most_peers() <= PEERS_MAX, "{} peers", world.most_peers());
         world.relays[3 * from..].iter_mut().for_each(|relay| relay.duty = Duty::Draining);
         world.settle();
         assert!(world.counts()[3 * from..].iter().all(|count| *count == 0) && !world.has_formers());

@@ -15,6 +15,7 @@ pub(crate) struct Model {
     pub alive: bool,
     pub reaches_authority: bool,
     heard: u64,
+    missed: Option<u64>,
     report: Option<pb::RelayReport>,
 }
 
@@ -49,12 +50,20 @@ impl World {
         let relay = RelayId((self.relays.len() as u128).to_be_bytes()).to_bytes();
         let card = pb::RelayCard { relay, zone: ZONES[zone].into(), ..Default::default() };
         let (duty, heard) = (Duty::Active, self.now);
-        self.relays.push(Model { card, duty, alive: true, reaches_authority: true, heard, report: None });
+        self.relays.push(Model {
+            card,
+            duty,
+            alive: true,
+            reaches_authority: true,
+            heard,
+            missed: None,
+            report: None,
+        });
     }
 
     pub(crate) fn new_leader(&mut self) {
         for relay in &mut self.relays {
-            (relay.heard, relay.report) = (self.now, None);
+            (relay.heard, relay.missed, relay.report) = (self.now, None, None);
         }
     }
 
@@ -115,11 +124,15 @@ impl World {
         self.taken.resize(self.rates.len(), 0);
         self.taken.iter_mut().zip(&self.rates).for_each(|(taken, rate)| *taken += rate);
         self.report();
+        for relay in self.relays.iter_mut().filter(|relay| self.now - relay.heard > 10) {
+            relay.missed = Some(self.now);
+        }
         let relays: Vec<_> = (self.relays.iter())
             .map(|relay| Relay {
                 card: &relay.card,
                 duty: relay.duty,
                 silent_for: Duration::from_secs(self.now - relay.heard),
+                back_for: relay.missed.map(|missed| Duration::from_secs(self.now - missed)),
                 report: relay.report.as_ref(),
             })
             .collect();
