@@ -18,6 +18,10 @@ const LEAD_IN_MS: u64 = 66_000;
 /// A fifth of the reconnects come this soon.
 const RUSH_MS: u64 = 6_000;
 const REVOCATION_AT: u64 = 10_000;
+const DEATH_AT: u64 = REVOCATION_AT - 1_000;
+/// The first placement gives the first relays of all zones some partitions in common.
+const DYING: &str = "relay:south:0";
+const ROLLED_BACK: &str = "relay:north:0";
 
 /// What each device does in the story.
 struct Cast {
@@ -62,16 +66,17 @@ pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, Workl
     traffic.write_phase(&mut work, "steady", MINUTE_MS, like_load, Script::default());
     work.settle(60);
 
+    let replaced = format!("relay:west:{}", work.layout().relays_per_zone - 1);
     let mut lead_in = Script::default();
-    lead_in.at(0, |work| work.fault(Kill, "relay:west:0"));
-    lead_in.at(5_000, |work| work.fault(Snapshot, "relay:north:3"));
+    lead_in.at(0, |work| work.fault(Kill, &replaced));
+    lead_in.at(5_000, |work| work.fault(Snapshot, ROLLED_BACK));
     traffic.write_phase(&mut work, "lead-in", LEAD_IN_MS, rng.random(), lead_in);
     let script = incident(&population, &cast.stolen, returning, work.layout().relays_per_zone, rng);
     traffic.write_phase(&mut work, "incident", MINUTE_MS + 15_000, rng.random(), script);
     work.settle(300);
 
     work.phase("recovery").offline(&population.names(returning)).offline(&population.names(&cast.stolen));
-    work.fault(Start, "relay:west:0").await_repair(600).settle(120);
+    work.fault(Start, &replaced).await_repair(600).settle(120);
 
     let mut purge = Script::default();
     purge.at(0, |work| work.revoke_devices(&population.names(&cast.retired)));
@@ -95,11 +100,9 @@ fn incident<'a>(
         script.at(REVOCATION_AT - 2_000, move |work| work.fault(CutAuthority, &relay));
         script.at(50_000, move |work| work.fault(Heal, &again));
     }
-    let dying = format!("relay:south:{}", relays_per_zone / 2);
-    let again = dying.clone();
-    script.at(REVOCATION_AT - 1_000, move |work| work.fault(Kill, &dying));
-    script.at(REVOCATION_AT + 44_000, move |work| work.fault(Start, &again));
-    script.at(25_000, |work| work.fault(Rollback, "relay:north:3").fault(Start, "relay:north:3"));
+    script.at(DEATH_AT, |work| work.fault(Kill, DYING));
+    script.at(DEATH_AT + 12_000, |work| work.fault(Rollback, ROLLED_BACK).fault(Start, ROLLED_BACK));
+    script.at(DEATH_AT + 45_000, |work| work.fault(Start, DYING));
 
     // Thieves: some are at work before the revocation, and the rest try once it is surely committed.
     let hostile = (stolen.len() / 20).max(1);
