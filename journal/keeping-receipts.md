@@ -119,7 +119,8 @@ Expired bundles at the start of a branch can count as "at least 0". A `restored`
 
 Both checkers lost their excuses. The sum of counts may not pass the number of expired bundles that did not come, and may fall short only behind an *at least*.
 The first run failed 8 of 3,361 seeds with a restored phone, all for a shortfall. I traced one: a restored recipient hears of the dead branches again from its
-receipts, so the bound is once for each of its restores. The checker also gave gaps to later exact notices, ahead of a least count. With both mended, none failed.
+receipts, so the bound is once for each of its restores. The checker also gave gaps to later exact notices, ahead of a least count. A longer run found one more, where the
+backup held bundles without a position: those use numbers twice too. In both traces the notices were true, and the checker's bound was wrong.
 
 ## Collected copies
 

@@ -63,7 +63,7 @@ class Edge:
     def had_notice(self, seq: int, expired_by: int) -> bool:
         return seq <= self.prefix_seq and expired_by <= self.prefix_horizon
 
-    def count(self, seq: int, passed: int) -> dict:
+    def count(self, seq: int, passed: int) -> dict[str, int]:
         """A line holds no bundle twice, so what goes beyond all that was told is new."""
         least = min(passed, max(seq - self.told, 0))
         self.told += least

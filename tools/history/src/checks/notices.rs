@@ -48,6 +48,11 @@ impl<'a> Notices<'a> {
 /// for each time that the recipient learns of them.
 fn numbers_used_twice(edge: &Edge, by: Micros) -> usize {
     let by = by + edge.context.clock_error;
-    let forgotten = edge.parcels.iter().filter(|parcel| edge.sender.forgot(parcel.sent.at, by)).count();
+    // What a backup lacks, or holds before its acceptance, can have a place that the restored sender does not know.
+    let is_forgotten = |parcel: &&Parcel| {
+        let mut restores = edge.sender.restores.iter();
+        restores.any(|it| it.snapshot < parcel.accepted_at && (parcel.sent.at..=by).contains(&it.at))
+    };
+    let forgotten = edge.parcels.iter().filter(is_forgotten).count();
     forgotten * (1 + edge.recipient.restores.iter().filter(|restore| restore.at <= by).count())
 }
