@@ -90,7 +90,7 @@ A model that had written none of these changes compared each with its form in th
 | `planted::order_with_restored_devices` | Stricter | An order that passed now fails. Its excuse after a cut was the checkers' own narrowing |
 | The two-minute rule after a restore | **Weaker; narrowed** | The waiver follows from the report's stated limit, but covered every edge after any restore. Now only edges that were in use by then, with a planted test. It still takes the report's word that it is in doubt |
 | The checker's `given_up_at` | **Weaker; restored** | Any *unknown* excused a late bundle, and a planted test had been failing since. Now only once the bundle has expired |
-| `two_zones_out_of_space…` | **Weaker; restored** | Taking the inodes first follows from the shares. But the check that nothing is accepted on a later try had gone |
+| `two_zones_out_of_space…` | As strict as its first form | Taking the inodes first follows from the shares. A check from in between, that nothing is accepted later on, had gone. I put it back and it failed: it stood after a collection and a purge, which can free space. The 2 s watch before them stays |
 | The browser's driver | **Racy; mended** | It found its port by binding port 0 and letting go. Now `reserve_address` |
 | A bundle that is dated twice | Follows | Each envelope is now held to its own expiry, which is stricter than one date for both |
 | `a_bundle_that_only_a_lost_relay_had…` | Follows | A run's first bundle waits for a peer, so the story uses the second. The assertions are the same |

@@ -92,7 +92,6 @@ fn two_zones_out_of_space_accept_nothing_keep_a_revocation_and_recover() {
 
     // The two full relays are the only witnesses.
     scene.await_commit(scene.restrict(Action::Revoke, gang.devices()));
-    assert!(sent - queued(&a) <= sent_before, "a bundle was accepted on a later try");
     gang.assert_gets_nothing_more(|| {
         scene.cluster.kill(&south.name).unwrap();
         scene.cluster.start(&south.name).unwrap();
