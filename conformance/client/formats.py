@@ -4,12 +4,13 @@ import hashlib
 from dataclasses import dataclass, replace
 from typing import NamedTuple, Self
 
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+REPEAT_ID_BYTES = 16
 PIECE_BYTES, CHUNK_BYTES = 16384, 16400
 SKIPS_MAX = 64
 UNKNOWN, EXPIRED, UNOPENABLE = range(3)
@@ -47,8 +48,8 @@ def cut(data: bytes, size: int) -> list[bytes]:
     return [data[start : start + size] for start in range(0, len(data), size)] or [b""]
 
 
-def chunk_nonce(index: int, count: int) -> bytes:
-    return bytes(3) + index.to_bytes(8) + bytes([index == count - 1])
+def chunk_nonce(index: int, count: int, has_id: bool = False) -> bytes:
+    return bytes([has_id, 0, 0]) + index.to_bytes(8) + bytes([index == count - 1])
 
 
 def seal_body(key: bytes, payload: bytes) -> bytes:
@@ -58,7 +59,14 @@ def seal_body(key: bytes, payload: bytes) -> bytes:
 
 def open_body(key: bytes, body: bytes) -> bytes:
     chunks, cipher = cut(body, CHUNK_BYTES), AESGCM(key)
-    return b"".join(cipher.decrypt(chunk_nonce(i, len(chunks)), chunk, None) for i, chunk in enumerate(chunks))
+
+    def decrypt(has_id: bool) -> bytes:
+        return b"".join(cipher.decrypt(chunk_nonce(i, len(chunks), has_id), it, None) for i, it in enumerate(chunks))
+
+    try:
+        return decrypt(has_id=False)
+    except InvalidTag:
+        return decrypt(has_id=True)[REPEAT_ID_BYTES:]
 
 
 class Position(NamedTuple):

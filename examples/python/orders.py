@@ -1,10 +1,11 @@
 """Sends an order from "base" to "scout". Arguments: an empty folder, and an invite for each of the two."""
 
+import os
 import secrets
 import sys
 from datetime import timedelta
 
-from postern import Device, Options, PosternError, State
+from postern import Device, Options, Outgoing, PosternError, State
 
 folder, base_invite, scout_invite = sys.argv[1:]
 patience = timedelta(seconds=30)
@@ -35,6 +36,18 @@ print("delivered")
 assert [outcome.state for outcome in base.outcomes()] == [State.DELIVERED]
 base.confirm_outcome(order.id, "scout", State.DELIVERED)
 assert base.outcomes() == []
+
+# A dispatch server queues many orders with one write to its disk.
+base.set_failover(True)
+batch = base.send_all([Outgoing(to=["scout"], payload=text, valid_for=timedelta(hours=1)) for text in (b"north", b"south")])
+assert base.wait_accepted(batch[-1].id, patience)[0].state == State.ACCEPTED
+
+scout.set_ping_period(timedelta(seconds=100))
+assert scout.sync(patience).is_done()
+assert [event.payload for event in scout.next_events(timedelta(0)) if event.is_bundle()] == [b"north", b"south"]
+
+scout.wipe()
+assert os.listdir(f"{folder}/scout") == []
 
 try:
     base.send(["scout"], b"", timedelta(days=31))

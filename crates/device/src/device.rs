@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_wire::limits::DEVICE_SILENCE_MAX;
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::{
     BootTime, BundleId, DeviceId, Entropy, Envelope, GrantId, LinkId, Message, Network, Node, PublicKey,
@@ -12,10 +13,11 @@ use crate::inbox::{Parcel, open_ahead};
 use crate::links::{Input, Links};
 use crate::outbox;
 use crate::parts::Parts;
-use crate::records::Records;
+use crate::records::{self, Records};
 use crate::timing::earliest;
 use crate::{
-    Clocks, Config, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result, Sent, Status, Store, Wait,
+    Clocks, Config, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result, Sent, Settings, Status,
+    Store, Wait,
 };
 
 const STORE_RETRY: Duration = Duration::from_secs(1);
@@ -23,6 +25,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// For a waiting bundle's expiry, which only a certain lower bound on the time can establish.
 const EXPIRY_CHECK_MIN: Duration = Duration::from_millis(100);
+/// A ping must come before the relay gives the link up.
+const PING_PERIODS: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(110);
+const _: () = assert!(PING_PERIODS.end().as_secs() < DEVICE_SILENCE_MAX.as_secs());
 const NOTHING_DUE: Duration = Duration::from_secs(3600);
 
 /// A device's protocol logic. It does no I/O but through its [`Store`], and reads no clock.
@@ -112,6 +117,38 @@ impl Device {
             self.show_inbox();
             self.links.ask_again();
         }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.parts.tx.settings
+    }
+
+    /// See [`Settings::failover`].
+    pub fn set_failover(&mut self, failover: bool) -> Result<()> {
+        self.change_settings(|settings| settings.failover = failover)
+    }
+
+    fn change_settings(&mut self, change: impl FnOnce(&mut Settings)) -> Result<()> {
+        self.parts.transact(self.parts.tx.now, |Parts { tx, .. }| {
+            change(&mut tx.settings);
+            tx.records.put(&records::settings(), &tx.settings)
+        })
+    }
+
+    /// Changes [`Config::idle_ping`].
+    pub fn set_ping_period(&mut self, period: Duration) -> Result<()> {
+        if !PING_PERIODS.contains(&period) {
+            return Err(Error::BadInput("the ping period must be from 1 to 110 seconds"));
+        }
+        self.parts.tx.config.idle_ping = period;
+        Ok(())
+    }
+
+    /// Erases the keys and all else from the store, and closes it. The device can do nothing afterwards.
+    pub fn wipe(&mut self) -> Result<()> {
+        self.parts.wipe()?;
+        self.set_mode(Mode::Offline);
+        Ok(())
     }
 
     /// The device goes offline once this many more bytes of frames have passed, in either direction.

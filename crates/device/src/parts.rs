@@ -14,7 +14,7 @@ use crate::outbox::Outbox;
 use crate::per_edge::PerEdge;
 use crate::records::{self, Counters, Records};
 use crate::transaction::{Events, Transaction};
-use crate::{Clocks, Config, Error, Event, Result};
+use crate::{Clocks, Config, Error, Event, MemoryStore, Result, Settings};
 
 pub(crate) struct Parts {
     pub tx: Transaction,
@@ -23,6 +23,7 @@ pub(crate) struct Parts {
     pub inbox: Inbox,
     saved_counters: Counters,
     stale: bool,
+    is_wiped: bool,
 }
 
 impl Parts {
@@ -40,6 +41,7 @@ impl Parts {
                 records,
                 me: Me::new(identity),
                 config,
+                settings: Settings::default(),
                 clock: Clock::new(clocks, anchor, &mut entropy),
                 entropy,
                 now: clocks.now,
@@ -51,6 +53,7 @@ impl Parts {
             inbox: Inbox::default(),
             saved_counters: Counters::default(),
             stale: true,
+            is_wiped: false,
         };
         parts.transact(clocks.now, |parts| migrate(&mut parts.tx, &mut parts.outbox.outcomes))?;
         Ok(parts)
@@ -62,6 +65,9 @@ impl Parts {
         now: BootTime,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
+        if self.is_wiped {
+            return Err(Error::NotJoined);
+        }
         self.tx.now = self.tx.now.max(now);
         let (events, counters) = (self.tx.events.count(), self.tx.counters);
         let mut outcomes = self.outbox.outcomes.count();
@@ -86,6 +92,21 @@ impl Parts {
             self.load().ok();
             self.stale = true;
         })
+    }
+
+    /// Erases every record, and lets go of the store.
+    pub(crate) fn wipe(&mut self) -> Result<()> {
+        if self.is_wiped {
+            return Err(Error::NotJoined);
+        }
+        let records = &mut self.tx.records;
+        let erased = records.0.begin().and_then(|_| records.delete_all()).and_then(|()| records.0.commit());
+        erased.inspect_err(|_| records.0.roll_back())?;
+        records.0.scrub();
+        *records = Records(Box::new(MemoryStore::default()));
+        self.tx.events.keep_earliest(0);
+        self.is_wiped = true;
+        Ok(())
     }
 
     /// Takes a card if it is this device's own, and newer.
@@ -138,7 +159,10 @@ impl Parts {
 
     fn load(&mut self) -> Result<()> {
         let Self { tx, directory, outbox, inbox, .. } = self;
+        // Another process may have wiped the device.
+        tx.records.find(&records::identity())?.ok_or(Error::NotJoined)?;
         let counters = tx.records.find(&records::counters())?.unwrap_or_default();
+        let settings = tx.records.find(&records::settings())?.unwrap_or_default();
         let (mut edges, mut sending, mut receiving) = <(PerEdge<_>, PerEdge<_>, PerEdge<_>)>::default();
         for (edge, sent, received) in tx.records.all(&records::edges())? {
             sending.load(edge.grant, sent);
@@ -152,6 +176,7 @@ impl Parts {
         outbox.reload(sending, waiting, outcomes);
         outbox.index_names(tx, directory);
         inbox.reload(receiving);
+        tx.settings = settings;
         (tx.counters, self.saved_counters, self.stale) = (counters, counters, false);
         Ok(())
     }

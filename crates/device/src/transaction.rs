@@ -7,13 +7,14 @@ use postern_wire::{BootTime, Entropy};
 use crate::clock::Clock;
 use crate::identity::Me;
 use crate::records::{Counters, Records};
-use crate::{Config, Event};
+use crate::{Config, Event, Settings};
 
 /// The store, the time and the events of the present transaction. Between two, it serves for reading.
 pub(crate) struct Transaction {
     pub records: Records,
     pub me: Me,
     pub config: Config,
+    pub settings: Settings,
     pub entropy: Entropy,
     pub clock: Clock,
     /// When it began.

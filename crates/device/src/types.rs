@@ -40,6 +40,16 @@ impl Default for Config {
     }
 }
 
+/// Kept in the store, so that they hold for every process that opens it, and for a copy of it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Lets a copy of the store take over. Receipts are signed only for what is confirmed, and a bundle with an
+    /// idempotency key carries an id by which recipients drop a repeat from the copy.
+    pub failover: bool,
+    /// What relays pass to their webhook when mail waits. Empty once it has been taken back.
+    pub wake_token: Option<String>,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mode {
     Offline,

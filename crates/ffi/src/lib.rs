@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use postern_device as device;
 
-pub use types::{Delivery, Event, Pending, PosternError, Sent, State, Status, Synced};
+pub use types::{Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings, State, Status, Synced};
 
 uniffi::setup_scaffolding!("postern");
 
@@ -60,6 +60,11 @@ impl Device {
     ) -> Result<Sent> {
         let idempotency_key = idempotency_key.as_deref();
         Ok(self.0.send(device::Outgoing { to: &to, payload: &payload, valid_for, idempotency_key })?.into())
+    }
+
+    /// All or none, with one write to the disk.
+    pub fn send_all(&self, bundles: Vec<Outgoing>) -> Result<Vec<Sent>> {
+        Ok(list(self.0.send_all(&Vec::from_iter(bundles.iter().map(Into::into)))?))
     }
 
     /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over.
@@ -133,6 +138,25 @@ impl Device {
 
     pub fn status(&self) -> Status {
         self.0.status().into()
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.0.settings()
+    }
+
+    /// Lets a copy of the folder take over: receipts wait for `confirm`, and recipients drop a repeated order.
+    pub fn set_failover(&self, failover: bool) -> Result<()> {
+        Ok(self.0.set_failover(failover)?)
+    }
+
+    /// How long a quiet link waits before it checks that its relay is alive: 1 to 110 s, and 10 s at each start.
+    pub fn set_ping_period(&self, period: Duration) -> Result<()> {
+        Ok(self.0.set_ping_period(period)?)
+    }
+
+    /// Erases the keys, the inbox and the outbox for good, and removes the device's files. It tells nobody.
+    pub fn wipe(&self) -> Result<()> {
+        Ok(self.0.wipe()?)
     }
 }
 

@@ -2,7 +2,7 @@
 //! milliseconds of authority time, and reasons are the stable codes that the command prints too.
 
 use postern_device as device;
-pub use postern_device::State;
+pub use postern_device::{Settings, State};
 
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum PosternError {
@@ -25,6 +25,22 @@ pub enum State {
     Unknown,
     NoGrant,
     InDoubt,
+}
+
+/// One bundle of a batch.
+#[derive(uniffi::Record)]
+pub struct Outgoing {
+    pub to: Vec<String>,
+    pub payload: Vec<u8>,
+    pub valid_for: std::time::Duration,
+    #[uniffi(default = None)]
+    pub idempotency_key: Option<String>,
+}
+
+#[uniffi::remote(Record)]
+pub struct Settings {
+    pub failover: bool,
+    pub wake_token: Option<String>,
 }
 
 #[derive(uniffi::Record)]
@@ -148,6 +164,12 @@ impl From<device::Error> for PosternError {
     fn from(error: device::Error) -> Self {
         let (code, detail) = (error.code(), error.to_string());
         if error.is_retryable() { Self::Temporary { code, detail } } else { Self::Permanent { code, detail } }
+    }
+}
+
+impl<'a> From<&'a Outgoing> for device::Outgoing<'a> {
+    fn from(Outgoing { to, payload, valid_for, idempotency_key }: &'a Outgoing) -> Self {
+        Self { to, payload, valid_for: *valid_for, idempotency_key: idempotency_key.as_deref() }
     }
 }
 

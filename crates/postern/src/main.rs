@@ -92,6 +92,10 @@ enum Command {
     Recv(field::recv::Options),
     /// Show the bundles that recipients have not signed for, and why
     Outbox(field::outbox::Options),
+    /// Show or change this device's stored settings
+    Settings(field::settings::Options),
+    /// Erase this device's keys and messages
+    Wipe(field::wipe::Options),
 
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
@@ -129,6 +133,8 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Send(options) => field::send::run(options, context),
         Command::Recv(options) => field::recv::run(options, context),
         Command::Outbox(options) => field::outbox::run(options, context),
+        Command::Settings(options) => field::settings::run(options, context),
+        Command::Wipe(options) => field::wipe::run(options, context),
         Command::Completions { shell } => {
             // The generator panics on a closed pipe, so it writes to memory.
             let mut script = Vec::new();

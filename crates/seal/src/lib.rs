@@ -9,7 +9,7 @@ mod wrap;
 
 use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, UnboundKey};
 
-pub use body::PayloadKey;
+pub use body::{PayloadKey, RepeatId};
 pub use names::NamesKey;
 pub use wrap::{SealingKey, SealingPublicKey};
 

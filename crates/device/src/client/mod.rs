@@ -14,7 +14,7 @@ use postern_net::{Reactor, Waker};
 use postern_wire::{BootTime, BundleId, Entropy, pb};
 
 use crate::{
-    Clocks, Config, Delay, Delivery, Device, Error, Event, Mode, Outgoing, Pending, Result, Sent,
+    Clocks, Config, Delay, Delivery, Device, Error, Event, Mode, Outgoing, Pending, Result, Sent, Settings,
     SqliteStore, State, Status,
 };
 use worker::Shared;
@@ -277,6 +277,38 @@ impl Client {
 
     pub fn status(&self) -> Status {
         self.shared.lock().device.status()
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.shared.lock().device.settings().clone()
+    }
+
+    /// See [`Settings::failover`]. Set it before the folder is copied for a standby.
+    pub fn set_failover(&self, failover: bool) -> Result<()> {
+        self.change(|state| state.device.set_failover(failover))
+    }
+
+    /// How long a quiet link waits before it checks that its relay is alive: 1 to 110 s, and 10 s at each start.
+    pub fn set_ping_period(&self, period: Duration) -> Result<()> {
+        self.change(|state| state.device.set_ping_period(period))
+    }
+
+    /// Erases the keys, the inbox and the outbox for good, and removes the device's files. It tells nobody.
+    pub fn wipe(&self) -> Result<()> {
+        self.change(|state| {
+            state.device.wipe()?;
+            (state.resting_mode, state.collector_lock) = (Mode::Offline, None);
+            for entry in std::fs::read_dir(&self.home)? {
+                let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+                let beside_store = name.to_str().and_then(|name| name.strip_prefix(STORE_FILE));
+                if matches!(beside_store, Some("" | "-wal" | "-shm" | ".reserve"))
+                    || name == COLLECTOR_LOCK_FILE
+                {
+                    std::fs::remove_file(path)?;
+                }
+            }
+            Ok(())
+        })
     }
 
     fn rest(&self, patience: Duration) {

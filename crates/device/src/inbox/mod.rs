@@ -8,6 +8,7 @@ mod intake;
 mod items;
 mod open;
 mod order;
+mod repeats;
 mod runs;
 mod seen;
 mod tally;
@@ -36,11 +37,13 @@ pub(crate) struct Inbox {
     downloads: Downloads,
     /// The number of the last item that the application has been shown.
     shown: u64,
+    /// No item up to this number is left. `None` until it is needed.
+    confirmed: Option<u64>,
 }
 
 impl Inbox {
     pub(crate) fn reload(&mut self, receiving: PerEdge<Receiving>) {
-        self.receiving = receiving;
+        (self.receiving, self.confirmed) = (receiving, None);
     }
 
     /// Its share of the edge's record.
@@ -69,9 +72,21 @@ impl Inbox {
     }
 
     /// Erases no item that has not been shown.
-    pub(crate) fn confirm(&self, tx: &mut Transaction, through: u64) -> Result<()> {
-        tx.needs_scrub = true;
+    pub(crate) fn confirm(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
+        (tx.needs_scrub, self.confirmed) = (true, None);
         tx.records.delete_between(&records::inbox(), &records::inbox().number(through.min(self.shown)))
+    }
+
+    fn confirmed(&mut self, tx: &mut Transaction) -> Result<u64> {
+        if let Some(confirmed) = self.confirmed {
+            return Ok(confirmed);
+        }
+        let confirmed = match tx.records.between(&records::inbox(), &records::inbox(), 1)?.pop() {
+            Some(InboxItem::Bundle(bundle)) => bundle.number - 1,
+            Some(InboxItem::Skipped(skipped)) => skipped.number - 1,
+            None => tx.counters.inbox,
+        };
+        Ok(*self.confirmed.insert(confirmed))
     }
 
     /// Tells the application once of each incoming edge that the authority has ended.
@@ -107,6 +122,7 @@ impl Inbox {
                 self.downloads.drop_partial(tx, grant, partial.bundle)?;
             }
         }
+        repeats::forget_old_repeat_ids(tx)?;
         tx.records.delete_between(&records::seen(), &records::seen().number(passed.0))
     }
 }

@@ -1,7 +1,7 @@
 //! The cryptography of receiving, which needs no store and so can run on several threads.
 
 use bytes::Bytes;
-use postern_seal::SealingKey;
+use postern_seal::{RepeatId, SealingKey};
 use postern_wire::{Envelope, Hash, NetworkId, PublicKey, SUITE, chunk_count};
 
 use crate::directory::Directory;
@@ -20,7 +20,7 @@ pub(crate) struct Parcel {
 }
 
 pub(super) enum Opened {
-    Payload(Bytes),
+    Payload(Option<RepeatId>, Bytes),
     /// Properly signed, and shrunk or with its body still to come.
     HeaderOnly,
     /// Properly signed, but the body is not the one that was signed for.
@@ -50,8 +50,8 @@ impl Parcel {
         if Hash::of(&[&self.body]) != header.body_hash {
             return Opened::WrongBody;
         }
-        match key.unwrap_key(wrapped, network, header).and_then(|key| key.open(&self.body)) {
-            Ok(payload) if header.suite == SUITE => Opened::Payload(payload.into()),
+        match key.unwrap_key(wrapped, network, header).and_then(|key| key.open_any(&self.body)) {
+            Ok((id, payload)) if header.suite == SUITE => Opened::Payload(id, payload),
             _ => Opened::Unopenable,
         }
     }

@@ -90,6 +90,8 @@ impl Inbox {
     pub(super) fn sign_receipt(&self, tx: &mut Transaction, header: &Header) -> Result<Bytes> {
         let Header { grant, place, .. } = *header;
         let run = self.run(tx, grant, place.run)?.unwrap_or_else(|| Run::unknown_through(place.seq));
+        // What lies beyond may not be confirmed yet.
+        let run = if tx.settings.failover { run.cut(place.seq) } else { run };
         tx.counters.receipts += 1;
         let longest = tx.clock.latest(tx.now) + RECEIPT_VALIDITY_MAX;
         // A duplicate does not show how long the positions after it are valid.

@@ -54,6 +54,8 @@ pub(super) struct Link {
     /// The count of sent bytes whose arrival is to be confirmed.
     flush_through: u64,
     receipts_through: u64,
+    /// The flush is also for receipts that the next turn will sign.
+    flushes_next_turn: bool,
 }
 
 impl Link {
@@ -81,6 +83,7 @@ impl Link {
             awaiting_since: None,
             flush_through: 0,
             receipts_through: 0,
+            flushes_next_turn: false,
         }
     }
 
@@ -139,6 +142,9 @@ impl Link {
             if self.serving && self.uplink.sent_bytes() > before {
                 self.receipts_through = self.uplink.sent_bytes();
             }
+        }
+        if std::mem::take(&mut self.flushes_next_turn) {
+            self.flush_through = self.receipts_through;
         }
         if self.serving || directory.handshake_with(self.target.key).is_some() {
             due = earliest(due, self.watcher.pump(tx, outbox, &mut self.uplink, self.serving));
@@ -316,9 +322,10 @@ impl Link {
 
     pub(super) fn flush(&mut self) {
         self.flush_through = self.receipts_through;
+        self.flushes_next_turn = self.collector.as_ref().is_some_and(Collector::holds_receipts);
     }
 
     pub(super) fn is_flushed(&self) -> bool {
-        self.uplink.arrived_bytes() >= self.flush_through
+        !self.flushes_next_turn && self.uplink.arrived_bytes() >= self.flush_through
     }
 }

@@ -1,6 +1,5 @@
 //! Seals a new bundle and stores it.
 
-use postern_seal::PayloadKey;
 use postern_wire::Hash;
 use postern_wire::limits::CHUNK_BYTES;
 
@@ -28,12 +27,12 @@ impl Outbox {
             return Err(Error::Revoked);
         }
         let idempotency = outgoing.idempotency_key.map(|key| tx.me.blind(key));
-        let (key, body) = PayloadKey::seal(outgoing.payload, &mut tx.entropy);
         if let Some(hash) = idempotency
             && let Some(bundle) = tx.records.find(&records::idempotency().id(&hash.0))?
         {
-            return repeat(tx, bundle, outgoing, body.len());
+            return repeat(tx, bundle, outgoing);
         }
+        let (key, body) = outgoing.seal(tx)?;
         let names = outgoing.names();
         if tx.records.0.room()? < (body.len() + names.len() * COPY_BYTES) as u64 {
             return Err(Error::DiskFull);

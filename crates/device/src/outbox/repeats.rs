@@ -1,14 +1,17 @@
-//! Tells a repeated send from another bundle under the same idempotency key.
+//! Tells a repeated send from another bundle under the same idempotency key, and lets recipients do so.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_wire::{BundleId, Hash};
+use bytes::Bytes;
+use postern_seal::{PayloadKey, RepeatId};
+use postern_wire::limits::{CHUNK_TAG_BYTES, PAYLOAD_BYTES_MAX};
+use postern_wire::{BundleId, Hash, chunk_count};
 
 use super::bundles::{deliveries, sent_bundle};
 use crate::records::{self, Intent};
 use crate::transaction::Transaction;
-use crate::{Error, Outgoing, Result, Sent};
+use crate::{Error, Outgoing, Reason, Result, Sent};
 
 /// A retry may count its validity down to the same deadline.
 const DEADLINE_SLACK: Duration = Duration::from_secs(2);
@@ -19,28 +22,35 @@ impl Outgoing<'_> {
         let key = Hash::of(&[b"postern/1/intent\0", self.idempotency_key.unwrap_or_default().as_bytes()]);
         Intent { payload: Hash::of(&[&key.0, self.payload]), valid_for: self.valid_for }
     }
+
+    /// A standby has the same keys, so its repeat gets the same id. Other content gets another, and is never dropped.
+    pub(super) fn seal(&self, tx: &mut Transaction) -> Result<(PayloadKey, Bytes)> {
+        let Some(key) = self.idempotency_key.filter(|_| tx.settings.failover) else {
+            return Ok(PayloadKey::seal(self.payload, &mut tx.entropy));
+        };
+        if self.payload.len() + size_of::<RepeatId>() > PAYLOAD_BYTES_MAX {
+            return Err(Error::Limit(Reason::PayloadTooLarge));
+        }
+        let id = Hash::of(&[b"postern/1/repeat-id\0", &tx.me.blind(key).0, &self.intent().payload.0]);
+        Ok(PayloadKey::seal_with_id(id.first_half(), self.payload, &mut tx.entropy))
+    }
 }
 
-/// The bundle that has the key, if `outgoing` asks for the same. `body_bytes` is its size when sealed.
-pub(super) fn repeat(
-    tx: &mut Transaction,
-    first: BundleId,
-    outgoing: &Outgoing,
-    body_bytes: usize,
-) -> Result<Sent> {
+/// The bundle that has the key, if `outgoing` asks for the same.
+pub(super) fn repeat(tx: &mut Transaction, first: BundleId, outgoing: &Outgoing) -> Result<Sent> {
     let (sent, deliveries) = (sent_bundle(tx, first)?, deliveries(tx, first)?);
     let names = BTreeSet::from_iter(deliveries.iter().map(|delivery| &delivery.to[..]));
     let deadline = tx.clock.counted(tx.now) + outgoing.valid_for;
     let has_same_deadline = (deadline - sent.expires_at).max(sent.expires_at - deadline) <= DEADLINE_SLACK;
     // Format 1 kept no intent, which leaves the recipients and the size to go by.
-    let has_same_intent = tx.records.find(&records::intents().id(&first.0))?.is_none_or(|intent| {
-        intent.payload == outgoing.intent().payload
-            && (intent.valid_for == outgoing.valid_for || has_same_deadline)
-    });
-    if has_same_intent
-        && names == BTreeSet::from_iter(outgoing.names())
-        && sent.body_bytes as usize == body_bytes
-    {
+    let tag_bytes = chunk_count(sent.body_bytes) as usize * CHUNK_TAG_BYTES;
+    let has_same_size = sent.body_bytes as usize == outgoing.payload.len() + tag_bytes;
+    let has_same_intent =
+        tx.records.find(&records::intents().id(&first.0))?.map_or(has_same_size, |intent| {
+            intent.payload == outgoing.intent().payload
+                && (intent.valid_for == outgoing.valid_for || has_same_deadline)
+        });
+    if has_same_intent && names == BTreeSet::from_iter(outgoing.names()) {
         return Ok(sent.summary());
     }
     Err(Error::BadInput(

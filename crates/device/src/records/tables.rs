@@ -4,7 +4,8 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::{BundleId, GrantId, Time};
+use postern_seal::RepeatId;
+use postern_wire::{BundleId, DeviceId, GrantId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,7 +14,7 @@ use super::layouts::{
     Peer, Receiving, Run, Sending, SentBundle, Waiting,
 };
 use crate::store::KeyBytes;
-use crate::{Error, Result, Store};
+use crate::{Error, Result, Settings, Store};
 
 /// The key of a record of type `T`, or the prefix of several.
 pub(crate) struct Key<T>(KeyBytes, PhantomData<T>);
@@ -55,6 +56,7 @@ tables! {
     /// The latest, encoded, as relays are told of it.
     retirement = b"g": Bytes;
     counters = b"c": Counters;
+    settings = b"S": Settings;
     /// By device.
     peers = b"p": Peer;
     /// By grant. The directory, the outbox and the inbox each keep their share in memory.
@@ -91,6 +93,10 @@ tables! {
     runs = b"r": Run;
     /// By the time to forget it, sender and bundle, so that old ones go in one sweep.
     seen = b"s": ();
+    /// By sender and repeat id: the orders that have been delivered.
+    repeat_ids = b"O": ();
+    /// The same, by the time to forget it first.
+    ageing_repeat_ids = b"P": (DeviceId, RepeatId);
     /// By number.
     inbox = b"x": InboxItem;
     /// By grant and bundle.
@@ -132,6 +138,10 @@ impl Records {
 
     pub(crate) fn put_edge(&mut self, edge: &Edge, sending: &Sending, receiving: &Receiving) -> Result<()> {
         self.0.put(&edges().id(&edge.grant.0).0, encode(&(edge, sending, receiving)))
+    }
+
+    pub(crate) fn delete_all(&mut self) -> Result<()> {
+        self.0.delete(b"A", &[u8::MAX])
     }
 
     pub(crate) fn delete<T>(&mut self, prefix: &Key<T>) -> Result<()> {

@@ -138,7 +138,12 @@ impl SqliteStore {
 impl Store for SqliteStore {
     fn begin(&mut self) -> Result<bool> {
         self.run("BEGIN IMMEDIATE", [])?;
-        let is_tight = self.disk.free_bytes()? < self.total_bytes()? + 2 * MARGIN_BYTES;
+        let free_bytes = self.disk.free_bytes().map_err(|error| match error.kind() {
+            // Another process has wiped the device.
+            ErrorKind::NotFound => Error::NotJoined,
+            _ => error.into(),
+        })?;
+        let is_tight = free_bytes < self.total_bytes()? + 2 * MARGIN_BYTES;
         if is_tight != self.is_tight {
             self.connection.pragma_update(None, "secure_delete", if is_tight { "FAST" } else { "ON" })?;
         }

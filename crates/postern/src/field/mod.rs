@@ -5,6 +5,8 @@ pub(crate) mod outbox;
 mod reader;
 pub(crate) mod recv;
 pub(crate) mod send;
+pub(crate) mod settings;
+pub(crate) mod wipe;
 mod words;
 
 use anyhow::{Context as _, Result};

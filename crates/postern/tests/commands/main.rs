@@ -3,6 +3,7 @@
 mod browser;
 mod console;
 mod devices;
+mod failover;
 mod hosts;
 mod imports;
 mod local;
@@ -15,3 +16,4 @@ mod slow_upload;
 mod status;
 mod support;
 mod upgrade;
+mod wiping;
