@@ -117,6 +117,9 @@ The first keeps the sum exact on an edge without branches. The second brings exa
 The price: a header whose parent run is unknown cannot show that there was no restore, so its count is called a least one though it is nearly always right.
 Expired bundles at the start of a branch can count as "at least 0". A `restored` notice still counts places, since a receipt names no bundles.
 
+A bundle that was dated twice could have its notice, be followed by later bundles, and then come under its other date (seed 47030004). The recipient now remembers expired ids too.
+It cannot do so for one that it saw only as a nameless ancestor. Dropping every bundle that might be such a one would lose valid ones, so that one still comes.
+
 Both checkers lost their excuses. The sum of counts may not pass the number of expired bundles that did not come, and may fall short only behind an *at least*.
 The first run failed 8 of 3,361 seeds with a restored phone, all for a shortfall. I traced one: a restored recipient hears of the dead branches again from its
 receipts, so the bound is once for each of its restores. The checker also gave gaps to later exact notices, ahead of a least count. A longer run found one more, where the

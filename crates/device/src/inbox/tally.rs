@@ -38,6 +38,11 @@ impl Count {
 
 /// Each of these is called before the edge moves.
 impl Inbox {
+    pub(super) fn may_be_repeat(&self, header: &Header) -> bool {
+        let receiving = self.receiving.get(header.grant);
+        receiving.tally.doubt_until.is_some() || receiving.highest > 0 && leaves_line(receiving, header.place)
+    }
+
     /// Counts the ancestors that are missing, which are `missing` at the most.
     pub(super) fn count_ancestors(&mut self, tx: &Transaction, header: &Header, missing: u64) -> Count {
         let receiving = self.receiving.get_mut(header.grant);
@@ -52,7 +57,7 @@ impl Inbox {
         (count(receiving, header.place.seq, 1), receiving.tally.doubt_until.is_none())
     }
 
-    /// Notes a bundle that has been delivered, now or on another branch.
+    /// Notes a bundle that is delivered now, or was dealt with on another branch.
     pub(super) fn count_delivered(&mut self, tx: &Transaction, header: &Header, is_new: bool) {
         let receiving = self.receiving.get_mut(header.grant);
         reach(receiving, tx, header);
@@ -74,14 +79,18 @@ fn told(receiving: &Receiving) -> u64 {
 
 /// Unless `header` goes on from the last position, its line may repeat anything that the device has had.
 fn approach(receiving: &mut Receiving, tx: &Transaction, header: &Header) {
-    let (Place { run, parent, first, .. }, tip) = (header.place, receiving.current.tip);
     let now = tx.clock.latest(tx.now);
     let before = receiving.tally.queued_by.or((receiving.highest > 0).then_some(now));
-    if run != tip.run && (parent != tip.run || first <= tip.seq) {
+    if leaves_line(receiving, header.place) {
         receiving.tally.doubt_until = before;
     }
     let queued_by = header.queued_at().map_or(now, |at| now.min(at + QUEUED_AT_ERROR));
     receiving.tally.queued_by = before.max(Some(queued_by));
+}
+
+fn leaves_line(receiving: &Receiving, place: Place) -> bool {
+    let tip = receiving.current.tip;
+    place.run != tip.run && (place.parent != tip.run || place.first <= tip.seq)
 }
 
 fn reach(receiving: &mut Receiving, tx: &Transaction, header: &Header) {

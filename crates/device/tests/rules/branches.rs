@@ -131,7 +131,7 @@ fn a_bundle_on_two_branches_is_not_counted_twice_or_after_it_came() {
     for (came, wait, story) in [
         (true, 2 * HOUR, &["once", "0 branched"][..]),
         (true, 100 * HOUR, &["once", "0 branched", "0+ expired"]),
-        (false, 2 * HOUR, &["1 expired", "0 branched", "0+ expired"]),
+        (false, 2 * HOUR, &["1 expired", "0 branched"]),
     ] {
         let mut authority = Authority::default();
         let (mut alice, mut bob) = (Phone::join(&mut authority, "alice"), Phone::join(&mut authority, "bob"));
@@ -149,6 +149,26 @@ fn a_bundle_on_two_branches_is_not_counted_twice_or_after_it_came() {
         bob.hear_all([shrunk(&first), shrunk(&second)]);
         assert_eq!(bob.story(), story);
     }
+}
+
+#[test]
+fn a_bundle_that_has_had_its_notice_does_not_come_on_another_branch() {
+    let mut authority = Authority::default();
+    let (mut alice, mut bob) = (Phone::join(&mut authority, "alice"), Phone::join(&mut authority, "bob"));
+    let sent = alice.send_for(&["bob"], b"first", millis(30_000));
+    let backup = alice.store.snapshot();
+    authority.grant(alice.device.id(), bob.device.id(), EPOCH);
+    alice.send("second");
+    let original = alice.post(&authority);
+    alice.restore(backup);
+    let restored = alice.post(&authority);
+    bob.connect(&authority, Mode::Collect);
+    // Shrunk so close to its expiry it counts as expired, as under an earlier date.
+    bob.hear_all([shrunk(&original[0]), original[1].clone(), restored[0].clone()]);
+    assert_eq!(bob.story(), ["1 expired", "second", "0 branched"]);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert_eq!(alice.state(sent), State::Unknown);
 }
 
 #[test]
