@@ -1,0 +1,83 @@
+//! When two names are the same, and when they only look alike.
+
+mod index;
+mod looks;
+
+use std::borrow::Cow;
+
+use icu_casemap::CaseMapper;
+use icu_properties::props::{BidiControl, DefaultIgnorableCodePoint, GeneralCategory};
+use icu_properties::{CodePointMapData, CodePointSetData};
+use unicode_normalization::UnicodeNormalization;
+
+pub use index::NameIndex;
+pub use looks::Looks;
+
+/// The same for all spellings of one name: Unicode's compatibility caseless match, without invisible characters.
+pub fn name_key(name: &str) -> Cow<'_, str> {
+    if name.is_ascii() {
+        return lowercase(name);
+    }
+    let fold = |text: String| CaseMapper::new().fold_string(&text).into_owned();
+    fold(fold(visible(name).nfd().collect()).nfkd().collect()).nfkc().collect()
+}
+
+pub fn is_same_name(one: &str, other: &str) -> bool {
+    name_key(one) == name_key(other)
+}
+
+/// All that release 0.1.0 asked of two names was that they differ in this.
+pub fn lowercase(name: &str) -> Cow<'_, str> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase());
+    if is_plain { name.into() } else { name.to_lowercase().into() }
+}
+
+/// Why a new name could be mistaken for another, whatever others there are.
+pub fn flaw(name: &str) -> Option<&'static str> {
+    let category = CodePointMapData::<GeneralCategory>::new();
+    if name.is_ascii() {
+        None
+    } else if name.chars().any(|letter| CodePointSetData::new::<BidiControl>().contains(letter)) {
+        Some("has a character that changes the direction of text")
+    } else if name.chars().any(|letter| category.get(letter) == GeneralCategory::Unassigned) {
+        // Unicode keeps keys stable only for assigned characters.
+        Some("has a character that Unicode has not assigned")
+    } else {
+        name_key(name).trim().is_empty().then_some("has no visible character")
+    }
+}
+
+fn visible(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|letter| !CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(*letter))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn case_form_and_invisible_characters_make_no_other_name() {
+        for (one, other) in [
+            ("Zoë", "ZOE\u{308}"),
+            ("Straße", "STRASSE"),
+            ("ΟΔΟΣ", "οδοσ"),
+            ("ａｎａ", "Ana"),
+            ("ﬁeld\u{a0}1", "field 1"),
+            ("a\u{200b}na\u{ad}", "ana"),
+        ] {
+            assert!(is_same_name(one, other), "{one} and {other}");
+            assert_eq!(name_key(&name_key(one)), name_key(one));
+        }
+        assert!(!is_same_name("Zoë", "Zoe"));
+    }
+
+    #[test]
+    fn a_name_must_show_what_it_is() {
+        for name in ["\u{202e}neb", "\u{200b}", "a\u{378}"] {
+            assert!(flaw(name).is_some(), "{name:?}");
+        }
+        for name in ["ana", "José", "علی\u{200c}رضا", "東京"] {
+            assert_eq!(flaw(name), None, "{name:?}");
+        }
+    }
+}
