@@ -1,11 +1,9 @@
-use std::borrow::Cow;
-
 use postern_wire::{DeviceId, Partition, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{GrantInfo, Paging};
+use crate::{GrantInfo, MembersChanged, MembershipInfo, Paging};
 
-/// Adds all of the devices or none. A name that exists with the same mission only has its zone
+/// Adds all of the devices or none. A name that is in the row's mission already only has its zone
 /// corrected, if the row gives one. A revoked one stays revoked.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -41,6 +39,9 @@ pub struct DevicesAdded {
     /// In row order: one for each row whose device waits for this operator's unexpired invite. So a
     /// repeated request gives the same invites, and a device that has joined gets none.
     pub invites: Vec<DeviceInvite>,
+    /// What a roster's sync does to known devices.
+    #[serde(default)]
+    pub members: MembersChanged,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -76,7 +77,10 @@ pub struct DeviceQuery {
 pub struct DeviceInfo {
     pub name: String,
     pub id: DeviceId,
+    /// The first of `missions`, or empty.
     pub mission: String,
+    #[serde(default)]
+    pub missions: Vec<MembershipInfo>,
     pub zone: String,
     pub partition: Partition,
     pub state: DeviceState,
@@ -97,17 +101,6 @@ pub struct DeviceDetail {
     pub grant_count: usize,
 }
 
-/// Counts of the present holders of its names.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct MissionInfo {
-    pub name: String,
-    pub devices: usize,
-    pub active: usize,
-    pub unjoined: usize,
-    pub suspended: usize,
-    pub revoked: usize,
-}
-
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct DeviceReplaced {
     pub invite: DeviceInvite,
@@ -117,10 +110,4 @@ pub struct DeviceReplaced {
     pub grants: usize,
     /// Suspended edges, which it takes over once they are resumed.
     pub suspended: usize,
-}
-
-/// Names of devices and missions that differ only in case are one name, which keeps its first spelling.
-pub fn name_key(name: &str) -> Cow<'_, str> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase());
-    if is_plain { name.into() } else { name.to_lowercase().into() }
 }

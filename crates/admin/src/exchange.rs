@@ -9,6 +9,7 @@ impl Request {
         let mut frames = match &mut self {
             Self::AddDevices(add) => leading_frames(&mut add.rows, Self::DeviceRows),
             Self::AddGrants(add) => leading_frames(&mut add.rows, Self::GrantRows),
+            Self::SyncRoster(sync) => leading_frames(&mut sync.rows, Self::RosterRows),
             _ => Vec::new(),
         };
         frames.push(encode(&self));

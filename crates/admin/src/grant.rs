@@ -12,7 +12,7 @@ pub struct AddGrants {
     pub mission: Option<MissionGrant>,
     /// Allows an edge that was revoked, under a new id. Only an admin may.
     pub regrant: bool,
-    /// Also revokes every unrevoked edge that is not listed. Random, and the same when repeated.
+    /// Also revokes every unrevoked edge that is not listed, and that no mission's rule permits. Random, and the same when repeated.
     pub sync: Option<RequestId>,
     pub dry_run: bool,
     /// A dry run's [`GrantsAdded::fingerprint`]. A sync is refused if it would now withdraw other edges.
@@ -53,6 +53,12 @@ pub struct GrantsAdded {
     pub withdrawn: usize,
     /// Listed edges that are suspended, and stay so.
     pub suspended: usize,
+    /// Rows that a sync has passed over, because the edge or one of its devices is revoked: the first
+    /// [`crate::limits::LISTED_MAX`], and how many.
+    #[serde(default)]
+    pub skipped: Vec<crate::RowError>,
+    #[serde(default)]
+    pub skipped_count: usize,
     /// Stands for all the withdrawals.
     pub fingerprint: Hash,
     /// The first [`crate::limits::LISTED_MAX`] withdrawals, and as many other rows.
@@ -79,6 +85,26 @@ pub enum ChangeKind {
     Withdrawn,
 }
 
+/// Extends explicit grants, at a pace that leaves the relays to their work. It makes none.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RenewGrants {
+    /// As [`GrantQuery::expiring_within_ms`].
+    pub expiring_within_ms: u64,
+    pub skip_lapsed: bool,
+    /// Of either end.
+    pub mission: Option<String>,
+    pub validity: Validity,
+    pub dry_run: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct GrantsRenewed {
+    pub renewed: usize,
+    /// Those of them that had lapsed.
+    pub lapsed: usize,
+    pub expires_at: Time,
+}
+
 /// Lists grants in the order in which they were first made.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -102,6 +128,8 @@ pub enum GrantState {
     Suspended,
     /// The edge or either of its devices.
     Revoked,
+    /// Nothing permitted it any longer. It can be granted again.
+    Ended,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -111,6 +139,9 @@ pub struct GrantInfo {
     pub to: String,
     pub state: GrantState,
     pub expires_at: Time,
+    /// Whether a mission's rule has carried it further than any explicit grant.
+    #[serde(default)]
+    pub by_rule: bool,
     pub issued_by: String,
     pub issued_at: Time,
 }

@@ -27,6 +27,9 @@ pub enum Request {
         /// The phone that the operator was asked about. It is refused if the name has another by now.
         #[serde(default)]
         shown: Option<DeviceId>,
+        /// The phone was not stolen, so what it has sent stays out of quarantine.
+        #[serde(default)]
+        is_broken: bool,
     },
     /// `DevicesAdded`: new phones for those of the names that are revoked, and the open invites of all.
     ReplaceRevoked {
@@ -43,9 +46,17 @@ pub enum Request {
 
     /// `Missions`, in the order of their names.
     ListMissions(SearchQuery),
+    /// `MissionsSet`.
+    SetMissions(SetMissions),
+    /// `MembersChanged`.
+    ChangeMembers(ChangeMembers),
+    /// `DevicesAdded`.
+    SyncRoster(SyncRoster),
 
     /// `GrantsAdded`.
     AddGrants(AddGrants),
+    /// `GrantsRenewed`.
+    RenewGrants(RenewGrants),
     /// `Grants`.
     ListGrants(GrantQuery),
     /// `Explanation`.
@@ -138,6 +149,8 @@ pub enum Request {
     DeviceRows(Vec<DeviceRow>),
     /// Not answered: rows that go before those of the next `AddGrants`.
     GrantRows(Vec<GrantRow>),
+    /// Not answered: rows that go before those of the next `SyncRoster`.
+    RosterRows(Vec<RosterRow>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -151,7 +164,10 @@ pub enum Response {
     Devices(Page<DeviceInfo>),
     Device(DeviceDetail),
     Missions(Page<MissionInfo>),
+    MissionsSet(MissionsSet),
+    MembersChanged(MembersChanged),
     GrantsAdded(GrantsAdded),
+    GrantsRenewed(GrantsRenewed),
     Grants(Page<GrantInfo>),
     Explanation(Explanation),
     Restricted(Restricted),
@@ -220,14 +236,24 @@ impl Request {
             | Self::Node(NodeRequest::List) => Role::Viewer,
             // Each of these both issues and revokes, or undoes what a revoker did.
             Self::AddGrants(AddGrants { sync: Some(_), .. })
+            | Self::SetMissions(_)
+            | Self::SyncRoster(_)
+            | Self::RosterRows(_)
+            | Self::ChangeMembers(ChangeMembers { join: Some(_), leave: Some(_), .. })
+            | Self::ChangeMembers(ChangeMembers { leads: Some(false), .. })
             | Self::ReplaceDevice { .. }
             | Self::ReplaceRevoked { .. } => Role::Admin,
             Self::AddDevices(_)
             | Self::Reinvite { .. }
             | Self::AddGrants(_)
+            | Self::RenewGrants(_)
+            | Self::ChangeMembers(ChangeMembers { leave: None, .. })
             | Self::DeviceRows(_)
             | Self::GrantRows(_) => Role::Issuer,
-            Self::Restrict(_) | Self::ReleaseQuarantine(_) | Self::DiscardQuarantine(_) => Role::Revoker,
+            Self::Restrict(_)
+            | Self::ChangeMembers(_)
+            | Self::ReleaseQuarantine(_)
+            | Self::DiscardQuarantine(_) => Role::Revoker,
             Self::AddOperator(_)
             | Self::RevokeOperator { .. }
             | Self::AddRelays(_)

@@ -22,13 +22,16 @@ impl Role {
     }
 }
 
-/// The client makes the key. Repeating it with the same name and key sets the role and the expiry anew.
+/// The client makes the key. Repeating it with the same name and key sets all the rest anew.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct AddOperator {
     pub name: String,
     pub key: PublicKey,
     pub role: Role,
     pub valid_ms: u64,
+    /// If there are any, the key changes nothing outside them.
+    #[serde(default)]
+    pub missions: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -37,6 +40,9 @@ pub struct OperatorInfo {
     pub id: OperatorId,
     pub key: PublicKey,
     pub role: Role,
+    /// Empty unless it is limited to some.
+    #[serde(default)]
+    pub missions: Vec<String>,
     /// Absent for the first operator, until it is given one.
     pub expires_at: Option<Time>,
     pub added_by: String,

@@ -209,7 +209,8 @@ impl Authority {
     }
 
     /// Ends this node's lead, if it has one.
-    pub fn restore(&mut self, restored: Restored) {
+    pub fn restore(&mut self, mut restored: Restored) {
+        restored.0.keys.keep_dossier_key(&self.state.keys);
         let leader = self.leader_elsewhere.take();
         self.following(leader);
         self.state = *restored.0;

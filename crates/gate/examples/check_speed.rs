@@ -54,7 +54,7 @@ fn gate_for(devices: &[DeviceId], edges: &[Terms], entropy: &mut Entropy) -> Res
     let measure = |kind: MeasureKind, subjects: Vec<u8>| pb::Measure {
         kind: kind.into(),
         subjects: subjects.into(),
-        before: 0,
+        ..Default::default()
     };
     let measures = vec![
         measure(MeasureKind::RevokeDevice, devices.iter().step_by(13).flat_map(|device| device.0).collect()),

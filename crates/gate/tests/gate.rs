@@ -82,7 +82,12 @@ fn add(gate: &mut Gate, (number, previous): (u64, Hash), request: u8, kind: i32,
         number,
         previous_hash: previous.to_bytes(),
         request: vec![request].into(),
-        measures: vec![pb::Measure { kind, subjects: subject.to_vec().into(), before: 950_000 }],
+        measures: vec![pb::Measure {
+            kind,
+            subjects: subject.to_vec().into(),
+            before: 950_000,
+            ..Default::default()
+        }],
         ..Default::default()
     };
     let authority = Authority::new();

@@ -1,6 +1,7 @@
 //! The check that a list's title is no name.
 
-use postern_admin::{Action, Error, Request, Restrict, Restricted, Selection, Target, name_key};
+use postern_admin::{Action, Error, Request, Restrict, Restricted, Selection, Target};
+use postern_names::is_same_name as same;
 
 use crate::{Client, sheet};
 
@@ -20,7 +21,6 @@ impl Client {
         };
         let known: Restricted = self.ask(Request::Restrict(preview))?;
         let mut problems = sheet::Problems::default();
-        let same = |one: &str, other: &str| name_key(one) == name_key(other);
         for title in titles {
             let (line, what) = match title {
                 Target::Device { line, name } if known.device_names.iter().any(|it| same(it, &name)) => {

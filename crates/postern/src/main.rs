@@ -59,6 +59,9 @@ enum Command {
     /// Invite, list and replace devices
     #[command(subcommand)]
     Device(operate::device::Command),
+    /// Change who is in a mission, and who may send to whom in it
+    #[command(subcommand)]
+    Mission(operate::mission::Command),
     /// Say who may send to whom
     #[command(subcommand)]
     Grant(operate::grant::Command),
@@ -119,6 +122,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Relay(command) => nodes::relay::run(command, context),
         Command::Status => operate::status::run(context),
         Command::Device(command) => operate::device::run(command, context),
+        Command::Mission(command) => operate::mission::run(command, context),
         Command::Grant(command) => operate::grant::run(command, context),
         Command::Revoke(options) => operate::restrict::run(Action::Revoke, options, context),
         Command::Suspend(options) => operate::restrict::run(Action::Suspend, options, context),

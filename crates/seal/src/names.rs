@@ -17,8 +17,10 @@ struct Labels {
 
 const NAME: Labels = Labels { key: b"postern/1/name-key", nonce: b"postern/1/name-nonce" };
 const DOSSIER: Labels = Labels { key: b"postern/1/dossier-key", nonce: b"postern/1/dossier-nonce" };
+const MISSIONS: Labels = Labels { key: b"postern/1/missions-key", nonce: b"postern/1/missions-nonce" };
 
-/// Hides device names and dossiers from relays. The authority and every device of a network share it.
+/// Hides names from relays. The authority and every device of a network share one. The authority has
+/// another for dossiers, which devices must not read either.
 #[derive(Clone)]
 pub struct NamesKey(Zeroizing<[u8; 32]>);
 
@@ -46,6 +48,15 @@ impl NamesKey {
 
     pub fn open(&self, device: DeviceId, sealed: &[u8]) -> Result<String, SealError> {
         String::from_utf8(self.open_as(&NAME, device, sealed)?).map_err(|_| SealError::Unopenable)
+    }
+
+    pub fn seal_missions(&self, device: DeviceId, names: Vec<String>) -> Bytes {
+        self.seal_as(&MISSIONS, device, &pb::MissionNames { names }.encode_to_vec())
+    }
+
+    pub fn open_missions(&self, device: DeviceId, sealed: &[u8]) -> Result<Vec<String>, SealError> {
+        let missions = pb::MissionNames::decode(&self.open_as(&MISSIONS, device, sealed)?[..]);
+        missions.map(|missions| missions.names).map_err(|_| SealError::Unopenable)
     }
 
     pub fn seal_dossier(&self, subject: DeviceId, dossier: &pb::Dossier) -> Bytes {

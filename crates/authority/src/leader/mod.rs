@@ -15,9 +15,11 @@ mod proposer;
 mod recovery;
 mod runs;
 mod signatures;
+mod tending;
 mod tracker;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Weak;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +40,7 @@ use hearing::Hearing;
 use holders::{Holders, Versions};
 use leases::Leases;
 use proposer::{Proposer, Ticket};
+use tending::Tending;
 use tracker::RelayTracker;
 
 /// How long an answer waits for the slowest custodians to have the cards or grants that it speaks of.
@@ -125,6 +128,9 @@ struct Reign {
     enrolments: Enrolments,
     clearances: ClearanceRequests,
     tracker: RelayTracker,
+    tending: Tending,
+    /// Alive while a request adds names, so that no other adds one that looks alike meanwhile.
+    naming: Weak<()>,
     testimony: VecDeque<Change>,
     /// This and the next two: the last proposal of its kind, which the next one waits for.
     committing: Ticket,
@@ -152,6 +158,8 @@ impl Leader {
             enrolments: Enrolments::default(),
             clearances: ClearanceRequests::default(),
             tracker: RelayTracker::new(now),
+            tending: Tending::default(),
+            naming: Weak::new(),
             testimony: VecDeque::new(),
             committing: Ticket::default(),
             announcing: Ticket::default(),
@@ -184,7 +192,8 @@ impl Leader {
 
     /// Returns whether the reign may go on.
     pub(crate) fn note_applied(&mut self, state: &State, entry: &Entry, counted: bool) -> bool {
-        let Reign { log, leases, hearing, .. } = &mut self.reign;
+        let Reign { log, leases, hearing, tending, .. } = &mut self.reign;
+        entry.changes.iter().filter(|_| counted).for_each(|change| tending.note_applied(state, change));
         if counted && log.is_own(entry) && matches!(entry.changes[..], [Change::Checkpoint { .. }]) {
             leases.note_logged(state);
         }
@@ -278,6 +287,9 @@ impl Reign {
         // Relays keep their old numbers until all is adopted, so that a next leader would ask them again.
         if self.hearing.is_directory_adopted(&self.log) {
             self.enrolments.poll(turn, &mut self.log, &mut self.feeds, time.late);
+            if !turn.state.directory.is_recovering() {
+                self.tending.poll(turn, &mut self.log, time);
+            }
             self.feeds.pump(turn, &self.leases);
         }
     }

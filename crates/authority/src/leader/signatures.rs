@@ -25,8 +25,9 @@ static SIGNERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "signer".into()).build().ok()
 });
 
-/// An item's number and, for a grant, the revocation that it follows, which can come to light later.
-type Version = (u64, u64);
+/// An item's number and, for a grant, what can change under one number: the revocation that it follows, and
+/// the start of its sealed missions, which is a keyed hash of them.
+type Version = (u64, u64, u64);
 
 #[derive(Clone, Copy)]
 struct Cached {
@@ -61,7 +62,7 @@ impl Cache {
     }
 
     fn keep(&mut self, index: u32, version: Version, signed: &pb::Signed) {
-        let empty = || vec![Cached { version: (0, 0), signer: 0, signature: [0; 64] }; CHUNK];
+        let empty = || vec![Cached { version: (0, 0, 0), signer: 0, signature: [0; 64] }; CHUNK];
         let cached = &mut self.0.entry(index as usize / CHUNK).or_insert_with(empty)[index as usize % CHUNK];
         (cached.version, cached.signer) = (version, signed.signer);
         cached.signature.copy_from_slice(&signed.signature);
@@ -87,7 +88,10 @@ impl Signatures {
             sealed_name: state.keys.names.seal(device.id, &device.name),
             standing: device.standing.into(),
             zone: device.zone.to_string(),
-            sealed_dossier: state.keys.names.seal_dossier(device.id, &device.dossier(&state.operators)),
+            sealed_dossier: state
+                .keys
+                .dossiers
+                .seal_dossier(device.id, &state.directory.dossier(index, &state.operators)),
             revision: state.directory.revision(index),
             ..Default::default()
         };
@@ -96,8 +100,8 @@ impl Signatures {
             (card.suite, card.key_epoch) = (keys.suite, keys.epoch);
         }
         self.cost += 4 * ENCODING_COST + self.cards.cost(state, index, device.number);
-        let signed = self.cards.sign(state, index, (device.number, 0), &card);
-        self.cards.keep(index, (device.number, 0), &signed);
+        let signed = self.cards.sign(state, index, (device.number, 0, 0), &card);
+        self.cards.keep(index, (device.number, 0, 0), &signed);
         signed
     }
 
@@ -108,7 +112,7 @@ impl Signatures {
             number: card.number,
             device: subject.to_bytes(),
             partition: card.partition(id, state.directory.partitions()),
-            sealed_dossier: state.keys.names.seal_dossier(subject, &card.dossier.0),
+            sealed_dossier: state.keys.dossiers.seal_dossier(subject, &card.dossier.0),
             revision: card.revision,
             ..Default::default()
         }))
@@ -145,7 +149,15 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let (sender, recipient) = (&devices[grant.sender], &devices[grant.recipient]);
     let follows = state.directory.predecessor(index);
     let revocation = follows.map_or(0, |(revocation, _)| revocation);
+    let missions = || state.directory.mission_names(grant.recipient).map(String::from).collect();
+    let is_live = !state.directory.is_dead(grant);
+    let sealed_missions =
+        if is_live { state.keys.names.seal_missions(recipient.id, missions()) } else { Bytes::new() };
+    let version =
+        (grant.number, revocation, sealed_missions.first_chunk().copied().map_or(0, u64::from_be_bytes));
     let message = pb::Grant {
+        explicit_until: state.directory.is_by_rule(index).then(|| state.directory.explicit_until(index).0),
+        sealed_missions,
         number: grant.number,
         grant: grant.id.to_bytes(),
         sender: sender.id.to_bytes(),
@@ -160,5 +172,5 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
         follows_at: state.revocations.get(revocation).map_or(0, |revocation| revocation.issue.at.0),
     };
-    ((grant.number, revocation), message)
+    (version, message)
 }

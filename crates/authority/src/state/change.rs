@@ -8,7 +8,7 @@ use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, TimeBoun
 use serde::{Deserialize, Serialize};
 
 use super::clearances::Clearance;
-use super::directory::{Batch, DeviceIndex, DeviceKeys};
+use super::directory::{Batch, DeviceIndex, DeviceKeys, GrantIndex, Move, Rule};
 use super::operators::{Issue, Operator};
 use super::revocations::Order;
 use super::roster::{Duty, Relay};
@@ -25,6 +25,18 @@ pub(crate) struct Entry {
     pub reign: u64,
     pub serial: u64,
     pub changes: Vec<Change>,
+}
+
+/// A revocation, without cause, of those of the devices' edges that nothing permits when it is applied.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ending {
+    pub request: RequestId,
+    pub issue: Issue,
+    pub reason: String,
+    pub devices: Vec<DeviceIndex>,
+    /// Their explicit grants end too.
+    pub leavers: Vec<DeviceIndex>,
+    pub now: Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,4 +138,21 @@ pub(crate) enum Change {
     },
     /// The one that the root key derives for the retirement at that epoch.
     SetInviteKey(u32, [u8; 32]),
+
+    Regroup(Vec<Move>, Issue),
+    /// The name as it is stored, if the mission exists.
+    SetRule(Arc<str>, Rule),
+    /// Makes and renews the grants that rules ask for on these devices' edges.
+    FollowRules {
+        devices: Vec<DeviceIndex>,
+        now: Time,
+    },
+    EndEdges(Ending),
+    Renew {
+        grants: Vec<GrantIndex>,
+        not_after: Time,
+        issue: Issue,
+    },
+    /// As [`Change::SetOperator`], with the missions that the key is limited to.
+    SetLimitedOperator(Operator, Vec<String>),
 }

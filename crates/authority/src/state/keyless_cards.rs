@@ -1,12 +1,17 @@
-//! Operators, relays and audit entries have cards too, with no keys, so that relays witness what is recorded about them.
+//! Operators, relays, rules and audit entries have cards too, with no keys, so that relays witness what is recorded about them.
 
-use postern_admin::{AuditEntry, Role};
+use std::sync::Arc;
+use std::time::Duration;
+
+use postern_admin::{AuditEntry, Role, Talk};
+use postern_names::lowercase;
 use postern_wire::pb::dossier::Kind;
-use postern_wire::{DeviceId, PublicKey, RelayId, RequestId, Time, pb};
+use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, pb};
 
 use super::State;
 use super::audit::is_adoption;
-use super::operators::{Operator, OperatorIndex};
+use super::directory::Rule;
+use super::operators::{Issue, Operator, OperatorIndex};
 use super::roster::{Duty, Relay};
 
 impl State {
@@ -58,8 +63,30 @@ impl State {
             role: ROLES.iter().position(|listed| listed == role).unwrap_or_default() as u32,
             expires_at: expires_at.map(|at| at.0),
             added_by: self.operators.id(*added_by).to_bytes(),
+            missions: self.operators.missions(index).to_vec(),
         };
         self.witness(self.operators.id(index).0, Kind::Operator(dossier));
+    }
+
+    pub(super) fn set_operator(&mut self, operator: &Operator, missions: &[String]) {
+        let index = self.operators.set(operator, missions);
+        self.witness_operator(index);
+    }
+
+    pub(super) fn set_rule(&mut self, name: &Arc<str>, rule: Rule) {
+        let mission = self.directory.set_rule(name, rule);
+        let name = self.directory.mission(mission).name.to_string();
+        let id =
+            Hash::of(&[b"postern/1/mission-id", self.keys.dossiers.as_bytes(), lowercase(&name).as_bytes()]);
+        let dossier = pb::MissionDossier {
+            name,
+            talk: TALKS.iter().position(|listed| *listed == rule.talk).unwrap_or_default() as u32,
+            until: rule.until.map(|until| until.0),
+            term_ms: rule.term.as_millis() as u64,
+            issuer: self.operators.id(rule.issue.by).to_bytes(),
+            issued_at: rule.issue.at.0,
+        };
+        self.witness(id.first_half(), Kind::Mission(dossier));
     }
 
     pub(super) fn witness_relay(&mut self, id: RelayId) {
@@ -97,11 +124,12 @@ impl State {
         if !self.directory.lacks_card(card) {
             return;
         }
-        let opened = self.keys.names.open_dossier(id, &card.sealed_dossier).unwrap_or_default();
+        let opened = self.keys.dossiers.open_dossier(id, &card.sealed_dossier).unwrap_or_default();
         let adopted = match &opened.kind {
             Some(Kind::Operator(dossier)) => self.adopt_operator(dossier),
             Some(Kind::Relay(dossier)) => self.adopt_relay(RelayId(id.0), dossier),
             Some(Kind::Audit(dossier)) => self.adopt_entry(id.0, dossier),
+            Some(Kind::Mission(dossier)) => self.adopt_rule(dossier),
             Some(Kind::Device(dossier)) => {
                 return self.directory.adopt_card(card, Some(dossier), &self.keys.names, &mut self.operators);
             }
@@ -143,7 +171,18 @@ impl State {
             added_by: self.operators.reserve(&dossier.added_by),
             revoked: None,
         };
-        self.operators.set(&operator);
+        self.operators.set(&operator, &dossier.missions);
+        Some(())
+    }
+
+    fn adopt_rule(&mut self, dossier: &pb::MissionDossier) -> Option<()> {
+        let rule = Rule {
+            talk: *TALKS.get(dossier.talk as usize)?,
+            until: dossier.until.map(Time),
+            term: Duration::from_millis(dossier.term_ms),
+            issue: Issue { by: self.operators.reserve(&dossier.issuer), at: Time(dossier.issued_at) },
+        };
+        self.directory.set_rule(&dossier.name.as_str().into(), rule);
         Some(())
     }
 
@@ -167,3 +206,4 @@ impl State {
 
 /// By their numbers in a dossier.
 const ROLES: [Role; 4] = [Role::Viewer, Role::Issuer, Role::Revoker, Role::Admin];
+const TALKS: [Talk; 3] = [Talk::None, Talk::Leads, Talk::All];

@@ -30,6 +30,8 @@ pub(crate) struct Keys {
     epoch: u32,
     key: SigningKey,
     pub names: NamesKey,
+    /// Devices lack it, since a card tells more than they may know.
+    pub dossiers: NamesKey,
     /// The epoch of the retirement that the invite key is for, or 0.
     pub invite_epoch: u32,
 }
@@ -41,7 +43,22 @@ impl Keys {
             ring.add_signer(&card.0)?;
         }
         let (epoch, key) = records.signer.open(&mut ring)?;
-        Ok(Self { names: NamesKey::from_bytes(records.names_key), records, ring, epoch, key, invite_epoch })
+        let dossiers = NamesKey::from_bytes(Hash::of(&[b"postern/1/dossiers", &records.invite_key]).0);
+        Ok(Self {
+            names: NamesKey::from_bytes(records.names_key),
+            dossiers,
+            records,
+            ring,
+            epoch,
+            key,
+            invite_epoch,
+        })
+    }
+
+    /// The dossiers' key comes from the genesis, which every node has and no restore changes. A snapshot may
+    /// have only a later invite key.
+    pub(crate) fn keep_dossier_key(&mut self, earlier: &Self) {
+        self.dossiers = earlier.dossiers.clone();
     }
 
     pub(super) fn records(&self) -> KeyRecords {

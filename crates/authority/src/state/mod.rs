@@ -24,7 +24,7 @@ use postern_wire::{Hash, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 use audit::{Audit, AuditOrder};
-pub(crate) use change::{Change, Entry};
+pub(crate) use change::{Change, Ending, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
 pub(crate) use clearances::Lapse;
@@ -32,7 +32,7 @@ pub(crate) use directory::*;
 use keys::KeyRecords;
 pub(crate) use keys::Keys;
 pub(crate) use measures::{describe, measure, subjects};
-pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR};
+pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR, UNKNOWN_OPERATOR};
 pub(crate) use revocations::{Order, Revocation};
 use revocations::{RevocationRecords, Revocations};
 pub(crate) use roster::{Duty, Relay, Roster, relay_id};
@@ -86,6 +86,7 @@ pub(crate) struct Additions {
     audit: AuditOrder,
     recovered_revocations: BTreeSet<u64>,
     invite_epoch: u32,
+    operator_limits: operators::Limits,
 }
 
 impl State {
@@ -93,14 +94,10 @@ impl State {
         let mut operators = Operators::default();
         for (name, key) in [("(root key)", genesis.root), (&genesis.operator_name, genesis.operator_key)] {
             let (name, role) = (name.to_owned(), Role::Admin);
-            operators.set(&Operator {
-                name,
-                key,
-                role,
-                expires_at: None,
-                added_by: ROOT_OPERATOR,
-                revoked: None,
-            });
+            operators.set(
+                &Operator { name, key, role, expires_at: None, added_by: ROOT_OPERATOR, revoked: None },
+                &[],
+            );
         }
         let image = Image {
             lead: Lead::default(),
@@ -114,8 +111,9 @@ impl State {
         Self::from_image(image, Additions::default())
     }
 
-    pub(crate) fn from_image(image: Image, additions: Additions) -> Result<Self, FormatError> {
-        image.directory.check()?;
+    pub(crate) fn from_image(mut image: Image, additions: Additions) -> Result<Self, FormatError> {
+        image.directory.check(&additions.directory)?;
+        image.operators.limits = additions.operator_limits;
         let audit = Audit { entries: image.audit, order: additions.audit };
         audit.is_sound().then_some(()).ok_or(FormatError::Dangling)?;
         let mut keys = Keys::open(image.keys, additions.invite_epoch)?;
@@ -150,6 +148,7 @@ impl State {
             audit: self.audit.order.clone(),
             recovered_revocations: self.revocations.recovered.clone(),
             invite_epoch: self.keys.invite_epoch,
+            operator_limits: self.operators.limits.clone(),
         };
         (image, additions)
     }
@@ -243,9 +242,16 @@ impl State {
                 roster.authorities.clone_from(authorities);
                 roster.new_bulletin(lead.time.late);
             }
-            Change::SetOperator(operator) => {
-                let index = operators.set(operator);
-                self.witness_operator(index);
+            Change::SetOperator(operator) => self.set_operator(operator, &[]),
+            Change::SetLimitedOperator(operator, missions) => self.set_operator(operator, missions),
+            Change::Regroup(moves, issue) => directory.regroup(moves, *issue),
+            Change::SetRule(mission, rule) => self.set_rule(mission, *rule),
+            Change::FollowRules { devices, now } => {
+                devices.iter().for_each(|device| directory.follow_rules(*device, *now))
+            }
+            Change::EndEdges(ending) => self.end_edges(ending),
+            Change::Renew { grants, not_after, issue } => {
+                grants.iter().for_each(|grant| directory.renew_explicitly(*grant, *not_after, *issue))
             }
             Change::RotateSigner { signer, retire_older } => {
                 let was_retired = keys.epoch() < roster.oldest_signer && directory.is_upgraded();

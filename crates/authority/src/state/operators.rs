@@ -1,4 +1,7 @@
+use std::collections::BTreeMap;
+
 use postern_admin::Role;
+use postern_names::is_same_name;
 use postern_wire::{OperatorId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +10,7 @@ use super::table::Table;
 pub(crate) type OperatorIndex = u32;
 /// The root key is an admin that cannot be revoked, so that a stolen admin key cannot lock the others out.
 pub(crate) const ROOT_OPERATOR: OperatorIndex = 0;
-/// The issuer of what was recovered from relays, if the log has lost it.
+/// The issuer of what was recovered from relays, if the log has lost it, and of what the authority does by itself.
 pub(crate) const UNKNOWN_OPERATOR: OperatorIndex = u32::MAX;
 const UNKNOWN_NAME: &str = "(unknown)";
 /// Of an operator who is known only by id. It is of small order, so no caller is let in with it.
@@ -40,11 +43,17 @@ impl Operator {
     }
 }
 
+/// The missions of each operator who is limited to some.
+pub(super) type Limits = BTreeMap<OperatorIndex, Vec<String>>;
+
 /// A name may pass to a new key once the old one is revoked. A key is never used twice.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Operators {
     pub all: Table<Operator>,
     ids: Table<OperatorId>,
+    /// Version 1 had none, so they are stored apart.
+    #[serde(skip)]
+    pub(super) limits: Limits,
 }
 
 impl Operators {
@@ -65,9 +74,16 @@ impl Operators {
         self.ids.indexed().find(|(_, known)| known.0 == id).map_or(UNKNOWN_OPERATOR, |(index, _)| index)
     }
 
-    /// The oldest first.
+    /// Empty unless the operator is limited to some.
+    pub(crate) fn missions(&self, index: OperatorIndex) -> &[String] {
+        self.limits.get(&index).map_or(&[], Vec::as_slice)
+    }
+
+    /// The oldest first. Release 0.1.0 kept `kim` and `Kim` apart, so an exact match excludes others.
     pub(crate) fn named(&self, name: &str) -> Vec<OperatorIndex> {
-        self.known().filter(|(_, operator)| operator.name == name).map(|(index, _)| index).collect()
+        let is_exact = self.known().any(|(_, operator)| operator.name == name);
+        let is_named = |other: &str| if is_exact { other == name } else { is_same_name(other, name) };
+        self.known().filter(|(_, operator)| is_named(&operator.name)).map(|(index, _)| index).collect()
     }
 
     pub(crate) fn name(&self, index: OperatorIndex) -> &str {
@@ -78,8 +94,9 @@ impl Operators {
         if index == UNKNOWN_OPERATOR { OperatorId::default() } else { self.ids[index] }
     }
 
-    pub(super) fn set(&mut self, operator: &Operator) -> OperatorIndex {
+    pub(super) fn set(&mut self, operator: &Operator, missions: &[String]) -> OperatorIndex {
         let index = self.reserve(&operator.id().0);
+        self.limits.insert(index, missions.to_vec());
         if self.is_known(index) {
             (self.all[index].role, self.all[index].expires_at) = (operator.role, operator.expires_at);
         } else {

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use postern_admin::AuditEntry;
 use postern_wire::pb::MeasureKind;
-use postern_wire::{Hash, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb};
+use postern_wire::{DeviceId, Hash, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb};
 
 use super::State;
-use super::measures::{describe, subjects};
+use super::change::Ending;
+use super::directory::Outlook;
+use super::measures::{describe, measure, subjects};
 use super::operators::Issue;
 use super::revocations::{Order, Revocation};
 use super::roster::relay_id;
@@ -24,6 +26,10 @@ impl State {
             return;
         }
         let mut order = order.clone();
+        // A phone that is called broken may have been reported stolen a moment before.
+        if order.measures.iter().any(|measure| self.revokes_restricted_device(&measure.0)) {
+            order.measures.retain(|measure| measure.0.kind() != MeasureKind::ReleaseQuarantine);
+        }
         for Proto(measure) in order.measures.iter_mut().filter(|_| self.directory.is_upgraded()) {
             if matches!(measure.kind(), MeasureKind::RevokeGrant | MeasureKind::SuspendGrant) {
                 self.directory.add_successors(measure);
@@ -44,6 +50,28 @@ impl State {
             if measure.kind() == MeasureKind::ResumeGrant && self.directory.is_upgraded() {
                 self.directory.grant_held_edges(measure, self.lead.time.early);
             }
+        }
+    }
+
+    fn revokes_restricted_device(&self, measure: &pb::Measure) -> bool {
+        let devices = subjects(measure).filter_map(|id| self.directory.device_by_id(DeviceId(id)));
+        let mut restrictions = devices.map(|device| self.directory.devices()[device].restriction);
+        measure.kind() == MeasureKind::RevokeDevice
+            && restrictions.any(|it| it.is_revoked() || it.is_suspended())
+    }
+
+    pub(super) fn end_edges(&mut self, ending: &Ending) {
+        let Ending { request, issue, reason, devices, leavers, now } = ending;
+        let directory = &self.directory;
+        let devices = devices.iter().map(|it| (*it, false)).chain(leavers.iter().map(|it| (*it, true)));
+        let edges = devices
+            .flat_map(|(device, is_leaver)| Outlook::PRESENT.endings(directory, device, is_leaver, *now));
+        let grants: BTreeSet<_> = edges.flat_map(|edge| directory.grants_in_force(edge)).collect();
+        if !grants.is_empty() {
+            let ids = grants.into_iter().map(|grant| directory.grants()[grant].id.0);
+            let measures =
+                vec![Proto(pb::Measure { is_without_cause: true, ..measure(MeasureKind::RevokeGrant, ids) })];
+            self.restrict(&Order { request: *request, issue: *issue, reason: reason.clone(), measures });
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use postern_names::is_same_name;
 use postern_wire::{Partition, PublicKey, RelayId, Signable, Time, pb};
 use serde::{Deserialize, Serialize};
 
@@ -116,8 +117,10 @@ impl Roster {
 
     /// The name's present holder, or else its last.
     pub(crate) fn by_name(&self, name: &str) -> Option<RelayId> {
-        let named = self.relays.iter().filter(|(_, relay)| relay.name == name);
-        named.max_by_key(|(_, relay)| (!relay.is_gone(), relay.invite_expiry)).map(|(id, _)| *id)
+        let named = self.relays.iter().filter(|(_, relay)| is_same_name(&relay.name, name));
+        named
+            .max_by_key(|(_, relay)| (relay.name == name, !relay.is_gone(), relay.invite_expiry))
+            .map(|(id, _)| *id)
     }
 
     pub(crate) fn name(&self, id: RelayId) -> String {

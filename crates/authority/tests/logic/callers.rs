@@ -8,7 +8,7 @@ use crate::rig::{Rig, seconds};
 
 fn add_viewer(rig: &mut Rig, name: &str, valid_ms: u64) -> PublicKey {
     let key = rig.new_key();
-    let add = AddOperator { name: name.into(), key, role: Role::Viewer, valid_ms };
+    let add = AddOperator { name: name.into(), key, role: Role::Viewer, valid_ms, missions: Vec::new() };
     rig.ask(Request::AddOperator(add)).unwrap();
     key
 }

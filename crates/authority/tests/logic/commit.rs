@@ -204,8 +204,13 @@ fn what_is_granted_while_the_time_is_in_doubt_lasts_no_longer_than_was_asked() {
     let grant = rig.grant(&[("a", "b")]).changes[0].expires_at;
     let devices = AddDevices { invite_valid_ms: Some(DAY_MS), ..device_rows("m", &["c"]) };
     let invite = ask!(rig, Request::AddDevices(devices) => DevicesAdded).invites[0].expires_at;
-    let operator =
-        AddOperator { name: "second".into(), key: rig.new_key(), role: Role::Admin, valid_ms: DAY_MS };
+    let operator = AddOperator {
+        name: "second".into(),
+        key: rig.new_key(),
+        role: Role::Admin,
+        valid_ms: DAY_MS,
+        missions: Vec::new(),
+    };
     let key = ask!(rig, Request::AddOperator(operator) => Operator).expires_at.unwrap();
     for end in [grant, invite, key] {
         assert!((seconds(86_395)..=seconds(86_400)).contains(&(end - rig.true_time())), "{end:?}");

@@ -161,7 +161,7 @@ fn renewal_extends_and_a_revoked_edge_needs_regrant() {
 
     rig.revoke(edge("a", "b"));
     let request = RequestId([1; 16]);
-    ask!(rig, Request::ReplaceDevice { request, name: "b".into(), reason: String::new(), shown: None } => DeviceReplaced);
+    ask!(rig, Request::ReplaceDevice { request, name: "b".into(), reason: String::new(), shown: None, is_broken: false } => DeviceReplaced);
     let error = rig.ask(Request::AddGrants(grant_rows(&[("b", "a"), ("a", "b")]))).unwrap_err();
     assert_eq!((error.exit_code(), error.rows[0].line, rig.status().grants), (1, 3, 1));
     let again = AddGrants { regrant: true, ..grant_rows(&[("a", "b")]) };
@@ -212,7 +212,7 @@ fn a_later_grant_says_which_one_it_follows_and_when_that_ended() {
     assert!(second.not_before >= second.follows_at + 990, "a regrant waits until senders can tell");
 
     let (request, asked_at) = (RequestId([1; 16]), rig.true_time());
-    ask!(rig, Request::ReplaceDevice { request, name: "b".into(), reason: String::new(), shown: None } => DeviceReplaced);
+    ask!(rig, Request::ReplaceDevice { request, name: "b".into(), reason: String::new(), shown: None, is_broken: false } => DeviceReplaced);
     let answered_at = rig.true_time();
     let third = newest(&mut rig, "a");
     assert!(answered_at.0 >= third.follows_at + 990, "so does the answer to a replacement");
@@ -314,6 +314,7 @@ fn a_replacement_takes_over_the_name_and_the_grants() {
         name: "a".into(),
         reason: "lost".into(),
         shown: None,
+        is_broken: false,
     };
     let replaced = ask!(rig, replace.clone() => DeviceReplaced);
     assert_eq!(ask!(rig, replace => DeviceReplaced), replaced);

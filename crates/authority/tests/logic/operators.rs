@@ -15,7 +15,7 @@ fn network() -> Rig {
 
 fn add_operator(rig: &mut Rig, name: &str, role: Role, valid_ms: u64) -> PublicKey {
     let key = rig.new_key();
-    ask!(rig, Request::AddOperator(AddOperator { name: name.into(), key, role, valid_ms }) => Operator).key
+    ask!(rig, Request::AddOperator(AddOperator { name: name.into(), key, role, valid_ms, missions: Vec::new() }) => Operator).key
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn a_discard_takes_a_revoker_outlives_a_restore_and_leaves_a_new_phone_its_edges
         assert!(ask!(rig, list => Quarantine).items.is_empty());
     }
     let (request, name) = (RequestId([2; 16]), "b".into());
-    let replaced = ask!(rig, Request::ReplaceDevice { request, name, reason: String::new(), shown: None } => DeviceReplaced);
+    let replaced = ask!(rig, Request::ReplaceDevice { request, name, reason: String::new(), shown: None, is_broken: false } => DeviceReplaced);
     assert_eq!(replaced.grants, 2);
 }
 

@@ -147,6 +147,11 @@ impl Relay {
             .collect()
     }
 
+    /// Whether the feed has caught up with the placement.
+    pub(crate) fn is_fed(&self) -> bool {
+        self.partitions().iter().all(|partition| self.cursors.contains_key(partition))
+    }
+
     fn hash(&self) -> Hash {
         self.revocations.last().map_or_else(Hash::default, |last| Hash::of(&[&last.payload]))
     }

@@ -33,7 +33,7 @@ fn a_follower_and_a_restored_node_have_the_leaders_state() {
     rig.add_devices("m", &["d"]);
     rig.revoke(edge("a", "b"));
     let request = postern_wire::RequestId([1; 16]);
-    ask!(rig, Request::ReplaceDevice { request, name: "a".into(), reason: String::new(), shown: None } => DeviceReplaced);
+    ask!(rig, Request::ReplaceDevice { request, name: "a".into(), reason: String::new(), shown: None, is_broken: false } => DeviceReplaced);
     rig.add_devices("other", &["e"]);
     let (mut follower, mut restored) = (rig.blank_node(), rig.blank_node());
     restored.restore(Snapshot::read(&early[..]).unwrap());

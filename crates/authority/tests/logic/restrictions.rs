@@ -27,6 +27,7 @@ fn an_edge_is_closed_to_the_phone_whose_replacement_is_still_in_the_log() {
             name: "b".into(),
             reason: String::new(),
             shown: None,
+            is_broken: false,
         };
         let restrict = Request::Restrict(rig.restriction(action, vec![edge("a", "b")]));
         let links = [replace, restrict].map(|request| rig.send(rig.operator, request));
@@ -148,7 +149,9 @@ fn a_confirmed_replacement_revokes_only_the_phone_that_was_shown() {
     let shown = Some(rig.show("b").device.id);
     let outcomes = [1, 1, 2].map(|id| {
         let (request, name, reason) = (RequestId([id; 16]), "b".into(), String::new());
-        rig.ask(Request::ReplaceDevice { request, name, reason, shown }).err().map(|error| error.kind)
+        rig.ask(Request::ReplaceDevice { request, name, reason, shown, is_broken: false })
+            .err()
+            .map(|error| error.kind)
     });
     assert_eq!(outcomes, [None, None, Some(ErrorKind::Refused)]);
 }

@@ -54,10 +54,10 @@ fn write_samples() {
     let (invite, key) = (rig.add_devices("m", &["a", "b", "c"]).remove(0).invite, rig.new_key());
     rig.join(enrolment(&invite, key)).unwrap();
     rig.grant(&[("a", "b"), ("a", "c")]);
-    ask!(rig, Request::AddOperator(AddOperator { name: "second".into(), key, role: Role::Viewer, valid_ms: 1 }) => Operator);
+    ask!(rig, Request::AddOperator(AddOperator { name: "second".into(), key, role: Role::Viewer, valid_ms: 1, missions: Vec::new() }) => Operator);
     rig.revoke(edge("a", "c"));
     rig.revoke(device("c"));
-    ask!(rig, Request::ReplaceDevice { request: RequestId([1; 16]), name: "b".into(), reason: "lost".into(), shown: None } => DeviceReplaced);
+    ask!(rig, Request::ReplaceDevice { request: RequestId([1; 16]), name: "b".into(), reason: "lost".into(), shown: None, is_broken: false } => DeviceReplaced);
     rig.run(seconds(1));
     let folder = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"));
     std::fs::write(folder.join("snapshot"), rig.backup()).unwrap();

@@ -53,8 +53,11 @@ impl Leak {
         (placement.relays[0].relay, placement.relays[0].key) =
             (relay.id.to_bytes(), relay.key.public().to_bytes());
         relay.placement = Some((self.forge(&placement), placement));
-        let resume =
-            pb::Measure { kind: pb::MeasureKind::ResumeDevice.into(), subjects: b.to_bytes(), before: 0 };
+        let resume = pb::Measure {
+            kind: pb::MeasureKind::ResumeDevice.into(),
+            subjects: b.to_bytes(),
+            ..Default::default()
+        };
         relay.revocations.push(self.forge(&pb::Revocation {
             number: 3,
             previous_hash: Hash::of(&[&relay.revocations[1].payload]).to_bytes(),

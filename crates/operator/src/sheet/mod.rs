@@ -6,8 +6,8 @@ mod table;
 use std::borrow::Cow;
 use std::collections::HashMap;
 
-use postern_admin::name_key;
-pub use postern_admin::{DeviceRow, GrantRow, Target, Validity};
+pub use postern_admin::{DeviceRow, GrantRow, RosterRow, Target, Validity};
+use postern_names::{lowercase, name_key};
 
 pub use self::problems::Problems;
 use self::table::{Column, Layout, Text};
@@ -16,6 +16,7 @@ use crate::{DateOrder, authority_time, millis, normal_name, parse_date, parse_du
 const DEVICE: Column = &["device", "device name", "devices", "name", "device id"];
 const MISSION: Column = &["mission", "mission name"];
 const ZONE: Column = &["zone", "region"];
+const LEAD: Column = &["lead", "leads", "is lead", "leader", "team lead", "mission lead"];
 const FROM: Column = &["from", "sender", "from device"];
 const TO: Column = &["to", "recipient", "to device"];
 const VALID_FOR: Column = &["valid_for", "duration", "valid days", "days"];
@@ -48,6 +49,40 @@ pub fn read_devices(bytes: &[u8]) -> Result<Vec<DeviceRow>, Problems> {
         |row, first| (name_key(&row.mission), &row.zone) == (name_key(&first.mission), &first.zone),
         "the same device with another mission or zone",
     )
+}
+
+pub struct Roster {
+    pub rows: Vec<RosterRow>,
+    /// The file's last cell is a mission, and no line break follows it.
+    pub ends_abruptly: bool,
+}
+
+/// As [`read_devices`], with a row for each of a device's missions and, if there, the column `lead`.
+pub fn read_roster(bytes: &[u8]) -> Result<Roster, Problems> {
+    let text = Text::decode(bytes)?;
+    let layout = text
+        .find_header([DEVICE, MISSION, ZONE, LEAD], |[device, mission, ..]| device && mission)?
+        .ok_or_else(|| text.missing_header(&[DEVICE, MISSION]))?;
+    let rows = text.read_rows(&layout, |line, [name, mission, zone, lead]| {
+        let (name, mission) = (filled(DEVICE, name)?, filled(MISSION, mission)?);
+        let leads = layout.has(3).then(|| yes_or_no(LEAD, lead)).transpose()?;
+        Ok(RosterRow { device: DeviceRow { line, name, mission, zone: zone.to_lowercase() }, leads })
+    })?;
+    let rows = without_repeats(
+        rows,
+        |row| (row.device.line, (&row.device.name, &row.device.mission)),
+        |row, first| (row.leads, &row.device.zone) == (first.leads, &first.device.zone),
+        "the same device and mission with another zone or lead",
+    )?;
+    Ok(Roster { ends_abruptly: text.ends_in(&layout, 1), rows })
+}
+
+fn yes_or_no(column: Column, cell: &str) -> Result<bool, String> {
+    match &*cell.to_lowercase() {
+        "yes" | "y" | "true" | "1" | "x" | "lead" => Ok(true),
+        "no" | "n" | "false" | "0" | "" | "-" | "member" => Ok(false),
+        _ => Err(format!("{:?} holds {cell:?}: write yes or no, or leave it empty", column[0])),
+    }
 }
 
 /// Reads the columns `from`, `to`, and `valid_for` or `valid_until`. A repeated row counts once.
@@ -160,7 +195,8 @@ fn without_repeats<T>(
     let mut is_first = Vec::with_capacity(rows.len());
     for row in &rows {
         let (line, (one, other)) = line_and_key(row);
-        let key = (name_key(one), name_key(other));
+        // Only the authority knows whether two spellings beyond that are twins from release 0.1.0.
+        let key = (lowercase(one), lowercase(other));
         let (first_line, first) = *firsts.entry(key).or_insert((line, row));
         if !agree(row, first) {
             problems.push(line, format!("line {first_line} has {conflict}"));

@@ -108,6 +108,19 @@ impl Text {
         problems.into_result(rows)
     }
 
+    /// Whether the text stops inside that column's cell, with no separator or line break after it.
+    pub(super) fn ends_in<const N: usize>(&self, layout: &Layout<N>, column: usize) -> bool {
+        let saved = &self.0[..self.0.len() - END.len() - 1];
+        let last_line = saved.rsplit('\n').next().unwrap_or_default();
+        let mut reader = ReaderBuilder::new()
+            .delimiter(layout.separator)
+            .has_headers(false)
+            .from_reader(last_line.as_bytes());
+        let last = reader.records().flatten().next();
+        last.is_some_and(|record| layout.places[column] == Some(record.len() - 1))
+            && !last_line.ends_with('"')
+    }
+
     /// Shows each row above the header, comments apart: its line, its first cell, and the wanted cells.
     pub(super) fn for_each_title<const N: usize>(
         &self,

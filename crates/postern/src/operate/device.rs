@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::grant::{GRANT_HEADINGS, grant_cells};
 use super::listing::Limit;
-use super::{ask_in_bulk, invites, replace};
+use super::{ask_in_bulk, invites, replace, roster};
 use crate::context::Context;
 use crate::files::CodePage;
 use crate::human::{self, count};
@@ -33,6 +33,8 @@ pub(crate) enum Command {
     },
     /// Add all devices of a spreadsheet with the columns device, mission and zone, or none
     Import(Import),
+    /// Make missions match a whole roster: add its joiners, move its movers, and end the edges of whoever it lacks
+    Sync(roster::Options),
     /// Print a new invite for a device that has not joined. The old one stops working
     Invite {
         #[arg(value_parser = options::name)]
@@ -67,7 +69,7 @@ pub(crate) enum Command {
 pub(crate) struct InviteLife {
     /// How long an invite works [default: 7d]
     #[arg(long, value_name = "TIME", value_parser = duration_ms)]
-    invite_for: Option<u64>,
+    pub(super) invite_for: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -101,6 +103,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             display.show(&invite, &invite, out)
         }
         Command::Import(options) => import(options, context),
+        Command::Sync(options) => roster::run(options, context),
         Command::Invite { name, life, display } => {
             let invite: DeviceInvite =
                 admin.ask(Request::Reinvite { name, invite_valid_ms: life.invite_for })?;
@@ -131,7 +134,7 @@ fn import(options: Import, context: &Context) -> Result<()> {
         dry_run,
         corrects_nothing: false,
     });
-    let DevicesAdded { added, corrected, unchanged, names, invites } =
+    let DevicesAdded { added, corrected, unchanged, names, invites, .. } =
         ask_in_bulk(&mut context.admin()?, "Importing", size, request)?;
 
     let verb = if dry_run { "Would add" } else { "Added" };
@@ -156,10 +159,12 @@ fn import(options: Import, context: &Context) -> Result<()> {
 const DEVICE_HEADINGS: [&str; 6] = ["device", "mission", "zone", "state", "issued by", "issued"];
 
 fn device_cells(device: &DeviceInfo) -> [String; 6] {
-    let DeviceInfo { name, mission, zone, state, issued_by, issued_at, .. } = device;
+    let DeviceInfo { name, missions, zone, state, issued_by, issued_at, .. } = device;
+    let missions =
+        missions.iter().map(|it| format!("{}{}", it.mission, if it.leads { " (lead)" } else { "" }));
     [
         name.clone(),
-        mission.clone(),
+        human::or_dash(Some(missions.collect::<Vec<_>>().join(", "))),
         human::or_dash(Some(zone)),
         human::word(state),
         issued_by.clone(),

@@ -5,12 +5,13 @@ use postern_admin::*;
 use postern_operator::{Client, DateOrder, new_request_id, sheet};
 use postern_wire::Time;
 use serde::Serialize;
+use serde_json::json;
 
 use super::listing::Limit;
 use super::restrict::do_as_shown;
 use super::{ask_in_bulk, revocation};
 use crate::context::Context;
-use crate::exit::bad_input;
+use crate::exit::{bad_input, rows_text};
 use crate::files::CodePage;
 use crate::human::{self, count};
 use crate::options::{self, duration_ms, moment, word};
@@ -32,6 +33,8 @@ pub(crate) enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Extend the grants that `grant list --expiring` shows. It makes none, and leaves those of rules to them
+    Renew(Renew),
     /// List grants
     List {
         #[arg(long, value_name = "NAME", value_parser = options::name)]
@@ -44,7 +47,7 @@ pub(crate) enum Command {
         /// Only those that have lapsed, or will within this time [default: 7d]
         #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "7d", value_parser = duration_ms)]
         expiring: Option<u64>,
-        /// active, lapsed, suspended or revoked
+        /// active, lapsed, suspended, revoked or ended
         #[arg(long, value_parser = word::<GrantState>)]
         state: Option<GrantState>,
         #[command(flatten)]
@@ -74,6 +77,28 @@ pub(crate) struct Add {
     until: Option<Time>,
     #[command(flatten)]
     manner: Manner,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Renew {
+    /// Those that have lapsed, or will within this time [default: 7d]
+    #[arg(long, required = true, value_name = "TIME", num_args = 0..=1, default_missing_value = "7d", value_parser = duration_ms)]
+    expiring: u64,
+    /// Not those that have lapsed
+    #[arg(long)]
+    skip_lapsed: bool,
+    /// Of either end
+    #[arg(long, value_parser = options::name)]
+    mission: Option<String>,
+    /// How long they last from now
+    #[arg(long = "for", value_name = "TIME", default_value = "30d", value_parser = duration_ms)]
+    for_ms: u64,
+    /// When they end, in UTC unless it has an offset
+    #[arg(long, value_name = "DATE", conflicts_with = "for_ms", value_parser = moment)]
+    until: Option<Time>,
+    /// Only count them
+    #[arg(long)]
+    dry_run: bool,
 }
 
 #[derive(clap::Args)]
@@ -150,6 +175,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             let added = do_as_shown(sync, |added| added.fingerprint, confirm, out)?;
             conclude(&mut admin, &added, false, context)
         }
+        Command::Renew(options) => renew(&mut admin, options, context),
         Command::List { from, to, mission, expiring, state, limit } => {
             let query =
                 GrantQuery { from, to, mission, expiring_within_ms: expiring, state, ..Default::default() };
@@ -157,6 +183,23 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             limit.print(context, request, GRANT_HEADINGS, grant_cells)
         }
     }
+}
+
+fn renew(admin: &mut Client, options: Renew, context: &Context) -> Result<()> {
+    let Renew { expiring, skip_lapsed, mission, for_ms, until, dry_run } = options;
+    let validity = until.map_or(Validity::ForMs(for_ms), Validity::Until);
+    let request = RenewGrants { expiring_within_ms: expiring, skip_lapsed, mission, validity, dry_run };
+    let GrantsRenewed { renewed, lapsed, expires_at } =
+        ask_in_bulk(admin, "Renewing", 0, Request::RenewGrants(request))?;
+    let verb = if dry_run { "Would renew" } else { "Renewed" };
+    let mut text = format!("{verb} {} until {}.", count(renewed, "grant"), human::time(expires_at));
+    if lapsed > 0 {
+        text += &format!(" Of these, {} had lapsed.", human::number(lapsed as u64));
+    }
+    context.out.result(
+        &json!({"dry_run": dry_run, "renewed": renewed, "lapsed": lapsed, "expires_at": expires_at}),
+        text,
+    )
 }
 
 fn ask(admin: &mut Client, request: AddGrants) -> Result<GrantsAdded> {
@@ -210,6 +253,13 @@ fn describe(added: &GrantsAdded, dry_run: bool) -> String {
     if added.suspended > 0 {
         summary += &format!(" Suspended until `postern resume`: {}.", count(added.suspended, "edge"));
     }
+    if added.skipped_count > 0 {
+        summary += &format!(
+            "\nSkipped {}:{}",
+            count(added.skipped_count, "row"),
+            rows_text(&added.skipped, added.skipped_count)
+        );
+    }
 
     // What is taken away matters most, and what stays as it is least.
     let mut changes: Vec<_> = added.changes.iter().collect();
@@ -228,13 +278,13 @@ fn describe(added: &GrantsAdded, dry_run: bool) -> String {
 pub(super) const GRANT_HEADINGS: [&str; 6] = ["from", "to", "state", "ends", "issued by", "issued"];
 
 pub(super) fn grant_cells(grant: &GrantInfo) -> [String; 6] {
-    let GrantInfo { from, to, state, expires_at, issued_by, issued_at, .. } = grant;
+    let GrantInfo { from, to, state, expires_at, by_rule, issued_by, issued_at, .. } = grant;
     [
         from.clone(),
         to.clone(),
         human::word(state),
         human::time(*expires_at),
-        issued_by.clone(),
+        if *by_rule { format!("{issued_by} (rule)") } else { issued_by.clone() },
         human::time(*issued_at),
     ]
 }

@@ -7,12 +7,14 @@ pub(crate) mod grant;
 mod invites;
 mod list_file;
 mod listing;
+pub(crate) mod mission;
 pub(crate) mod operator;
 pub(crate) mod quarantine;
 mod replace;
 pub(crate) mod report;
 pub(crate) mod restrict;
 pub(crate) mod revocation;
+mod roster;
 pub(crate) mod status;
 pub(crate) mod why;
 

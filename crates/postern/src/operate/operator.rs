@@ -2,13 +2,14 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use postern_admin::{AddOperator, ErrorKind, OperatorInfo, Request, Role};
+use postern_names::is_same_name;
 use postern_wire::{Entropy, SigningKey};
 
 use crate::context::Context;
 use crate::exit::bad_input;
 use crate::files::{ensure_absent, read_root};
 use crate::human;
-use crate::options::{Consent, duration_ms, word};
+use crate::options::{self, Consent, duration_ms, word};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -18,6 +19,9 @@ pub(crate) enum Command {
         /// viewer (looks), issuer (adds devices and grants), revoker (revokes and suspends) or admin (all)
         #[arg(long, value_parser = word::<Role>)]
         role: Role,
+        /// The key changes nothing outside these missions
+        #[arg(long = "mission", value_name = "MISSION", value_parser = options::name)]
+        missions: Vec<String>,
         /// How long the key works
         #[arg(long = "for", value_name = "TIME", default_value = "90d", value_parser = duration_ms)]
         valid_ms: u64,
@@ -28,12 +32,18 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         root_key: Option<PathBuf>,
     },
-    /// Set anew how long an operator's key works, and its role
+    /// Set anew how long an operator's key works, its role and its missions
     Renew {
         name: String,
         /// [default: its present role]
         #[arg(long, value_parser = word::<Role>)]
         role: Option<Role>,
+        /// Limit the key to these missions [default: its present ones]
+        #[arg(long = "mission", value_name = "MISSION", value_parser = options::name)]
+        missions: Vec<String>,
+        /// Take its limit to missions away
+        #[arg(long, conflicts_with = "missions")]
+        all_missions: bool,
         #[arg(long = "for", value_name = "TIME", default_value = "90d", value_parser = duration_ms)]
         valid_ms: u64,
     },
@@ -50,7 +60,7 @@ pub(crate) enum Command {
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     let mut admin = context.admin()?;
     match command {
-        Command::Add { name, role, valid_ms, out, root_key } => {
+        Command::Add { name, role, missions, valid_ms, out, root_key } => {
             ensure_absent(&out)?;
             if let Some(path) = root_key {
                 admin.act_as(&read_root(&path, &admin)?);
@@ -58,8 +68,13 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             // Saved first, so that the authority never trusts a key that was lost on the way.
             let key = SigningKey::generate(&mut Entropy::from_os());
             admin.profile().with_key(&key).save(&out).map_err(bad_input)?;
-            let added =
-                admin.ask(Request::AddOperator(AddOperator { name, key: key.public(), role, valid_ms }));
+            let added = admin.ask(Request::AddOperator(AddOperator {
+                name,
+                key: key.public(),
+                role,
+                valid_ms,
+                missions,
+            }));
             if added.as_ref().is_err_and(|error| error.kind != ErrorKind::Unavailable) {
                 std::fs::remove_file(&out)?;
             }
@@ -69,13 +84,22 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 .hint(format!("Hand them {} over a safe channel, and delete your copy.", out.display()));
             Ok(())
         }
-        Command::Renew { name, role, valid_ms } => {
+        Command::Renew { name, role, missions, all_missions, valid_ms } => {
             let operators: Vec<OperatorInfo> = admin.ask(Request::ListOperators)?;
-            let present =
-                operators.iter().find(|operator| operator.name == name && operator.revocation.is_none());
+            let present = operators
+                .iter()
+                .filter(|operator| is_same_name(&operator.name, &name) && operator.revocation.is_none())
+                .max_by_key(|operator| operator.name == name);
             let present = present.ok_or_else(|| bad_input(format!("there is no operator {name:?}")))?;
-            let renewal =
-                AddOperator { name, key: present.key, role: role.unwrap_or(present.role), valid_ms };
+            let missions =
+                if missions.is_empty() && !all_missions { present.missions.clone() } else { missions };
+            let renewal = AddOperator {
+                name,
+                key: present.key,
+                role: role.unwrap_or(present.role),
+                valid_ms,
+                missions,
+            };
             context.out.list(&[admin.ask(Request::AddOperator(renewal))?], HEADINGS, cells)
         }
         Command::List => {
@@ -88,10 +112,18 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     }
 }
 
-const HEADINGS: [&str; 5] = ["operator", "role", "expires", "added by", "revoked by number"];
+const HEADINGS: [&str; 6] = ["operator", "role", "missions", "expires", "added by", "revoked by number"];
 
-fn cells(operator: &OperatorInfo) -> [String; 5] {
-    let OperatorInfo { name, role, expires_at, added_by, revocation, .. } = operator;
+fn cells(operator: &OperatorInfo) -> [String; 6] {
+    let OperatorInfo { name, role, missions, expires_at, added_by, revocation, .. } = operator;
     let expires = expires_at.map_or_else(|| "never".into(), human::time);
-    [name.clone(), human::word(role), expires, human::or_dash(Some(added_by)), human::or_dash(*revocation)]
+    let missions = if missions.is_empty() { "all".into() } else { missions.join(", ") };
+    [
+        name.clone(),
+        human::word(role),
+        missions,
+        expires,
+        human::or_dash(Some(added_by)),
+        human::or_dash(*revocation),
+    ]
 }

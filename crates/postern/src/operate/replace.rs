@@ -25,6 +25,12 @@ pub(crate) struct Options {
     /// Where a list's invites go, readable by you alone [default: NAME.invites.csv beside the file]
     #[arg(long, value_name = "FILE", requires = "file")]
     invites: Option<PathBuf>,
+    /// The phone is broken and was not stolen, so what it has sent is still delivered
+    #[arg(long, conflicts_with = "file")]
+    broken: bool,
+    /// Only say what would happen
+    #[arg(long, conflicts_with = "file")]
+    dry_run: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -32,7 +38,7 @@ pub(crate) struct Options {
 }
 
 pub(super) fn run(options: Options, context: &Context) -> Result<()> {
-    let Options { name, file, code_page, invites, consent, display } = options;
+    let Options { name, file, code_page, invites, broken, dry_run, consent, display } = options;
     match file {
         Some(file) => revoked(
             list_file::devices(&file, &code_page, context)?,
@@ -40,30 +46,55 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
             consent,
             context,
         ),
-        None => one(name.unwrap_or_default(), consent, &display, context),
+        None if dry_run => {
+            let DeviceDetail { device, .. } =
+                context.admin()?.ask(Request::ShowDevice { name: name.unwrap_or_default() })?;
+            let plan = json!({"dry_run": true, "name": device.name, "sent": fate_of_sent(broken), "waiting": "dropped"});
+            context.out.result(&plan, format!("{}\nNothing was changed.", consequences(&device.name, broken)))
+        }
+        None => one(name.unwrap_or_default(), broken, consent, &display, context),
     }
+}
+
+fn fate_of_sent(is_broken: bool) -> &'static str {
+    if is_broken { "delivered" } else { "quarantined" }
+}
+
+fn consequences(name: &str, is_broken: bool) -> String {
+    let sent = if is_broken {
+        "is still delivered, if relays have accepted it. If a thief may have the phone, leave out --broken"
+    } else {
+        "is quarantined until `postern quarantine release`. If the phone is only broken, pass --broken"
+    };
+    format!(
+        "{name}'s present phone is revoked for good.\nWhat it has sent {sent}.\nWhat waits for it is dropped, since \
+         no other phone can open it. Each sender is told `recipient_replaced` for those bundles, and can send them again."
+    )
 }
 
 fn one(
     name: String,
+    is_broken: bool,
     Consent { reason, yes }: Consent,
     display: &invites::Display,
     context: &Context,
 ) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     let DeviceDetail { device, .. } = admin.ask(Request::ShowDevice { name: name.clone() })?;
-    out.confirm(&format!("Revoke {name}'s present phone for good, and drop what waits for it?"), yes)?;
+    out.note(consequences(&device.name, is_broken));
+    out.confirm(&format!("Replace {name}'s phone?"), yes)?;
     let DeviceReplaced { invite, revocation, grants, suspended } = admin.ask(Request::ReplaceDevice {
         request: new_request_id(),
         name,
         reason,
         shown: Some(device.id),
+        is_broken,
     })?;
     let status = revocation::follow_number(&mut admin, revocation, context)?;
     let DeviceInvite { name, id, invite: text, expires_at } = &invite;
     let replaced = json!({
         "name": name, "id": id, "invite": text, "expires_at": expires_at, "grants": grants,
-        "suspended": suspended,
+        "suspended": suspended, "sent": fate_of_sent(is_broken), "waiting": "dropped",
         "number": status.number, "state": status.state
     });
     display.show(&invite, &replaced, out)?;

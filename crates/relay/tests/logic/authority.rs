@@ -92,7 +92,8 @@ impl Authority {
     }
 
     pub(crate) fn order(&mut self, kind: pb::MeasureKind, subject: u8) {
-        let measure = pb::Measure { kind: kind.into(), subjects: vec![subject; 16].into(), before: 0 };
+        let measure =
+            pb::Measure { kind: kind.into(), subjects: vec![subject; 16].into(), ..Default::default() };
         self.revocations.push(sign(pb::Revocation {
             number: self.revocations.len() as u64 + 1,
             previous_hash: self.revocation_hash().to_bytes(),

@@ -16,7 +16,7 @@ pub(super) fn list(state: &State, query: &AuditQuery) -> Outcome {
             .map_or_else(Vec::new, |it| it.measures())
     };
     let matches = state.audit.newest_first().filter(|entry| {
-        query.operator.as_ref().is_none_or(|operator| entry.operator == *operator)
+        query.operator.as_ref().is_none_or(|operator| postern_names::is_same_name(&entry.operator, operator))
             && query.since.is_none_or(|since| entry.at >= since)
             && (search.is_empty()
                 || is_found(
@@ -58,5 +58,5 @@ pub(super) fn pass_to_node(call: &mut Call, request: NodeRequest) -> Outcome {
 fn missions<'a>(state: &'a State, entry: &'a AuditEntry) -> impl Iterator<Item = &'a str> {
     let names = entry.subject.split(", ").flat_map(|part| part.split(" to "));
     let devices = names.filter_map(|name| state.directory.device_by_name(name));
-    devices.map(|index| &*state.directory.devices()[index].mission)
+    devices.flat_map(|index| state.directory.mission_names(index))
 }

@@ -10,7 +10,7 @@ use postern_wire::{BootTime, COMMON, LinkId, Partition, RequestId, Time, TimeBou
 use super::diagnosis::View;
 use crate::leader::{FOLLOW_WAIT, Reign, Turn};
 use crate::proto::Proto;
-use crate::state::{Change, Issue, OperatorIndex, Order, State};
+use crate::state::{Change, DeviceIndex, Ending, Issue, OperatorIndex, Order, State};
 
 /// Tells the operator that the wait goes on.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -163,6 +163,28 @@ impl<'t> Call<'_, 't> {
         let measures =
             measures.into_iter().filter(|measure| !measure.subjects.is_empty()).map(Proto).collect();
         vec![Change::Restrict(Order { request, issue: self.issue(), reason, measures }), audit]
+    }
+
+    /// Ends the edges of these devices that nothing permits, if there are any, and has a line in the audit trail.
+    pub(super) fn ending(
+        &mut self,
+        devices: Vec<DeviceIndex>,
+        leavers: Vec<DeviceIndex>,
+        action: &str,
+        subject: String,
+        reason: &str,
+    ) -> (RequestId, [Change; 2]) {
+        // A repeat needs no id to be known by: it finds nothing left to end.
+        let request = RequestId(self.turn.entropy.bytes());
+        let audit = Change::Audit(self.audit_entry(action, subject, reason), Some(request));
+        let (issue, now) = (self.issue(), self.time().early);
+        (
+            request,
+            [
+                Change::EndEdges(Ending { request, issue, reason: reason.to_owned(), devices, leavers, now }),
+                audit,
+            ],
+        )
     }
 
     /// Goes on with `then` once the changes are applied. A long request's operator may have been

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use postern_admin::limits::{LISTED_MAX, NAME_BYTES_MAX, REASON_BYTES_MAX, ROWS_MAX};
 use postern_admin::{Error, ErrorKind, RowError};
-use postern_wire::RequestId;
+use postern_wire::{RequestId, Time};
 
-use crate::state::{DeviceIndex, State};
+use crate::state::{DeviceIndex, MissionIndex, State};
 
 pub(super) fn bad_input(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::BadInput, message)
@@ -22,12 +22,22 @@ pub(super) fn not_found(what: &str, name: &str) -> Error {
 }
 
 pub(super) fn device(state: &State, name: &str) -> Result<DeviceIndex, Error> {
-    state.directory.device_by_name(name).ok_or_else(|| not_found("device", name))
+    let directory = &state.directory;
+    // The id reaches a twin from release 0.1.0 whose spelling no command line keeps.
+    let by_id = || {
+        directory.device_by_id(name.parse().ok()?).filter(|device| directory.devices()[*device].holds_name)
+    };
+    directory.device_by_name(name).or_else(by_id).ok_or_else(|| match directory.name_like(name) {
+        Some(other) => {
+            Error::new(ErrorKind::NotFound, format!("{}; {other:?} looks like it", not_found("device", name)))
+        }
+        None => not_found("device", name),
+    })
 }
 
-/// Its members, the revoked ones too.
-pub(super) fn mission<'a>(state: &'a State, name: &str) -> Result<&'a [DeviceIndex], Error> {
-    state.directory.mission(name).ok_or_else(|| not_found("mission", name))
+pub(super) fn mission(state: &State, name: &str) -> Result<MissionIndex, Error> {
+    let known = state.directory.mission_by_name(name).filter(|mission| state.directory.is_in_use(*mission));
+    known.ok_or_else(|| not_found("mission", name))
 }
 
 pub(super) fn name(what: &str, name: &str) -> Result<(), Error> {
@@ -43,6 +53,20 @@ pub(super) fn optional_name(what: &str, name: &str) -> Result<(), Error> {
         Err(bad_input(format!("the {what} {name:?} starts or ends with a space")))
     } else {
         Ok(())
+    }
+}
+
+/// For a name that nothing has yet. `alike` is one that it could be taken for.
+pub(super) fn new_name(what: &str, name: &str, alike: Option<&str>) -> Result<(), Error> {
+    optional_name(what, name)?;
+    match (postern_names::flaw(name), alike) {
+        (Some(flaw), _) => Err(bad_input(format!("the {what} {name:?} {flaw}"))),
+        (None, Some(other)) => Err(refused(format!(
+            "the {what} \"{}\" looks like \"{}\", which is another; choose one that differs more",
+            name.escape_default(),
+            other.escape_default()
+        ))),
+        (None, None) => Ok(()),
     }
 }
 
@@ -73,6 +97,13 @@ pub(super) fn validity(millis: u64, max: Duration) -> Result<Duration, Error> {
         }
         span => Ok(span),
     }
+}
+
+/// In UTC, for the audit trail.
+pub(super) fn date(time: Time) -> String {
+    let timestamp =
+        i64::try_from(time.0).ok().and_then(|millis| jiff::Timestamp::from_millisecond(millis).ok());
+    format!("{:.0}", timestamp.unwrap_or(jiff::Timestamp::MAX))
 }
 
 pub(super) fn count(number: usize, noun: &str) -> String {

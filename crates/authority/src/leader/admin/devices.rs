@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use postern_admin::limits::{FRAME_ROWS_MAX, INVITE_VALIDITY_DEFAULT, INVITE_VALIDITY_MAX, ROWS_MAX};
-use postern_admin::{AddDevices, DeviceInvite, DeviceRow, DevicesAdded, Error, Reply, Response, name_key};
+use postern_admin::{AddDevices, DeviceInvite, DeviceRow, DevicesAdded, Error, Reply, Response};
+use postern_names::{is_same_name, name_key};
 use postern_wire::{Time, pb};
 
 use super::call::{BACKLOG_MAX, Call, Outcome, Step, done, repeat};
 use super::check::{self, Faults};
-use super::import::import;
-use super::names;
-use crate::state::{Change, Device, LOST_MISSION, NewDevice, Rows, State};
+use super::newcomers::{NewMissions, Newcomers};
+use super::scope::Scope;
+use super::{names, rules};
+use crate::state::{Change, Device, DeviceIndex, NewDevice, Part, State};
 
 /// More names would hold a checkpoint up, and touch nearly every partition anyway.
 const LOOK_UPS_MAX: usize = 50_000;
@@ -23,35 +25,41 @@ pub(super) struct DeviceRows {
     count: usize,
     /// Each name once, in the order of the rows.
     names: Vec<Arc<str>>,
-    listed: BTreeMap<Arc<str>, NewDevice>,
-    new: Vec<NewDevice>,
+    /// Each name's first row, by its holder or else by its key.
+    listed: BTreeMap<Result<DeviceIndex, Box<str>>, NewDevice>,
+    newcomers: Newcomers,
+    missions: NewMissions,
     corrections: Vec<NewDevice>,
     faults: Faults,
 }
 
 impl DeviceRows {
-    pub(super) fn extend(&mut self, state: &State, rows: Vec<DeviceRow>) {
+    pub(super) fn extend(&mut self, call: &Call, rows: Vec<DeviceRow>) {
         self.count += rows.len();
-        let zones = zones(state);
+        let (zones, scope) = (Zones::of(call.state()), Scope::of(call));
         for row in rows {
             if self.names.len() < ROWS_MAX
-                && let Err(error) = self.take(state, &row, &zones)
+                && let Err(error) = self.take(call.state(), &scope, &zones, &row)
             {
                 self.faults.add(row.line, error);
             }
         }
     }
 
-    fn take(&mut self, state: &State, row: &DeviceRow, zones: &BTreeSet<&str>) -> Result<(), Error> {
+    fn take(&mut self, state: &State, scope: &Scope, zones: &Zones, row: &DeviceRow) -> Result<(), Error> {
         check::name("device's name", &row.name)?;
-        check::optional_name("mission", &row.mission)?;
-        check::optional_name("zone", &row.zone)?;
-        let zone = spelled_zone(&row.zone, zones)?;
-        let other_mission =
-            |mission: &str| format!("device {:?} is in mission {mission:?} already", row.name);
-        let is_its_mission = |mission: &str| name_key(mission) == name_key(&row.mission);
-        match self.listed.get(&*name_key(&row.name)) {
-            Some(first) if !is_its_mission(&first.mission) => {
+        scope.check_mission(&row.mission)?;
+        let (mission, zone) = (self.missions.spell(state, &row.mission)?, zones.spell(&row.zone)?);
+        let (directory, known) = (&state.directory, state.directory.device_by_name(&row.name));
+        let other_mission = |mission: &str| {
+            format!(
+                "device {:?} is in mission {mission:?} already; `postern mission join` adds another",
+                row.name
+            )
+        };
+        let key = known.ok_or_else(|| name_key(&row.name).into());
+        match self.listed.get(&key) {
+            Some(first) if first.mission != mission => {
                 return Err(check::bad_input(other_mission(&first.mission)));
             }
             Some(first) if *first.zone != *zone => {
@@ -60,45 +68,54 @@ impl DeviceRows {
             Some(_) => return Ok(()),
             None => {}
         }
-        let new = NewDevice { name: (*row.name).into(), mission: (*row.mission).into(), zone: zone.into() };
-        self.listed.insert(name_key(&new.name).into(), new.clone());
+        let new = NewDevice { name: (*row.name).into(), mission, zone: zone.into() };
+        self.listed.insert(key, new.clone());
         self.names.push(new.name.clone());
-        match holder(state, &row.name) {
-            Some(known) if is_its_mission(&known.mission) && (zone.is_empty() || *known.zone == *zone) => {}
-            Some(known) if !is_its_mission(&known.mission) && !known.has_lost_mission() => {
-                return Err(check::refused(other_mission(&known.mission)));
-            }
-            Some(_) => self.corrections.push(new),
-            None if is_its_mission(LOST_MISSION) => {
-                return Err(check::bad_input(format!(
-                    "the mission {LOST_MISSION:?} is kept for devices whose own a restore has lost"
-                )));
-            }
-            None => self.new.push(new),
+        let Some(known) = known else {
+            self.missions.open(state, &row.mission)?;
+            return self.newcomers.admit(state, new);
+        };
+        scope.check_shared(known)?;
+        let is_member = directory.mission_names(known).any(|name| *name == *new.mission);
+        if !is_member && !directory.has_lost_mission(known) {
+            let has_left = || {
+                format!("device {:?} has left its missions; `postern mission join` brings it back", row.name)
+            };
+            return Err(check::refused(
+                directory.mission_names(known).next().map_or_else(has_left, other_mission),
+            ));
         }
+        let is_moved = !zone.is_empty() && *directory.devices()[known].zone != *zone;
+        self.corrections.extend((is_moved || !is_member).then_some(new));
         Ok(())
     }
 }
 
-/// Those of the relays. Until there are relays in three, those of the authority's nodes too.
-fn zones(state: &State) -> BTreeSet<&str> {
-    let relays = state.roster.relays.values().filter(|relay| !relay.is_gone()).map(|relay| &*relay.zone);
-    let mut zones: BTreeSet<_> = relays.chain(state.roster.custodians(0).map(|card| &*card.zone)).collect();
-    if zones.len() < state.roster.authorities.len() {
-        zones.extend(state.roster.authorities.iter().map(|node| &*node.zone));
-    }
-    zones
-}
+pub(super) struct Zones<'a>(BTreeSet<&'a str>);
 
-/// A device finds its nearest relay by this exact text.
-fn spelled_zone<'a>(given: &'a str, zones: &BTreeSet<&'a str>) -> Result<&'a str, Error> {
-    if given.is_empty() || zones.contains(given) {
-        return Ok(given);
+impl<'a> Zones<'a> {
+    /// Those of the relays. Until there are relays in three, those of the authority's nodes too.
+    pub(super) fn of(state: &'a State) -> Self {
+        let relays = state.roster.relays.values().filter(|relay| !relay.is_gone()).map(|relay| &*relay.zone);
+        let mut zones: BTreeSet<_> =
+            relays.chain(state.roster.custodians(0).map(|card| &*card.zone)).collect();
+        if zones.len() < state.roster.authorities.len() {
+            zones.extend(state.roster.authorities.iter().map(|node| &*node.zone));
+        }
+        Self(zones)
     }
-    zones.iter().copied().find(|zone| name_key(zone) == name_key(given)).ok_or_else(|| {
-        let known = zones.iter().copied().collect::<Vec<_>>().join(", ");
-        check::bad_input(format!("there is no zone named {given:?}; this network has {known}"))
-    })
+
+    /// A device finds its nearest relay by this exact text.
+    pub(super) fn spell<'b>(&'b self, given: &'b str) -> Result<&'b str, Error> {
+        check::optional_name("zone", given)?;
+        if given.is_empty() || self.0.contains(given) {
+            return Ok(given);
+        }
+        self.0.iter().copied().find(|zone| is_same_name(zone, given)).ok_or_else(|| {
+            let known = self.0.iter().copied().collect::<Vec<_>>().join(", ");
+            check::bad_input(format!("there is no zone named {given:?}; this network has {known}"))
+        })
+    }
 }
 
 fn holder<'a>(state: &'a State, name: &str) -> Option<&'a Device> {
@@ -126,8 +143,8 @@ pub(super) fn invite(state: &State, device: &Device) -> DeviceInvite {
 }
 
 pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Outcome {
-    rows.extend(call.state(), add.rows);
-    let DeviceRows { count, names, mut new, corrections, faults, .. } = rows;
+    rows.extend(call, add.rows);
+    let DeviceRows { count, names, newcomers, corrections, faults, .. } = rows;
     check::row_count(count)?;
     faults.into_result()?;
     if let Some(known) = corrections.first().filter(|_| add.corrects_nothing) {
@@ -137,11 +154,12 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
         )));
     }
     let invite_expiry = invite_expiry(call, add.invite_valid_ms)?;
-    let (corrected, unchanged) = (corrections.len(), count - new.len() - corrections.len());
+    let (new, corrected) = (&newcomers.devices, corrections.len());
+    rules::check_sizes(call.state(), new.iter().map(|it| (&it.mission, Part::Outsider, Part::Member)))?;
+    let unchanged = count - new.len() - corrected;
     let mut added = DevicesAdded { added: new.len(), corrected, unchanged, ..Default::default() };
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
-    new.extend(corrections);
-    let audit = match &new[..] {
+    let audit = match &[&new[..], &corrections].concat()[..] {
         _ if add.dry_run => return done(Response::DevicesAdded(added)),
         [] => Vec::new(),
         [only] if corrected == 0 => vec![call.audit("device add", only.name.to_string())],
@@ -150,13 +168,7 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
             format!("{}: {}", check::count(all.len(), "device"), names::of_import(all)),
         )],
     };
-    import(
-        call,
-        new,
-        move |rows| Rows::Devices { invite_expiry, rows },
-        audit,
-        |call| hand_out_invites(call, names, added),
-    )
+    newcomers.issue(corrections, invite_expiry, audit, |call| hand_out_invites(call, names, added))
 }
 
 /// Once the devices' cards are saved, also those of an earlier attempt.

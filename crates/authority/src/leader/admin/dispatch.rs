@@ -4,8 +4,8 @@ use postern_admin::{Request, Response};
 
 use super::call::{Call, Outcome, Step, done};
 use super::{
-    audit, devices, grants, inspect, listing, operators, quarantine, relays, replace, report, restrict,
-    revocations, status, upkeep, write_off,
+    audit, devices, grants, inspect, listing, members, missions, operators, quarantine, relays, renew,
+    replace, report, restrict, revocations, roster_sync, status, upkeep, write_off,
 };
 
 /// Rows that have come ahead of their request.
@@ -13,6 +13,7 @@ use super::{
 pub(super) struct RowsAhead {
     devices: devices::DeviceRows,
     grants: grants::GrantRows,
+    roster: roster_sync::RosterRows,
 }
 
 pub(super) fn dispatch(call: &mut Call, request: Request, rows: &mut RowsAhead) -> Outcome {
@@ -21,24 +22,32 @@ pub(super) fn dispatch(call: &mut Call, request: Request, rows: &mut RowsAhead) 
         Request::Status => done(Response::Status(status::status(call))),
         Request::WhoAmI => done(Response::Operator(operators::describe(state, operator))),
         Request::DeviceRows(more) => {
-            rows.devices.extend(state, more);
+            rows.devices.extend(call, more);
             Ok(Step::Wait)
         }
         Request::GrantRows(more) => {
-            rows.grants.extend(state, more);
+            rows.grants.extend(call, more);
+            Ok(Step::Wait)
+        }
+        Request::RosterRows(more) => {
+            rows.roster.extend(call, more);
             Ok(Step::Wait)
         }
         Request::AddDevices(add) => devices::add(call, std::mem::take(&mut rows.devices), add),
         Request::Reinvite { name, invite_valid_ms } => devices::reinvite(call, &name, invite_valid_ms),
-        Request::ReplaceDevice { request, name, reason, shown } => {
-            replace::one(call, request, name, reason, shown)
+        Request::ReplaceDevice { request, name, reason, shown, is_broken } => {
+            replace::one(call, request, name, reason, shown, is_broken)
         }
         Request::ReplaceRevoked { request, names, reason } => {
             replace::revoked(call, request, &names, &reason)
         }
         Request::ListDevices(query) => listing::devices(call, &query),
         Request::ShowDevice { name } => listing::device(call, &name),
-        Request::ListMissions(query) => super::missions::list(call, &query),
+        Request::ListMissions(query) => missions::list(call, &query),
+        Request::SetMissions(set) => missions::set(call, set),
+        Request::ChangeMembers(change) => members::change(call, change),
+        Request::SyncRoster(sync) => roster_sync::sync(call, std::mem::take(&mut rows.roster), sync),
+        Request::RenewGrants(renew) => renew::renew(call, renew),
         Request::AddGrants(add) => grants::add(call, std::mem::take(&mut rows.grants), add),
         Request::ListGrants(query) => listing::grants(call, &query),
         Request::Why { from, to } => inspect::why(call, &from, &to),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_admin::limits::{GRANT_VALIDITY_MAX, ROWS_MAX};
 use postern_admin::{
     AddGrants, ChangeKind, Error, ErrorKind, GrantChange, GrantRow, GrantsAdded, MissionGrant, Response,
-    Role, Validity,
+    Role, RowError, Validity,
 };
 use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Hash, Partition, RequestId, Time};
@@ -15,8 +15,9 @@ use super::call::{Call, Outcome, Step, done, repeat, when};
 use super::check::{self, Faults};
 use super::import::import;
 use super::quarantine::is_quarantined;
+use super::scope::Scope;
 use super::selection::{check_as_shown, check_subject_count};
-use crate::state::{DeviceIndex, Edge, GrantIndex, NewGrant, Rows, State, measure};
+use crate::state::{DeviceIndex, Edge, GrantIndex, NewGrant, Outlook, Rows, State, measure};
 
 /// A few milliseconds of look-ups.
 const ROWS_A_STEP: usize = 8_192;
@@ -37,10 +38,13 @@ pub(super) struct GrantRows {
 }
 
 impl GrantRows {
-    pub(super) fn extend(&mut self, state: &State, rows: Vec<GrantRow>) {
+    pub(super) fn extend(&mut self, call: &Call, rows: Vec<GrantRow>) {
+        let scope = Scope::of(call);
+        let end =
+            |name| check::device(call.state(), name).and_then(|end| scope.check_shared(end).map(|()| end));
         self.count += rows.len();
-        for GrantRow { line, from, to, validity } in rows.into_iter().take(ROWS_MAX - self.rows.len()) {
-            match check::device(state, &from).and_then(|sender| Ok((sender, check::device(state, &to)?))) {
+        for &GrantRow { line, ref from, ref to, validity } in rows.iter().take(ROWS_MAX - self.rows.len()) {
+            match end(from).and_then(|sender| Ok((sender, end(to)?))) {
                 Ok((sender, recipient)) => self.rows.push(Row { line, sender, recipient, validity }),
                 Err(error) => self.faults.add(line, error),
             }
@@ -52,7 +56,7 @@ impl GrantRows {
         state: &State,
         MissionGrant { mission, validity }: MissionGrant,
     ) -> Result<(), Error> {
-        let members = check::mission(state, &mission)?;
+        let members = &state.directory.members(check::mission(state, &mission)?).all;
         let is_live = |device: &&DeviceIndex| !state.directory.devices()[**device].restriction.is_revoked();
         let members: Vec<_> = members.iter().filter(is_live).copied().collect();
         self.count += members.len() * members.len().saturating_sub(1);
@@ -79,6 +83,8 @@ struct Plan {
     /// By their edge keys.
     listed: BTreeSet<(DeviceIndex, DeviceIndex)>,
     new: Vec<NewGrant>,
+    /// The last revocation that closed an edge which is now granted again.
+    last_reopened: u64,
     /// Those of the recipients, of unchanged edges too: an earlier attempt may still be pending.
     partitions: BTreeSet<Partition>,
     /// For a sync: the next grant to look for among the listed edges.
@@ -92,7 +98,7 @@ struct Plan {
 
 pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outcome {
     let AddGrants { rows: last_rows, mission, regrant, sync, dry_run, shown } = add;
-    rows.extend(call.state(), last_rows);
+    rows.extend(call, last_rows);
     check::row_count(rows.count)?;
     sync.map_or(Ok(()), check::request_id)?;
     if let Some(mission) = mission {
@@ -125,7 +131,7 @@ pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outco
     })
 }
 
-fn expiry(validity: Validity, now: Time) -> Result<Time, Error> {
+pub(super) fn expiry(validity: Validity, now: Time) -> Result<Time, Error> {
     let millis = match validity {
         Validity::ForMs(millis) => millis,
         Validity::Until(end) => end.0.saturating_sub(now.0),
@@ -148,7 +154,14 @@ impl Plan {
     fn advance(&mut self, state: &State) -> bool {
         for _ in 0..ROWS_A_STEP {
             if let Some(row) = self.rows.next() {
-                self.take(state, &row).unwrap_or_else(|error| self.faults.add(row.line, error));
+                match self.take(state, &row) {
+                    // What is closed stays closed, and must not keep the rest from being withdrawn.
+                    Err(Error { kind: ErrorKind::Refused, message, .. }) if self.sync.is_some() => {
+                        self.added.skipped_count += 1;
+                        check::push_listed(&mut self.added.skipped, || RowError { line: row.line, message });
+                    }
+                    outcome => outcome.unwrap_or_else(|error| self.faults.add(row.line, error)),
+                }
             } else if self.sync.is_some() && (self.scanned as usize) < state.directory.grants().len() {
                 self.scan(state);
             } else {
@@ -174,7 +187,7 @@ impl Plan {
             // A sync lists such an edge to keep it for the next phone.
             let latest = directory.latest_grant(row.sender, row.recipient);
             if self.sync.is_none()
-                || latest.is_none_or(|grant| directory.grants()[grant].restriction.is_revoked())
+                || latest.is_none_or(|grant| directory.is_closed(&directory.grants()[grant]))
             {
                 return Err(check::refused(format!("device {:?} is revoked", revoked.name)));
             }
@@ -185,10 +198,14 @@ impl Plan {
         let edge = directory.edge(row.sender, row.recipient);
         let (change, overrules, expires_at) = match edge {
             Edge::Ungranted => (ChangeKind::Granted, 0, not_after),
-            Edge::Granted(known) | Edge::Held(known) => match directory.grants()[known].not_after {
+            Edge::Granted(known) | Edge::Held(known) => match directory.explicit_until(known) {
                 present if present >= not_after => (ChangeKind::Unchanged, 0, present),
                 _ => (ChangeKind::Renewed, 0, not_after),
             },
+            Edge::Barred(_) => {
+                let edge = format!("the edge from {:?} to {:?}", from.name, to.name);
+                return Err(check::refused(format!("{edge} was suspended when it ended; resume it first")));
+            }
             Edge::Revoked(number) if self.regrant && self.may_revoke => {
                 (ChangeKind::Regranted, number, not_after)
             }
@@ -201,6 +218,9 @@ impl Plan {
                 return Err(Error::new(kind, message));
             }
         };
+        let ended = || directory.ended_by(&directory.grants()[directory.latest_grant(ends.0, ends.1)?]);
+        let reopened = if edge == Edge::Ungranted { ended().unwrap_or(0) } else { overrules };
+        self.last_reopened = self.last_reopened.max(reopened);
         if change != ChangeKind::Unchanged {
             self.new.push(NewGrant { sender: row.sender, recipient: row.recipient, not_after, overrules });
         }
@@ -229,9 +249,10 @@ impl Plan {
         self.scanned += 1;
         let grant = &directory.grants()[index];
         let ends = (grant.sender, grant.recipient);
-        let is_kept = self.listed.contains(&directory.edge_key(grant.sender, grant.recipient));
+        let is_kept = self.listed.contains(&directory.edge_key(grant.sender, grant.recipient))
+            || Outlook::PRESENT.permits(directory, grant);
         let is_held = is_quarantined(state, index);
-        let is_closed = grant.restriction.is_revoked() || (is_held && grant.restriction.is_suspended());
+        let is_closed = directory.is_closed(grant) || (is_held && grant.restriction.is_suspended());
         if !is_kept && !is_closed && directory.is_latest(index) {
             let grants = if is_held { &mut self.held } else { &mut self.withdrawn };
             grants.extend(directory.grants_in_force(index).map(|grant| directory.grants()[grant].id));
@@ -243,8 +264,7 @@ impl Plan {
     }
 
     fn regrant_wait(&self, call: &Call) -> Duration {
-        let overruled = self.new.iter().map(|grant| grant.overrules).max().filter(|_| !self.dry_run);
-        overruled.map_or(Duration::ZERO, |number| call.wait_for_senders(number))
+        if self.dry_run { Duration::ZERO } else { call.wait_for_senders(self.last_reopened) }
     }
 
     fn carry_out(self, call: &mut Call) -> Outcome {

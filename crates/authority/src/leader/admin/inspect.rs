@@ -125,11 +125,17 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         return done(Response::Explanation(Explanation { grant: None, custodians: Vec::new(), obstacles }));
     };
     let grant = &state.directory.grants()[index];
-    let info = grant_info(state, grant, now);
+    let info = grant_info(state, index, now);
     if grant.restriction.is_revoked() {
         let message =
             format!("revocation {} ended this edge and purged its bundles", grant.restriction.revoked);
         obstacles.push(problem("edge_revoked", message, grant_again(" --regrant")));
+    } else if let Some(number) = state.directory.ended_by(grant).filter(|_| !grant.restriction.is_suspended())
+    {
+        let message = format!(
+            "revocation {number} ended this edge and purged its bundles, since nothing permitted it any longer"
+        );
+        obstacles.push(problem("edge_ended", message, grant_again("")));
     } else if (grant.sender, grant.recipient) != (sender, recipient) && !grant.restriction.is_suspended() {
         obstacles.push(problem(
             "no_grant",

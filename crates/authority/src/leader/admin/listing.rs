@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use postern_admin::limits::LISTED_MAX;
 use postern_admin::{
-    DeviceDetail, DeviceInfo, DeviceQuery, DeviceState, GrantInfo, GrantQuery, GrantState, Response, name_key,
+    DeviceDetail, DeviceInfo, DeviceQuery, DeviceState, GrantInfo, GrantQuery, GrantState, MembershipInfo,
+    Response,
 };
 use postern_wire::Time;
 
 use super::call::{Call, Outcome, done};
 use super::search::Search;
 use super::{check, pages};
-use crate::state::{Device, Grant, Restriction, State, relay_id};
+use crate::state::{Device, DeviceIndex, Grant, GrantIndex, Part, Restriction, State, relay_id};
 
 pub(super) fn device_state(device: &Device, now: Time) -> DeviceState {
     match device.keys {
@@ -23,12 +24,20 @@ pub(super) fn device_state(device: &Device, now: Time) -> DeviceState {
     }
 }
 
-fn device_info(state: &State, device: &Device, now: Time) -> DeviceInfo {
+fn device_info(state: &State, index: DeviceIndex, now: Time) -> DeviceInfo {
+    let (directory, device) = (&state.directory, &state.directory.devices()[index]);
+    let missions = directory.memberships(index).iter().map(|membership| MembershipInfo {
+        mission: directory.mission(membership.mission).name.to_string(),
+        leads: membership.leads,
+        issued_by: state.operators.name(membership.issue.by).to_owned(),
+        issued_at: membership.issue.at,
+    });
     let Restriction { revoked, suspended } = device.restriction;
     DeviceInfo {
         name: device.name.to_string(),
         id: device.id,
-        mission: device.mission.to_string(),
+        mission: directory.mission_names(index).next().unwrap_or_default().to_owned(),
+        missions: missions.collect(),
         zone: device.zone.to_string(),
         partition: device.partition,
         state: device_state(device, now),
@@ -42,6 +51,9 @@ fn device_info(state: &State, device: &Device, now: Time) -> DeviceInfo {
 fn grant_state(state: &State, grant: &Grant, now: Time) -> GrantState {
     match state.directory.restrictions(grant) {
         _ if grant.restriction.is_suspended() && state.directory.is_holding(grant) => GrantState::Suspended,
+        _ if !grant.restriction.is_revoked() && state.directory.ended_by(grant).is_some() => {
+            GrantState::Ended
+        }
         all if all.into_iter().any(Restriction::is_revoked) => GrantState::Revoked,
         all if all.into_iter().any(Restriction::is_suspended) => GrantState::Suspended,
         _ if now < grant.not_after => GrantState::Active,
@@ -49,14 +61,15 @@ fn grant_state(state: &State, grant: &Grant, now: Time) -> GrantState {
     }
 }
 
-pub(super) fn grant_info(state: &State, grant: &Grant, now: Time) -> GrantInfo {
-    let devices = state.directory.devices();
+pub(super) fn grant_info(state: &State, index: GrantIndex, now: Time) -> GrantInfo {
+    let (devices, grant) = (state.directory.devices(), &state.directory.grants()[index]);
     GrantInfo {
         id: grant.id,
         from: devices[grant.sender].name.to_string(),
         to: devices[grant.recipient].name.to_string(),
         state: grant_state(state, grant, now),
         expires_at: grant.not_after,
+        by_rule: state.directory.is_by_rule(index),
         issued_by: state.operators.name(grant.issue.by).to_owned(),
         issued_at: grant.issue.at,
     }
@@ -64,15 +77,14 @@ pub(super) fn grant_info(state: &State, grant: &Grant, now: Time) -> GrantInfo {
 
 pub(super) fn devices(call: &mut Call, query: &DeviceQuery) -> Outcome {
     let (state, now, search) = (call.state(), call.time().late, Search::new(query.search.as_deref())?);
-    let mission = query.mission.as_deref().map(name_key);
+    let mission = query.mission.as_deref().map(|name| state.directory.mission_by_name(name));
     let matches = state.directory.name_holders().filter(|index| {
         let device = &state.directory.devices()[*index];
-        mission.as_ref().is_none_or(|mission| name_key(&device.mission) == *mission)
+        mission.is_none_or(|known| known.is_some_and(|it| state.directory.part(*index, it) != Part::Outsider))
             && query.state.is_none_or(|wanted| device_state(device, now) == wanted)
-            && search.finds_in([&*device.name, &*device.mission])
+            && search.finds_in([&*device.name].into_iter().chain(state.directory.mission_names(*index)))
     });
-    let describe =
-        move |call: &Call, index| device_info(call.state(), &call.state().directory.devices()[index], now);
+    let describe = move |call: &Call, index| device_info(call.state(), index, now);
     pages::answer(call, query.paging, matches, describe, Response::Devices)
 }
 
@@ -82,13 +94,13 @@ pub(super) fn device(call: &Call, name: &str) -> Outcome {
     let (directory, device) = (&state.directory, &state.directory.devices()[index]);
     let listed = directory.grants_of(index).take(LISTED_MAX);
     done(Response::Device(DeviceDetail {
-        device: device_info(state, device, now),
+        device: device_info(state, index, now),
         custodians: state
             .roster
             .custodians(device.partition)
             .map(|card| state.roster.name(relay_id(card)))
             .collect(),
-        grants: listed.map(|grant| grant_info(state, &directory.grants()[grant], now)).collect(),
+        grants: listed.map(|grant| grant_info(state, grant, now)).collect(),
         grant_count: directory.grants_of(index).count(),
     }))
 }
@@ -98,18 +110,19 @@ pub(super) fn grants(call: &mut Call, query: &GrantQuery) -> Outcome {
     let directory = &state.directory;
     let named = |name: &Option<String>| name.as_deref().map(|name| check::device(state, name)).transpose();
     let (from, to) = (named(&query.from)?, named(&query.to)?);
-    let members = query.mission.as_ref().map(|name| check::mission(state, name)).transpose()?;
+    let mission = query.mission.as_ref().map(|name| check::mission(state, name)).transpose()?;
     let horizon = query.expiring_within_ms.map(|millis| now + Duration::from_millis(millis));
     let matches = directory.grants().indexed().filter(|(_, grant)| {
         from.is_none_or(|from| grant.sender == from)
             && to.is_none_or(|to| grant.recipient == to)
             && horizon.is_none_or(|horizon| grant.not_after <= horizon && !directory.is_dead(grant))
-            && members.is_none_or(|members| {
-                [grant.sender, grant.recipient].iter().any(|end| members.binary_search(end).is_ok())
+            && mission.is_none_or(|mission| {
+                [grant.sender, grant.recipient]
+                    .iter()
+                    .any(|end| directory.part(*end, mission) != Part::Outsider)
             })
             && query.state.is_none_or(|wanted| grant_state(state, grant, now) == wanted)
     });
-    let describe =
-        move |call: &Call, index| grant_info(call.state(), &call.state().directory.grants()[index], now);
+    let describe = move |call: &Call, index| grant_info(call.state(), index, now);
     pages::answer(call, query.paging, matches.map(|(index, _)| index), describe, Response::Grants)
 }

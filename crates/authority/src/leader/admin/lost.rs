@@ -25,7 +25,7 @@ pub(super) fn name_the_doubtful(
         return;
     }
     for (index, device) in state.directory.devices().indexed() {
-        let (what, mend) = if by_mission && device.has_lost_mission() {
+        let (what, mend) = if by_mission && state.directory.has_lost_mission(index) {
             ("mission", "import the roster, name it too")
         } else if by_issuer && !state.operators.is_known(device.issue.by) {
             ("issuer", "name it too")
@@ -54,6 +54,10 @@ pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
                     | Request::ReplaceDevice { .. }
                     | Request::ReplaceRevoked { .. }
                     | Request::AddGrants(_)
+                    | Request::RenewGrants(_)
+                    | Request::SetMissions(_)
+                    | Request::ChangeMembers(_)
+                    | Request::SyncRoster(_)
                     | Request::ReleaseQuarantine(_)
             ),
         };
@@ -68,6 +72,7 @@ fn check_invites(state: &State, request: &Request) -> Result<(), Error> {
             | Request::Reinvite { .. }
             | Request::ReplaceDevice { .. }
             | Request::ReplaceRevoked { .. }
+            | Request::SyncRoster(_)
             | Request::AddRelays(_)
     );
     if invites && state.keys.invite_epoch > state.roster.oldest_signer {

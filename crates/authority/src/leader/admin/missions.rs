@@ -1,29 +1,116 @@
-//! The list of missions.
+//! The list of missions, and their rules.
 
-use postern_admin::{DeviceState, MissionInfo, Response, SearchQuery};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use postern_admin::limits::{GRANT_VALIDITY_MAX, RULE_TERM_DEFAULT, RULE_TERM_MIN};
+use postern_admin::{DeviceState, MissionInfo, MissionsSet, Reply, Response, SearchQuery, SetMissions};
 
 use super::call::{Call, Outcome, done};
 use super::listing::device_state;
+use super::newcomers::NewMissions;
 use super::search::Search;
-use crate::state::DeviceIndex;
+use super::{check, rules};
+use crate::state::{Change, DeviceIndex, Outlook, Rule, State};
 
 pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
-    let (directory, now, search) =
-        (&call.state().directory, call.time().late, Search::new(query.search.as_deref())?);
-    let name = |members: &[DeviceIndex]| &*directory.devices()[members[0]].mission;
-    let describe = |members: &[DeviceIndex]| {
-        let mut mission = MissionInfo { name: name(members).to_owned(), ..MissionInfo::default() };
-        for device in members.iter().map(|index| &directory.devices()[*index]).filter(|it| it.holds_name) {
-            mission.devices += 1;
-            *match device_state(device, now) {
-                DeviceState::Active => &mut mission.active,
-                DeviceState::Invited | DeviceState::InviteExpired => &mut mission.unjoined,
-                DeviceState::Suspended => &mut mission.suspended,
-                DeviceState::Revoked => &mut mission.revoked,
-            } += 1;
-        }
-        mission
+    let (directory, search) = (&call.state().directory, Search::new(query.search.as_deref())?);
+    let missions = directory.missions().map(|mission| directory.mission(mission));
+    let matches = missions.filter(|mission| search.finds_in([&*mission.name]));
+    done(Response::Missions(
+        query.paging.page(matches, |mission| describe(call, &mission.name, mission.rule)),
+    ))
+}
+
+fn members<'a>(state: &'a State, name: &str) -> impl Iterator<Item = DeviceIndex> + use<'a> {
+    let mission = state.directory.mission_by_name(name);
+    mission.into_iter().flat_map(|mission| &state.directory.members(mission).all).copied()
+}
+
+fn describe(call: &Call, name: &str, rule: Option<Rule>) -> MissionInfo {
+    let (directory, now) = (&call.state().directory, call.time().late);
+    let mut mission = MissionInfo {
+        name: name.to_owned(),
+        talk: rule.map(|rule| rule.talk).unwrap_or_default(),
+        until: rule.and_then(|rule| rule.until),
+        term_ms: rule.map(|rule| rule.term.as_millis() as u64),
+        leads: directory.mission_by_name(name).map_or(0, |mission| directory.members(mission).leads.len()),
+        ..MissionInfo::default()
     };
-    let matches = directory.missions().filter(|members| search.finds_in([name(members)]));
-    done(Response::Missions(query.paging.page(matches, describe)))
+    for member in members(call.state(), name) {
+        mission.devices += 1;
+        *match device_state(&directory.devices()[member], now) {
+            DeviceState::Active => &mut mission.active,
+            DeviceState::Invited | DeviceState::InviteExpired => &mut mission.unjoined,
+            DeviceState::Suspended => &mut mission.suspended,
+            DeviceState::Revoked => &mut mission.revoked,
+        } += 1;
+    }
+    mission
+}
+
+pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
+    let SetMissions { missions, talk, until, open_ended, term_ms, reason, dry_run } = set;
+    check::reason(&reason)?;
+    let term = term_ms.map(|millis| check::validity(millis, GRANT_VALIDITY_MAX)).transpose()?;
+    if term.is_some_and(|term| term < RULE_TERM_MIN) {
+        return Err(check::bad_input("a rule's grants must last a minute or more"));
+    } else if until.is_some_and(|until| until <= call.time().early) {
+        return Err(check::bad_input("the mission's end has passed; `--talk none` ends its edges now"));
+    } else if missions.is_empty() {
+        return Err(check::bad_input("no mission is named"));
+    }
+    let (state, directory) = (call.state(), &call.state().directory);
+    let (mut new_missions, mut new_rules, mut answer) =
+        (NewMissions::default(), BTreeMap::new(), MissionsSet::default());
+    for name in &missions {
+        check::name("mission", name)?;
+        let name = new_missions.open(state, name)?;
+        let old = directory.mission_by_name(&name).and_then(|mission| directory.mission(mission).rule);
+        let rule = Rule {
+            talk: talk.or(old.map(|old| old.talk)).unwrap_or_default(),
+            until: until.or(old.and_then(|old| old.until).filter(|_| !open_ended)),
+            term: term.or(old.map(|old| old.term)).unwrap_or(RULE_TERM_DEFAULT),
+            issue: call.issue(),
+        };
+        let info = describe(call, &name, Some(rule));
+        rules::check_size(&name, rule.talk, info.devices, info.leads)?;
+        answer.missions.extend(new_rules.insert(name, rule).is_none().then_some(info));
+    }
+    let known = new_rules.iter().filter_map(|(name, rule)| Some((directory.mission_by_name(name)?, *rule)));
+    let devices: Vec<_> = new_rules.keys().flat_map(|name| members(state, name)).collect();
+    let looked_at = devices.iter().map(|device| (*device, false)).collect();
+    rules::forecast(Outlook::after_rules(known.collect()), looked_at, move |call, forecast| {
+        answer.ended = forecast.ended;
+        if dry_run {
+            done(Response::MissionsSet(answer))
+        } else {
+            log(call, new_rules, reason, devices, answer)
+        }
+    })
+}
+
+/// One entry for each mission, with the revocation of what its rule no longer permits.
+fn log(
+    call: &mut Call,
+    mut left: BTreeMap<Arc<str>, Rule>,
+    reason: String,
+    devices: Vec<DeviceIndex>,
+    mut answer: MissionsSet,
+) -> Outcome {
+    let Some((name, rule)) = left.pop_first() else {
+        answer.revocation = answer.revocation.or_else(|| rules::pending_ending(call.state()));
+        return rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)));
+    };
+    let total = answer.missions.len() as u64;
+    call.send(&Reply::Progress { done: total - left.len() as u64 - 1, total });
+    let until = rule.until.map_or_else(String::new, |until| format!(" until {}", check::date(until)));
+    let talk = format!("{:?}", rule.talk).to_lowercase();
+    let subject = format!("{name}: talk {talk}{until}, in grants of {} minutes", rule.term.as_secs() / 60);
+    let (request, ending) =
+        call.ending(members(call.state(), &name).collect(), Vec::new(), "mission set", subject, &reason);
+    call.log([Change::SetRule(name, rule)].into_iter().chain(ending).collect(), move |call| {
+        answer.revocation = call.state().revocations.number_of(request).or(answer.revocation);
+        log(call, left, reason, devices, answer)
+    })
 }

@@ -13,18 +13,24 @@ mod import;
 mod inspect;
 mod listing;
 mod lost;
+mod members;
 mod missions;
 mod names;
+mod newcomers;
 mod operators;
 mod pages;
 mod problems;
 mod quarantine;
 mod queue;
 mod relays;
+mod renew;
 mod replace;
 mod report;
 mod restrict;
 mod revocations;
+mod roster_sync;
+mod rules;
+mod scope;
 mod search;
 mod selection;
 mod status;
@@ -215,12 +221,14 @@ impl Session {
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
         let rows = std::mem::replace(&mut self.rows, Ok(RowsAhead::default()));
-        let is_rows = matches!(request, Request::DeviceRows(_) | Request::GrantRows(_));
+        let is_rows =
+            matches!(request, Request::DeviceRows(_) | Request::GrantRows(_) | Request::RosterRows(_));
         match allowed.and_then(|operator| Ok((operator, rows?))) {
             Ok((operator, mut rows)) => {
                 let call = &mut Call { turn, reign, link, operator, so_far: &mut self.so_far };
-                let outcome =
-                    lost::check_request(call, &request).and_then(|()| dispatch(call, request, &mut rows));
+                let outcome = lost::check_request(call, &request)
+                    .and_then(|()| scope::check_request(call, &request))
+                    .and_then(|()| dispatch(call, request, &mut rows));
                 if is_rows {
                     self.rows = Ok(rows);
                 }

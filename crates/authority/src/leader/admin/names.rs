@@ -7,7 +7,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, RelayId, pb};
 
 use super::search::Search;
-use crate::state::{Device, NewDevice, State, subjects};
+use crate::state::{DeviceIndex, NewDevice, State, subjects};
 
 pub(super) const NAMES_IN_A_ROW: usize = 8;
 const MISSIONS_MAX: usize = 8;
@@ -15,13 +15,13 @@ const MISSIONS_MAX: usize = 8;
 const LOOKED_AT_MAX: usize = 10_000;
 
 enum Subject<'a> {
-    Device(&'a Device),
-    Edge(&'a Device, &'a Device),
+    Device(DeviceIndex),
+    Edge(DeviceIndex, DeviceIndex),
     Staff(&'a str),
 }
 
 impl<'a> Subject<'a> {
-    fn devices(&self) -> impl Iterator<Item = &'a Device> + use<'a> {
+    fn devices(&self) -> impl Iterator<Item = DeviceIndex> + use<'a> {
         let ends = match *self {
             Self::Device(device) => [Some(device), None],
             Self::Edge(from, to) => [Some(from), Some(to)],
@@ -30,26 +30,32 @@ impl<'a> Subject<'a> {
         ends.into_iter().flatten()
     }
 
-    fn name(&self) -> String {
+    fn name(&self, state: &State) -> String {
+        let name = |device: &DeviceIndex| &state.directory.devices()[*device].name;
         match self {
-            Self::Device(device) => device.name.to_string(),
-            Self::Edge(from, to) => format!("{}:{}", from.name, to.name),
+            Self::Device(device) => name(device).to_string(),
+            Self::Edge(from, to) => format!("{}:{}", name(from), name(to)),
             Self::Staff(name) => (*name).to_owned(),
         }
     }
 
-    fn texts(self) -> impl Iterator<Item = &'a str> {
+    fn texts(self, state: &'a State) -> impl Iterator<Item = &'a str> {
         let staff = if let Self::Staff(name) = self { Some(name) } else { None };
-        self.devices().flat_map(|device| [&*device.name, &*device.mission]).chain(staff)
+        let texts = |device| {
+            [&*state.directory.devices()[device].name]
+                .into_iter()
+                .chain(state.directory.mission_names(device))
+        };
+        self.devices().flat_map(texts).chain(staff)
     }
 }
 
 fn look_up<'a>(state: &'a State, measures: &[pb::Measure]) -> impl Iterator<Item = Subject<'a>> {
-    let (directory, devices) = (&state.directory, state.directory.devices());
+    let directory = &state.directory;
     let ids = measures.iter().flat_map(|measure| subjects(measure).map(|id| (measure.kind(), id)));
     ids.filter_map(move |(kind, id)| match kind {
         MeasureKind::RevokeDevice | MeasureKind::SuspendDevice | MeasureKind::ResumeDevice => {
-            Some(Subject::Device(&devices[directory.device_by_id(DeviceId(id))?]))
+            Some(Subject::Device(directory.device_by_id(DeviceId(id))?))
         }
         MeasureKind::RevokeRelay => Some(Subject::Staff(&state.roster.relays.get(&RelayId(id))?.name)),
         MeasureKind::RevokeOperator => {
@@ -58,7 +64,7 @@ fn look_up<'a>(state: &'a State, measures: &[pb::Measure]) -> impl Iterator<Item
         }
         _ => {
             let grant = &directory.grants()[directory.grant_by_id(GrantId(id))?];
-            Some(Subject::Edge(&devices[grant.sender], &devices[grant.recipient]))
+            Some(Subject::Edge(grant.sender, grant.recipient))
         }
     })
 }
@@ -70,21 +76,23 @@ pub(super) fn is_found<'a>(
     own: impl IntoIterator<Item = &'a str>,
     search: &Search,
 ) -> bool {
-    search.finds_in(own.into_iter().chain(look_up(state, measures).flat_map(Subject::texts)))
+    search.finds_in(own.into_iter().chain(look_up(state, measures).flat_map(|subject| subject.texts(state))))
 }
 
 /// Those that the search has hit come first, so that a row shows why it was found.
 pub(super) fn names(state: &State, measures: &[pb::Measure], search: &Search, limit: usize) -> Names {
-    let is_hit = |subject: &Subject| subject.devices().any(|device| search.finds_a_word_in(&device.name));
+    let is_hit = |subject: &Subject| {
+        subject.devices().any(|device| search.finds_a_word_in(&state.directory.devices()[device].name))
+    };
     let hits = look_up(state, measures).take(if search.is_empty() { 0 } else { usize::MAX }).filter(is_hit);
     let others = look_up(state, measures).filter(|subject| !is_hit(subject));
     let count = measures.iter().map(|measure| subjects(measure).len()).sum();
     let devices = look_up(state, measures).take(LOOKED_AT_MAX).flat_map(|subject| subject.devices());
-    let missions: BTreeSet<_> = devices.map(|device| &*device.mission).collect();
+    let missions: BTreeSet<_> = devices.flat_map(|device| state.directory.mission_names(device)).collect();
     let mut missions = Vec::from_iter(missions);
     missions.sort_by_cached_key(|mission| !search.finds_a_word_in(mission));
     Names {
-        first: hits.chain(others).take(limit).map(|subject| subject.name()).collect(),
+        first: hits.chain(others).take(limit).map(|subject| subject.name(state)).collect(),
         count,
         more_missions: missions.len() > MISSIONS_MAX || count > LOOKED_AT_MAX,
         missions: missions.into_iter().take(MISSIONS_MAX).map(String::from).collect(),

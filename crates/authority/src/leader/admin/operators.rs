@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use postern_admin::{AddOperator, Error, OperatorInfo, Response, Role};
+use postern_names::Looks;
 use postern_wire::pb::MeasureKind;
 
 use super::call::{Call, Outcome, done};
+use super::newcomers::NewMissions;
 use super::{check, revocations};
 use crate::state::{Change, Operator, OperatorIndex, ROOT_OPERATOR, State, measure};
 
@@ -18,6 +20,7 @@ pub(super) fn describe(state: &State, index: OperatorIndex) -> OperatorInfo {
         id: operator.id(),
         key: operator.key,
         role: operator.role,
+        missions: state.operators.missions(index).to_vec(),
         expires_at: operator.expires_at,
         added_by: state.operators.name(operator.added_by).to_owned(),
         revocation: operator.revoked,
@@ -42,7 +45,8 @@ pub(super) fn list(state: &State) -> Outcome {
 
 /// Only the root key, which is kept offline, could add an operator after the last admin had gone.
 fn check_not_last_admin(call: &Call, index: OperatorIndex) -> Result<(), Error> {
-    let mut others = people(call.state()).filter(|(other, _)| *other != index);
+    let mut others = people(call.state())
+        .filter(|(other, _)| *other != index && call.state().operators.missions(*other).is_empty());
     if others.any(|(_, operator)| operator.role == Role::Admin && operator.is_valid(call.time().late)) {
         return Ok(());
     }
@@ -50,7 +54,12 @@ fn check_not_last_admin(call: &Call, index: OperatorIndex) -> Result<(), Error> 
 }
 
 pub(super) fn add(call: &mut Call, add: AddOperator) -> Outcome {
-    let AddOperator { name, key, role, valid_ms } = add;
+    let AddOperator { name, key, role, valid_ms, missions } = add;
+    let mut new_missions = NewMissions::default();
+    let spell = |name: &String| {
+        check::name("mission", name).and_then(|()| Ok(new_missions.open(call.state(), name)?.to_string()))
+    };
+    let missions = missions.iter().map(spell).collect::<Result<Vec<_>, _>>()?;
     check::name("operator's name", &name)?;
     check_not_root(call.state(), &name)?;
     let expires_at = Some(call.validity_start() + check::validity(valid_ms, VALIDITY_MAX)?);
@@ -60,8 +69,12 @@ pub(super) fn add(call: &mut Call, add: AddOperator) -> Outcome {
     let operators = &call.state().operators;
     let holder = operators.named(&name).into_iter().find(|index| operators.all[*index].revoked.is_none());
     match (operators.by_key(key), holder) {
-        (None, None) => {}
-        (Some(known), Some(holder)) if known == holder && role == Role::Admin => {}
+        (None, None) => {
+            let mut looks = Looks::default();
+            operators.known().for_each(|(_, other)| looks.insert(&other.name.as_str().into()));
+            check::new_name("operator's name", &name, looks.alike(&name))?;
+        }
+        (Some(known), Some(holder)) if known == holder && role == Role::Admin && missions.is_empty() => {}
         (Some(known), Some(holder)) if known == holder => check_not_last_admin(call, known)?,
         (Some(known), _) => {
             return Err(check::refused(format!(
@@ -73,9 +86,13 @@ pub(super) fn add(call: &mut Call, add: AddOperator) -> Outcome {
             return Err(check::refused(format!("operator {name:?} has another key; revoke that first")));
         }
     }
-    let audit = call.audit("operator add", format!("{name} as {}", format!("{role:?}").to_lowercase()));
+    // `--issued-by` must find all the keys that a name has had.
+    let name = operators.named(&name).first().map_or(name, |earlier| operators.name(*earlier).to_owned());
+    let limit = if missions.is_empty() { String::new() } else { format!(" of {}", missions.join(", ")) };
+    let audit =
+        call.audit("operator add", format!("{name} as {}{limit}", format!("{role:?}").to_lowercase()));
     let operator = Operator { name, key, role, expires_at, added_by: call.operator, revoked: None };
-    call.log(vec![Change::SetOperator(operator), audit], move |call| {
+    call.log(vec![Change::SetLimitedOperator(operator, missions), audit], move |call| {
         let index = call.state().operators.by_key(key).ok_or_else(super::unknown_key)?;
         done(Response::Operator(describe(call.state(), index)))
     })

@@ -14,9 +14,10 @@ use crate::state::{DeviceIndex, GrantIndex, State, measure};
 
 /// The edges on which a revoked sender's bundles may wait for a recipient that could have them.
 pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
-    let [edge, sender, recipient] = state.directory.restrictions(&state.directory.grants()[grant]);
+    let [_, sender, recipient] = state.directory.restrictions(&state.directory.grants()[grant]);
     let is_discarded = state.revocations.is_discarded(state.directory.grants()[grant].id);
-    sender.is_revoked() && !edge.is_revoked() && !recipient.is_revoked() && !is_discarded
+    let is_closed = state.directory.is_closed(&state.directory.grants()[grant]);
+    sender.is_revoked() && !is_closed && !recipient.is_revoked() && !is_discarded
 }
 
 pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {

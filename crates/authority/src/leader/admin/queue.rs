@@ -33,6 +33,7 @@ pub(super) fn role_for_rows(frame: &[u8]) -> Option<Role> {
     let kinds = [
         (&br#""device_rows""#[..], Request::DeviceRows(Vec::new())),
         (br#""grant_rows""#, Request::GrantRows(Vec::new())),
+        (br#""roster_rows""#, Request::RosterRows(Vec::new())),
     ];
     kinds.into_iter().find(|(tag, _)| start.starts_with(tag)).map(|(_, request)| request.role())
 }

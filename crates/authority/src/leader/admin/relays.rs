@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use postern_admin::limits::INVITE_VALIDITY_DEFAULT;
 use postern_admin::{AddRelay, Error, ErrorKind, RelayChange, RelayInvite, RelayState, Response};
+use postern_names::{Looks, is_same_name, name_key};
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{RelayId, pb};
@@ -39,21 +40,26 @@ fn check_address(address: &str) -> Result<(), Error> {
 
 pub(super) fn add(call: &mut Call, relays: Vec<AddRelay>) -> Outcome {
     let (roster, now) = (&call.state().roster, call.time().late);
-    let is_listed = |relay: &Relay| relay.key.is_none() && relays.iter().any(|new| new.name == relay.name);
+    let is_listed =
+        |relay: &Relay| relay.key.is_none() && relays.iter().any(|new| is_same_name(&new.name, &relay.name));
     if roster.relays.values().filter(|relay| !relay.is_gone()).count() + relays.len() > RELAYS_MAX {
         return Err(check::bad_input(format!("a network is limited to {RELAYS_MAX} relays")));
     }
     let others = || roster.relays.values().filter(|relay| !relay.is_gone() && !is_listed(relay));
     let placed = roster.custodians(0).map(|card| &card.zone);
     let mut zones: BTreeSet<_> = others().map(|relay| &relay.zone).chain(placed).collect();
-    let mut names: BTreeSet<_> = others().map(|relay| &relay.name).collect();
+    let mut names: BTreeSet<_> = others().map(|relay| name_key(&relay.name)).collect();
+    let mut looks = Looks::default();
+    others().for_each(|relay| looks.insert(&relay.name.as_str().into()));
     let mut addresses: BTreeSet<_> = others().map(|relay| &relay.address).collect();
     let mut changes = Vec::new();
     for AddRelay { name, zone, address } in &relays {
         check::name("relay's name", name)?;
         check::name("zone", zone)?;
         check_address(address)?;
-        if !names.insert(name) {
+        check::new_name("relay's name", name, looks.alike(name))?;
+        looks.insert(&name.as_str().into());
+        if !names.insert(name_key(name)) {
             return Err(check::refused(format!("there is a relay named {name:?} already")));
         } else if !addresses.insert(address) {
             return Err(check::refused(format!("another relay has the address {address}")));

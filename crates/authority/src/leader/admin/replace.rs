@@ -2,19 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use postern_admin::{DeviceReplaced, DevicesAdded, Reply, Response};
+use postern_admin::{DeviceReplaced, DevicesAdded, Error, Reply, Response};
 use postern_wire::pb::MeasureKind;
-use postern_wire::{DeviceId, Hash, RequestId};
+use postern_wire::{DeviceId, Hash, RequestId, pb};
 
 use super::call::{Call, Outcome, done, when};
 use super::check::{self, Faults};
 use super::devices::{hand_out_invites, invite, invite_expiry};
+use super::rules;
 use super::selection::check_as_shown;
 use crate::state::{Change, DeviceIndex, measure};
 
 /// Each takes its grants along, and one entry must not hold a checkpoint up.
 const DEVICES_AN_ENTRY: usize = 100;
+/// A relay stamps a bundle by its own late bound, which can be ahead of the leader's.
+const RELAY_CLOCK_LEAD: Duration = Duration::from_secs(10);
 const ID_DOMAIN: &[u8] = b"postern/1/replacement";
 
 pub(super) fn one(
@@ -23,6 +27,7 @@ pub(super) fn one(
     name: String,
     reason: String,
     shown: Option<DeviceId>,
+    is_broken: bool,
 ) -> Outcome {
     check::reason(&reason)?;
     check::request_id(request)?;
@@ -34,14 +39,10 @@ pub(super) fn one(
     if state.revocations.number_of(request).is_none() {
         let present = state.directory.devices()[old].id;
         check_as_shown(shown, present)?;
-        let subject = [present.0].into_iter();
-        changes = call.order(
-            request,
-            vec![measure(MeasureKind::RevokeDevice, subject)],
-            "device replace",
-            name,
-            reason,
-        );
+        let mut measures = vec![measure(MeasureKind::RevokeDevice, [present.0].into_iter())];
+        measures.extend(is_broken.then(|| release_all(call, old)).transpose()?);
+        let subject = if is_broken { format!("{name}, whose phone is broken") } else { name };
+        changes = call.order(request, measures, "device replace", subject, reason);
         changes.push(Change::Replace {
             old,
             new,
@@ -62,10 +63,28 @@ pub(super) fn one(
         // The old phone is being shut out already. A send that follows the answer must reach the new one.
         let open = call.turn.now + call.wait_for_senders(revocation);
         let answer = Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants, suspended });
-        call.spread([state.directory.devices()[index].partition], grants, move |_| {
-            when(move |call| call.has_reached(open), |_| done(answer))
+        call.spread([state.directory.devices()[index].partition], grants, move |call| {
+            rules::await_grants(call, vec![index], move |_| {
+                when(move |call| call.has_reached(open), |_| done(answer))
+            })
         })
     })
+}
+
+/// Keeps what a broken phone has sent out of quarantine.
+fn release_all(call: &Call, phone: DeviceIndex) -> Result<pb::Measure, Error> {
+    let (directory, device) = (&call.state().directory, &call.state().directory.devices()[phone]);
+    if device.restriction.is_revoked() || device.restriction.is_suspended() {
+        return Err(check::refused(format!(
+            "device {:?} was cut off already, so what it has sent is in doubt; replace it without --broken, \
+             and use `postern quarantine release` for what you trust",
+            device.name
+        )));
+    }
+    let grants = directory.grants_from_name(phone).map(|grant| &directory.grants()[grant]);
+    let sent = grants.filter(|grant| grant.sender == phone && !directory.is_dead(grant));
+    let before = (call.time().late + RELAY_CLOCK_LEAD).0;
+    Ok(pb::Measure { before, ..measure(MeasureKind::ReleaseQuarantine, sent.map(|grant| grant.id.0)) })
 }
 
 /// It revokes nothing, so a repeat leaves the new phones alone.
@@ -104,7 +123,11 @@ impl Batch {
         let total = self.added.added;
         if self.left.is_empty() {
             let open = call.turn.now + call.wait_for_senders(self.last_revocation);
-            let hand_out = |call: &mut Call| hand_out_invites(call, self.names, self.added);
+            let phones =
+                self.names.iter().filter_map(|name| call.state().directory.device_by_name(name)).collect();
+            let hand_out = |call: &mut Call| {
+                rules::await_grants(call, phones, |call| hand_out_invites(call, self.names, self.added))
+            };
             return when(move |call| call.has_reached(open), hand_out);
         }
         call.send(&Reply::Progress { done: (total - self.left.len()) as u64, total: total as u64 });

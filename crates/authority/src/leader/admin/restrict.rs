@@ -5,9 +5,9 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, RequestId};
 
 use super::call::{Call, Outcome, done, when};
-use super::check;
 use super::revocations::{describe, describe_request};
 use super::selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count};
+use super::{check, rules};
 use crate::state::{State, measure};
 
 /// For the audit trail.
@@ -101,7 +101,9 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let changes = call.order(request, measures.into(), name, subject(&summary), reason);
     let (partitions, edges) = (selected.held_partitions(state), summary.edges);
     let makes_grants = action == Action::Resume && !partitions.is_empty();
-    let then = move |call: &mut Call| answer(call, request, summary);
+    let senders = if action == Action::Resume { selected.senders(state) } else { Vec::new() };
+    let then =
+        move |call: &mut Call| rules::await_grants(call, senders, move |call| answer(call, request, summary));
     call.log(
         changes,
         move |call| if makes_grants { call.spread(partitions, edges, then) } else { then(call) },

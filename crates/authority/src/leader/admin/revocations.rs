@@ -23,6 +23,7 @@ pub(super) fn find(state: &State, number: u64) -> Result<&Revocation, Error> {
 fn summarize(measure: &pb::Measure) -> String {
     let (verb, noun) = match measure.kind() {
         MeasureKind::RevokeDevice => ("revoke", "device"),
+        MeasureKind::RevokeGrant if measure.is_without_cause => ("end", "edge"),
         MeasureKind::RevokeGrant => ("revoke", "edge"),
         MeasureKind::SuspendDevice => ("suspend", "device"),
         MeasureKind::SuspendGrant => ("suspend", "edge"),

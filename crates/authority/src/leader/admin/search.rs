@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 
-use postern_admin::{Error, name_key};
+use postern_admin::Error;
+use postern_names::name_key;
 use unicode_normalization::UnicodeNormalization;
 
 use super::check;
@@ -53,18 +54,16 @@ fn plain(text: &str) -> Cow<'_, str> {
         return name_key(text);
     }
     let mut plain = String::new();
-    for letter in text.nfkd().flat_map(char::to_lowercase) {
+    for letter in name_key(text).nfkd() {
         match letter {
             // Latin, Greek and Cyrillic accents, and Arabic vowel marks. Other scripts' marks are letters.
             '\u{300}'..='\u{36f}' | '\u{64b}'..='\u{65f}' => {}
-            'ß' => plain += "ss",
             'æ' => plain += "ae",
             'œ' => plain += "oe",
             'ø' => plain.push('o'),
             'ł' => plain.push('l'),
             'đ' | 'ð' => plain.push('d'),
             'ı' => plain.push('i'),
-            'ς' => plain.push('σ'),
             '’' => plain.push('\''),
             other => plain.push(other),
         }

@@ -72,6 +72,13 @@ impl Selected {
         held.map(|grant| directory.devices()[grant.recipient].partition).collect()
     }
 
+    /// One end of each edge.
+    pub(super) fn senders(&self, state: &State) -> Vec<DeviceIndex> {
+        let senders =
+            self.edges.iter().map(|grant| state.directory.holder(state.directory.grants()[*grant].sender));
+        senders.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
     /// The devices, and every grant that the edges have in force.
     pub(super) fn subjects(&self, state: &State) -> [Vec<Subject>; 2] {
         let directory = &state.directory;
@@ -113,8 +120,7 @@ impl Selected {
         match target {
             Target::Device { name, .. } => _ = self.devices.insert(check::device(state, name)?),
             Target::Mission { name, .. } => {
-                let members = check::mission(state, name)?.iter();
-                self.devices.extend(members.filter(|member| state.directory.devices()[**member].holds_name));
+                self.devices.extend(&state.directory.members(check::mission(state, name)?).all);
             }
             // A list cannot tell the edge `unit:7` from a device of that name.
             Target::Edge { from, to, .. } => {

@@ -31,7 +31,7 @@ impl LackedStaff {
         let id = DeviceId::parse(&card.device).ok()?;
         let is_later = self.0.get(&id.0).is_none_or(|(known, _)| known.revision < card.revision);
         (is_later && state.directory.lacks_card(&card)).then_some(())?;
-        let kind = state.keys.names.open_dossier(id, &card.sealed_dossier).ok()?.kind?;
+        let kind = state.keys.dossiers.open_dossier(id, &card.sealed_dossier).ok()?.kind?;
         matches!(kind, Kind::Operator(_) | Kind::Relay(_)).then_some((id, card, kind))
     }
 

@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 
-use postern_admin::name_key;
 use postern_seal::NamesKey;
 use postern_wire::{DeviceId, GrantId, Time, pb};
 
@@ -16,8 +15,11 @@ fn keys_in(card: &pb::DeviceCard) -> Option<DeviceKeys> {
     DeviceKeys::parse(&card.signing_key, &card.sealing_key, card.suite, card.key_epoch)
 }
 
-fn mission_in(dossier: &pb::DeviceDossier) -> Arc<str> {
-    dossier.missions.first().map_or("", |membership| &membership.mission).into()
+fn term_in(grant: &pb::Grant) -> Term {
+    Term {
+        not_after: Time(grant.not_after),
+        explicit_until: Time(grant.explicit_until.unwrap_or(grant.not_after)),
+    }
 }
 
 impl Directory {
@@ -51,7 +53,10 @@ impl Directory {
 
     pub(crate) fn lacks_grant(&self, grant: &pb::Grant) -> bool {
         let known = GrantId::parse(&grant.grant).ok().and_then(|id| self.grant_by_id(id));
-        known.is_none_or(|known| self.grants()[known].not_after.0 < grant.not_after)
+        let said = term_in(grant);
+        known
+            .map(|known| self.term(known))
+            .is_none_or(|term| term.not_after < said.not_after || term.explicit_until < said.explicit_until)
     }
 
     pub(in crate::state) fn skip_to(&mut self, number: u64) {
@@ -86,6 +91,8 @@ impl Directory {
                 if let Some(dossier) = dossier.filter(|_| is_later) {
                     device.zone = card.zone.as_str().into();
                     device.take_dossier(dossier, operators);
+                    let memberships = self.memberships_in(dossier, operators);
+                    self.set_memberships(known, memberships);
                 }
                 self.publish_card(known);
                 if !is_later {
@@ -96,19 +103,28 @@ impl Directory {
             None => {
                 let Ok(name) = names.open(id, &card.sealed_name) else { return };
                 let mut device = self.recovered_device(id, name, card);
-                if let Some(dossier) = dossier {
+                let memberships = if let Some(dossier) = dossier {
                     device.take_dossier(dossier, operators);
-                    device.mission = self.spelling(&mission_in(dossier));
+                    device.added_to = dossier.missions.first().map_or("", |first| &first.mission).into();
+                    self.memberships_in(dossier, operators)
+                } else {
+                    vec![Membership {
+                        mission: self.stored_mission(&device.added_to),
+                        leads: false,
+                        issue: device.issue,
+                    }]
+                };
+                let (namesake, index) = (self.names.spelled(&device.name).copied(), device.line);
+                namesake.into_iter().for_each(|namesake| self.settle_name(&mut device, namesake));
+                self.add_device(device, memberships);
+                if let Some(namesake) = namesake.filter(|namesake| self.holder(*namesake) == index) {
+                    self.lend_memberships(namesake, index);
                 }
-                if let Some(namesake) = self.device_by_name(&device.name) {
-                    self.settle_name(&mut device, namesake);
-                }
-                self.add_device(device);
-                self.devices().len() as DeviceIndex - 1
+                index
             }
         };
         self.set_revision(index, card.revision);
-        dossier.into_iter().for_each(|dossier| self.adopt_mission(index, mission_in(dossier)));
+        self.lend_memberships(index, self.holder(index));
     }
 
     fn recovered_device(&mut self, id: DeviceId, name: String, card: &pb::DeviceCard) -> Device {
@@ -118,7 +134,7 @@ impl Directory {
             name: name.into(),
             line: self.devices().len() as DeviceIndex,
             holds_name: true,
-            mission: LOST_MISSION.into(),
+            added_to: LOST_MISSION.into(),
             zone: card.zone.as_str().into(),
             partition: card.partition,
             keys: keys_in(card),
@@ -130,12 +146,11 @@ impl Directory {
         }
     }
 
-    /// The phone that holds a name speaks for the name's mission.
-    fn adopt_mission(&mut self, index: DeviceIndex, mission: Arc<str>) {
-        let device = &self.devices()[index];
-        let is_news = &*mission != LOST_MISSION && name_key(&mission) != name_key(&device.mission);
-        if is_news && (device.holds_name || device.has_lost_mission()) {
-            self.move_to_missions(&[(index, mission)]).into_iter().for_each(|moved| self.publish_card(moved));
+    /// An earlier phone of a name knows better than a card that has no dossier.
+    fn lend_memberships(&mut self, from: DeviceIndex, to: DeviceIndex) {
+        if self.has_lost_mission(to) && !self.has_lost_mission(from) {
+            self.set_memberships(to, self.memberships(from).to_vec());
+            self.publish_card(to);
         }
     }
 
@@ -147,7 +162,7 @@ impl Directory {
             return;
         };
         self.skip_to(grant.number);
-        let (not_before, not_after) = (Time(grant.not_before), Time(grant.not_after));
+        let (not_before, term) = (Time(grant.not_before), term_in(grant));
         let issue = match grant.issued_at {
             _ if !self.is_upgraded() => Issue { by: operators.by_id(&grant.issuer), at: not_before },
             // It may have been renewed at any time until now, and `--since` must not miss it.
@@ -155,14 +170,16 @@ impl Directory {
             at => Issue { by: operators.reserve(&grant.issuer), at: Time(at) },
         };
         match self.grant_by_id(id) {
-            Some(known) => self.renew(known, not_after, issue),
+            Some(known) => self.renew(known, term, issue),
             None => {
-                let (restriction, validity) = (self.take_unmatched(id.0), not_before..not_after);
-                self.add_grant(Grant { restriction, ..Grant::new(id, (sender, recipient), validity, issue) });
+                let (restriction, validity) = (self.take_unmatched(id.0), not_before..term.not_after);
+                self.add_grant(
+                    Grant { restriction, ..Grant::new(id, (sender, recipient), validity, issue) },
+                    term.explicit_until,
+                );
                 // A renewal that came before this witness did has made a second grant. Each needs the other's end.
-                let twins = self.live_twins(self.grants().len() as GrantIndex - 1);
-                if let Some(&longest) = twins.iter().max_by_key(|twin| self.grants()[**twin].not_after) {
-                    self.renew(longest, self.grants()[longest].not_after, issue);
+                for twin in self.live_twins(self.grants().len() as GrantIndex - 1) {
+                    self.renew(twin, self.term(twin), issue);
                 }
             }
         }
@@ -170,18 +187,17 @@ impl Directory {
 
     /// If either is revoked, one replaced the other. Two live devices both need a name to be revoked by.
     fn settle_name(&mut self, device: &mut Device, namesake: DeviceIndex) {
-        let holder = &mut self.records.devices[namesake];
+        let holder = &self.records.devices[namesake];
         if !device.restriction.is_revoked() && !holder.restriction.is_revoked() {
             device.name = format!("{}~{:?}", device.name, device.id).into();
             return;
         }
-        (device.line, device.mission) = (holder.line, holder.mission.clone());
+        device.line = holder.line;
         let is_later = holder.restriction.is_revoked() && device.issue.at > holder.issue.at;
         if device.restriction.is_revoked() && !is_later {
             device.holds_name = false;
         } else {
-            holder.holds_name = false;
-            self.publish_card(namesake);
+            self.take_name_from(namesake);
         }
     }
 

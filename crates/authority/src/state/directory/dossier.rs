@@ -1,6 +1,5 @@
 //! What a card says only to the authority, so that relays can give it back after a restore.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use postern_wire::{Time, pb};
@@ -15,22 +14,7 @@ pub(crate) const LOST_MISSION: &str = "recovered";
 const FIRST_REVISION: u64 = 1;
 
 impl Device {
-    pub(crate) fn has_lost_mission(&self) -> bool {
-        &*self.mission == LOST_MISSION
-    }
-
-    pub(crate) fn dossier(&self, operators: &Operators) -> pb::Dossier {
-        let device = pb::DeviceDossier {
-            missions: vec![pb::Membership { mission: self.mission.to_string(), leads: false }],
-            issuer: operators.id(self.issue.by).to_bytes(),
-            issued_at: self.issue.at.0,
-            invite_expiry: self.invite_expiry.0,
-            joined_at: self.joined_at.map(|at| at.0),
-        };
-        pb::Dossier { kind: Some(pb::dossier::Kind::Device(device)) }
-    }
-
-    /// Takes all but the mission, which the phones of one name share.
+    /// Takes all but the memberships.
     pub(super) fn take_dossier(&mut self, dossier: &pb::DeviceDossier, operators: &mut Operators) {
         self.issue = Issue { by: operators.reserve(&dossier.issuer), at: Time(dossier.issued_at) };
         self.invite_expiry = Time(dossier.invite_expiry);
@@ -44,10 +28,13 @@ impl Directory {
         self.added.is_upgraded
     }
 
-    /// Version 1's cards have no dossiers, so all are issued again.
+    /// Version 1's cards have no dossiers, and its grants name no missions, so all are issued again.
     pub(in crate::state) fn upgrade(&mut self) {
         self.added.is_upgraded = true;
         self.records.outdated.extend((0..self.devices().len() as DeviceIndex).map(Item::Card));
+        let live = self.grants().indexed().filter(|(_, grant)| !self.is_dead(grant));
+        let live: Vec<_> = live.map(|(index, _)| Item::Grant(index)).collect();
+        self.records.outdated.extend(live);
     }
 
     /// Of two cards for one device, the one with the higher revision has the later dossier. Their numbers
@@ -62,51 +49,65 @@ impl Directory {
         }
     }
 
-    /// Publishes a change to a device's zone, mission or invite.
+    /// Publishes a change to a device's zone, missions or invite.
     pub(super) fn revise_card(&mut self, device: DeviceIndex) {
         self.publish_card(device);
         self.set_revision(device, self.number());
     }
 
+    pub(crate) fn dossier(&self, index: DeviceIndex, operators: &Operators) -> pb::Dossier {
+        let membership = |Membership { mission, leads, issue }: &Membership| pb::Membership {
+            mission: self.mission(*mission).name.to_string(),
+            leads: *leads,
+            issuer: operators.id(issue.by).to_bytes(),
+            issued_at: issue.at.0,
+        };
+        let device = &self.devices()[index];
+        let device = pb::DeviceDossier {
+            missions: self.memberships(index).iter().map(membership).collect(),
+            issuer: operators.id(device.issue.by).to_bytes(),
+            issued_at: device.issue.at.0,
+            invite_expiry: device.invite_expiry.0,
+            joined_at: device.joined_at.map(|at| at.0),
+        };
+        pb::Dossier { kind: Some(pb::dossier::Kind::Device(device)) }
+    }
+
+    pub(super) fn memberships_in(
+        &mut self,
+        dossier: &pb::DeviceDossier,
+        operators: &mut Operators,
+    ) -> Vec<Membership> {
+        let membership = |said: &pb::Membership| Membership {
+            mission: self.stored_mission(&said.mission.as_str().into()),
+            leads: said.leads,
+            issue: Issue { by: operators.reserve(&said.issuer), at: Time(said.issued_at) },
+        };
+        dossier.missions.iter().map(membership).collect()
+    }
+
+    pub(crate) fn has_lost_mission(&self, device: DeviceIndex) -> bool {
+        self.mission_names(device).any(|name| name == LOST_MISSION)
+    }
+
     /// The unrevoked devices that could be in any mission.
     pub(crate) fn without_mission(&self) -> impl Iterator<Item = &Device> {
-        let members = self.mission(LOST_MISSION).unwrap_or_default().iter();
+        let members = self.mission_by_name(LOST_MISSION).into_iter().flat_map(|lost| &self.members(lost).all);
         members.map(|member| &self.devices()[*member]).filter(|device| !device.restriction.is_revoked())
     }
 
-    /// Gives each of these devices its mission, and with it the other phones that have had its name.
-    /// Returns all that have moved, which the caller must publish.
-    pub(super) fn move_to_missions(&mut self, moves: &[(DeviceIndex, Arc<str>)]) -> Vec<DeviceIndex> {
-        let devices = self.devices();
-        let by_line: BTreeMap<_, _> =
-            moves.iter().map(|(device, mission)| (devices[*device].line, self.spelling(mission))).collect();
-        let mut names: BTreeSet<_> =
-            moves.iter().map(|(device, _)| devices[*device].mission.clone()).collect();
-        let members = names.iter().flat_map(|name| self.mission(name).unwrap_or_default());
-        let moved: Vec<_> =
-            members.copied().filter(|member| by_line.contains_key(&devices[*member].line)).collect();
-        for &index in &moved {
-            let device = &mut self.records.devices[index];
-            device.mission = by_line[&device.line].clone();
-        }
-        names.extend(by_line.into_values());
-        self.missions.regroup(&names, &self.records.devices);
-        moved
-    }
-
     /// A roster says again what a restore has lost.
-    pub(super) fn repair_missions(&mut self, rows: &[NewDevice]) {
-        let repair = |row: &NewDevice| {
-            let known = self.device_by_name(&row.name)?;
-            self.devices()[known].has_lost_mission().then(|| (known, row.mission.clone()))
-        };
-        let repairs: Vec<_> = rows.iter().filter_map(repair).collect();
-        self.move_to_missions(&repairs).into_iter().for_each(|device| self.revise_card(device));
-    }
-
-    /// A mission's name as its first member has it.
-    pub(super) fn spelling(&self, mission: &Arc<str>) -> Arc<str> {
-        self.mission(mission).map_or(mission, |members| &self.devices()[members[0]].mission).clone()
+    pub(super) fn repair_missions(&mut self, rows: &[NewDevice], issue: Issue) {
+        if self.mission_by_name(LOST_MISSION).is_none() {
+            return;
+        }
+        for row in rows {
+            let Some(device) = self.device_by_name(&row.name).filter(|it| self.has_lost_mission(*it)) else {
+                continue;
+            };
+            let moves = [(LOST_MISSION.into(), Part::Outsider), (row.mission.clone(), Part::Member)];
+            self.regroup(&moves.map(|(mission, part)| Move { device, mission, part }), issue);
+        }
     }
 
     pub(crate) fn keyless_card(&self, id: [u8; 16]) -> Option<&KeylessCard> {

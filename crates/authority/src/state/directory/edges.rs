@@ -15,6 +15,8 @@ pub(crate) enum Edge {
     /// Suspended under the grant of an earlier phone. Relays know suspensions by grant, so the present
     /// phones get none until it is resumed.
     Held(GrantIndex),
+    /// Suspended, and ended without cause. Nothing grants it until it is resumed.
+    Barred(GrantIndex),
     /// By that revocation.
     Revoked(u64),
 }
@@ -23,14 +25,18 @@ impl Directory {
     pub(crate) fn edge(&self, sender: DeviceIndex, recipient: DeviceIndex) -> Edge {
         let is_own = |index: &GrantIndex| {
             let grant = &self.grants()[*index];
-            !grant.restriction.is_revoked() && (grant.sender, grant.recipient) == (sender, recipient)
+            (grant.sender, grant.recipient) == (sender, recipient) && !self.is_closed(grant)
         };
         if let Some(own) = self.grants_between(sender, recipient).rfind(is_own) {
             return Edge::Granted(own);
         }
         let Some(latest) = self.latest_grant(sender, recipient) else { return Edge::Ungranted };
-        match self.grants()[latest].restriction {
+        let grant = &self.grants()[latest];
+        match grant.restriction {
             restriction if restriction.is_revoked() => Edge::Revoked(restriction.revoked),
+            restriction if restriction.is_suspended() && self.ended_by(grant).is_some() => {
+                Edge::Barred(latest)
+            }
             restriction if restriction.is_suspended() && self.is_upgraded() => Edge::Held(latest),
             _ => Edge::Ungranted,
         }
@@ -53,6 +59,16 @@ impl Directory {
         !self.is_dead(grant) || self.latest_grant(grant.sender, grant.recipient) == Some(index)
     }
 
+    /// Whether the grant itself is revoked or ended, whatever has become of its phones.
+    pub(crate) fn is_closed(&self, grant: &Grant) -> bool {
+        grant.restriction.is_revoked() || self.ended_by(grant).is_some()
+    }
+
+    /// Whether it speaks for an edge that the names' phones have, or that their next ones would take over.
+    pub(crate) fn is_standing(&self, index: GrantIndex) -> bool {
+        !self.is_closed(&self.grants()[index]) && self.is_latest(index)
+    }
+
     /// Whether the grant keeps its edge suspended for phones that are not revoked.
     pub(crate) fn is_holding(&self, grant: &Grant) -> bool {
         let (sender, recipient) = (self.holder(grant.sender), self.holder(grant.recipient));
@@ -73,7 +89,8 @@ impl Directory {
         let Grant { sender, recipient, .. } = self.grants()[latest];
         self.grants_between(sender, recipient).filter(move |&other| {
             let [edge, _, recipient] = self.restrictions(&self.grants()[other]);
-            let matters = || !recipient.is_revoked() || self.lasted_until(other) == self.lasted_until(latest);
+            let may_deliver = !recipient.is_revoked() && self.ended_by(&self.grants()[other]).is_none();
+            let matters = || may_deliver || self.lasted_until(other) == self.lasted_until(latest);
             other == latest || (!edge.is_revoked() && matters())
         })
     }
@@ -81,10 +98,10 @@ impl Directory {
     /// The revocation that ended it, by the edge or by either phone.
     pub(super) fn ending(&self, grant: &Grant) -> Option<u64> {
         let numbers = self.restrictions(grant).map(|restriction| restriction.revoked);
-        numbers.into_iter().filter(|number| *number != 0).min()
+        numbers.into_iter().filter(|number| *number != 0).chain(self.ended_by(grant)).min()
     }
 
-    /// Adds the grants that a replacement has made for these edges since the leader selected them.
+    /// Adds the grants that a replacement or a rule has made for these edges since the leader selected them.
     pub(in crate::state) fn add_successors(&self, measure: &mut pb::Measure) {
         let mut successors: BTreeSet<_> =
             self.latest_for_earlier_phones(measure).map(|grant| self.grants()[grant].id.0).collect();
@@ -101,27 +118,23 @@ impl Directory {
         }
     }
 
-    /// Gives an edge that is neither revoked nor suspended to the present phones. Only version 1 uses `id`.
+    /// Gives an edge that is neither closed nor suspended to the present phones. Only version 1 uses `id`.
     pub(super) fn pass_on(&mut self, latest: GrantIndex, id: GrantId, not_before: Time) {
         // It keeps its issuer, or a replacement would hide an edge that a stolen key had granted.
-        let Grant { sender, recipient, not_after, issue, restriction, .. } = self.grants()[latest];
+        let Grant { sender, recipient, issue, restriction, .. } = self.grants()[latest];
         let (sender, recipient) = (self.holder(sender), self.holder(recipient));
-        if !restriction.is_revoked() && !restriction.is_suspended() {
-            self.grant(id, &NewGrant { sender, recipient, not_after, overrules: 0 }, issue, not_before);
+        if !self.is_closed(&self.grants()[latest]) && !restriction.is_suspended() {
+            self.grant(id, (sender, recipient), self.term(latest), 0, issue, not_before);
         }
     }
 
     /// Earlier phones' grants count too: one whose far end was revoked as well has not been passed on yet.
     pub(super) fn latest_grants_of_name(&self, device: DeviceIndex) -> BTreeSet<GrantIndex> {
-        let Device { line, mission, .. } = &self.devices()[device];
-        let members = self.mission(mission).unwrap_or_default().iter();
-        let phones = members.filter(|member| self.devices()[**member].line == *line);
-        let all = self.grants_from_name(device).chain(phones.flat_map(|phone| self.grants_to(*phone)));
-        let grants = all.map(|grant| &self.grants()[grant]);
+        let grants = self.grants_of_name(device).map(|grant| &self.grants()[grant]);
         grants.filter_map(|grant| self.latest_grant(grant.sender, grant.recipient)).collect()
     }
 
-    /// The latest grant of each edge that the measure names by an unrevoked grant of a revoked phone.
+    /// The latest grant of each edge that the measure names by an unrevoked grant that has ended, or whose phone has.
     fn latest_for_earlier_phones(&self, measure: &pb::Measure) -> impl Iterator<Item = GrantIndex> {
         let named = subjects(measure).filter_map(|id| Some(&self.grants()[self.grant_by_id(GrantId(id))?]));
         let earlier = named.filter(|grant| self.is_dead(grant) && !grant.restriction.is_revoked());
@@ -130,9 +143,5 @@ impl Directory {
 
     fn lasted_until(&self, grant: GrantIndex) -> u64 {
         self.ending(&self.grants()[grant]).unwrap_or(u64::MAX)
-    }
-
-    fn holder(&self, device: DeviceIndex) -> DeviceIndex {
-        self.device_by_name(&self.devices()[device].name).unwrap_or(device)
     }
 }

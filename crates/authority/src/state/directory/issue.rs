@@ -52,7 +52,7 @@ impl Directory {
         match &batch.rows {
             Rows::Devices { invite_expiry, rows } => {
                 if self.is_upgraded() {
-                    self.repair_missions(rows);
+                    self.repair_missions(rows, batch.issue);
                 }
                 for (row, new) in rows.iter().enumerate() {
                     self.invite(DeviceId(derived_id(&batch.seed, row)), new, batch.issue, *invite_expiry);
@@ -60,7 +60,15 @@ impl Directory {
             }
             Rows::Grants { not_before, rows } => {
                 for (row, new) in rows.iter().enumerate() {
-                    self.grant(GrantId(derived_id(&batch.seed, row)), new, batch.issue, *not_before);
+                    let (id, term) = (GrantId(derived_id(&batch.seed, row)), Term::explicit(new.not_after));
+                    self.grant(
+                        id,
+                        (new.sender, new.recipient),
+                        term,
+                        new.overrules,
+                        batch.issue,
+                        *not_before,
+                    );
                 }
             }
         }
@@ -92,7 +100,7 @@ impl Directory {
         }
     }
 
-    /// Gives a revoked device's name to a new one, with the edges that were neither revoked nor suspended.
+    /// Gives a revoked device's name to a new one, with its missions and the edges that were neither revoked nor suspended.
     pub(in crate::state) fn replace(
         &mut self,
         old: DeviceIndex,
@@ -101,45 +109,49 @@ impl Directory {
         invite_expiry: Time,
         not_before: Time,
     ) {
-        let device = &mut self.records.devices[old];
+        let device = &self.records.devices[old];
         if !device.holds_name || !device.restriction.is_revoked() {
             return;
         }
         let restriction = Restriction::default();
         let fresh =
             Device { id, keys: None, joined_at: None, invite_expiry, issue, restriction, ..device.clone() };
-        device.holds_name = false;
-        self.publish_card(old);
-        self.add_device(Device { standing: Standing::Good, ..fresh });
+        self.take_name_from(old);
+        self.add_device(Device { standing: Standing::Good, ..fresh }, self.memberships(old).to_vec());
         for (row, grant) in self.latest_grants_of_name(old).into_iter().enumerate() {
             self.pass_on(grant, GrantId(derived_id(&id.0, row)), not_before);
         }
     }
 
     fn invite(&mut self, id: DeviceId, new: &NewDevice, issue: Issue, invite_expiry: Time) {
-        if let Some(known) = self.device_by_name(&new.name) {
+        let known =
+            if self.is_upgraded() { self.names.get(&new.name) } else { self.names.spelled(&new.name) };
+        if let Some(&known) = known {
             if self.is_upgraded() && !new.zone.is_empty() && new.zone != self.devices()[known].zone {
                 self.records.devices[known].zone = new.zone.clone();
                 self.revise_card(known);
             }
             return;
         }
-        self.add_device(Device {
+        let mission = self.open_mission(&new.mission);
+        let added_to = self.mission(mission).name.clone();
+        let device = Device {
             id,
             number: 0,
             name: new.name.clone(),
             line: self.devices().len() as DeviceIndex,
             holds_name: true,
-            mission: self.spelling(&new.mission),
             zone: new.zone.clone(),
-            partition: self.missions.open_partition(&new.mission).unwrap_or_else(|| self.least_loaded()),
+            partition: self.missions.open_partition(&added_to).unwrap_or_else(|| self.least_loaded()),
+            added_to,
             keys: None,
             joined_at: None,
             invite_expiry,
             issue,
             restriction: Restriction::default(),
             standing: Standing::Good,
-        });
+        };
+        self.add_device(device, vec![Membership { mission, leads: false, issue }]);
     }
 
     /// Of equals, the first in bit-reversed order, so that a few missions land far apart in the placement.
@@ -149,22 +161,29 @@ impl Directory {
         least.map_or(0, |(partition, _)| partition)
     }
 
-    pub(super) fn grant(&mut self, id: GrantId, new: &NewGrant, issue: Issue, not_before: Time) {
-        let NewGrant { sender, recipient, not_after, overrules } = *new;
+    /// `overrules` is as in [`NewGrant`].
+    pub(super) fn grant(
+        &mut self,
+        id: GrantId,
+        (sender, recipient): (DeviceIndex, DeviceIndex),
+        term: Term,
+        overrules: u64,
+        issue: Issue,
+        not_before: Time,
+    ) {
         if [sender, recipient].iter().any(|end| self.devices()[*end].restriction.is_revoked()) {
             return;
         }
         match self.edge(sender, recipient) {
-            Edge::Granted(index) | Edge::Held(index) => self.renew(index, not_after, issue),
+            Edge::Granted(index) | Edge::Held(index) => self.renew(index, term, issue),
+            Edge::Barred(_) => {}
             Edge::Revoked(number) if number != overrules => {}
             Edge::Revoked(_) | Edge::Ungranted => {
                 let id = if self.is_upgraded() { self.next_grant_id(sender, recipient) } else { id };
                 let restriction =
                     if self.is_upgraded() { self.take_unmatched(id.0) } else { Restriction::default() };
-                self.add_grant(Grant {
-                    restriction,
-                    ..Grant::new(id, (sender, recipient), not_before..not_after, issue)
-                })
+                let grant = Grant::new(id, (sender, recipient), not_before..term.not_after, issue);
+                self.add_grant(Grant { restriction, ..grant }, term.explicit_until)
             }
         }
     }
@@ -178,16 +197,34 @@ impl Directory {
         };
         let is_used = |id: &GrantId| {
             self.grant_by_id(*id).is_some()
+                || self.added.ended.contains_key(id)
                 || self.records.unmatched.get(&id.0).is_some_and(|lost| lost.is_revoked())
         };
         (0..).map(id).find(|id| !is_used(id)).expect("only so many ids are used")
     }
 
-    pub(super) fn renew(&mut self, index: GrantIndex, not_after: Time, issue: Issue) {
+    /// Unlike [`Self::grant`], it passes over an edge that has ended since it was chosen.
+    pub(in crate::state) fn renew_explicitly(&mut self, chosen: GrantIndex, not_after: Time, issue: Issue) {
+        let Grant { sender, recipient, .. } = self.grants()[chosen];
+        if !self.is_closed(&self.grants()[chosen])
+            && let Edge::Granted(index) | Edge::Held(index) =
+                self.edge(self.holder(sender), self.holder(recipient))
+        {
+            self.renew(index, Term::explicit(not_after), issue);
+        }
+    }
+
+    pub(super) fn term(&self, grant: GrantIndex) -> Term {
+        Term { not_after: self.grants()[grant].not_after, explicit_until: self.explicit_until(grant) }
+    }
+
+    pub(super) fn renew(&mut self, index: GrantIndex, term: Term, issue: Issue) {
         for index in self.live_twins(index) {
-            if not_after > self.grants()[index].not_after {
+            let Term { not_after, explicit_until } = self.term(index);
+            if term.not_after > not_after || term.explicit_until > explicit_until {
                 let grant = &mut self.records.grants[index];
-                (grant.not_after, grant.issue) = (not_after, issue);
+                (grant.not_after, grant.issue) = (not_after.max(term.not_after), issue);
+                self.added.explicit_until[index] = explicit_until.max(term.explicit_until);
                 self.publish_grant(index);
             }
         }

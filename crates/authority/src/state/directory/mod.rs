@@ -8,11 +8,11 @@ mod issue;
 mod missions;
 mod records;
 mod restrict;
+mod rules;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use postern_admin::name_key;
+use postern_names::{Looks, NameIndex};
 use postern_wire::{DeviceId, GrantId, Partition, Time};
 
 use super::table::Table;
@@ -20,15 +20,19 @@ pub(crate) use dossier::LOST_MISSION;
 pub(crate) use edges::Edge;
 use history::History;
 use missions::Missions;
+pub(crate) use missions::{Membership, Mission, MissionIndex, Move, Part};
 pub(crate) use records::*;
+pub(crate) use rules::{Outlook, Rule};
 
 /// The indexes are B-trees because growing a hash table of millions would hold a checkpoint up.
 pub(crate) struct Directory {
     records: DirectoryRecords,
     added: DirectoryAdditions,
     history: History,
-    /// By [`name_key`].
-    names: BTreeMap<Arc<str>, DeviceIndex>,
+    names: NameIndex<DeviceIndex>,
+    looks: Looks,
+    /// Each line, with the phones that came after its first.
+    successors: BTreeSet<(DeviceIndex, DeviceIndex)>,
     device_ids: BTreeMap<DeviceId, DeviceIndex>,
     grant_ids: BTreeMap<GrantId, GrantIndex>,
     /// By the lines of the sender and the recipient.
@@ -47,7 +51,9 @@ impl Directory {
         let mut directory = Self {
             added,
             history: History::default(),
-            names: BTreeMap::new(),
+            names: NameIndex::default(),
+            looks: Looks::default(),
+            successors: BTreeSet::new(),
             device_ids: BTreeMap::new(),
             grant_ids: grants().map(|(index, grant)| (grant.id, index)).collect(),
             edges: grants()
@@ -59,12 +65,26 @@ impl Directory {
             revoked_devices: 0,
             records,
         };
+        directory.added.missions.iter().for_each(|mission| directory.missions.index(&mission.name));
+        directory.fill_in_version_1();
         (0..directory.records.devices.len() as u32).for_each(|device| directory.index_device(device));
         for (index, grant) in directory.records.grants.indexed() {
             directory.incoming[grant.recipient as usize].push(index);
         }
         directory.history = History::rebuild(&directory.records, &directory.added);
         directory
+    }
+
+    /// In version 1 a device had one mission, and every grant was explicit.
+    fn fill_in_version_1(&mut self) {
+        for index in self.added.memberships.len()..self.devices().len() {
+            let Device { added_to, issue, .. } = self.devices()[index as DeviceIndex].clone();
+            let mission = self.stored_mission(&added_to);
+            self.added.memberships.push([Membership { mission, leads: false, issue }].into());
+        }
+        for grant in self.records.grants.iter().skip(self.added.explicit_until.len()) {
+            self.added.explicit_until.push(grant.not_after);
+        }
     }
 
     pub(super) fn additions(&self) -> &DirectoryAdditions {
@@ -100,7 +120,19 @@ impl Directory {
     }
 
     pub(crate) fn device_by_name(&self, name: &str) -> Option<DeviceIndex> {
-        self.names.get(&*name_key(name)).copied()
+        self.names.get(name).copied()
+    }
+
+    /// A name that a new device of this name could be taken for.
+    pub(crate) fn name_like(&self, name: &str) -> Option<&str> {
+        let twin = self.names.all(name).first().map(|twin| &*self.devices()[**twin].name);
+        twin.or_else(|| self.looks.alike(name))
+    }
+
+    /// The phone that has this one's name now.
+    pub(crate) fn holder(&self, device: DeviceIndex) -> DeviceIndex {
+        let Device { holds_name, name, .. } = &self.devices()[device];
+        if *holds_name { device } else { self.names.spelled(name).copied().unwrap_or(device) }
     }
 
     pub(crate) fn device_by_id(&self, id: DeviceId) -> Option<DeviceIndex> {
@@ -116,16 +148,6 @@ impl Directory {
         self.names.values().copied()
     }
 
-    /// Revoked members too.
-    pub(crate) fn mission(&self, name: &str) -> Option<&[DeviceIndex]> {
-        self.missions.members(name)
-    }
-
-    /// Each mission's members, of which it has at least one, in the order of the missions' names.
-    pub(crate) fn missions(&self) -> impl Iterator<Item = &[DeviceIndex]> {
-        self.missions.all()
-    }
-
     /// With those of phones that had the same names before.
     pub(crate) fn grants_between(
         &self,
@@ -136,7 +158,7 @@ impl Directory {
         self.edges.range((from, to, 0)..=(from, to, u32::MAX)).map(|(_, _, grant)| *grant)
     }
 
-    /// Of the same sender's earlier grants to the same name, the last to be revoked, and by which revocation.
+    /// Of the same sender's earlier grants to the same name, the last to end, and by which revocation.
     pub(crate) fn predecessor(&self, index: GrantIndex) -> Option<(u64, GrantId)> {
         let Grant { sender, recipient, .. } = self.grants()[index];
         let end = self.ending(&self.grants()[index]).unwrap_or(u64::MAX);
@@ -157,6 +179,14 @@ impl Directory {
         self.incoming[device as usize].iter().copied()
     }
 
+    /// From and to all the phones that have had its name.
+    pub(crate) fn grants_of_name(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
+        let line = self.devices()[device].line;
+        let later = self.successors.range((line, 0)..=(line, u32::MAX)).map(|(_, phone)| *phone);
+        let incoming = [line].into_iter().chain(later).flat_map(|phone| self.grants_to(phone));
+        self.grants_from_name(device).chain(incoming)
+    }
+
     /// From it, and then to it.
     pub(crate) fn grants_of(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
         let outgoing =
@@ -173,9 +203,23 @@ impl Directory {
         ]
     }
 
-    /// Whether the edge or either of its devices is revoked.
+    /// Whether the grant has ended, or the edge or either of its devices is revoked.
     pub(crate) fn is_dead(&self, grant: &Grant) -> bool {
-        self.restrictions(grant).into_iter().any(Restriction::is_revoked)
+        self.ending(grant).is_some()
+    }
+
+    /// The revocation that ended it without cause.
+    pub(crate) fn ended_by(&self, grant: &Grant) -> Option<u64> {
+        self.added.ended.get(&grant.id).copied()
+    }
+
+    /// How far operators have granted it. If it lasts longer, a mission's rule has carried it there.
+    pub(crate) fn explicit_until(&self, grant: GrantIndex) -> Time {
+        self.added.explicit_until[grant]
+    }
+
+    pub(crate) fn is_by_rule(&self, grant: GrantIndex) -> bool {
+        self.explicit_until(grant) < self.grants()[grant].not_after
     }
 
     pub(crate) fn released_before(&self, grant: GrantId) -> Option<Time> {
@@ -203,22 +247,34 @@ impl Directory {
     fn index_device(&mut self, index: DeviceIndex) {
         let device = &self.records.devices[index];
         if device.holds_name {
-            self.names.insert(name_key(&device.name).into(), index);
+            self.names.insert(&device.name, index);
+            self.looks.insert(&device.name);
+            self.missions.enlist(index, &self.added.memberships[index]);
         }
+        self.successors.extend((device.line != index).then_some((device.line, index)));
         self.device_ids.insert(device.id, index);
         self.incoming.push(Vec::new());
         self.loads[device.partition as usize] += 1;
         self.revoked_devices += usize::from(device.restriction.is_revoked());
-        self.missions.add(index, device);
+        self.missions.note_partition(index, device);
     }
 
-    fn add_device(&mut self, device: Device) {
+    /// Its name goes to another phone.
+    fn take_name_from(&mut self, index: DeviceIndex) {
+        self.records.devices[index].holds_name = false;
+        self.missions.delist(index, &self.added.memberships[index]);
+        self.publish_card(index);
+    }
+
+    fn add_device(&mut self, device: Device, memberships: Vec<Membership>) {
+        self.added.memberships.push(memberships.into());
         let index = self.records.devices.push(device);
         self.index_device(index);
         self.publish_card(index);
     }
 
-    fn add_grant(&mut self, grant: Grant) {
+    fn add_grant(&mut self, grant: Grant, explicit_until: Time) {
+        self.added.explicit_until.push(explicit_until);
         let (from, to) = self.edge_key(grant.sender, grant.recipient);
         let (id, recipient) = (grant.id, grant.recipient);
         let index = self.records.grants.push(grant);
@@ -251,7 +307,7 @@ impl Directory {
         self.records.number += 1;
         let grant = &mut self.records.grants[index];
         grant.number = self.records.number;
-        if grant.restriction.is_revoked() {
+        if grant.restriction.is_revoked() || self.added.ended.contains_key(&grant.id) {
             grant.standing = Standing::Revoked;
         }
         for end in [grant.sender, grant.recipient] {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use postern_wire::{COMMON, DeviceId, GrantId, Partition, PublicKey, Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::{Membership, Mission};
 use crate::proto::Proto;
 use crate::state::operators::Issue;
 use crate::state::table::Table;
@@ -78,7 +79,8 @@ pub(crate) struct Device {
     /// stays revoked when a phone is replaced.
     pub line: DeviceIndex,
     pub holds_name: bool,
-    pub mission: Arc<str>,
+    /// The mission near whose devices its mailbox was put.
+    pub added_to: Arc<str>,
     pub zone: Arc<str>,
     pub partition: Partition,
     pub keys: Option<DeviceKeys>,
@@ -103,6 +105,19 @@ pub(crate) struct Grant {
     pub standing: Standing,
 }
 
+/// How long a grant lasts, and how much of that operators have granted. Both only rise.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Term {
+    pub not_after: Time,
+    pub explicit_until: Time,
+}
+
+impl Term {
+    pub(super) fn explicit(not_after: Time) -> Self {
+        Self { not_after, explicit_until: not_after }
+    }
+}
+
 impl Grant {
     /// Unrestricted, and without a number until it is published.
     pub(super) fn new(
@@ -121,7 +136,7 @@ impl Grant {
 pub(crate) enum Item {
     Card(DeviceIndex),
     Grant(GrantIndex),
-    /// By the id of the operator, the relay or the audit entry.
+    /// By the id of the operator, the relay, the mission or the audit entry.
     Keyless([u8; 16]),
 }
 
@@ -184,7 +199,7 @@ pub(crate) struct DirectoryRecords {
     pub(super) unmatched: Arc<BTreeMap<[u8; 16], Restriction>>,
 }
 
-/// The card of an operator, a relay or an audit entry.
+/// The card of an operator, a relay, a mission's rule or an audit entry.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeylessCard {
     /// 0 until it is published.
@@ -214,6 +229,13 @@ pub(crate) struct DirectoryAdditions {
     /// Only those that are not the first.
     pub(super) revisions: Arc<BTreeMap<DeviceIndex, u64>>,
     pub(super) keyless: Arc<BTreeMap<[u8; 16], KeylessCard>>,
+    pub(super) missions: Table<Mission>,
+    /// By device.
+    pub(super) memberships: Table<Arc<[Membership]>>,
+    /// By grant.
+    pub(super) explicit_until: Table<Time>,
+    /// The grants that were ended without cause, and by which revocation.
+    pub(super) ended: Arc<BTreeMap<GrantId, u64>>,
 }
 
 impl DirectoryRecords {
@@ -222,7 +244,7 @@ impl DirectoryRecords {
     }
 
     /// Building the indexes follows these references.
-    pub(crate) fn check(&self) -> Result<(), FormatError> {
+    pub(crate) fn check(&self, added: &DirectoryAdditions) -> Result<(), FormatError> {
         if !(1..=PARTITIONS_MAX).contains(&self.partitions) {
             return Err(FormatError::Partitions(self.partitions));
         }
@@ -235,7 +257,13 @@ impl DirectoryRecords {
         let is_sound =
             self.devices.iter().all(|device| device.partition < self.partitions && is_device(device.line))
                 && self.grants.iter().all(|grant| is_device(grant.sender) && is_device(grant.recipient))
-                && self.outdated.iter().all(is_item);
+                && self.outdated.iter().all(is_item)
+                && added.memberships.len() <= self.devices.len()
+                && added.explicit_until.len() <= self.grants.len()
+                && added
+                    .memberships
+                    .iter()
+                    .all(|own| own.iter().all(|it| (it.mission as usize) < added.missions.len()));
         is_sound.then_some(()).ok_or(FormatError::Dangling)
     }
 }

@@ -29,6 +29,10 @@ impl Directory {
             _ => {}
         }
         let item = self.item_of(subject);
+        if measure.kind() == RevokeGrant && measure.is_without_cause {
+            Arc::make_mut(&mut self.added.ended).entry(GrantId(subject)).or_insert(number);
+            return item.and_then(|item| self.note_revoked(item));
+        }
         let restriction = self.restriction_mut(item, subject);
         match measure.kind() {
             SuspendDevice | SuspendGrant => restriction.suspended = number,

@@ -1,6 +1,6 @@
 //! What operators may try, and how a seed draws it. Most draws make sense, and some are meant to be refused.
 
-use postern_admin::{Action, RelayChange, Role};
+use postern_admin::{Action, RelayChange, Role, Talk};
 use postern_wire::Entropy;
 
 pub(super) type Name = &'static str;
@@ -20,7 +20,24 @@ pub(super) const OPERATORS: [(Name, Role); 4] =
 pub(super) enum Command {
     /// Names and their missions.
     AddDevices(Vec<(Name, Name)>),
+    SetRule {
+        mission: Name,
+        talk: Talk,
+        until_day: u64,
+    },
+    ChangeMembers {
+        names: Vec<Name>,
+        join: Option<(Name, Option<bool>)>,
+        leave: Option<Name>,
+    },
+    /// A name, a mission, and whether it leads that.
+    SyncRoster(Vec<(Name, Name, Option<bool>)>),
+    Renew {
+        within_days: u64,
+        until_day: u64,
+    },
     Replace(Name),
+    ReplaceBroken(Name),
     ReplaceRevoked(Vec<Name>),
     Grant {
         edges: Edges,
@@ -58,7 +75,12 @@ impl Command {
             Self::AddDevices(_) | Self::Grant { edges: Edges::Import(_) | Edges::Mission(_), .. } => {
                 Role::Issuer
             }
-            Self::Restrict(..) | Self::Release { .. } | Self::Discard(_) => Role::Revoker,
+            Self::Renew { .. }
+            | Self::ChangeMembers { join: Some((_, None | Some(true))), leave: None, .. } => Role::Issuer,
+            Self::ChangeMembers { join: None, .. }
+            | Self::Restrict(..)
+            | Self::Release { .. }
+            | Self::Discard(_) => Role::Revoker,
             _ => Role::Admin,
         }
     }
@@ -90,7 +112,26 @@ pub(super) enum Mishap {
 type Draw = fn(&mut Dice, Step) -> Command;
 
 /// Each kind of command, and how often it comes on average.
-const KINDS: [(usize, Draw); 18] = [
+const KINDS: [(usize, Draw); 25] = [
+    (10, |dice, _| dice.rule()),
+    (8, |dice, _| Command::ChangeMembers {
+        names: dice.some(2, Dice::name),
+        join: Some(dice.part()),
+        leave: None,
+    }),
+    (8, |dice, _| Command::ChangeMembers {
+        names: dice.some(2, Dice::name),
+        join: None,
+        leave: Some(dice.pick(&MISSIONS)),
+    }),
+    (4, |dice, _| Command::ChangeMembers {
+        names: vec![dice.name()],
+        join: Some(dice.part()),
+        leave: Some(dice.pick(&MISSIONS)),
+    }),
+    (4, |dice, _| dice.roster()),
+    (3, |dice, _| Command::Renew { within_days: dice.day(), until_day: dice.day() }),
+    (4, |dice, _| Command::ReplaceBroken(dice.name())),
     (3, |dice, _| Command::AddDevices(dice.some(3, Dice::device_row))),
     (12, |dice, _| Command::Replace(dice.name())),
     (5, |dice, _| Command::ReplaceRevoked(dice.some(3, Dice::name))),
@@ -139,6 +180,9 @@ impl Dice {
             1 => {
                 Command::AddDevices(self.first_names().iter().map(|name| (*name, mission_of(name))).collect())
             }
+            2 if self.one_in(2) => {
+                Command::SetRule { mission: MISSIONS[0], talk: Talk::All, until_day: self.day() }
+            }
             2 => {
                 let names = self.first_names();
                 let pairs = names.iter().flat_map(|from| names.iter().map(|to| (*from, *to)));
@@ -161,6 +205,24 @@ impl Dice {
     fn device_row(&mut self) -> (Name, Name) {
         let name = self.name();
         (name, if self.one_in(10) { self.pick(&MISSIONS) } else { mission_of(name) })
+    }
+
+    fn rule(&mut self) -> Command {
+        let talk = self.pick(&[Talk::None, Talk::Leads, Talk::All, Talk::All]);
+        Command::SetRule { mission: self.pick(&MISSIONS), talk, until_day: self.day() }
+    }
+
+    fn part(&mut self) -> (Name, Option<bool>) {
+        (self.pick(&MISSIONS), self.pick(&[None, Some(true), Some(false)]))
+    }
+
+    fn roster(&mut self) -> Command {
+        let mut rows = Vec::new();
+        for (name, mission) in self.names.iter().flat_map(|name| MISSIONS.map(|mission| (*name, mission))) {
+            let is_usual = mission == mission_of(name);
+            rows.extend((self.one_in(4) != is_usual).then(|| (name, mission, self.part().1)));
+        }
+        Command::SyncRoster(rows)
     }
 
     fn edges(&mut self) -> Edges {

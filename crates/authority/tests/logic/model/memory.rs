@@ -1,4 +1,4 @@
-//! What the authority says about operators, relays and its own past. No mishap may change any of it.
+//! What the authority says about operators, relays, missions and its own past. No mishap may change any of it.
 
 use postern_admin::*;
 use postern_wire::PublicKey;
@@ -11,6 +11,8 @@ pub(super) struct Memory {
     operators: Vec<(PublicKey, OperatorInfo)>,
     /// The name, the address, and the state that an operator has asked for.
     relays: Vec<(String, String, RelayState)>,
+    missions: Vec<MissionInfo>,
+    memberships: Vec<(String, Vec<MembershipInfo>)>,
     /// What operators did.
     audit: Vec<AuditEntry>,
 }
@@ -26,6 +28,9 @@ impl Memory {
         let paging = Paging { limit: Some(1_000), ..Default::default() };
         let mut audit = ask!(rig, Request::Audit(AuditQuery { paging, ..Default::default() }) => Audit).items;
         audit.retain(|entry| !entry.operator.starts_with('('));
-        Self { operators, relays, audit }
+        let missions = ask!(rig, Request::ListMissions(SearchQuery::default()) => Missions).items;
+        let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
+        let memberships = devices.into_iter().map(|it| (it.name, it.missions)).collect();
+        Self { operators, relays, missions, memberships, audit }
     }
 }

@@ -5,6 +5,7 @@
 mod command;
 mod gates;
 mod memory;
+mod missions;
 mod network;
 mod rules;
 
@@ -36,6 +37,10 @@ fn play(seed: u64, story: &mut String) {
             // With nothing to free or drop these are refused. The gates show whether there was nothing.
             (Err(error), Ok(())) if matches!(command, Command::Release { .. } | Command::Discard(_)) => {
                 assert_eq!(error.kind, ErrorKind::Refused)
+            }
+            // A mission that has neither members nor a rule may be forgotten.
+            (Err(error), Ok(())) if matches!(command, Command::ChangeMembers { leave: Some(_), .. }) => {
+                assert_eq!(error.kind, ErrorKind::NotFound)
             }
             (answer, _) => panic!("the authority answered {answer:?}"),
         }

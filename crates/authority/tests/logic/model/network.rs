@@ -79,19 +79,43 @@ impl Network {
         let request = match command.clone() {
             Command::AddDevices(rows) => {
                 named.extend(rows.iter().map(|(name, _)| *name));
-                let row = |(name, mission): (Name, Name)| DeviceRow {
-                    name: name.into(),
-                    mission: mission.into(),
-                    ..Default::default()
-                };
                 Request::AddDevices(AddDevices {
-                    rows: rows.into_iter().map(row).collect(),
+                    rows: rows.into_iter().map(device_row).collect(),
                     ..Default::default()
                 })
             }
-            Command::Replace(name) => {
+            Command::SetRule { mission, talk, until_day } => Request::SetMissions(SetMissions {
+                missions: vec![mission.into()],
+                talk: Some(talk),
+                until: Some(self.day(until_day)),
+                // So long that each grant runs to the mission's end.
+                term_ms: Some(3_000 * DAY_MS),
+                ..Default::default()
+            }),
+            Command::ChangeMembers { names, join, leave } => Request::ChangeMembers(ChangeMembers {
+                names: names.into_iter().map(Into::into).collect(),
+                join: join.map(|(mission, _)| mission.into()),
+                leads: join.and_then(|(_, leads)| leads),
+                leave: leave.map(Into::into),
+                ..Default::default()
+            }),
+            Command::SyncRoster(rows) => {
+                named.extend(rows.iter().map(|(name, ..)| *name));
+                let row = |(name, mission, leads)| RosterRow { device: device_row((name, mission)), leads };
+                let rows = rows.into_iter().map(row).collect();
+                Request::SyncRoster(SyncRoster { rows, leavers_max: Some(usize::MAX), ..Default::default() })
+            }
+            Command::Renew { within_days, until_day } => Request::RenewGrants(RenewGrants {
+                expiring_within_ms: within_days * DAY_MS,
+                skip_lapsed: false,
+                mission: None,
+                validity: Validity::Until(self.day(until_day)),
+                dry_run: false,
+            }),
+            Command::Replace(name) | Command::ReplaceBroken(name) => {
                 named.push(name);
-                Request::ReplaceDevice { request, name: name.into(), reason, shown: None }
+                let is_broken = matches!(command, Command::ReplaceBroken(_));
+                Request::ReplaceDevice { request, name: name.into(), reason, shown: None, is_broken }
             }
             Command::ReplaceRevoked(names) => {
                 named.extend(&names);
@@ -129,6 +153,7 @@ impl Network {
                 key: self.keys[name],
                 role,
                 valid_ms: DAY_MS,
+                missions: Vec::new(),
             }),
             Command::RotateKey { retire_older } => return self.rotate_key(key, retire_older),
             Command::ReplaceNode => return self.replace_node(key),
@@ -261,7 +286,9 @@ impl Network {
             self.rig.run(Duration::from_millis(20));
             let status = self.rig.status();
             let is_current = |relay: &Relay| {
-                relay.leased_at > Some(began) && relay.checkpoint().revocation == status.revocation
+                relay.leased_at > Some(began)
+                    && relay.checkpoint().revocation == status.revocation
+                    && relay.is_fed()
             };
             if self.rig.relays.iter().all(is_current) {
                 return self.moments.push(status.time.late);
@@ -270,6 +297,10 @@ impl Network {
             self.rig.run(Duration::from_millis(100));
         }
     }
+}
+
+fn device_row((name, mission): (Name, Name)) -> DeviceRow {
+    DeviceRow { name: name.into(), mission: mission.into(), ..Default::default() }
 }
 
 fn grants(edges: Edges, validity: Validity, request: RequestId) -> AddGrants {

@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use postern_admin::{Action, Role};
 
 use super::command::{Command, Edges, Ends, Name, OPERATORS, Selector, Step};
+use super::missions::Missions;
 
 /// A name, and how many phones had it before.
 pub(super) type PhoneId = (Name, usize);
 
 #[derive(Clone, Copy)]
-struct Issue {
+pub(super) struct Issue {
     by: Name,
-    step: Step,
+    pub step: Step,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,7 +31,6 @@ struct Phone {
 
 #[derive(Clone)]
 struct Person {
-    mission: Name,
     /// The last is the present one.
     phones: Vec<Phone>,
 }
@@ -40,6 +40,10 @@ struct Person {
 struct Edge {
     status: Status,
     until_day: u64,
+    /// How far operators have granted it, or 0.
+    explicit_day: u64,
+    /// Nothing permitted it any longer. Its status still holds.
+    has_ended: bool,
     issue: Issue,
     /// The last two phones that it was open between, unless what they sent is discarded.
     phones: Option<[PhoneId; 2]>,
@@ -65,6 +69,7 @@ fn require(holds: bool) -> Result<(), Refusal> {
 pub(super) struct Model {
     roles: BTreeMap<Name, Role>,
     people: BTreeMap<Name, Person>,
+    missions: Missions,
     edges: BTreeMap<Ends, Edge>,
     bundles: Vec<Bundle>,
 }
@@ -84,14 +89,26 @@ impl Status {
     }
 }
 
+impl Edge {
+    fn is_closed(&self) -> bool {
+        self.has_ended || self.status.is_revoked()
+    }
+}
+
 impl Model {
     pub(super) fn new() -> Self {
-        Self { roles: OPERATORS.into(), people: BTreeMap::new(), edges: BTreeMap::new(), bundles: Vec::new() }
+        Self {
+            roles: OPERATORS.into(),
+            people: BTreeMap::new(),
+            missions: Missions::default(),
+            edges: BTreeMap::new(),
+            bundles: Vec::new(),
+        }
     }
 
     /// Returns the bundle's number.
     pub(super) fn send(&mut self, from: PhoneId, to: PhoneId, sent: Step) -> usize {
-        let is_purged = self.edges.get(&(from.0, to.0)).is_none_or(|edge| edge.status.is_revoked());
+        let is_purged = self.edges.get(&(from.0, to.0)).is_none_or(Edge::is_closed);
         self.bundles.push(Bundle { from, to, sent, is_purged, is_released: false });
         self.bundles.len() - 1
     }
@@ -108,7 +125,7 @@ impl Model {
     pub(super) fn open_edges(&self) -> impl Iterator<Item = (Ends, u64)> {
         let is_good = |name| self.phone_of(name).is_ok_and(|phone| self.status(phone) == Status::Good);
         let is_open = move |((from, to), edge): &(&Ends, &Edge)| {
-            edge.status == Status::Good && is_good(from) && is_good(to)
+            edge.status == Status::Good && !edge.has_ended && is_good(from) && is_good(to)
         };
         self.edges.iter().filter(is_open).map(|(ends, edge)| (*ends, edge.until_day))
     }
@@ -117,9 +134,53 @@ impl Model {
     pub(super) fn obey(&mut self, operator: Name, command: &Command, step: Step) -> Result<(), Refusal> {
         let mut next = self.clone();
         next.carry_out(command, Issue { by: operator, step })?;
+        next.follow_rules();
         next.note_phones();
         *self = next;
         Ok(())
+    }
+
+    fn follow_rules(&mut self) {
+        let names: Vec<_> = self.people.keys().copied().collect();
+        for ends in
+            names.iter().flat_map(|from| names.iter().map(|to| (*from, *to))).filter(|ends| ends.0 != ends.1)
+        {
+            let known = self.edges.get(&ends).cloned();
+            let Some((until_day, issue)) = self.missions.permit(ends) else {
+                if known.is_some_and(|edge| edge.explicit_day == 0) {
+                    self.end_edge(ends);
+                }
+                continue;
+            };
+            let edge = match known {
+                _ if self.has_revoked_phone(ends) => continue,
+                Some(edge) if edge.is_closed() && edge.status != Status::Good => continue,
+                Some(edge) if !edge.has_ended && edge.until_day >= until_day => continue,
+                Some(edge) if !edge.has_ended => Edge {
+                    until_day,
+                    issue: if issue.step > edge.issue.step { issue } else { edge.issue },
+                    ..edge
+                },
+                _ => Edge {
+                    status: Status::Good,
+                    until_day,
+                    explicit_day: 0,
+                    has_ended: false,
+                    issue,
+                    phones: None,
+                },
+            };
+            self.edges.insert(ends, edge);
+        }
+    }
+
+    fn end_edge(&mut self, ends: Ends) {
+        self.edges.get_mut(&ends).unwrap().has_ended = true;
+        self.bundles.iter_mut().for_each(|bundle| bundle.is_purged |= (bundle.from.0, bundle.to.0) == ends);
+    }
+
+    fn has_revoked_phone(&self, ends: Ends) -> bool {
+        self.revoked([ends.0, ends.1].map(|name| self.phone_of(name).unwrap())) != [false; 2]
     }
 
     fn note_phones(&mut self) {
@@ -144,11 +205,40 @@ impl Model {
         match command {
             Command::AddDevices(rows) => {
                 for &(name, mission) in rows {
-                    let phones = vec![Phone { status: Status::Good, issue }];
-                    require(
-                        self.people.entry(name).or_insert(Person { mission, phones }).mission == mission,
-                    )?;
+                    require(rows.iter().all(|other| other.0 != name || other.1 == mission))?;
+                    let is_new = self.add_person(name, issue);
+                    require(self.missions.join(name, mission, None, issue) == is_new)?;
                 }
+            }
+            Command::SetRule { mission, talk, until_day } => {
+                self.missions.set_rule(mission, *talk, *until_day, issue)
+            }
+            Command::ChangeMembers { names, join, leave } => {
+                require(join.map(|(mission, _)| mission) != *leave)?;
+                for name in names {
+                    self.phone_of(name)?;
+                    let has_left = leave.is_none_or(|mission| self.missions.leave(name, mission));
+                    let has_joined =
+                        join.is_some_and(|(mission, leads)| self.missions.join(name, mission, leads, issue));
+                    require(has_left || !has_joined)?;
+                }
+            }
+            Command::SyncRoster(rows) => self.sync_roster(rows, issue)?,
+            Command::Renew { within_days, until_day } => {
+                for (ends, edge) in self.edges.clone() {
+                    let is_due =
+                        (1..=*within_days).contains(&edge.explicit_day) && edge.explicit_day < *until_day;
+                    if is_due && !edge.is_closed() && !self.has_revoked_phone(ends) {
+                        let (explicit_day, until_day) = (*until_day, edge.until_day.max(*until_day));
+                        self.edges.insert(ends, Edge { explicit_day, until_day, issue, ..edge });
+                    }
+                }
+            }
+            Command::ReplaceBroken(name) => {
+                let phone = self.phone_of(name)?;
+                require(self.status(phone) == Status::Good)?;
+                self.replace(phone, issue);
+                self.bundles.iter_mut().for_each(|bundle| bundle.is_released |= bundle.from == phone);
             }
             Command::Replace(name) => self.replace(self.phone_of(name)?, issue),
             Command::ReplaceRevoked(names) => {
@@ -175,6 +265,25 @@ impl Model {
         Ok(())
     }
 
+    /// Returns whether it is new.
+    fn add_person(&mut self, name: Name, issue: Issue) -> bool {
+        let is_new = !self.people.contains_key(name);
+        self.people.entry(name).or_insert(Person { phones: vec![Phone { status: Status::Good, issue }] });
+        is_new
+    }
+
+    fn sync_roster(&mut self, rows: &[(Name, Name, Option<bool>)], issue: Issue) -> Result<(), Refusal> {
+        self.missions.keep(|name, mission| rows.iter().any(|row| (row.0, row.1) == (name, mission)));
+        for &(name, mission, leads) in rows {
+            self.add_person(name, issue);
+            self.missions.join(name, mission, leads, issue);
+        }
+        let is_listed = |name| rows.iter().any(|row| row.0 == name);
+        let of_leavers = self.edges.keys().filter(|(from, to)| !is_listed(*from) || !is_listed(*to));
+        of_leavers.copied().collect::<Vec<_>>().into_iter().for_each(|ends| self.end_edge(ends));
+        require(!rows.is_empty())
+    }
+
     fn replace(&mut self, old: PhoneId, issue: Issue) {
         self.phone_mut(old).status.take(Action::Revoke, issue.step);
         self.people.get_mut(old.0).unwrap().phones.push(Phone { status: Status::Good, issue });
@@ -195,23 +304,35 @@ impl Model {
             let phones = [self.phone_of(ends.0)?, self.phone_of(ends.1)?];
             let known = self.edges.get(&ends);
             if phones.iter().any(|phone| self.status(*phone).is_revoked()) {
-                // A sync may list such an edge to keep it for the next phone.
-                require(is_sync && known.is_some_and(|edge| !edge.status.is_revoked()))?;
+                // A sync passes over such an edge, and keeps it for the next phone.
+                require(is_sync)?;
                 continue;
             }
             let status = match known {
-                Some(edge) if edge.status.is_revoked() => {
-                    require(regrant).and(self.require_role(issue, Role::Admin))?;
+                Some(edge) if edge.is_closed() && edge.status != Status::Good => {
+                    let may_reopen = regrant && edge.status.is_revoked();
+                    if is_sync && !may_reopen {
+                        continue;
+                    }
+                    require(may_reopen).and(self.require_role(issue, Role::Admin))?;
                     Status::Good
                 }
-                Some(edge) if edge.until_day >= until_day => continue,
+                Some(edge) if !edge.has_ended && edge.explicit_day >= until_day => continue,
                 Some(edge) => edge.status,
                 None => Status::Good,
             };
             let phones = known.and_then(|edge| edge.phones);
-            self.edges.insert(ends, Edge { status, until_day, issue, phones });
+            let (explicit_day, before) = (until_day, known.filter(|edge| !edge.is_closed()));
+            let until_day = before.map_or(until_day, |edge| edge.until_day.max(until_day));
+            self.edges
+                .insert(ends, Edge { status, until_day, explicit_day, has_ended: false, issue, phones });
         }
-        let unlisted = self.edges.keys().filter(|ends| is_sync && !listed.contains(ends));
+        let unlisted = self.edges.keys().filter(|ends| {
+            is_sync
+                && !listed.contains(ends)
+                && !self.edges[ends].has_ended
+                && self.missions.permit(**ends).is_none()
+        });
         for ends in unlisted.copied().collect::<Vec<_>>() {
             let action = if self.has_quarantine(ends) { Action::Suspend } else { Action::Revoke };
             self.restrict_edge(ends, action, issue.step);
@@ -294,9 +415,7 @@ impl Model {
     }
 
     fn members(&self, mission: Name) -> Result<Vec<PhoneId>, Refusal> {
-        let members = self.people.iter().filter(|(_, person)| person.mission == mission);
-        let phones: Vec<_> = members.map(|(name, person)| (*name, person.phones.len() - 1)).collect();
-        require(!phones.is_empty()).map(|()| phones)
+        self.missions.members(mission).ok_or(Refusal)?.into_iter().map(|name| self.phone_of(name)).collect()
     }
 
     fn phones(&self) -> impl Iterator<Item = (PhoneId, &Phone)> {

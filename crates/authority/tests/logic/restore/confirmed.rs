@@ -28,8 +28,15 @@ fn a_change_is_pending_until_two_custodians_have_it() {
             name: "d".into(),
             reason: String::new(),
             shown: None,
+            is_broken: false,
         },
-        Request::AddOperator(AddOperator { name: "olga".into(), key, role: Role::Viewer, valid_ms: DAY_MS }),
+        Request::AddOperator(AddOperator {
+            name: "olga".into(),
+            key,
+            role: Role::Viewer,
+            valid_ms: DAY_MS,
+            missions: Vec::new(),
+        }),
     ];
     silence(&mut rig, &[1, 2]);
     // A repeat has nothing to log, and is no less pending.

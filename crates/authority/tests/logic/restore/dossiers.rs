@@ -27,7 +27,13 @@ pub(super) fn with_each_loss(test: impl Fn(&mut Rig, &dyn Fn(&mut Rig))) {
 }
 
 pub(super) fn add_operator(rig: &mut Rig, key: PublicKey, role: Role) -> Result<Response, Error> {
-    rig.ask(Request::AddOperator(AddOperator { name: "olga".into(), key, role, valid_ms: DAY_MS }))
+    rig.ask(Request::AddOperator(AddOperator {
+        name: "olga".into(),
+        key,
+        role,
+        valid_ms: DAY_MS,
+        missions: Vec::new(),
+    }))
 }
 
 fn preview(rig: &mut Rig, selection: Selection) -> Result<Restricted, Error> {
@@ -139,6 +145,7 @@ fn a_name_stays_with_its_last_phone() {
             name: "b".into(),
             reason: String::new(),
             shown: None,
+            is_broken: false,
         };
         let second = ask!(rig, replace => DeviceReplaced).invite.id;
         let number = rig.revoke(device("b"));

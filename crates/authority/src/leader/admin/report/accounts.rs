@@ -125,11 +125,13 @@ fn exposed(from: &str, bundle: &pb::NamedBundle, fate: Exposed) -> Option<Expose
 /// Each device that the revocation names or takes an incoming edge from.
 fn recipients(state: &State, number: u64, revocation: &Revocation) -> BTreeMap<DeviceIndex, Ended> {
     let (directory, mut recipients) = (&state.directory, BTreeMap::<_, Ended>::new());
-    let first = |numbers: [u64; 2]| numbers.into_iter().filter(|it| *it > 0).fold(number, u64::min);
+    let first = |numbers: &[u64]| numbers.iter().copied().filter(|it| *it > 0).fold(number, u64::min);
     let add = |ended: &mut Ended, index: GrantIndex| {
         let grant = &directory.grants()[index];
-        let numbers = [grant.restriction.revoked, directory.devices()[grant.recipient].restriction.revoked];
-        ended.entry(first(numbers)).or_default().push(index);
+        let ended_by = directory.ended_by(grant).unwrap_or(0);
+        let numbers =
+            [grant.restriction.revoked, ended_by, directory.devices()[grant.recipient].restriction.revoked];
+        ended.entry(first(&numbers)).or_default().push(index);
     };
     for measure in revocation.measures() {
         for subject in subjects(&measure) {
@@ -137,7 +139,7 @@ fn recipients(state: &State, number: u64, revocation: &Revocation) -> BTreeMap<D
                 && let Some(device) = directory.device_by_id(DeviceId(subject))
             {
                 let ended = recipients.entry(device).or_default();
-                ended.entry(first([directory.devices()[device].restriction.revoked, 0])).or_default();
+                ended.entry(first(&[directory.devices()[device].restriction.revoked])).or_default();
                 directory.grants_to(device).for_each(|grant| add(ended, grant));
             } else if measure.kind() == MeasureKind::RevokeGrant
                 && let Some(grant) = directory.grant_by_id(GrantId(subject))

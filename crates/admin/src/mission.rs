@@ -1,0 +1,139 @@
+use postern_wire::{Hash, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::DeviceRow;
+
+/// Who may send to whom within a mission.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Talk {
+    /// Only by explicit grants.
+    #[default]
+    None,
+    /// Leads to and from every other member.
+    Leads,
+    All,
+}
+
+/// Changes the rules of missions, one mission after the other. What is absent stays as it is.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SetMissions {
+    pub missions: Vec<String>,
+    pub talk: Option<Talk>,
+    pub until: Option<Time>,
+    /// Takes the mission's end away.
+    pub open_ended: bool,
+    /// How long each of the rule's grants lasts until it is renewed.
+    pub term_ms: Option<u64>,
+    pub reason: String,
+    pub dry_run: bool,
+}
+
+/// Puts devices into one mission, takes them out of one, or both at once.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ChangeMembers {
+    pub names: Vec<String>,
+    pub join: Option<String>,
+    /// If absent, a lead stays one, and a newcomer is none.
+    pub leads: Option<bool>,
+    pub leave: Option<String>,
+    pub reason: String,
+    pub dry_run: bool,
+    /// A dry run's [`MembersChanged::fingerprint`]. The request is refused if it would now do anything else.
+    pub shown: Option<Hash>,
+}
+
+/// Makes the memberships those of a whole roster, and adds the devices that are new.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SyncRoster {
+    /// One for each membership.
+    pub rows: Vec<RosterRow>,
+    pub invite_valid_ms: Option<u64>,
+    /// How many devices may lose a mission without gaining one. If absent, as many as on an ordinary day.
+    pub leavers_max: Option<usize>,
+    /// The file ends without a line break, so its last cell may be cut short.
+    pub ends_abruptly: bool,
+    pub reason: String,
+    pub dry_run: bool,
+    /// As [`ChangeMembers::shown`].
+    pub shown: Option<Hash>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RosterRow {
+    pub device: DeviceRow,
+    /// As [`ChangeMembers::leads`].
+    pub leads: Option<bool>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct MembersChanged {
+    /// Memberships that begin, that end, and whose member becomes a lead or stops being one.
+    pub joined: usize,
+    pub left: usize,
+    pub recast: usize,
+    /// Devices that lose a mission without gaining one.
+    pub leavers: usize,
+    /// The first [`crate::limits::LISTED_MAX`], departures first.
+    pub changes: Vec<MemberChange>,
+    /// Edges that end, with their queues.
+    pub ended: usize,
+    /// Edges of the same devices that no rule permits, and that stay by explicit grants.
+    pub kept: usize,
+    pub fingerprint: Hash,
+    /// The last one that has ended an edge of these devices. It may still be pending.
+    pub revocation: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct MemberChange {
+    pub device: String,
+    pub mission: String,
+    pub change: MemberChangeKind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberChangeKind {
+    Leaves,
+    StopsLeading,
+    Leads,
+    Joins,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct MembershipInfo {
+    pub mission: String,
+    pub leads: bool,
+    pub issued_by: String,
+    pub issued_at: Time,
+}
+
+/// Its rule, and counts of its members.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MissionInfo {
+    pub name: String,
+    pub talk: Talk,
+    pub until: Option<Time>,
+    pub term_ms: Option<u64>,
+    pub devices: usize,
+    pub leads: usize,
+    pub active: usize,
+    pub unjoined: usize,
+    pub suspended: usize,
+    pub revoked: usize,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct MissionsSet {
+    pub missions: Vec<MissionInfo>,
+    /// Edges that end, with their queues.
+    pub ended: usize,
+    /// As [`MembersChanged::revocation`].
+    pub revocation: Option<u64>,
+}

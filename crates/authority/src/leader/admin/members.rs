@@ -1,0 +1,254 @@
+//! Joining, leaving and changing missions.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use postern_admin::limits::{LISTED_MAX, MEMBERSHIPS_MAX};
+use postern_admin::{ChangeMembers, Error, MemberChange, MemberChangeKind, MembersChanged, Reply, Response};
+use postern_wire::Hash;
+
+use super::call::{Call, Outcome, done};
+use super::check::{self, Faults};
+use super::newcomers::NewMissions;
+use super::rules;
+use super::scope::Scope;
+use super::selection::check_as_shown;
+use crate::state::{Change, DeviceIndex, Move, Outlook, Part, State};
+
+/// One entry's devices have about so many grants, so that it holds no checkpoint up.
+const GRANTS_AN_ENTRY: usize = 8_192;
+/// And its line in the audit trail names every change.
+const SUBJECT_BYTES_AN_ENTRY: usize = 3_000;
+
+/// What a request does to one name.
+pub(super) struct Regrouping {
+    pub device: DeviceIndex,
+    /// Each mission in which its part changes, with the part before and after.
+    pub parts: Vec<(Arc<str>, Part, Part)>,
+    /// Whether its explicit grants end too.
+    pub is_leaver: bool,
+}
+
+impl Regrouping {
+    /// Leaves out what is so already. `Err` if the device would be in too many missions.
+    pub(super) fn of(
+        state: &State,
+        device: DeviceIndex,
+        wanted: impl IntoIterator<Item = (Arc<str>, Wanted)>,
+    ) -> Result<Self, Error> {
+        let directory = &state.directory;
+        let parts = wanted.into_iter().map(|(name, wanted)| {
+            let before =
+                directory.mission_by_name(&name).map_or(Part::Outsider, |it| directory.part(device, it));
+            (name, before, wanted.part(before))
+        });
+        let this = Self {
+            device,
+            parts: parts.filter(|(_, before, after)| before != after).collect(),
+            is_leaver: false,
+        };
+        let missions = directory.memberships(device).len() + this.count(MemberChangeKind::Joins)
+            - this.count(MemberChangeKind::Leaves);
+        check_memberships(&directory.devices()[device].name, missions)?;
+        Ok(this)
+    }
+
+    fn changes(&self) -> impl Iterator<Item = (&Arc<str>, MemberChangeKind)> {
+        self.parts.iter().map(|(mission, before, after)| match (before, after) {
+            (_, Part::Outsider) => (mission, MemberChangeKind::Leaves),
+            (Part::Outsider, _) => (mission, MemberChangeKind::Joins),
+            (_, Part::Lead) => (mission, MemberChangeKind::Leads),
+            (_, Part::Member) => (mission, MemberChangeKind::StopsLeading),
+        })
+    }
+
+    fn count(&self, kind: MemberChangeKind) -> usize {
+        self.changes().filter(|(_, change)| *change == kind).count()
+    }
+
+    fn moves(&self) -> impl Iterator<Item = Move> {
+        self.parts.iter().map(|(mission, _, part)| Move {
+            device: self.device,
+            mission: mission.clone(),
+            part: *part,
+        })
+    }
+
+    fn describe(&self, state: &State) -> String {
+        let deed = |(mission, before, after): &(Arc<str>, Part, Part)| match (before, after) {
+            (_, Part::Outsider) => format!("leaves {mission}"),
+            (_, Part::Lead) => format!("leads {mission}"),
+            (Part::Lead, _) => format!("stops leading {mission}"),
+            _ => format!("joins {mission}"),
+        };
+        let deeds = self.parts.iter().map(deed).chain(self.is_leaver.then(|| "loses all grants".into()));
+        format!("{} {}", state.directory.devices()[self.device].name, deeds.collect::<Vec<_>>().join(" and "))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Wanted {
+    Out,
+    /// With whether it leads, if that is said.
+    In(Option<bool>),
+}
+
+impl Wanted {
+    pub(super) fn part(self, before: Part) -> Part {
+        match self {
+            Self::Out => Part::Outsider,
+            Self::In(leads) if leads.unwrap_or(before == Part::Lead) => Part::Lead,
+            Self::In(_) => Part::Member,
+        }
+    }
+}
+
+pub(super) fn check_memberships(name: &str, missions: usize) -> Result<(), Error> {
+    if missions > MEMBERSHIPS_MAX {
+        return Err(check::refused(format!(
+            "device {name:?} would be in more than {MEMBERSHIPS_MAX} missions"
+        )));
+    }
+    Ok(())
+}
+
+pub(super) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
+    let ChangeMembers { names, join, leads, leave, reason, dry_run, shown } = change;
+    check::reason(&reason)?;
+    let (state, scope, mut wanted) = (call.state(), Scope::of(call), Vec::new());
+    if let Some(name) = &leave {
+        scope.check_mission(name)?;
+        // Even one that is empty now, since this may be the repeat of its last member's leaving.
+        let mission =
+            state.directory.mission_by_name(name).ok_or_else(|| check::not_found("mission", name))?;
+        wanted.push((state.directory.mission(mission).name.clone(), Wanted::Out));
+    }
+    if let Some(name) = &join {
+        scope.check_mission(name)?;
+        check::name("mission", name)?;
+        wanted.push((NewMissions::default().open(state, name)?, Wanted::In(leads)));
+    }
+    let action = match &wanted[..] {
+        _ if names.is_empty() => return Err(check::bad_input("no device is named")),
+        [(_, Wanted::Out)] => "mission leave",
+        [_] => "mission join",
+        [(from, _), (to, _)] if from != to => "mission move",
+        _ => return Err(check::bad_input("name a mission to join, or another to leave")),
+    };
+    let (mut devices, mut regroupings, mut faults) = (BTreeSet::new(), Vec::new(), Faults::default());
+    for name in &names {
+        let mut take = || {
+            let device = check::device(state, name)?;
+            let regrouping = Regrouping::of(state, device, wanted.clone())?;
+            if !devices.insert(device) || regrouping.parts.is_empty() {
+                return Ok(());
+            }
+            scope.check_shared(device)?;
+            // The device would stay where it really is, and the operator would think it moved.
+            if wanted.len() == 2 && regrouping.count(MemberChangeKind::Leaves) == 0 {
+                return Err(check::refused(format!("device {name:?} is not in mission {:?}", wanted[0].0)));
+            }
+            regroupings.push(regrouping);
+            Ok(())
+        };
+        take().unwrap_or_else(|error| faults.add(0, error));
+    }
+    faults.into_result()?;
+    rules::check_sizes(state, sizes(&regroupings))?;
+    summarize(call, regroupings, move |call, regroupings, mut summary| {
+        if dry_run {
+            return done(Response::MembersChanged(summary));
+        }
+        check_as_shown(shown, summary.fingerprint)?;
+        log(call, regroupings.into(), (action, reason), None, move |call, revocation| {
+            summary.revocation = revocation;
+            let partitions: Vec<_> =
+                devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
+            rules::await_grants(call, devices.into_iter().collect(), move |call| {
+                call.spread(partitions, summary.ended, |_| done(Response::MembersChanged(summary)))
+            })
+        })
+    })
+}
+
+pub(super) fn sizes(regroupings: &[Regrouping]) -> impl Iterator<Item = (&Arc<str>, Part, Part)> {
+    regroupings.iter().flat_map(|it| &it.parts).map(|(mission, before, after)| (mission, *before, *after))
+}
+
+/// Works out what the changes would do, and hands them back with that.
+pub(super) fn summarize(
+    call: &mut Call,
+    regroupings: Vec<Regrouping>,
+    then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged) -> Outcome + Send + 'static,
+) -> Outcome {
+    use MemberChangeKind::*;
+    let (state, directory) = (call.state(), &call.state().directory);
+    let count = |kind| regroupings.iter().map(|it| it.count(kind)).sum::<usize>();
+    let mut changes: Vec<_> = regroupings
+        .iter()
+        .flat_map(|it| it.changes().map(|(mission, change)| (change, it.device, mission)))
+        .collect();
+    changes.sort();
+    let listed = changes.into_iter().take(LISTED_MAX).map(|(change, device, mission)| MemberChange {
+        device: directory.devices()[device].name.to_string(),
+        mission: mission.to_string(),
+        change,
+    });
+    let deeds: Vec<_> = regroupings.iter().map(|it| it.describe(state)).collect();
+    let summary = MembersChanged {
+        joined: count(Joins),
+        left: count(Leaves),
+        recast: count(Leads) + count(StopsLeading),
+        leavers: regroupings.iter().filter(|it| it.is_leaver || it.count(Leaves) > it.count(Joins)).count(),
+        changes: listed.collect(),
+        fingerprint: Hash::of(&[deeds.join("\n").as_bytes()]),
+        ..Default::default()
+    };
+    let moves: Vec<_> = regroupings.iter().flat_map(Regrouping::moves).collect();
+    let losers =
+        regroupings.iter().filter(|it| it.is_leaver || it.count(Leaves) + it.count(StopsLeading) > 0);
+    let losers = losers.map(|it| (it.device, it.is_leaver)).collect();
+    rules::forecast(Outlook::after_moves(directory, &moves, call.issue()), losers, move |call, forecast| {
+        then(call, regroupings, MembersChanged { ended: forecast.ended, kept: forecast.kept, ..summary })
+    })
+}
+
+/// Takes the changes through the log. Each name's are in one entry, with the revocation of what they end.
+/// `then` gets the last revocation to wait for.
+pub(super) fn log(
+    call: &mut Call,
+    mut left: VecDeque<Regrouping>,
+    (action, reason): (&'static str, String),
+    revocation: Option<u64>,
+    then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
+) -> Outcome {
+    let state = call.state();
+    let (mut moves, mut devices, mut leavers) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut deeds, mut grants, mut bytes) = (Vec::new(), 0, 0);
+    while grants < GRANTS_AN_ENTRY
+        && bytes < SUBJECT_BYTES_AN_ENTRY
+        && let Some(next) = left.pop_front()
+    {
+        grants += state.directory.grants_of_name(next.device).count();
+        deeds.push(next.describe(state));
+        bytes += deeds[deeds.len() - 1].len() + 2;
+        moves.extend(next.moves());
+        if next.is_leaver { &mut leavers } else { &mut devices }.push(next.device);
+    }
+    let mut changes = Vec::new();
+    let request = (!deeds.is_empty()).then(|| {
+        changes.push(Change::Regroup(moves, call.issue()));
+        let (request, ending) = call.ending(devices, leavers, action, deeds.join(", "), &reason);
+        changes.extend(ending);
+        request
+    });
+    call.log(changes, move |call| {
+        let revocation =
+            request.and_then(|request| call.state().revocations.number_of(request)).or(revocation);
+        if left.is_empty() {
+            return then(call, revocation.or_else(|| rules::pending_ending(call.state())));
+        }
+        call.send(&Reply::Progress { done: 0, total: left.len() as u64 });
+        log(call, left, (action, reason), revocation, then)
+    })
+}

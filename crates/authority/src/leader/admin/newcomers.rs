@@ -1,0 +1,111 @@
+//! The names of devices and missions that one request brings in.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use postern_admin::Error;
+use postern_names::{Looks, name_key};
+use postern_wire::Time;
+
+use super::call::{Call, Outcome, when};
+use super::import::import;
+use super::{check, rules};
+use crate::state::{Change, DeviceIndex, LOST_MISSION, NewDevice, Rows, State};
+
+#[derive(Default)]
+pub(super) struct NewMissions {
+    by_key: BTreeMap<String, Arc<str>>,
+    looks: Looks,
+}
+
+impl NewMissions {
+    /// The name as the state has it, or else as this request first gave it.
+    pub(super) fn spell(&mut self, state: &State, name: &str) -> Result<Arc<str>, Error> {
+        let directory = &state.directory;
+        if let Some(known) = directory.mission_by_name(name) {
+            return Ok(directory.mission(known).name.clone());
+        }
+        check::optional_name("mission", name)?;
+        if let Some(first) = self.by_key.get(&*name_key(name)) {
+            return Ok(first.clone());
+        }
+        check::new_name("mission", name, directory.mission_like(name).or(self.looks.alike(name)))?;
+        let name = Arc::from(name);
+        self.looks.insert(&name);
+        self.by_key.insert(name_key(&name).into(), name.clone());
+        Ok(name)
+    }
+
+    /// For a mission that is to get a member or a rule.
+    pub(super) fn open(&mut self, state: &State, name: &str) -> Result<Arc<str>, Error> {
+        if name_key(name) == LOST_MISSION {
+            return Err(check::bad_input(format!(
+                "the mission {LOST_MISSION:?} is kept for devices whose own a restore has lost"
+            )));
+        }
+        self.spell(state, name)
+    }
+
+    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
+        self.by_key.values().map(|name| &**name)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Newcomers {
+    pub devices: Vec<NewDevice>,
+    looks: Looks,
+    /// The state's devices that all of these were compared with.
+    compared: Option<DeviceIndex>,
+}
+
+impl Newcomers {
+    pub(super) fn admit(&mut self, state: &State, new: NewDevice) -> Result<(), Error> {
+        self.compared.get_or_insert(state.directory.devices().len() as DeviceIndex);
+        check::new_name(
+            "device's name",
+            &new.name,
+            state.directory.name_like(&new.name).or(self.looks.alike(&new.name)),
+        )?;
+        self.looks.insert(&new.name);
+        self.devices.push(new);
+        Ok(())
+    }
+
+    /// Adds them and corrects known devices, with `audit`. Goes on with `then` once rules have granted their edges.
+    pub(super) fn issue(
+        self,
+        corrections: Vec<NewDevice>,
+        invite_expiry: Time,
+        audit: Vec<Change>,
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        let Self { mut devices, looks, compared } = self;
+        devices.extend(corrections);
+        let is_free = move |call: &mut Call| compared.is_none() || call.reign.naming.strong_count() == 0;
+        when(is_free, move |call| {
+            let (known, naming) = (call.state().directory.devices(), Arc::new(()));
+            let first = known.len() as DeviceIndex;
+            if let Some(compared) = compared {
+                call.reign.naming = Arc::downgrade(&naming);
+                for other in (compared..first).map(|index| &*known[index].name) {
+                    looks
+                        .alike(other)
+                        .map_or(Ok(()), |own| check::new_name("device's name", own, Some(other)))?;
+                }
+            }
+            import(
+                call,
+                devices,
+                move |rows| Rows::Devices { invite_expiry, rows },
+                audit,
+                move |call| {
+                    drop(naming);
+                    call.go_on();
+                    let added = first..call.state().directory.devices().len() as DeviceIndex;
+                    rules::await_grants(call, added.collect(), then)
+                },
+            )
+        })
+    }
+}

@@ -1,0 +1,80 @@
+//! Renews the explicit grants that are about to lapse.
+
+use std::time::Duration;
+
+use postern_admin::{GrantsRenewed, RenewGrants, Reply, Response};
+
+use super::call::{Call, Outcome, Step, done, repeat, when};
+use super::check;
+use super::grants::expiry;
+use super::scope::Scope;
+use crate::leader::tending::RENEWALS_AN_ENTRY;
+use crate::state::{Change, GrantIndex, Part};
+
+/// A few milliseconds of look-ups.
+const GRANTS_A_STEP: GrantIndex = 16_384;
+
+pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
+    let RenewGrants { expiring_within_ms, skip_lapsed, mission, validity, dry_run } = request;
+    let mission = mission
+        .map(|name| Scope::of(call).check_mission(&name).and(check::mission(call.state(), &name)))
+        .transpose()?;
+    let (now, expires_at) = (call.time().late, expiry(validity, call.validity_start())?);
+    let horizon = now + Duration::from_millis(expiring_within_ms);
+    let (mut next, mut chosen, mut answer) =
+        (0, Vec::new(), GrantsRenewed { expires_at, ..Default::default() });
+    repeat(move |call| {
+        let (directory, scope) = (&call.state().directory, Scope::of(call));
+        let end = (directory.grants().len() as GrantIndex).min(next + GRANTS_A_STEP);
+        for index in std::mem::replace(&mut next, end)..end {
+            let (grant, until) = (&directory.grants()[index], directory.explicit_until(index));
+            let (ends, has_lapsed) = ([grant.sender, grant.recipient], until <= now);
+            // Where a rule has taken over, the explicit grant is gone. A new one would outlast the membership.
+            let exists = !has_lapsed || !(skip_lapsed || directory.is_by_rule(index));
+            let is_chosen = until <= horizon
+                && until < expires_at
+                && exists
+                && (!directory.is_dead(grant) || directory.is_holding(grant))
+                && ends.iter().all(|end| scope.shares(*end))
+                && mission.is_none_or(|it| ends.iter().any(|end| directory.part(*end, it) != Part::Outsider));
+            chosen.extend(is_chosen.then_some(index));
+            answer.lapsed += usize::from(is_chosen && has_lapsed);
+        }
+        call.go_on();
+        if (next as usize) < directory.grants().len() {
+            return Ok(Step::Wait);
+        }
+        let answer = GrantsRenewed { renewed: chosen.len(), ..answer.clone() };
+        if dry_run {
+            return done(Response::GrantsRenewed(answer));
+        }
+        let subject = format!("{} until {}", check::count(chosen.len(), "edge"), check::date(expires_at));
+        let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit("grant renew", subject)));
+        go_on(call, std::mem::take(&mut chosen), audit, answer)
+    })
+}
+
+fn go_on(
+    call: &mut Call,
+    mut left: Vec<GrantIndex>,
+    mut changes: Vec<Change>,
+    answer: GrantsRenewed,
+) -> Outcome {
+    if left.is_empty() {
+        return call
+            .spread(0..call.state().directory.partitions(), 0, |_| done(Response::GrantsRenewed(answer)));
+    }
+    when(
+        |call| call.has_reached(call.reign.tending.pace.next()),
+        move |call| {
+            call.send(&Reply::Progress {
+                done: (answer.renewed - left.len()) as u64,
+                total: answer.renewed as u64,
+            });
+            let grants = left.split_off(left.len().saturating_sub(RENEWALS_AN_ENTRY));
+            call.reign.tending.pace.spend(grants.len(), call.turn.now);
+            changes.push(Change::Renew { grants, not_after: answer.expires_at, issue: call.issue() });
+            call.log(changes, |call| go_on(call, left, Vec::new(), answer))
+        },
+    )
+}

@@ -1,0 +1,140 @@
+//! What requests that change rules or memberships have in common.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use postern_admin::limits::RULED_EDGES_MAX;
+use postern_admin::{Error, Reply, Talk};
+
+use super::call::{Call, Outcome, Step, repeat, when};
+use super::check;
+use crate::state::{DeviceIndex, Outlook, Part, State};
+
+/// A few milliseconds of look-ups.
+const EDGES_A_STEP: usize = 8_192;
+/// The edges of more devices reach nearly every partition.
+const DEVICES_TRACED_MAX: usize = 256;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) fn check_size(mission: &str, talk: Talk, members: usize, leads: usize) -> Result<(), Error> {
+    let others = members.saturating_sub(leads);
+    let edges = match talk {
+        Talk::None => 0,
+        Talk::Leads => leads * (members.saturating_sub(1) + others),
+        Talk::All => members * members.saturating_sub(1),
+    };
+    if edges > RULED_EDGES_MAX {
+        return Err(check::refused(format!(
+            "the rule of mission {mission:?} would permit {edges} edges, and the limit is {RULED_EDGES_MAX}"
+        )));
+    }
+    Ok(())
+}
+
+/// Each change is a mission, and a device's part in it before and after.
+pub(super) fn check_sizes<'a>(
+    state: &State,
+    changes: impl Iterator<Item = (&'a Arc<str>, Part, Part)>,
+) -> Result<(), Error> {
+    let (directory, mut growth) = (&state.directory, BTreeMap::<_, [isize; 2]>::new());
+    let counts = |part| [isize::from(part != Part::Outsider), isize::from(part == Part::Lead)];
+    for (mission, before, after) in changes {
+        let sums = growth.entry(mission).or_default();
+        *sums = [0, 1].map(|kind| sums[kind] + counts(after)[kind] - counts(before)[kind]);
+    }
+    for (name, [more_members, more_leads]) in
+        growth.into_iter().filter(|(_, sums)| sums.iter().any(|it| *it > 0))
+    {
+        let Some(mission) = directory.mission_by_name(name) else { continue };
+        let (members, talk) =
+            (directory.members(mission), directory.mission(mission).rule.map(|rule| rule.talk));
+        let (all, leads) = (
+            members.all.len().saturating_add_signed(more_members),
+            members.leads.len().saturating_add_signed(more_leads),
+        );
+        check_size(name, talk.unwrap_or_default(), all, leads)?;
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Forecast {
+    pub ended: usize,
+    /// By explicit grants alone.
+    pub kept: usize,
+}
+
+/// Counts what would become of the devices' edges. The flag marks a leaver, whose explicit grants end too.
+pub(super) fn forecast(
+    outlook: Outlook,
+    mut devices: Vec<(DeviceIndex, bool)>,
+    then: impl FnOnce(&mut Call, Forecast) -> Outcome + Send + 'static,
+) -> Outcome {
+    let (mut ended, mut kept, mut then) = (BTreeSet::new(), BTreeSet::new(), Some(then));
+    repeat(move |call| {
+        let (directory, now, mut cost) = (&call.state().directory, call.time().early, 0);
+        while cost < EDGES_A_STEP
+            && let Some((device, is_leaver)) = devices.pop()
+        {
+            ended.extend(outlook.endings(directory, device, is_leaver, now));
+            let explicit = directory.grants_of_name(device).inspect(|_| cost += 1).filter(|grant| {
+                now < directory.explicit_until(*grant)
+                    && !outlook.permits(directory, &directory.grants()[*grant])
+            });
+            kept.extend(explicit.filter(|grant| directory.is_standing(*grant)));
+        }
+        call.go_on();
+        then.take_if(|_| devices.is_empty()).map_or(Ok(Step::Wait), |then| {
+            then(call, Forecast { ended: ended.len(), kept: kept.difference(&ended).count() })
+        })
+    })
+}
+
+/// Goes on with `then` once the devices have the grants that rules give them, and a send over each works.
+pub(super) fn await_grants(
+    call: &mut Call,
+    mut devices: Vec<DeviceIndex>,
+    then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+) -> Outcome {
+    devices.retain(|device| call.state().directory.has_ruled_mission(*device));
+    if devices.is_empty() {
+        return then(call);
+    }
+    call.reign.tending.hurry(devices.iter().copied());
+    let (first_number, total) = (call.state().directory.number(), devices.len() as u64);
+    let (mut left, mut report_at) = (devices.clone(), call.turn.now + PROGRESS_INTERVAL);
+    let is_done = move |call: &mut Call| {
+        while left.pop_if(|device| !call.reign.tending.is_awaited(*device)).is_some() {}
+        if call.has_reached(report_at) {
+            call.send(&Reply::Progress { done: total - left.len() as u64, total });
+            report_at = call.turn.now + PROGRESS_INTERVAL;
+        }
+        left.is_empty()
+    };
+    when(is_done, move |call| {
+        let (state, directory) = (call.state(), &call.state().directory);
+        let (partitions, last_ending): (Vec<_>, _) = if devices.len() > DEVICES_TRACED_MAX {
+            ((0..directory.partitions()).collect(), state.revocations.latest())
+        } else {
+            let grants = || devices.iter().flat_map(|device| directory.grants_of(*device));
+            let live = || grants().filter(|grant| !directory.is_dead(&directory.grants()[*grant]));
+            let partitions =
+                live().map(|grant| directory.devices()[directory.grants()[grant].recipient].partition);
+            let endings = live().filter_map(|grant| directory.predecessor(grant)).map(|(number, _)| number);
+            (partitions.collect(), endings.max().unwrap_or(0))
+        };
+        let open = call.turn.now + call.wait_for_senders(last_ending);
+        let rows = (directory.number() - first_number) as usize;
+        call.spread(partitions, rows, move |_| when(move |call| call.has_reached(open), then))
+    })
+}
+
+/// An earlier attempt may have logged what a repeat finds done, and the repeat must wait for that too.
+pub(super) fn pending_ending(state: &State) -> Option<u64> {
+    let revocations = &state.revocations;
+    let is_ending = |number: &u64| {
+        revocations.get(*number).is_some_and(|it| it.measures().iter().any(|it| it.is_without_cause))
+    };
+    (revocations.committed() + 1..=revocations.latest()).rfind(is_ending)
+}

@@ -1,0 +1,205 @@
+//! Keeps the grants as the missions' rules want them: makes them at once, renews them at a steady pace, and
+//! ends those that outlast their permission. It remembers nothing that a look at the state cannot tell.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use postern_wire::pb::MeasureKind;
+use postern_wire::{BootTime, GrantId, RequestId, Time, TimeBounds};
+
+use super::proposer::{Proposer, Ticket};
+use super::{Turn, evidence};
+use crate::state::{Change, DeviceIndex, Ending, GrantIndex, Issue, State, UNKNOWN_OPERATOR, subjects};
+
+/// Edges to look at in one poll, which is a few milliseconds.
+const COST_A_POLL: usize = 8_192;
+/// Grants that one entry makes or ends, unless one device has more.
+const GRANTS_AN_ENTRY: usize = 2_048;
+/// Each renewal costs up to six relays a signature check, on the thread that also accepts bundles.
+const RENEWAL_SPACING: Duration = Duration::from_micros(400);
+pub(super) const RENEWALS_AN_ENTRY: usize = 32;
+
+/// Shared by all renewals, so that together they stay as gentle.
+#[derive(Default)]
+pub(super) struct Pace(BootTime);
+
+impl Pace {
+    pub(super) fn next(&self) -> BootTime {
+        self.0
+    }
+
+    pub(super) fn spend(&mut self, renewals: usize, now: BootTime) {
+        self.0 = self.0.max(now) + RENEWAL_SPACING * renewals as u32;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Tending {
+    pub pace: Pace,
+    /// Devices that an operator waits for. The newest go first, so that a move never waits behind an import.
+    urgent: Vec<DeviceIndex>,
+    awaited: BTreeSet<DeviceIndex>,
+    unseen: BTreeSet<DeviceIndex>,
+    /// The devices and grants before these have been looked at, or are in `unseen`.
+    next_device: DeviceIndex,
+    next_grant: GrantIndex,
+    renewing: BTreeSet<DeviceIndex>,
+    schedule: BTreeSet<(Time, DeviceIndex)>,
+    scheduled: BTreeMap<DeviceIndex, Time>,
+    proposal: Ticket,
+}
+
+/// What one entry will do.
+#[derive(Default)]
+struct Work {
+    follow: Vec<DeviceIndex>,
+    end: Vec<DeviceIndex>,
+    grants: usize,
+    cost: usize,
+}
+
+impl Tending {
+    pub(super) fn hurry(&mut self, devices: impl IntoIterator<Item = DeviceIndex>) {
+        for device in devices {
+            self.awaited.insert(device);
+            self.urgent.push(device);
+        }
+    }
+
+    /// Whether a device that was hurried still lacks grants.
+    pub(super) fn is_awaited(&self, device: DeviceIndex) -> bool {
+        self.awaited.contains(&device)
+    }
+
+    /// A request's handler may not live to hurry what it has changed.
+    pub(super) fn note_applied(&mut self, state: &State, change: &Change) {
+        let directory = &state.directory;
+        match change {
+            Change::Regroup(moves, _) => self.unseen.extend(moves.iter().map(|it| it.device)),
+            Change::SetRule(name, _) => {
+                let mission = directory.mission_by_name(name);
+                self.unseen.extend(mission.into_iter().flat_map(|mission| &directory.members(mission).all));
+            }
+            Change::Restrict(order) => {
+                let resumed =
+                    order.measures.iter().filter(|measure| measure.0.kind() == MeasureKind::ResumeGrant);
+                let grants = resumed.flat_map(|measure| subjects(&measure.0)).map(GrantId);
+                let grants = grants.filter_map(|id| directory.grant_by_id(id));
+                self.unseen.extend(grants.map(|grant| directory.grants()[grant].sender));
+            }
+            Change::AdoptCard(_) | Change::AdoptGrant(_) | Change::AdoptRevocation(_) => self.next_device = 0,
+            _ => {}
+        }
+    }
+
+    pub(super) fn poll(&mut self, turn: &mut Turn, log: &mut Proposer, time: TimeBounds) {
+        if !log.is_applied(self.proposal) {
+            return;
+        }
+        let (state, now, mut work) = (turn.state, time.early, Work::default());
+        self.note_new_grants(state, &mut work);
+        while let Some((_, device)) = self.schedule.first().copied().filter(|(due, _)| *due <= now) {
+            self.reschedule(device, None);
+            self.unseen.insert(device);
+        }
+        while work.cost < COST_A_POLL
+            && work.grants < GRANTS_AN_ENTRY
+            && let Some(device) = self.next_to_look_at(state)
+        {
+            self.look_at(state, device, now, &mut work);
+        }
+        self.renew(turn, now, &mut work);
+        if work.cost >= COST_A_POLL {
+            turn.wake_at(turn.now);
+        } else if let Some((due, _)) = self.schedule.first() {
+            turn.wake_at(turn.now + (*due - now));
+        }
+        self.propose(turn, log, time, work);
+    }
+
+    /// An explicit grant may have opened an edge that a rule must now keep open.
+    fn note_new_grants(&mut self, state: &State, work: &mut Work) {
+        let directory = &state.directory;
+        let end =
+            (directory.grants().len() as GrantIndex).min(self.next_grant + 4 * COST_A_POLL as GrantIndex);
+        let explicit = (self.next_grant..end).filter(|grant| !directory.is_by_rule(*grant));
+        let senders = explicit.map(|grant| directory.grants()[grant].sender);
+        self.unseen.extend(senders.filter(|sender| directory.has_ruled_mission(*sender)));
+        work.cost += (end - std::mem::replace(&mut self.next_grant, end)) as usize / 8;
+    }
+
+    fn next_to_look_at(&mut self, state: &State) -> Option<DeviceIndex> {
+        self.urgent.pop().or_else(|| self.unseen.pop_first()).or_else(|| {
+            let device =
+                Some(self.next_device).filter(|next| (*next as usize) < state.directory.devices().len())?;
+            self.next_device += 1;
+            Some(device)
+        })
+    }
+
+    fn look_at(&mut self, state: &State, device: DeviceIndex, now: Time, work: &mut Work) {
+        let needs = state.directory.needs(device, now);
+        let is_hurried = needs.renewals > 0 && self.is_awaited(device);
+        work.cost += needs.cost;
+        self.unseen.remove(&device);
+        if needs.endings > 0 {
+            work.end.push(device);
+            work.grants += needs.endings;
+        } else if needs.missing > 0 || is_hurried {
+            work.follow.push(device);
+            work.grants += needs.missing + needs.renewals;
+        } else {
+            self.awaited.remove(&device);
+            self.renewing.extend((needs.renewals > 0).then_some(device));
+            self.reschedule(device, needs.next);
+        }
+    }
+
+    fn renew(&mut self, turn: &mut Turn, now: Time, work: &mut Work) {
+        let mut renewals = 0;
+        while turn.now >= self.pace.next()
+            && renewals < RENEWALS_AN_ENTRY
+            && work.cost < 2 * COST_A_POLL
+            && let Some(device) = self.renewing.pop_first()
+        {
+            // The devices at the far ends may have had their turn since.
+            let needs = turn.state.directory.needs(device, now);
+            (renewals, work.cost) = (renewals + needs.renewals, work.cost + needs.cost);
+            work.follow.push(device);
+        }
+        self.pace.spend(renewals, turn.now);
+        if !self.renewing.is_empty() {
+            turn.wake_at(self.pace.next());
+        }
+    }
+
+    fn reschedule(&mut self, device: DeviceIndex, due: Option<Time>) {
+        if let Some(old) = self.scheduled.remove(&device) {
+            self.schedule.remove(&(old, device));
+        }
+        self.scheduled.extend(due.map(|due| (device, due)));
+        self.schedule.extend(due.map(|due| (due, device)));
+    }
+
+    fn propose(&mut self, turn: &mut Turn, log: &mut Proposer, time: TimeBounds, work: Work) {
+        // Each is looked at again once the entry is applied.
+        for &device in work.follow.iter().chain(&work.end) {
+            if self.is_awaited(device) { self.urgent.push(device) } else { _ = self.unseen.insert(device) }
+        }
+        let (mut changes, now) = (Vec::new(), time.early);
+        if !work.end.is_empty() {
+            let (request, issue) =
+                (RequestId(turn.entropy.bytes()), Issue { by: UNKNOWN_OPERATOR, at: time.late });
+            let reason = "nothing permits these edges any longer".to_owned();
+            let audit = evidence::audit(turn, "authority", "end edges", reason.clone(), Some(request));
+            let ending = Ending { request, issue, reason, devices: work.end, leavers: Vec::new(), now };
+            changes.extend([Change::EndEdges(ending), audit]);
+        }
+        if !work.follow.is_empty() {
+            changes.push(Change::FollowRules { devices: work.follow, now });
+        }
+        if !changes.is_empty() {
+            self.proposal = log.propose(turn.now, changes);
+        }
+    }
+}

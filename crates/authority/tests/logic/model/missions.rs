@@ -1,0 +1,54 @@
+//! The model's missions: who is in which, and what their rules permit.
+
+use std::collections::BTreeMap;
+
+use postern_admin::Talk;
+
+use super::command::{Ends, Name};
+use super::rules::Issue;
+
+#[derive(Clone, Default)]
+pub(super) struct Missions {
+    /// By name and mission: whether it leads, and since when.
+    members: BTreeMap<(Name, Name), (bool, Issue)>,
+    rules: BTreeMap<Name, (Talk, u64, Issue)>,
+}
+
+impl Missions {
+    pub(super) fn set_rule(&mut self, mission: Name, talk: Talk, until_day: u64, issue: Issue) {
+        self.rules.insert(mission, (talk, until_day, issue));
+    }
+
+    /// Returns whether that changes anything.
+    pub(super) fn join(&mut self, name: Name, mission: Name, leads: Option<bool>, issue: Issue) -> bool {
+        let before = self.members.get(&(name, mission)).map(|(leads, _)| *leads);
+        let leads = leads.or(before).unwrap_or(false);
+        let is_news = before != Some(leads);
+        self.members.extend(is_news.then_some(((name, mission), (leads, issue))));
+        is_news
+    }
+
+    pub(super) fn leave(&mut self, name: Name, mission: Name) -> bool {
+        self.members.remove(&(name, mission)).is_some()
+    }
+
+    pub(super) fn keep(&mut self, is_kept: impl Fn(Name, Name) -> bool) {
+        self.members.retain(|(name, mission), _| is_kept(name, mission));
+    }
+
+    /// `None` if there is no such mission.
+    pub(super) fn members(&self, mission: Name) -> Option<Vec<Name>> {
+        let names: Vec<_> = self.members.keys().filter(|it| it.1 == mission).map(|it| it.0).collect();
+        (!names.is_empty() || self.rules.contains_key(mission)).then_some(names)
+    }
+
+    /// The last day that any rule permits the edge for, and who last had a hand in that.
+    pub(super) fn permit(&self, (from, to): Ends) -> Option<(u64, Issue)> {
+        let permits = self.rules.iter().filter_map(|(&mission, &(talk, until_day, ruled))| {
+            let [from, to] = [self.members.get(&(from, mission))?, self.members.get(&(to, mission))?];
+            let issue = [ruled, from.1, to.1].into_iter().max_by_key(|issue| issue.step)?;
+            (talk == Talk::All || (talk == Talk::Leads && (from.0 || to.0))).then_some((until_day, issue))
+        });
+        permits.max_by_key(|(until_day, issue)| (*until_day, issue.step))
+    }
+}
