@@ -44,8 +44,11 @@ pub(crate) struct Share {
     pub custodians: [usize; ZONES],
     since: [u64; ZONES],
     pub former: Vec<usize>,
+    /// By zone: the `since` of its last former custodian, if that came just before the present one. Otherwise 0.
+    follows: [u64; ZONES],
+    pub vacancy: Option<pb::Vacancy>,
     /// By zone: reported whole, by a custodian that knew of the newest change.
-    whole: [bool; ZONES],
+    pub whole: [bool; ZONES],
     pub bytes: u64,
     rate: u64,
 }
@@ -69,7 +72,7 @@ impl Share {
 }
 
 pub(crate) struct Layout<'a> {
-    epoch: u64,
+    pub epoch: u64,
     effective_epoch: u64,
     pub members: Vec<Member<'a>>,
     pub shares: Vec<Share>,
@@ -91,6 +94,8 @@ impl<'a> Layout<'a> {
                 custodians: indexes(&custody.custodians)?.try_into().ok()?,
                 since: custody.since[..].try_into().ok()?,
                 former: indexes(&custody.former)?,
+                follows: custody.follows[..].try_into().unwrap_or_default(),
+                vacancy: custody.vacancy.filter(|vacancy| (vacancy.zone as usize) < ZONES),
                 ..Share::default()
             })
         });
@@ -164,25 +169,37 @@ impl<'a> Layout<'a> {
         share.newest() <= self.effective_epoch
     }
 
+    /// Whether the copies of all three custodians count.
+    pub(crate) fn counts_all(&self, share: &Share) -> bool {
+        let is_over = |vacancy: pb::Vacancy| vacancy.until.is_some_and(|until| until <= self.effective_epoch);
+        self.may_change(share) && share.vacancy.is_none_or(is_over)
+    }
+
     /// Has three whole copies and no transfer, so one of them can move at no risk.
     pub(crate) fn is_settled(&self, share: &Share) -> bool {
         let is_heard = |custodian: &usize| self.members[*custodian].relay.silent_for < JUST_HEARD;
         share.former.is_empty()
             && share.is_whole()
-            && self.may_change(share)
+            && self.counts_all(share)
             && share.custodians.iter().all(is_heard)
     }
 
     pub(crate) fn forget_written_off(&mut self) {
         for share in &mut self.shares {
-            share.former.retain(|former| self.members[*former].relay.duty != Duty::WrittenOff);
+            let is_written_off = |former: &usize| self.members[*former].relay.duty == Duty::WrittenOff;
+            for (follows, zone) in share.follows.iter_mut().zip(&self.zones) {
+                if share.former.iter().rfind(|former| zone.contains(former)).is_none_or(is_written_off) {
+                    *follows = 0;
+                }
+            }
+            share.former.retain(|former| !is_written_off(former));
         }
     }
 
     pub(crate) fn finish_transfers(&mut self) {
         for partition in 0..self.shares.len() {
             if self.shares[partition].is_whole() && self.may_change(&self.shares[partition]) {
-                self.shares[partition].former.clear();
+                (self.shares[partition].former, self.shares[partition].follows) = Default::default();
             }
         }
     }
@@ -217,11 +234,16 @@ impl<'a> Layout<'a> {
         self.peers.remove(share.custodians);
         let replaced = std::mem::replace(&mut share.custodians[zone], receiver);
         self.peers.add(share.custodians);
-        share.since[zone] = self.epoch;
+        let since = std::mem::replace(&mut share.since[zone], self.epoch);
+        share.follows[zone] = 0;
+        if let Some(vacancy) = share.vacancy.as_mut().filter(|vacancy| vacancy.zone as usize == zone) {
+            vacancy.until.get_or_insert(self.epoch);
+        }
         share.whole = [false; ZONES];
         share.former.retain(|former| *former != receiver);
         if self.members[replaced].relay.duty != Duty::WrittenOff {
             share.former.push(replaced);
+            share.follows[zone] = since;
         }
         self.members[replaced].weight -= share.weight();
         self.members[receiver].weight += share.weight();
@@ -243,6 +265,8 @@ impl<'a> Layout<'a> {
             custodians: renumber(&share.custodians),
             since: share.since.to_vec(),
             former: renumber(&share.former),
+            follows: if share.follows == [0; ZONES] { Vec::new() } else { share.follows.to_vec() },
+            vacancy: share.vacancy,
         });
         pb::Placement {
             epoch: self.epoch,

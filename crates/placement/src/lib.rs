@@ -13,6 +13,7 @@ mod peers;
 mod repair;
 mod traffic;
 mod trim;
+mod vacancy;
 
 use std::time::Duration;
 
@@ -98,6 +99,7 @@ pub fn plan(situation: &Situation) -> Option<pb::Placement> {
         balance::even_out(&mut layout);
         trim::trim_links(&mut layout);
     }
+    vacancy::update(&mut layout);
     let next = layout.write(situation.authorities);
     let same = next.partitions == present.partitions
         && next.relays == present.relays

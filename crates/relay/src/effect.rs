@@ -8,6 +8,7 @@ use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, Place, Receip
 use crate::custody::Wanted;
 use crate::fence::ServerLink;
 use crate::layout::Layout;
+use crate::repair::Standing;
 
 /// One queue serves for the relay's whole life, so an effect costs no allocation.
 pub(crate) type Effects = VecDeque<Effect>;
@@ -40,11 +41,11 @@ pub(crate) enum Effect {
         partition: Partition,
         asker: MailboxCheck,
     },
-    /// `whole` is `None` unless the peer answered in full.
+    /// `standing` is `None` unless the peer answered in full.
     MailboxCompared {
         peer: RelayId,
         asker: MailboxCheck,
-        whole: Option<bool>,
+        standing: Option<Standing>,
     },
 
     /// A device is collecting. `waiting` is when a bundle was queued that its clearance does not cover.

@@ -13,12 +13,24 @@ pub(crate) struct Custodian {
     pub(crate) relay: RelayId,
     /// Its copies count towards two zones once this epoch has taken effect.
     pub(crate) since: u64,
+    /// The `since` of the custodian that it replaced, while that one is listed as former. Otherwise 0.
+    pub(crate) follows: u64,
+}
+
+/// A span of epochs in which one custodian's copies do not count.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Vacancy {
+    /// The custodian in that zone now.
+    pub(crate) relay: RelayId,
+    pub(crate) from: u64,
+    pub(crate) until: Option<u64>,
 }
 
 #[derive(Default)]
 struct Custodians {
     present: Vec<Custodian>,
     former: Vec<RelayId>,
+    vacancy: Option<Vacancy>,
 }
 
 #[derive(Default)]
@@ -39,11 +51,19 @@ impl Layout {
         }
         let id = |index: &u32| ids.get(*index as usize).copied().ok_or(WireError::Malformed("placement"));
         let parse = |custody: &pb::Custody| -> Result<Custodians, WireError> {
-            let custodians = custody.custodians.iter().zip(&custody.since);
+            let follows = custody.follows.iter().copied().chain(std::iter::repeat(0));
+            let custodians = custody.custodians.iter().zip(&custody.since).zip(follows);
+            let vacancy = |pb::Vacancy { zone, from, until }| {
+                let index = custody.custodians.get(zone as usize).ok_or(WireError::Malformed("placement"))?;
+                id(index).map(|relay| Vacancy { relay, from, until })
+            };
             Ok(Custodians {
                 present: custodians
-                    .map(|(index, &since)| id(index).map(|relay| Custodian { relay, since }))
+                    .map(|((index, &since), follows)| {
+                        id(index).map(|relay| Custodian { relay, since, follows })
+                    })
                     .collect::<Result<_, _>>()?,
+                vacancy: custody.vacancy.map(vacancy).transpose()?,
                 former: custody.former.iter().map(id).collect::<Result<_, _>>()?,
             })
         };
@@ -83,20 +103,9 @@ impl Layout {
         self.custodians(partition).iter().map(|custodian| custodian.since).max().unwrap_or(0)
     }
 
-    /// Whether `own`, having merged from the relays in `answers` (each with whether it was whole), has
-    /// every bundle that was accepted before, whatever its own disk has lost. If not, those that it lacks.
-    pub(crate) fn still_to_merge(
-        &self,
-        partition: Partition,
-        own: RelayId,
-        answers: &[(RelayId, bool)],
-    ) -> Vec<RelayId> {
-        if self.co_custodians(partition, own).all(|co_custodian| answers.contains(&(co_custodian, true))) {
-            return Vec::new();
-        }
-        self.sources(partition, own)
-            .filter(|source| answers.iter().all(|(relay, _)| relay != source))
-            .collect()
+    /// The partition's latest, which may be over.
+    pub(crate) fn vacancy(&self, partition: Partition) -> Option<Vacancy> {
+        self.partitions.get(partition as usize)?.vacancy
     }
 
     pub(crate) fn contacts(&self, partition: Partition) -> Vec<pb::Contact> {

@@ -6,7 +6,7 @@ use postern_wire::pb::Reason;
 use postern_wire::{BootId, BootTime, KeyRing, Partition, RelayId};
 
 use crate::custody::Custody;
-use crate::layout::Layout;
+use crate::layout::{Custodian, Layout};
 
 /// The present moment, and what the authority has signed as of then.
 #[derive(Clone, Copy)]
@@ -44,9 +44,29 @@ impl View<'_> {
         self.layout.members.contains_key(&relay) && !revoked(relay) && !revoked(self.own)
     }
 
-    /// A custodian's copies count towards two zones if it has been one since this epoch or longer.
+    /// The newest epoch that has taken effect.
     pub(crate) fn effective_epoch(self) -> u64 {
         self.gate.lease().map_or(0, |lease| lease.checkpoint().effective_epoch)
+    }
+
+    /// Whether the relay is a custodian whose copies count towards two zones.
+    pub(crate) fn counts(self, partition: Partition, relay: RelayId) -> bool {
+        // Until its epoch has taken effect, some relay may compare copies without knowing of it.
+        let is_in_effect = |custodian: Custodian| custodian.since <= self.effective_epoch();
+        self.layout.custodian(partition, relay).is_some_and(is_in_effect) && !self.is_vacant(partition, relay)
+    }
+
+    /// Whether this relay takes that one's copies and clearances. A newcomer or a survivor may have merged from
+    /// this relay already, so a replaced or vacant custodian must not get anything accepted with it.
+    pub(crate) fn takes_from(self, partition: Partition, relay: RelayId) -> bool {
+        self.layout.custodian(partition, relay).is_some() && !self.is_vacant(partition, relay)
+    }
+
+    /// A vacancy's end holds only once it is in effect, since until then a restore of the authority can lose it.
+    fn is_vacant(self, partition: Partition, relay: RelayId) -> bool {
+        self.layout.vacancy(partition).is_some_and(|vacancy| {
+            vacancy.relay == relay && vacancy.until.is_none_or(|until| until > self.effective_epoch())
+        })
     }
 
     /// Whether this relay itself can take new bundles.

@@ -68,7 +68,7 @@ mod tests {
         let custody = |at| pb::Custody {
             custodians: vec![at % 3],
             since: vec![if at < moved { epoch } else { 1 }],
-            former: Vec::new(),
+            ..Default::default()
         };
         let (relays, partitions) = ((0..relays).map(card).collect(), (0..1_024).map(custody).collect());
         pb::Placement { epoch, relays, partitions, ..Default::default() }.sign(NETWORK, 1, &key())

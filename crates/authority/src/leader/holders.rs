@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use postern_wire::limits::LEASE_WAIT_OUT;
-use postern_wire::{BootId, BootTime, RelayId};
+use postern_wire::{BootId, BootTime, Partition, RelayId, pb};
 
-use crate::state::State;
+use crate::state::{Roster, State, relay_id};
 
 /// How far a relay or a checkpoint has come in the two things that commit.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -88,9 +88,16 @@ impl Holders {
     /// no other leader had taken over by then.
     pub(super) fn committable(&self, state: &State, now: BootTime) -> Versions {
         let committed = Versions::committed(state);
-        if now < self.takeover_ends {
-            return committed;
-        }
+        let waited = if now < self.takeover_ends { committed } else { self.confirmed_or_waited_out(state) };
+        let logged = Versions::logged(state);
+        let is_early = waited.epoch < logged.epoch
+            && self.saved_epoch(state, logged.revocation) >= logged.epoch
+            && self.no_stale_pair_is_left(state, now);
+        if is_early { Versions { epoch: logged.epoch, ..waited } } else { waited }
+    }
+
+    fn confirmed_or_waited_out(&self, state: &State) -> Versions {
+        let committed = Versions::committed(state);
         let allowed = self
             .holders
             .values()
@@ -98,13 +105,51 @@ impl Holders {
         let fenced = allowed.fold(Versions::logged(state), Versions::lower);
         let revocation = state.roster.majority_reached(|relay| self.saved(relay).revocation);
         let revocation = revocation.min(fenced.revocation).max(committed.revocation);
-        // New witnesses take over only with all that the old ones were witnesses to.
-        let epoch = state.roster.majority_reached(|relay| {
+        let epoch = self.saved_epoch(state, revocation);
+        Versions { revocation, epoch: epoch.min(fenced.epoch).max(committed.epoch) }
+    }
+
+    /// New witnesses take over only with all that the old ones were witnesses to.
+    fn saved_epoch(&self, state: &State, revocation: u64) -> u64 {
+        state.roster.majority_reached(|relay| {
             Some(self.saved(relay))
                 .filter(|saved| saved.revocation >= revocation)
                 .map_or(0, |saved| saved.epoch)
-        });
-        Versions { revocation, epoch: epoch.min(fenced.epoch).max(committed.epoch) }
+        })
+    }
+
+    /// A newcomer's copies must not count while earlier custodians can still compare theirs without it. They cannot
+    /// once two of the three have confirmed, and the replaced one is fenced. So a dead relay holds up no epoch.
+    fn no_stale_pair_is_left(&self, state: &State, now: BootTime) -> bool {
+        let roster = &state.roster;
+        let is_safe = |partition, zone, since| {
+            let is_fenced = |relay| {
+                let is_stale = |holder: &Holder| {
+                    holder.confirmed.epoch < since && holder.leases.iter().any(|(it, _)| it.epoch < since)
+                };
+                now >= self.takeover_ends && !self.boots(relay).any(is_stale)
+            };
+            let has_confirmed = |relay: &RelayId| {
+                is_fenced(*relay) && self.boots(*relay).any(|it| it.confirmed.epoch >= since)
+            };
+            let Some(replaced) = predecessor(roster, partition, zone).map(relay_id) else { return false };
+            let earlier = roster.custodians(partition).map(relay_id).enumerate();
+            let earlier = earlier.map(|(at, relay)| if at == zone { replaced } else { relay });
+            is_fenced(replaced) && earlier.filter(has_confirmed).count() >= 2
+        };
+        (0..).zip(roster.placement().iter().flat_map(|placed| &placed.partitions)).all(
+            |(partition, custody)| {
+                let mut newcomers =
+                    custody.since.iter().enumerate().filter(|(_, it)| **it > roster.effective_epoch);
+                newcomers.all(|(zone, since)| is_safe(partition, zone, *since))
+            },
+        )
+    }
+
+    fn boots(&self, relay: RelayId) -> impl Iterator<Item = &Holder> {
+        self.holders
+            .range((relay, BootId([0; 16]))..=(relay, BootId([u8::MAX; 16])))
+            .map(|(_, holder)| holder)
     }
 
     /// Each relay that holds a lease, and until when it holds that revocation up, if it does.
@@ -123,7 +168,13 @@ impl Holders {
     }
 
     pub(super) fn confirmed(&self, relay: RelayId) -> u64 {
-        let boots = self.holders.range((relay, BootId([0; 16]))..=(relay, BootId([u8::MAX; 16])));
-        boots.map(|(_, holder)| holder.confirmed.revocation).max().unwrap_or(0)
+        self.boots(relay).map(|holder| holder.confirmed.revocation).max().unwrap_or(0)
     }
+}
+
+/// The relay that had the partition before its present custodian in that zone, unless it is written off.
+fn predecessor(roster: &Roster, partition: Partition, zone: usize) -> Option<&pb::RelayCard> {
+    roster.custody(partition)?.follows.get(zone).filter(|since| **since > 0)?;
+    let successor = roster.custodians(partition).nth(zone)?;
+    roster.formers(partition).filter(|former| former.zone == successor.zone).last()
 }

@@ -146,7 +146,7 @@ impl RelayTracker {
     }
 }
 
-/// Names the relays that take on copies, each with how many.
+/// Names the relays that take on copies, each with how many, and those whose vacancies begin or end.
 fn describe(state: &State, placement: &pb::Placement) -> String {
     let mut gains = BTreeMap::<_, usize>::new();
     let starts =
@@ -155,7 +155,18 @@ fn describe(state: &State, placement: &pb::Placement) -> String {
         *gains.entry(relay_id(&placement.relays[*relay as usize])).or_default() += 1;
     }
     let gains = gains.into_iter().map(|(relay, count)| format!(", {} +{count}", state.roster.name(relay)));
-    format!("epoch {}{}", placement.epoch, gains.collect::<String>())
+    let vacancies = placement.partitions.iter().filter_map(|custody| {
+        let pb::Vacancy { zone, from, until } = custody.vacancy?;
+        let relay = relay_id(&placement.relays[custody.custodians[zone as usize] as usize]);
+        let is_back = until == Some(placement.epoch) && custody.since[zone as usize] < placement.epoch;
+        let news = if is_back { "counts again" } else { "does not count" };
+        (is_back || from == placement.epoch).then(|| format!(", {} {news}", state.roster.name(relay)))
+    });
+    format!(
+        "epoch {}{}",
+        placement.epoch,
+        gains.chain(vacancies.collect::<BTreeSet<_>>()).collect::<String>()
+    )
 }
 
 fn duty(relay: &Relay, time: Time) -> postern_placement::Duty {
@@ -172,7 +183,9 @@ fn duty(relay: &Relay, time: Time) -> postern_placement::Duty {
 /// So that no epoch that a lost log gave to another placement is used again.
 fn number_by_time(placement: &mut pb::Placement, time: Time) {
     let (planned, epoch) = (placement.epoch, placement.epoch.max(time.0));
-    let starts = placement.partitions.iter_mut().flat_map(|custody| &mut custody.since);
-    starts.filter(|since| **since == planned).for_each(|since| *since = epoch);
+    for pb::Custody { since, vacancy, .. } in &mut placement.partitions {
+        let ends = vacancy.iter_mut().flat_map(|it| it.until.iter_mut().chain([&mut it.from]));
+        since.iter_mut().chain(ends).filter(|named| **named == planned).for_each(|named| *named = epoch);
+    }
     placement.epoch = epoch;
 }

@@ -38,10 +38,8 @@ impl Accepting<'_> {
             let edge = self.custody.directory.edges.get(&envelope.header().grant);
             let partition = edge.map(|edge| edge.partition);
             let has_ended = edge.is_some_and(|edge| self.view.gate.ended(&edge.terms).is_some());
-            // A replaced custodian is refused, since a newcomer may have merged from this relay already.
             let is_welcome = |partition: &Partition| {
-                self.replicas.get(*partition).is_some()
-                    && self.view.layout.custodian(*partition, asker).is_some()
+                self.replicas.get(*partition).is_some() && self.view.takes_from(*partition, asker)
             };
             let welcome =
                 partition.filter(is_welcome).filter(|_| edge.is_some_and(|edge| self.admits_copy(edge)));

@@ -71,7 +71,7 @@ impl Accepting<'_> {
         Ok(())
     }
 
-    /// The relay to forward to, if the edge's partition is not this one's.
+    /// The relay to forward to, unless this one's copy of the edge counts. Another forwarder may know sooner that it does.
     fn way_to(
         &mut self,
         net: &mut Sockets,
@@ -83,16 +83,17 @@ impl Accepting<'_> {
         let partition = edge.partition;
         if edge.terms.sender != sender {
             return Err(Reason::Malformed);
-        } else if self.replicas.get(partition).is_some() {
+        } else if self.replicas.get(partition).is_some()
+            && (route.via.is_some() || self.view.counts(partition, self.view.own))
+        {
             return Ok(None);
         } else if route.via.is_some() {
             return Err(Reason::NotCustodian);
         }
         let zone_of = |relay: RelayId| self.view.layout.members.get(&relay).map(|member| &member.zone);
-        let candidates = self
-            .view
-            .co_custodians(partition)
-            .filter(|relay| self.peers.is_worth_trying(*relay, self.view.now));
+        let candidates = self.view.co_custodians(partition).filter(|relay| {
+            self.view.counts(partition, *relay) && self.peers.is_worth_trying(*relay, self.view.now)
+        });
         let relay = candidates
             .min_by_key(|relay| zone_of(*relay) != zone_of(self.view.own))
             .ok_or(Reason::NoSecondZone)?;

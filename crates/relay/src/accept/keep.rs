@@ -113,15 +113,14 @@ impl Accepting<'_> {
         batches: &mut Vec<Batch>,
     ) {
         let number = self.accepts.quorum.next_number();
-        let effective_epoch = self.view.effective_epoch();
         let pass_on = self.peers.has_unhealthy_co_custodian(self.view, partition);
-        let is_settled = !pass_on && self.view.layout.version(partition) <= effective_epoch;
+        let is_settled = !pass_on
+            && self.view.layout.custodians(partition).iter().all(|it| self.view.counts(partition, it.relay));
         let spared =
             self.spared_co_custodian(partition, envelope.header().grant, arrival).filter(|_| is_settled);
         let mut awaited = 0;
         for custodian in self.view.layout.custodians(partition) {
-            // Until its epoch has taken effect, some relay may compare copies without knowing of it.
-            let counts = custodian.since <= effective_epoch;
+            let counts = self.view.counts(partition, custodian.relay);
             awaited += u8::from(counts);
             if Some(custodian.relay) == spared {
                 continue;

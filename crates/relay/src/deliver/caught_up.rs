@@ -11,6 +11,7 @@ use super::Delivering;
 use super::stream::{Flow, Stream};
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
+use crate::repair::Standing;
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(1);
@@ -38,7 +39,7 @@ enum Step {
         version: u64,
         began: BootTime,
         awaited: Vec<RelayId>,
-        answers: Vec<(RelayId, bool)>,
+        answers: Vec<(RelayId, Standing)>,
         /// It began before the request, and so proves nothing. The next one waits for it, so that a flood of
         /// requests does not become a flood of summaries.
         is_outdated: bool,
@@ -137,15 +138,15 @@ impl Delivering<'_> {
         }
     }
 
-    /// `outcome` says whether the peer was whole, if it answered in full.
-    pub(crate) fn mailbox_compared(&mut self, asker: MailboxCheck, peer: RelayId, outcome: Option<bool>) {
+    /// `outcome` is the peer's standing, if it answered in full.
+    pub(crate) fn mailbox_compared(&mut self, asker: MailboxCheck, peer: RelayId, outcome: Option<Standing>) {
         let link = asker.session;
         let request = self.sessions.all.get_mut(&link).and_then(|session| session.request.as_mut());
         if let Some(Request { step: Step::Comparing { round, awaited, answers, .. }, .. }) = request
             && *round == asker.round
         {
             awaited.retain(|other| *other != peer);
-            answers.extend(outcome.map(|whole| (peer, whole)));
+            answers.extend(outcome.map(|standing| (peer, standing)));
             self.sessions.wake(link);
         }
     }
@@ -302,13 +303,10 @@ impl Delivering<'_> {
         }
     }
 
-    /// An accepted bundle is in two zones, so any two whole custodians have it between them.
-    fn is_conclusive(&self, partition: Partition, answers: &[(RelayId, bool)]) -> bool {
-        let own = self.view.own;
-        let has_whole_co_custodian =
-            self.view.co_custodians(partition).any(|co_custodian| answers.contains(&(co_custodian, true)));
-        (has_whole_co_custodian && self.replicas.get(partition).is_some_and(|replica| replica.is_whole()))
-            || self.view.layout.still_to_merge(partition, own, answers).is_empty()
+    fn is_conclusive(&self, partition: Partition, answers: &[(RelayId, Standing)]) -> bool {
+        self.replicas
+            .get(partition)
+            .is_some_and(|it| it.hearing(self.view, partition, answers).is_conclusive())
     }
 
     /// Strikes off the edges that are written or held. Returns whether none is left, or what is in doubt.

@@ -44,7 +44,8 @@ impl Recording<'_> {
             pb::Clear { device: device.to_bytes(), partition, clearance: Some(clearance), revocation };
         // Its own copy first: a peer that answers and then loses its disk gets the clearance back from here.
         self.save_clearance(None, device, clear.clone());
-        for co_custodian in self.view.co_custodians(partition) {
+        // As with a bundle, whose copy counts is settled before it is sent.
+        for co_custodian in self.view.co_custodians(partition).filter(|it| self.view.counts(partition, *it)) {
             self.peers.tell(net, co_custodian, ToPeer::Clear(clear.clone()));
         }
         if is_overdue {
@@ -75,11 +76,8 @@ impl Recording<'_> {
         let is_too_late = clear.revocation < self.view.gate.revocations.number()
             && (self.view.gate.revocations.is_device_revoked(device)
                 || directory.incoming(device).iter().any(has_ended));
-        // A replaced custodian is refused, since a newcomer may have merged from this relay already.
-        let are_co_custodians = [asker, self.view.own]
-            .iter()
-            .all(|it| self.view.layout.custodian(clear.partition, *it).is_some());
-        if are_co_custodians && !is_too_late {
+        let is_custodian = self.view.layout.custodian(clear.partition, self.view.own).is_some();
+        if is_custodian && self.view.takes_from(clear.partition, asker) && !is_too_late {
             self.save_clearance(Some(link), device, clear);
         }
         Ok(())

@@ -17,6 +17,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// On top of three round trips: silence that makes others look for another way.
 const SUSPECT_AFTER: Duration = Duration::from_millis(300);
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(5);
 const ROUND_TRIP_GUESS: Duration = Duration::from_millis(150);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -194,6 +195,12 @@ impl Peers {
             .iter()
             .filter(move |(_, peer)| peer.is_co_custodian && is_missed(peer))
             .map(|(relay, _)| *relay)
+    }
+
+    /// The authority leaves a custodian's copies uncounted on this word. That moves nothing, so it is given sooner.
+    pub(crate) fn co_custodians_in_touch(&self, now: BootTime) -> impl Iterator<Item = RelayId> {
+        let co_custodians = self.all.iter().filter(|(_, peer)| peer.is_co_custodian).map(|(relay, _)| *relay);
+        co_custodians.filter(move |relay| self.answers_within(*relay, now, OUT_OF_TOUCH_AFTER))
     }
 
     pub(crate) fn set_co_custodians(&mut self, co_custodians: &IdSet<RelayId>) {

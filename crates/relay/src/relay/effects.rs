@@ -32,8 +32,8 @@ impl Relay {
             Effect::CompareMailbox { peer, partition, asker } => {
                 self.repair().compare_mailbox(net, peer, partition, asker)
             }
-            Effect::MailboxCompared { peer, asker, whole } => {
-                self.deliver().mailbox_compared(asker, peer, whole)
+            Effect::MailboxCompared { peer, asker, standing } => {
+                self.deliver().mailbox_compared(asker, peer, standing)
             }
 
             Effect::Collecting { device, partition, heard_at, waiting } => {

@@ -103,6 +103,7 @@ impl Relay {
                 let answered = self.follow().answer(proof);
                 self.apply().take_lease(net, answered)?;
                 self.follow().renew(net);
+                self.repair().lease_taken();
             }
             LeaseReply::Signer(signed) => self.apply().take_signer(&signed)?,
             LeaseReply::Revocation(signed) => self.apply().take_revocation(net, signed)?,

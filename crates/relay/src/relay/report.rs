@@ -47,6 +47,7 @@ impl Relay {
             handed: self.sessions.handed(),
             repaired: self.merges.repaired(),
             damaged: self.damaged,
+            in_touch: self.peers.co_custodians_in_touch(now).map(|relay| relay.to_bytes()).collect(),
             unreachable: self.peers.unreachable_co_custodians(now).map(|relay| relay.to_bytes()).collect(),
             partitions: view
                 .layout
@@ -69,8 +70,8 @@ impl Relay {
             report.in_step = replica.is_whole()
                 && view.co_custodians(partition).all(|co_custodian| !replica.is_behind(co_custodian));
             if !replica.is_whole() {
-                let awaited = view.layout.still_to_merge(partition, self.identity.id, replica.merged());
-                report.awaits = awaited.into_iter().map(|relay| relay.to_bytes()).collect();
+                let heard = replica.hearing(view, partition, replica.merged());
+                report.awaits = heard.unheard().map(|relay| relay.to_bytes()).collect();
             }
         }
         report

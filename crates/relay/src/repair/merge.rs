@@ -8,8 +8,8 @@ use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Envelope, GrantId, IdMap, Message, Partition, Receipt, RelayId, WireError, pb};
 
-use super::Repairing;
 use super::schedule::RETRY_DELAY;
+use super::{Repairing, Standing};
 use crate::custody::{Acknowledged, Arrival, Edge, Kept, RECENT_RUNS, SignedKind};
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
@@ -34,6 +34,8 @@ pub(super) struct Merge {
     pub(super) partition: Partition,
     pub(super) purpose: Purpose,
     pub(super) began: BootTime,
+    /// The epoch that was in effect then.
+    pub(super) effective_epoch: u64,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
     /// The edges of which more than the recent receipts are listed, and how many.
@@ -49,7 +51,7 @@ impl Repairing<'_> {
         asker: MailboxCheck,
     ) {
         if !self.ask_to_merge(net, peer, partition, Purpose::Mailbox(asker)) {
-            self.effects.push_back(Effect::MailboxCompared { peer, asker, whole: None });
+            self.effects.push_back(Effect::MailboxCompared { peer, asker, standing: None });
         }
     }
 
@@ -68,6 +70,7 @@ impl Repairing<'_> {
                 partition,
                 purpose,
                 began: self.view.now,
+                effective_epoch: self.view.effective_epoch(),
                 is_spoiled: false,
                 listed: IdMap::default(),
             },
@@ -233,7 +236,7 @@ impl Repairing<'_> {
             replica.note_peers_revocation(end.revocation);
         }
         let has_more = end.more && !merge.is_spoiled;
-        let outcome = (end.complete && !merge.is_spoiled).then_some(end.whole);
+        let outcome = (end.complete && !merge.is_spoiled).then(|| Standing::read(&end));
         for grant in end.unsure.iter().filter_map(|grant| GrantId::parse(grant).ok()) {
             let listed = merge.listed.entry(grant).or_insert(RECENT_RUNS);
             *listed = listed.saturating_mul(LISTING_GROWTH);
@@ -247,14 +250,14 @@ impl Repairing<'_> {
         }
     }
 
-    /// `outcome` says whether the peer was whole, if it answered in full.
-    fn conclude_merge(&mut self, merge: Merge, outcome: Option<bool>) {
+    /// `outcome` is the peer's standing, if it answered in full.
+    fn conclude_merge(&mut self, merge: Merge, outcome: Option<Standing>) {
         match (merge.purpose, outcome) {
-            (Purpose::Mailbox(asker), whole) => {
-                self.effects.push_back(Effect::MailboxCompared { peer: merge.peer, asker, whole })
+            (Purpose::Mailbox(asker), standing) => {
+                self.effects.push_back(Effect::MailboxCompared { peer: merge.peer, asker, standing })
             }
-            (Purpose::Partition { .. }, Some(whole)) => {
-                self.merges.schedule.settling.push_back((self.custody.store.sync_point(), merge, whole))
+            (Purpose::Partition { .. }, Some(standing)) => {
+                self.merges.schedule.settling.push_back((self.custody.store.sync_point(), merge, standing))
             }
             (Purpose::Partition { .. }, None) => self.retry_merge(&merge, RETRY_DELAY),
             (Purpose::Receipts, _) => {}

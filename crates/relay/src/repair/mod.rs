@@ -1,5 +1,6 @@
 //! Keeps a partition's copies together, with one exchange: `merge` asks, and `serve` answers. `replicas` knows
-//! what this relay may lack, `schedule` decides when to ask, and `hand_off` lets go of a partition that has moved.
+//! what this relay may lack, and `standing` whose answers make up for it. `schedule` decides when to ask, and
+//! `hand_off` lets go of a partition that has moved.
 
 mod hand_off;
 mod merge;
@@ -7,6 +8,7 @@ mod openings;
 mod replicas;
 mod schedule;
 mod serve;
+mod standing;
 
 use std::collections::BTreeMap;
 
@@ -24,6 +26,7 @@ use crate::view::View;
 
 pub(crate) use self::openings::Openings;
 pub(crate) use self::replicas::Replicas;
+pub(crate) use self::standing::Standing;
 
 #[derive(Default)]
 pub(crate) struct Merges {

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use postern_gate::Lease;
 use postern_wire::{BootTime, Header, IdSet, Partition, RelayId};
 
 use super::Repairing;
 use super::hand_off::HandOff;
+use super::merge::Merge;
 use super::openings::Openings;
+use super::standing::{Heard, Standing};
 use crate::custody::{Directory, Kept};
 use crate::effect::Effect;
+use crate::layout::Vacancy;
 use crate::view::View;
 
 /// Lets a burst of refusals, or copies that are still in flight, pass first.
@@ -37,8 +41,13 @@ pub(crate) struct Replica {
     pub(super) generation: u64,
     /// Every boot starts as not whole, since an old disk looks like any other.
     whole: bool,
-    /// Until whole: whom it has merged from, and whether each was whole.
-    merged: Vec<(RelayId, bool)>,
+    /// The epoch that was named by its first lease since the boot, or since it was last `damaged_at`.
+    unbroken_from: Option<u64>,
+    damaged_at: Option<BootTime>,
+    /// The vacancy in which it has merged from the other survivor.
+    paired_in: Option<u64>,
+    /// Until whole: whom it has merged from.
+    merged: Vec<(RelayId, Standing)>,
     pub(super) due: Vec<Due>,
     pub(super) running: Option<Due>,
     /// How far the authority has sent its grants and cards.
@@ -55,8 +64,46 @@ impl Replica {
         self.whole
     }
 
-    pub(crate) fn merged(&self) -> &[(RelayId, bool)] {
+    pub(crate) fn merged(&self) -> &[(RelayId, Standing)] {
         &self.merged
+    }
+
+    /// A newcomer's merges wait for its epoch to take effect. Until then a restore of the authority can lose that,
+    /// and the replaced custodian would have bundles accepted again.
+    pub(super) fn may_merge(&self, view: View) -> bool {
+        self.since <= view.effective_epoch()
+    }
+
+    /// What `answers` add up to, with this copy.
+    pub(crate) fn hearing<'a>(
+        &self,
+        view: View<'a>,
+        partition: Partition,
+        answers: &'a [(RelayId, Standing)],
+    ) -> Heard<'a> {
+        Heard { layout: view.layout, partition, own: (view.own, self.standing(view, partition)), answers }
+    }
+
+    fn standing(&self, view: View, partition: Partition) -> Standing {
+        let Self { whole, unbroken_from, paired_in, .. } = *self;
+        let vacancy = view.layout.vacancy(partition).map(|vacancy| vacancy.from);
+        Standing { whole, unbroken_from, vacancy, paired_in, left_whole: None }
+    }
+
+    fn note_lease(&mut self, view: View) {
+        let is_since_damage =
+            |lease: &&Lease| self.damaged_at.is_none_or(|at| lease.age(view.now) < view.now - at);
+        let named = view.gate.lease().filter(is_since_damage).map(|lease| lease.checkpoint().placement_epoch);
+        self.unbroken_from = self.unbroken_from.or(named);
+    }
+
+    /// The other survivor, while this whole copy has yet to merge from it in a vacancy that is in effect.
+    pub(super) fn unpaired_with(&self, view: View, partition: Partition) -> Option<(RelayId, Vacancy)> {
+        let vacancy = view.layout.vacancy(partition).filter(|vacancy| {
+            let is_open = vacancy.from <= view.effective_epoch() && vacancy.until.is_none();
+            is_open && vacancy.relay != view.own && self.whole && self.paired_in != Some(vacancy.from)
+        })?;
+        Some((view.co_custodians(partition).find(|other| *other != vacancy.relay)?, vacancy))
     }
 
     pub(crate) fn is_behind(&self, peer: RelayId) -> bool {
@@ -92,7 +139,7 @@ impl Replica {
         }
     }
 
-    fn need(&mut self, peer: RelayId, at: BootTime) {
+    pub(super) fn need(&mut self, peer: RelayId, at: BootTime) {
         self.schedule(Due { peer, at, is_needed: true, is_offered: false });
     }
 }
@@ -100,7 +147,10 @@ impl Replica {
 #[derive(Default)]
 pub(crate) struct Replicas {
     own: BTreeMap<Partition, Replica>,
-
+    /// The `since` and the generation of each replica that was whole when this relay became a former custodian.
+    left_whole: BTreeMap<Partition, (u64, u64)>,
+    /// As of the last lease.
+    effective_epoch: u64,
     generations: u64,
     /// When each peer last made this relay fall behind in all that they share.
     behind_since: BTreeMap<RelayId, BootTime>,
@@ -109,6 +159,14 @@ pub(crate) struct Replicas {
 impl Replicas {
     pub(crate) fn get(&self, partition: Partition) -> Option<&Replica> {
         self.own.get(&partition)
+    }
+
+    /// What this relay can say for its copy, and a number that changes if that may have stopped being true.
+    pub(super) fn standing(&self, view: View, partition: Partition) -> Option<(Standing, u64)> {
+        let left =
+            |&(since, generation)| (Standing { left_whole: Some(since), ..Standing::default() }, generation);
+        let kept = self.get(partition).map(|replica| (replica.standing(view, partition), replica.generation));
+        kept.or(self.left_whole.get(&partition).map(left))
     }
 
     /// Whether the partition's grants have reached the number that the checkpoint names.
@@ -162,12 +220,13 @@ impl Repairing<'_> {
     /// Brings the replicas into line with the placement.
     pub(crate) fn take_up_replicas(&mut self) {
         let (own, mut co_custodians) = (self.view.own, IdSet::default());
-        self.replicas.own.retain(|partition, replica| {
-            self.view
-                .layout
-                .custodian(*partition, own)
-                .is_some_and(|custodian| custodian.since == replica.since)
+        let (layout, Replicas { own: replicas, left_whole, .. }) = (self.view.layout, &mut *self.replicas);
+        let lost = replicas.extract_if(.., |partition, replica| {
+            layout.custodian(*partition, own).is_none_or(|custodian| custodian.since != replica.since)
         });
+        let whole = lost.filter(|(_, replica)| replica.whole);
+        left_whole.extend(whole.map(|(partition, replica)| (partition, (replica.since, replica.generation))));
+        left_whole.retain(|partition, _| layout.former(*partition).contains(&own));
         for partition in self.view.layout.partitions() {
             let Some(custodian) = self.view.layout.custodian(partition, own) else { continue };
             co_custodians.extend(self.view.sources(partition));
@@ -176,6 +235,7 @@ impl Repairing<'_> {
                 .own
                 .entry(partition)
                 .or_insert_with(|| Replica { since: custodian.since, ..Replica::default() });
+            replica.note_lease(self.view);
             replica.due.retain(|due| {
                 due.is_offered || self.view.sources(partition).any(|source| source == due.peer)
             });
@@ -190,6 +250,21 @@ impl Repairing<'_> {
         self.merges.hand_off = HandOff::default();
     }
 
+    pub(crate) fn lease_taken(&mut self) {
+        let (view, effective_epoch) = (self.view, self.view.effective_epoch());
+        let has_news =
+            std::mem::replace(&mut self.replicas.effective_epoch, effective_epoch) != effective_epoch;
+        for (partition, replica) in &mut self.replicas.own {
+            replica.note_lease(view);
+            if has_news && let Some((survivor, _)) = replica.unpaired_with(view, *partition) {
+                replica.need(survivor, view.now);
+            }
+        }
+        if has_news {
+            self.merges.wake();
+        }
+    }
+
     fn start_merges_afresh(&mut self, partition: Partition) {
         let Some(replica) = self.replicas.own.get_mut(&partition) else { return };
         self.replicas.generations += 1;
@@ -202,27 +277,35 @@ impl Repairing<'_> {
     /// After damage: the copy may lack what it once signalled.
     pub(crate) fn distrust_copy(&mut self, partition: Partition) {
         if let Some(replica) = self.replicas.get_mut(partition) {
-            replica.whole = false;
+            (replica.whole, replica.unbroken_from, replica.paired_in) = (false, None, None);
+            replica.damaged_at = Some(self.view.now);
         }
+        self.replicas.left_whole.remove(&partition);
         self.start_merges_afresh(partition);
     }
 
     /// Notes a finished merge whose records are durable.
-    pub(super) fn note_merged(&mut self, partition: Partition, peer: RelayId, peer_is_whole: bool) {
+    pub(super) fn note_merged(&mut self, merge: &Merge, standing: Standing) {
+        let Merge { peer, partition, effective_epoch, .. } = *merge;
         if let Some(replica) = self.replicas.get_mut(partition).filter(|replica| !replica.whole) {
             replica.merged.retain(|(relay, _)| *relay != peer);
-            replica.merged.push((peer, peer_is_whole));
+            replica.merged.push((peer, standing));
             self.become_whole_if_merged(partition);
+        }
+        // Had the vacancy not been in effect, the peer might yet restart without it.
+        if let Some(replica) = self.replicas.get_mut(partition)
+            && let Some((survivor, Vacancy { from, .. })) = replica.unpaired_with(self.view, partition)
+            && (survivor, true, Some(from)) == (peer, standing.whole, standing.vacancy)
+            && from <= effective_epoch
+        {
+            replica.paired_in = Some(from);
         }
     }
 
     fn become_whole_if_merged(&mut self, partition: Partition) {
         if let Some(replica) = self.replicas.get_mut(partition).filter(|replica| !replica.whole) {
-            replica.whole =
-                self.view.layout.still_to_merge(partition, self.view.own, &replica.merged).is_empty();
-            if replica.whole {
-                replica.was_whole = true;
-            }
+            replica.whole = replica.hearing(self.view, partition, &replica.merged).makes_whole();
+            replica.was_whole |= replica.whole;
         }
     }
 

@@ -7,9 +7,9 @@ use postern_store::{Room, SyncPoint};
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Partition, RelayId};
 
-use super::Repairing;
 use super::merge::{Merge, Purpose};
 use super::replicas::{Due, Replica};
+use super::{Repairing, Standing};
 use crate::fence::Sockets;
 
 /// Whole partitions at a time. Each answer is short, so this bounds what repair can put in front of live traffic.
@@ -29,8 +29,8 @@ const FULL_DISK_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Schedule {
-    /// Finished merges of partitions, with whether the peer was whole. They count once durable.
-    pub(super) settling: VecDeque<(SyncPoint, Merge, bool)>,
+    /// Finished merges of partitions, with the peer's standing. They count once durable.
+    pub(super) settling: VecDeque<(SyncPoint, Merge, Standing)>,
     partitions_running: usize,
     pub(super) may_start_more: bool,
     moves_rest_until: Option<BootTime>,
@@ -51,10 +51,10 @@ impl Repairing<'_> {
     /// `stored` is the count of accepted bundles.
     pub(crate) fn run_merges(&mut self, net: &mut Sockets, stored: u64) {
         let durable = self.custody.store.durable();
-        while let Some((_, merge, whole)) =
+        while let Some((_, merge, standing)) =
             self.merges.schedule.settling.pop_front_if(|(sync_point, ..)| *sync_point <= durable)
         {
-            self.settle_merge(net, &merge, whole);
+            self.settle_merge(net, &merge, standing);
         }
         if self.merges.schedule.traffic.0 != stored {
             self.merges.schedule.traffic = (stored, self.view.now);
@@ -67,7 +67,10 @@ impl Repairing<'_> {
         {
             return;
         }
-        let idle = self.replicas.iter().filter(|(_, replica)| replica.running.is_none());
+        let idle = self
+            .replicas
+            .iter()
+            .filter(|(_, replica)| replica.running.is_none() && replica.may_merge(self.view));
         let startable = idle.filter_map(|(partition, replica)| {
             let ripe =
                 replica.due.iter().enumerate().filter(|(_, due)| {
@@ -129,7 +132,7 @@ impl Repairing<'_> {
         }
     }
 
-    fn settle_merge(&mut self, net: &mut Sockets, merge: &Merge, peer_is_whole: bool) {
+    fn settle_merge(&mut self, net: &mut Sockets, merge: &Merge, standing: Standing) {
         let Merge { peer, partition, purpose: Purpose::Partition { generation }, .. } = *merge else {
             return;
         };
@@ -141,8 +144,8 @@ impl Repairing<'_> {
         {
             link.ask(net, Request::Taken(partition));
         }
-        self.note_merged(partition, peer, peer_is_whole);
-        if peer_is_whole
+        self.note_merged(merge, standing);
+        if standing.whole
             && self.view.is_surely_co_custodian(partition, peer)
             && let Some(replica) = self.replicas.get_mut(partition)
         {
@@ -151,8 +154,10 @@ impl Repairing<'_> {
         if let Some(replica) =
             self.replicas.get_mut(partition).filter(|_| self.view.layout.custodian(partition, peer).is_some())
         {
-            let interval =
-                if replica.is_whole() || peer_is_whole { ROUTINE_INTERVAL } else { UNWHOLE_INTERVAL };
+            // A peer that is whole may yet become a survivor that is enough by itself.
+            let is_vacant = self.view.layout.vacancy(partition).is_some_and(|it| it.until.is_none());
+            let is_done = replica.is_whole() || (standing.whole && !is_vacant);
+            let interval = if is_done { ROUTINE_INTERVAL } else { UNWHOLE_INTERVAL };
             let spread = Duration::from_millis(self.entropy.below(interval.as_millis() as u64));
             replica.schedule(Due {
                 peer,
@@ -160,6 +165,13 @@ impl Repairing<'_> {
                 is_needed: false,
                 is_offered: false,
             });
+        }
+        if let Some(replica) = self.replicas.get_mut(partition)
+            && let Some((survivor, _)) = replica.unpaired_with(self.view, partition)
+        {
+            let was_in_vain = survivor == peer && merge.effective_epoch == self.view.effective_epoch();
+            replica
+                .need(survivor, self.view.now + if was_in_vain { UNWHOLE_INTERVAL } else { Duration::ZERO });
         }
     }
 
@@ -169,12 +181,13 @@ impl Repairing<'_> {
         self.replicas.get_mut(partition)?.running.take()
     }
 
-    /// Whether the partition's bulk is still to come, while the custodian that it leaves is there to keep it.
+    /// Whether the partition's bulk is still to come, while its three earlier custodians are there to keep it.
     fn is_moving_in(&self, partition: Partition) -> bool {
         let is_there = |former: &RelayId| {
             self.view.is_member(*former) && self.peers.is_worth_trying(*former, self.view.now)
         };
         self.replicas.get(partition).is_some_and(|replica| !replica.is_whole() && replica.merged().is_empty())
             && self.view.layout.former(partition).iter().any(is_there)
+            && !self.peers.has_unhealthy_co_custodian(self.view, partition)
     }
 }

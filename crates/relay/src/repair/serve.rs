@@ -7,7 +7,7 @@ use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::{DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, RelayId, WireError, pb};
 
-use super::Repairing;
+use super::{Repairing, Standing};
 use crate::custody::{
     BodyKey, Comparison, Custody, Edge, ReadAhead, Reader, RunKey, StoredBundle, chunk_data, receipt_data,
     run_key,
@@ -40,8 +40,8 @@ enum Read {
 struct Answer {
     merge: u64,
     partition: Partition,
-    /// The replica's generation, if it was whole when the summary came.
-    whole_in: Option<u64>,
+    /// As of when the summary came, with the generation that it holds for.
+    standing: Option<(Standing, u64)>,
     items: VecDeque<Item>,
     reading: ReadAhead<Read>,
     unsure: Vec<Bytes>,
@@ -138,14 +138,11 @@ impl Repairing<'_> {
                 send_part(net, link, summary.merge, Part::Logbooks(pb::Logbooks { logbooks: part.to_vec() }));
             }
         }
-        let replica = self
-            .replicas
-            .get(partition)
-            .filter(|replica| replica.is_whole() && self.view.layout.custodian(partition, asker).is_some());
+        let is_for_custodian = self.view.layout.custodian(partition, asker).is_some();
         Ok(Answer {
             merge: summary.merge,
             partition,
-            whole_in: replica.map(|replica| replica.generation),
+            standing: self.replicas.standing(self.view, partition).filter(|_| is_for_custodian),
             items: plan.items,
             reading: ReadAhead::default(),
             more: plan.more || !plan.unsure.is_empty(),
@@ -155,17 +152,19 @@ impl Repairing<'_> {
     }
 
     fn end_answer(&self, net: &mut Sockets, link: ServerLink, answer: &mut Answer) {
-        let generation = self.replicas.get(answer.partition).map(|replica| replica.generation);
+        let generation =
+            self.replicas.standing(self.view, answer.partition).map(|(_, generation)| generation);
         // Damage or a new placement since the summary may have taken listed bundles away.
-        let whole = answer.whole_in.is_some() && answer.whole_in == generation;
-        let complete = !answer.more && !answer.has_failed && (whole || answer.whole_in.is_none());
+        let standing = answer.standing.filter(|(_, then)| Some(*then) == generation).unwrap_or_default().0;
+        let was_whole = answer.standing.is_some_and(|(standing, _)| standing.whole);
+        let complete = !answer.more && !answer.has_failed && standing.whole == was_whole;
         let (more, revocation) = (answer.more, self.view.gate.revocations.number());
         let unsure = std::mem::take(&mut answer.unsure);
         send_part(
             net,
             link,
             answer.merge,
-            Part::End(pb::MergeEnd { complete, whole, more, revocation, unsure }),
+            Part::End(pb::MergeEnd { complete, more, revocation, unsure, ..standing.write() }),
         );
     }
 

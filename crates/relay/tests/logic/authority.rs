@@ -121,7 +121,7 @@ impl Authority {
             partitions: vec![pb::Custody {
                 custodians: vec![0, 1, 2],
                 since: vec![1; 3],
-                former: Vec::new(),
+                ..Default::default()
             }],
             ..Default::default()
         };

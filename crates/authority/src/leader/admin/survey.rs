@@ -52,6 +52,13 @@ pub(super) fn is_fresh(report: &pb::RelayReport) -> bool {
     report.checkpoint_age_ms.is_some_and(|age| u128::from(age) < LEASE_FENCE_AGE.as_millis())
 }
 
+/// Whether the copies of the custodian in that zone count towards two zones.
+pub(super) fn counts(custody: &pb::Custody, zone: usize, effective_epoch: u64) -> bool {
+    let is_over = |vacancy: pb::Vacancy| vacancy.until.is_some_and(|until| until <= effective_epoch);
+    custody.since[zone] <= effective_epoch
+        && custody.vacancy.filter(|it| it.zone as usize == zone).is_none_or(is_over)
+}
+
 /// For each partition, the recent reports of those custodians that know of its newest change.
 pub(super) fn copies<'a>(
     state: &State,
@@ -99,7 +106,7 @@ pub(in crate::leader) fn survey(state: &State, tracker: &RelayTracker, now: Boot
             (share.whole, share.in_step) = (share.whole + 1, share.in_step + usize::from(copy.in_step));
         }
         survey.whole.push(whole().map(|(relay, ..)| *relay).collect());
-        let is_in_effect = custody.since.iter().all(|since| *since <= roster.effective_epoch);
+        let is_in_effect = (0..custody.since.len()).all(|zone| counts(custody, zone, roster.effective_epoch));
         let in_step = whole().filter(|(_, _, copy)| copy.in_step).count();
         totals.short_of_copies += usize::from(!is_in_effect || in_step < custody.custodians.len());
         totals.moving += usize::from(!custody.former.is_empty());

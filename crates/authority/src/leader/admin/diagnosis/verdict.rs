@@ -6,7 +6,7 @@ use postern_wire::limits::LEASE_FENCE_AGE;
 
 use super::View;
 use super::conditions::Conditions;
-use crate::leader::admin::survey::{Survey, is_fresh};
+use crate::leader::admin::survey::{Survey, counts, is_fresh};
 use crate::state::relay_id;
 
 /// Counts of partitions.
@@ -149,8 +149,7 @@ fn margin(
 fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool) -> Tally {
     let (roster, mut tally) = (&view.state.roster, Tally::default());
     for partition in 0..view.state.directory.partitions() {
-        let since = roster.custody(partition).map_or(&[][..], |custody| &custody.since);
-        let custodian = |(card, since): (_, &u64)| {
+        let custodian = |(zone, card)| {
             let relay = relay_id(card);
             let (stores, releases) = match conditions.of(relay) {
                 Condition::Unheard => (is_hopeful, is_hopeful),
@@ -163,9 +162,11 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
                     .map_or((false, false), |(report, _)| (!report.disk_full, is_fresh(report))),
             };
             let is_whole = survey.is_whole(partition, relay) || conditions.of(relay) == Condition::Unheard;
-            Custodian { relay, stores: stores && *since <= roster.effective_epoch, releases, is_whole }
+            let is_counted =
+                roster.custody(partition).is_some_and(|it| counts(it, zone, roster.effective_epoch));
+            Custodian { relay, stores: stores && is_counted, releases, is_whole }
         };
-        let custodians: Vec<_> = roster.custodians(partition).zip(since).map(custodian).collect();
+        let custodians: Vec<_> = roster.custodians(partition).enumerate().map(custodian).collect();
         // The first of a pair is the one that a device talks to.
         let has_pair = |without: Option<RelayId>, fits: &dyn Fn(&Custodian) -> bool| {
             let fit =

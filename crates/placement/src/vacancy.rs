@@ -1,0 +1,50 @@
+//! Leaves a silent custodian's copies uncounted. Every acceptance then needs both of the others, so once those have
+//! merged, either can make the other whole. Nothing moves, and so this need not wait until the silence is certain.
+
+use std::time::Duration;
+
+use postern_wire::pb;
+
+use crate::ZONES;
+use crate::layout::{Layout, Share};
+
+/// A relay is heard about once a second.
+const VACATE_AFTER: Duration = Duration::from_millis(1_500);
+
+pub(crate) fn update(layout: &mut Layout) {
+    for partition in 0..layout.shares.len() {
+        let share = &layout.shares[partition];
+        layout.shares[partition].vacancy = match share.vacancy {
+            Some(open @ pb::Vacancy { zone, until: None, .. })
+                if is_in_touch(layout, share, zone as usize) =>
+            {
+                Some(pb::Vacancy { until: Some(layout.epoch), ..open })
+            }
+            _ if !layout.counts_all(share) => continue,
+            earlier => (0..ZONES)
+                .find(|zone| leaves_two_survivors(layout, share, *zone))
+                .map(|zone| pb::Vacancy { zone: zone as u32, from: layout.epoch, until: None })
+                .or(earlier),
+        };
+    }
+}
+
+/// A relay that is only cut from the authority still counts. One of release 0.1.0 is in touch with nobody, so it is
+/// never made a survivor.
+fn leaves_two_survivors(layout: &Layout, share: &Share, zone: usize) -> bool {
+    let [one, other] = share.others(zone);
+    layout.members[share.custodians[zone]].relay.silent_for >= VACATE_AFTER
+        && (0..ZONES).all(|survivor| survivor == zone || share.whole[survivor])
+        && reaches(layout, one, other)
+        && reaches(layout, other, one)
+        && !is_in_touch(layout, share, zone)
+}
+
+fn is_in_touch(layout: &Layout, share: &Share, zone: usize) -> bool {
+    share.others(zone).into_iter().any(|other| reaches(layout, other, share.custodians[zone]))
+}
+
+fn reaches(layout: &Layout, from: usize, to: usize) -> bool {
+    let (from, to) = (&layout.members[from], &layout.members[to].relay.card.relay);
+    from.up && from.relay.report.is_some_and(|report| report.in_touch.contains(to))
+}

@@ -1,0 +1,96 @@
+//! What a relay can say for its copy of a partition, and what the answers of several add up to.
+//!
+//! An accepted bundle counted the copies of two zones. A zone is *covered* if the relays that have answered hold,
+//! between them, every bundle that counted that zone's copy. So two covered zones have every accepted bundle.
+//! `tests/survivors` explores these rules.
+
+use postern_wire::{Partition, RelayId, pb};
+
+use crate::layout::{Custodian, Layout};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    /// It covers its zone by itself.
+    pub(crate) whole: bool,
+    /// It has lost nothing since a checkpoint that named this epoch.
+    pub(super) unbroken_from: Option<u64>,
+    /// The vacancy that it knows of, by its first epoch. It refuses the vacant custodian's copies while that lasts.
+    pub(super) vacancy: Option<u64>,
+    /// It has merged from the other survivor in this vacancy, and so has all that was accepted before its end.
+    pub(super) paired_in: Option<u64>,
+    /// It was whole when it was replaced, having been a custodian since this epoch.
+    pub(super) left_whole: Option<u64>,
+}
+
+impl Standing {
+    pub(super) fn read(end: &pb::MergeEnd) -> Self {
+        let pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, .. } = *end;
+        Self { whole, unbroken_from, vacancy, paired_in, left_whole }
+    }
+
+    pub(super) fn write(self) -> pb::MergeEnd {
+        let Self { whole, unbroken_from, vacancy, paired_in, left_whole } = self;
+        pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, ..Default::default() }
+    }
+}
+
+/// A custodian's own standing, and those of the peers that it has merged from.
+pub(crate) struct Heard<'a> {
+    pub(super) layout: &'a Layout,
+    pub(super) partition: Partition,
+    pub(super) own: (RelayId, Standing),
+    pub(super) answers: &'a [(RelayId, Standing)],
+}
+
+impl Heard<'_> {
+    /// Whether they have every accepted bundle between them.
+    pub(crate) fn is_conclusive(&self) -> bool {
+        self.covered().count() >= 2 || self.unheard().next().is_none()
+    }
+
+    pub(super) fn makes_whole(&self) -> bool {
+        self.is_conclusive() || self.covered().any(|custodian| custodian.relay == self.own.0)
+    }
+
+    /// If none is left, the one zone that may have lost a bundle has not lost its other copy.
+    pub(crate) fn unheard(&self) -> impl Iterator<Item = RelayId> {
+        self.layout.sources(self.partition, self.own.0).filter(|source| self.standing(*source).is_none())
+    }
+
+    fn all(&self) -> impl Iterator<Item = &(RelayId, Standing)> {
+        self.answers.iter().chain([&self.own])
+    }
+
+    fn standing(&self, relay: RelayId) -> Option<Standing> {
+        self.all().find(|(other, _)| *other == relay).map(|(_, standing)| *standing)
+    }
+
+    fn covered(&self) -> impl Iterator<Item = &Custodian> {
+        self.layout.custodians(self.partition).iter().filter(|custodian| {
+            self.standing(custodian.relay).is_some_and(|standing| {
+                let is_made_up =
+                    |from| self.has_predecessor(custodian, from) || self.has_survivor(custodian, from);
+                standing.whole || standing.unbroken_from.is_some_and(is_made_up)
+            })
+        })
+    }
+
+    /// The custodian has all that counted it, and the one before it has the rest.
+    fn has_predecessor(&self, custodian: &Custodian, unbroken_from: u64) -> bool {
+        let zone = |relay| self.layout.members.get(relay).map(|member| &member.zone);
+        unbroken_from < custodian.since
+            && self.all().any(|(relay, standing)| {
+                standing.left_whole == Some(custodian.follows) && zone(relay) == zone(&custodian.relay)
+            })
+    }
+
+    /// A survivor has all from before the vacancy's end, and the custodian has all that counted it afterwards.
+    fn has_survivor(&self, custodian: &Custodian, unbroken_from: u64) -> bool {
+        self.layout.vacancy(self.partition).is_some_and(|vacancy| {
+            let end = vacancy.until.unwrap_or(self.layout.epoch + 1);
+            unbroken_from < end
+                && custodian.since <= end
+                && self.all().any(|(_, standing)| standing.paired_in == Some(vacancy.from))
+        })
+    }
+}
