@@ -134,7 +134,8 @@ impl Gate {
     }
 
     /// The caller has vetted the lease, fenced, and armed the dead-man timer.
-    pub fn extend(&mut self, lease: Lease) {
+    pub fn extend(&mut self, mut lease: Lease) {
+        self.lease.iter().for_each(|earlier| lease.keep_time_of(earlier));
         self.lease = Some(lease);
     }
 

@@ -7,6 +7,9 @@ use postern_wire::{
     BootId, BootTime, Entropy, KeyRing, Nonce, PublicKey, Time, TimeBounds, WireError, merkle, pb,
 };
 
+/// An answer that took longer may have waited in the socket, as while the relay was frozen.
+const PROMPT_ANSWER: Duration = Duration::from_secs(1);
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum LeaseError {
     #[error(transparent)]
@@ -49,7 +52,8 @@ impl Renewal {
             return Err(LeaseError::OtherNonce);
         }
         let checkpoint = merkle::open_lease(&proof, relay_key, keys)?;
-        Ok(Lease { proof, checkpoint, drawn_at: self.drawn_at, received_at: now, is_void: false })
+        let early = Time(checkpoint.time_early);
+        Ok(Lease { proof, checkpoint, early, drawn_at: self.drawn_at, received_at: now, is_void: false })
     }
 }
 
@@ -57,6 +61,8 @@ impl Renewal {
 pub struct Lease {
     proof: pb::Lease,
     checkpoint: pb::Checkpoint,
+    /// A time that had passed when it was received.
+    early: Time,
     drawn_at: BootTime,
     received_at: BootTime,
     is_void: bool,
@@ -92,10 +98,18 @@ impl Lease {
         self.drawn_at + (life - life * CLOCK_DRIFT_PERCENT / 100).saturating_sub(EXIT_TIME_MAX)
     }
 
+    /// Alone, a lease that was read late would turn the early bound back by as long as it had waited.
+    pub(crate) fn keep_time_of(&mut self, earlier: &Self) {
+        let took = self.received_at - self.drawn_at;
+        if took > PROMPT_ANSWER && !earlier.is_void {
+            let at_most = Time(self.checkpoint.time_early) + took;
+            self.early = self.early.max(earlier.time(self.received_at).early.min(at_most));
+        }
+    }
+
     /// The checkpoint's moment lies between the drawing of the nonce and the answer's arrival.
     pub fn time(&self, now: BootTime) -> TimeBounds {
-        let then =
-            TimeBounds { early: Time(self.checkpoint.time_early), late: Time(self.checkpoint.time_late) };
+        let then = TimeBounds { early: self.early, late: Time(self.checkpoint.time_late) };
         then.after(now - self.received_at, now - self.drawn_at)
     }
 }

@@ -284,3 +284,18 @@ fn a_permit_for_a_notice_lets_out_neither_key_nor_body() {
 fn a_permit_builds_no_parcel_of_another_edge() {
     parcel_under(LONG_LIVED, &envelope(GrantId([9; 16]), b"orders"));
 }
+
+#[test]
+fn a_lease_that_is_read_late_does_not_turn_the_early_bound_back() {
+    let mut gate = open_gate(0, 0);
+    let before = gate.time(at(8_000)).unwrap().early;
+    gate.extend(Authority::new().lease(0, 8_000, 0, Hash::default()));
+    assert_eq!(gate.time(at(8_000)).unwrap().early, before);
+
+    // A prompt one does, and so does any after a lease whose key was retired.
+    gate.extend(Authority::new().lease(8_000, 8_100, 0, Hash::default()));
+    assert_eq!(gate.time(at(8_100)).unwrap().early, Time(CHECKPOINT_TIME));
+    gate.extend(gate.lease().unwrap().voided());
+    gate.extend(Authority::new().lease(8_100, 16_000, 0, Hash::default()));
+    assert_eq!(gate.time(at(16_000)).unwrap().early, Time(CHECKPOINT_TIME));
+}
