@@ -102,7 +102,10 @@ impl Clock {
         let wall = self.wall(now);
         let still_good = saved.is_some_and(|saved| {
             let age = now - BootTime(saved.since_boot);
-            let error = (likeliest(saved.bounds) + age).0.abs_diff(likeliest(bounds).0);
+            let error = |then: Time, present: Time| (then + age).0.abs_diff(present.0);
+            // Bundles are dated by the early bound, which can be far behind the likeliest time.
+            let error = error(likeliest(saved.bounds), likeliest(bounds))
+                .max(error(saved.bounds.early, bounds.early));
             saved.boot == self.start.boot && age < SAVE_INTERVAL && error < 100
         });
         (!still_good && self.may_lag.is_none()).then_some(Anchor {

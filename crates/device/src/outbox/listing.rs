@@ -7,7 +7,7 @@ use super::bundles::sent_bundle;
 use crate::directory::Directory;
 use crate::records::{self, CopyId};
 use crate::transaction::Transaction;
-use crate::{Pending, Reason, Result, Wait};
+use crate::{Pending, Reason, Result, State, Wait};
 
 impl Outbox {
     /// `on_link` says what an edge's unaccepted positions wait for.
@@ -48,6 +48,8 @@ impl Outbox {
             })
         };
         let mut pending = copies.into_iter().map(describe).collect::<Result<Vec<_>>>()?;
+        // One that has ended is kept for a receipt, which after a restore may never come.
+        pending.retain(|it| it.state == State::Accepted || it.waits_for != Wait::RecipientToCollect);
         pending.sort_by(|a, b| (a.sent.number, &a.to).cmp(&(b.sent.number, &b.to)));
         Ok(pending)
     }

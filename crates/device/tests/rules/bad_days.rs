@@ -280,3 +280,44 @@ fn a_first_welcome_that_is_read_late_dates_nothing() {
     alice.hear(Down::Welcome(authority.welcome("north", alice.time())));
     assert_near(envelope(&alice.submits()[0]).header().expires_at, EPOCH + DAY + 5 * HOUR);
 }
+
+#[test]
+fn a_better_early_bound_outlasts_a_restart() {
+    let (authority, mut alice, _, _) = pair();
+    let boot = |now| Clocks { boot: Some(BootId([77; 16])), ..clocks(now) };
+    alice.restart_on(alice.store.clone(), boot(BootTime(HOUR)));
+    alice.set_mode(Mode::SendOnly);
+    // From a relay that has read its lease 8 s late.
+    let mut behind = authority.welcome("north", Time(alice.time().0 - 8_000));
+    behind.time_late = alice.time().0 + 1_000;
+    alice.answer(Down::Welcome(behind));
+    alice.hear(Down::Welcome(authority.welcome("north", alice.time())));
+
+    alice.restart_on(alice.store.clone(), boot(alice.now));
+    alice.send_for(&["bob"], b"1", HOUR);
+    let expected = alice.time() + HOUR;
+    assert_near(expiry(&alice.post(&authority)[0]), expected);
+}
+
+#[test]
+fn what_the_recipient_has_passed_in_forgotten_runs_is_not_listed_as_waiting() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let sent = alice.send_for(&["bob"], b"1", MINUTE);
+    alice.post(&authority);
+    let backup = alice.store.snapshot();
+    for _ in 0..2 {
+        alice.restart();
+        alice.send_for(&["bob"], b"later", MINUTE);
+    }
+    let parcels = alice.post(&authority);
+    bob.wait(HOUR);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(shrunk(parcels.last().unwrap()));
+
+    alice.now = bob.now;
+    alice.restore(backup);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert_eq!(alice.state(sent), State::Unknown);
+    assert!(alice.device.outbox().unwrap().is_empty());
+}
