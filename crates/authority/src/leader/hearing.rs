@@ -95,7 +95,17 @@ pub(super) fn tells_of_retirement(state: &State, hello: &pb::RelayHello) -> bool
 }
 
 fn has_lost_numbers(state: &State, hello: &pb::RelayHello) -> bool {
-    [hello.directory, hello.followed].into_iter().any(|number| state.directory.never_gave(number))
+    let checkpoint = hello.checkpoint.as_ref().filter(|_| awaits_first_feed(hello));
+    let named = checkpoint.and_then(|signed| pb::Checkpoint::unverified(signed).ok()).map(|it| it.directory);
+    [hello.directory, hello.followed]
+        .into_iter()
+        .chain(named)
+        .any(|number| state.directory.never_gave(number))
+}
+
+/// Whether its disk has never had the whole directory. A relay of 0.1.0, which names no oldest signer, does not say.
+fn awaits_first_feed(hello: &pb::RelayHello) -> bool {
+    hello.followed == 0 && hello.oldest_signer > 0
 }
 
 /// What to ask a relay that the log does not know, but that a lost placement may name.
@@ -164,7 +174,14 @@ impl Hearing {
         recalled: pb::Recalled,
     ) {
         let state = turn.state;
-        self.has_lost_numbers |= has_lost_numbers(state, hello);
+        let is_log_old = has_lost_numbers(state, hello);
+        self.has_lost_numbers |= is_log_old;
+        // A relay without its cards can show that the log lacks some, but not which.
+        if let Some(relay) =
+            RelayId::parse(&hello.relay).ok().filter(|_| is_log_old && awaits_first_feed(hello))
+        {
+            self.heard.entry(relay).and_modify(|is_witness| *is_witness = false);
+        }
         if let Some(Ok(bulletin)) =
             recalled.bulletin.map(|signed| state.keys.ring().open::<pb::Bulletin>(&signed))
             && bulletin.number > state.roster.bulletin_number
@@ -210,7 +227,7 @@ impl Hearing {
         // A relay that missed a retirement has kept its disk, though its checkpoint proves nothing more.
         let is_witness = matches!(checkpoint, Ok(_) | Err(WireError::RetiredSigner(_)));
         *self.heard.entry(relay).or_default() |= is_witness;
-        *self.heard_on_directory.entry(relay).or_default() |= checkpoint.is_ok();
+        *self.heard_on_directory.entry(relay).or_default() |= checkpoint.is_ok() && !awaits_first_feed(hello);
         let Ok(checkpoint) = checkpoint else { return is_witness };
         if hello.time_early != 0 && hello.time_early <= hello.time_late {
             let bounds = TimeBounds { early: Time(hello.time_early), late: Time(hello.time_late) };
@@ -255,8 +272,10 @@ impl Hearing {
     /// Numbers go on from the time, which takes them past those of lost logs that no witness saw.
     pub(super) fn conclude(&mut self, turn: &Turn, log: &mut Proposer, time: Time) {
         let checkpoint = self.newest.number.max(time.0);
-        let directory =
-            (self.newest.directory + 1).max(time.0.saturating_mul(DIRECTORY_NUMBERS_A_MILLISECOND));
+        // Wrong clocks can have put the numbers ahead of the time, and a lost log has then gone on from there.
+        let since = if self.newest.number == 0 { 0 } else { time.0.saturating_sub(self.newest.time_early) };
+        let numbers_in = |ms: u64| ms.saturating_mul(DIRECTORY_NUMBERS_A_MILLISECOND);
+        let directory = self.newest.directory.saturating_add(numbers_in(since + 1)).max(numbers_in(time.0));
         let is_old =
             self.newest.number > turn.state.lead.checkpoint || turn.state.clearances.is_from_backup();
         self.newest.number = 0;

@@ -126,3 +126,53 @@ fn a_renumbered_resumption_lifts_its_own_suspension_and_no_other() {
     assert_ne!(rig.show("a").device.state, DeviceState::Suspended);
     assert_eq!(rig.show("b").device.state, DeviceState::Suspended);
 }
+
+#[test]
+fn a_wiped_relay_is_no_witness_until_its_cards_have_come() {
+    let mut rig = network();
+    let backup = rig.backup();
+    silence(&mut rig, &[0]);
+    rig.add_devices("m", &["late"]);
+    rig.run(seconds(1));
+    // It has had a checkpoint on its new disk, and nothing from its feed.
+    let wiped = &mut rig.relays[1];
+    (wiped.cards, wiped.grants, wiped.cursors) = Default::default();
+    rig.take_over(Some(&backup));
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    silence(&mut rig, &[2]);
+    rig.run(seconds(8));
+    assert!(rig.relays.iter().all(|relay| relay.cursors.is_empty() || relay.leased_at.is_none()));
+
+    silence(&mut rig, &[]);
+    rig.await_ready();
+    rig.show("late");
+}
+
+#[test]
+fn no_number_is_given_twice_once_wall_clocks_have_been_ahead() {
+    let mut rig = network();
+    let highest = |rig: &Rig, at: usize| *rig.relays[at].cursors.values().max().unwrap();
+    // After a long gap the wall clocks number the directory. Then they are mended.
+    rig.wall_skew_ms = DAY_MS as i64;
+    for relay in &mut rig.relays {
+        relay.restart();
+        relay.wall_skew_ms = DAY_MS as i64;
+    }
+    rig.take_over(Some(&rig.backup()));
+    rig.run(seconds(3));
+    rig.wall_skew_ms = 0;
+    rig.relays.iter_mut().for_each(|relay| relay.wall_skew_ms = 0);
+    rig.ask(Request::ConfirmClocks { now: rig.true_time() }).unwrap();
+    rig.run(seconds(2));
+    assert!(highest(&rig, 0) > (rig.true_time().0 + DAY_MS / 2) * 1024);
+
+    let backup = rig.backup();
+    silence(&mut rig, &[0, 1]);
+    rig.ask(Request::AddDevices(device_rows("m", &["d", "e", "f", "g", "h", "i"]))).unwrap_err();
+    let lost = highest(&rig, 2);
+    rig.take_over(Some(&backup));
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    silence(&mut rig, &[2]);
+    rig.run(seconds(3));
+    assert!(highest(&rig, 0) > lost, "a phone that has had {lost} would pass over the next changes");
+}
