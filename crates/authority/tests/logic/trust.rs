@@ -327,3 +327,14 @@ fn a_custodian_that_missed_a_retirement_does_not_stand_in_for_a_silent_one() {
     rotate(rig, false);
     leak.assert_as_it_was();
 }
+
+#[test]
+fn a_restore_can_lose_only_one_rotation() {
+    let mut rig = Rig::new(1);
+    rig.relays[..2].iter_mut().for_each(|relay| relay.silent = true);
+    for _ in 0..2 {
+        let rotation = rig.rotation(false);
+        assert_eq!(rig.ask(rotation).unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(rig.status().signer, 2);
+    }
+}

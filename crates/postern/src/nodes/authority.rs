@@ -125,9 +125,13 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         }
         Command::RotateKey { root_key, retire_older } => {
             let mut admin = context.admin()?;
-            let (root, epoch) = (read_root(&root_key, &admin)?, admin.status()?.signer + 1);
-            let key = SigningKey::generate(&mut Entropy::from_os());
-            admin.ask::<()>(Request::rotate_signer(&root, epoch, &key, retire_older))?;
+            let (root, mut epoch) = (read_root(&root_key, &admin)?, admin.status()?.signer);
+            // A rotation that a restore lost may have left a key of the next epoch, so that epoch is retired too.
+            for retires in std::iter::once(false).chain(retire_older.then_some(true)) {
+                epoch += 1;
+                let key = SigningKey::generate(&mut Entropy::from_os());
+                admin.ask::<()>(Request::rotate_signer(&root, epoch, &key, retires))?;
+            }
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
         Command::ConfirmTime { root_key } => {

@@ -155,7 +155,7 @@ fn the_signing_key_is_rotated_under_load() {
         let [leader, ..] = authorities(cluster);
         cluster.kill(&leader.name).unwrap();
         cluster.start("relay-west-0").unwrap();
-        assert_eq!(await_status(cluster, "service", is_at_rest).signer, 3);
+        assert_eq!(await_status(cluster, "service", is_at_rest).signer, 4);
     });
     run.finish().unwrap().assert_passed();
 }

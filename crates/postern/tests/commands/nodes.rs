@@ -49,7 +49,7 @@ fn writing_off_most_relays_says_what_may_be_lost_and_takes_the_root_key() {
 fn the_authority_is_rekeyed_backed_up_and_restored() {
     let desk = Desk::with_devices(&["a", "b", "c"]);
     desk.run("authority rotate-key --root-key net/authority-west/node.key").exits(2).says("root key");
-    assert_eq!(desk.json("authority rotate-key --root-key net/root.key --retire-older")["signer"], 2);
+    assert_eq!(desk.json("authority rotate-key --root-key net/root.key --retire-older")["signer"], 3);
     desk.json("authority confirm-time");
     desk.json("authority backup saved");
     desk.run("authority backup saved").exits(2);

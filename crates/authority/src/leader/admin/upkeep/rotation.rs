@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use postern_admin::{Error, ErrorKind, InviteKeys, NewSigner, Reply, Response};
+use postern_wire::COMMON;
 use postern_wire::pb::RelayReport;
 
 use crate::leader::admin::call::{Call, Outcome, Step, done, repeat};
@@ -16,14 +17,36 @@ use crate::state::Change;
 /// How long a slow relay is waited for. A seized one must not put a retirement off for good.
 const PATIENCE: Duration = Duration::from_secs(15);
 const PATIENCE_A_SIGNATURE: Duration = Duration::from_micros(100);
+const MAJORITY_WAIT: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
+/// No key is taken until most relays have the one before it. So a restore loses at most one rotation, and the
+/// second of two keys in a row has no twin that a retirement would spare.
 pub(in crate::leader::admin) fn rotate_signer(
     call: &mut Call,
     signer: NewSigner,
     retire_older: bool,
     invite_keys: &InviteKeys,
 ) -> Outcome {
+    let keys = &call.state().keys;
+    if keys.ring().complete_through() == 1 || keys.is_retired() || !keys.may_rotate_to(&signer) {
+        return take_key(call, signer, retire_older, invite_keys);
+    }
+    let (deadline, invite_keys) = (call.turn.now + MAJORITY_WAIT, invite_keys.clone());
+    let number = call.state().directory.last_number_in(COMMON);
+    repeat(move |call| {
+        if call.state().is_misled || call.reign.feeds.has_common_cards(call.state(), number) {
+            return take_key(call, signer.clone(), retire_older, &invite_keys);
+        } else if call.has_reached(deadline) {
+            let message =
+                "too few relays are in reach to change the key again; repeat this once they are back";
+            return Err(Error::new(ErrorKind::Unavailable, message));
+        }
+        Ok(Step::Wait)
+    })
+}
+
+fn take_key(call: &mut Call, signer: NewSigner, retire_older: bool, invite_keys: &InviteKeys) -> Outcome {
     if call.state().is_misled {
         return Err(check::refused(MISLED));
     }
