@@ -15,7 +15,7 @@ use crate::timing::backoff;
 
 const PAUSE_MIN: Duration = Duration::from_secs(20);
 const PAUSE_MAX: Duration = Duration::from_secs(120);
-/// A handshake that is not this much quicker is not worth another link.
+/// A smaller difference between handshakes is not worth another link.
 const GAIN_MIN: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -79,6 +79,11 @@ impl Homing {
         Some(Link::new(id, target, parts.tx.now))
     }
 
+    /// Whether this is its own dial, and has turned out slower than the link that serves.
+    pub(super) fn is_no_gain(&self, link: &Link, serving: &Link) -> bool {
+        self.has_dialled(link.id) && link.uplink.handshake >= serving.uplink.handshake + GAIN_MIN
+    }
+
     pub(super) fn has_dialled(&self, id: LinkId) -> bool {
         self.dialled == Some(id)
     }
@@ -86,6 +91,7 @@ impl Homing {
 
 fn nearer_custodian<'d>(directory: &'d Directory, serving: &Link) -> Option<&'d Relay> {
     let home = directory.relays().iter().find(|relay| relay.custodian && relay.zone == directory.zone())?;
-    let is_nearer = home.handshake.unwrap_or_default() + GAIN_MIN <= serving.uplink.handshake;
-    (is_nearer && serving.peer != Some(home.key) && !directory.is_revoked_relay(home.key)).then_some(home)
+    // Its last handshake may date from an outage, so only a new one can tell.
+    let may_be_nearer = serving.uplink.handshake >= GAIN_MIN;
+    (may_be_nearer && serving.peer != Some(home.key) && !directory.is_revoked_relay(home.key)).then_some(home)
 }

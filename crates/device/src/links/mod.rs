@@ -25,6 +25,8 @@ use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN};
 use crate::{Delay, Event, Result, Wait};
 
 const DIALS_MAX: usize = 6;
+/// A handshake that is this late gets rivals. The first to finish cancels the others, so a race costs little.
+const RACE_AFTER: Duration = Duration::from_millis(50);
 const DIAL_TIME_MIN: Duration = Duration::from_secs(5);
 /// A silent link is kept this long at least, while no other custodian answers.
 const SILENCE_MIN: Duration = Duration::from_secs(10);
@@ -86,6 +88,11 @@ impl Links {
                 (link.peer, link.uplink.handshake) = (Some(key), at - link.dialled_at);
                 let dialled_at = link.dialled_at;
                 self.cancel_handshakes(parts, dialled_at);
+                let is_no_gain =
+                    |serving: &Link| self.all().any(|link| self.homing.is_no_gain(link, serving));
+                if self.serving.as_deref().is_some_and(is_no_gain) {
+                    self.end(parts, id, Fault::Failed);
+                }
             }
             Input::Closed | Input::Garbage => self.end(parts, id, Fault::Failed),
             Input::Frame(Frame::Welcome(welcome), _) => {
@@ -267,12 +274,19 @@ impl Links {
                     .max(link.uplink.handshake);
                 link.uplink.heard_at + (PATIENCE_MIN + 2 * expected) * self.dials.len() as u32
             });
-            if let Some(at) = hedge_at.max().filter(|at| *at > now) {
-                due = Some(at);
+            let hedge_at = hedge_at.max().filter(|at| *at > now);
+            let race_at = self.race_at(parts);
+            if hedge_at.is_some() && race_at.is_none_or(|at| at > now) {
+                due = earliest(hedge_at, race_at);
                 break;
             }
-            let is_linked = |address: &str| self.all().any(|link| link.target.address == address);
-            match self.router.pick(&parts.tx, &parts.directory, self.serving.is_some(), is_linked) {
+            let is_race = hedge_at.is_some();
+            let is_out = |address: &str| {
+                self.all().any(|link| link.target.address == address)
+                    || is_race && self.router.strikes(address) > 0
+            };
+            let custodians_only = self.serving.is_some() || is_race;
+            match self.router.pick(&parts.tx, &parts.directory, custodians_only, is_out) {
                 Ok(target) => {
                     let mut link =
                         Link::new(net.dial(Service::Device, &target.address, target.key), target, now);
@@ -283,12 +297,20 @@ impl Links {
                 }
                 Err(free_at) => {
                     self.exhausted |= self.dials.is_empty();
-                    due = free_at;
+                    due = earliest(free_at, hedge_at);
                     break;
                 }
             }
         }
         earliest(due, self.dials.iter().map(|link| time_out_at(&self.router, link)).min())
+    }
+
+    /// When the remaining custodians are all dialled, if no handshake has finished by then.
+    fn race_at(&self, parts: &Parts) -> Option<BootTime> {
+        let first = self.dials.first().filter(|_| self.all().all(|link| link.peer.is_none()))?;
+        let relays = parts.directory.relays();
+        let quickest = relays.iter().filter_map(|relay| relay.handshake).min()?;
+        Some(first.dialled_at + RACE_AFTER + 2 * quickest)
     }
 
     /// Beside a link that works, only a dial to the device's own zone is kept.

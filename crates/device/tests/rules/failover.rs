@@ -52,6 +52,20 @@ fn a_relay_that_answers_only_pings_is_left() {
 }
 
 #[test]
+fn a_silent_home_is_soon_raced_by_both_other_custodians_and_the_nearer_wins() {
+    let (authority, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    bob.wait(millis(40));
+    assert_eq!(bob.open_addresses(), ["north"]);
+    bob.wait(millis(20));
+    assert_eq!(bob.open_addresses().len(), 3);
+    bob.wait(millis(80));
+    bob.welcome(&authority, bob.newest_link());
+    bob.verdict(CAUGHT_UP);
+    assert_eq!((bob.open_addresses().len(), bob.story()), (1, vec!["CaughtUp".into()]));
+}
+
+#[test]
 fn a_slow_link_is_given_time() {
     let (authority, _, mut bob, _) = pair();
     for _ in 0..2 {
@@ -270,6 +284,33 @@ fn a_device_that_failed_over_returns_to_its_zone_once_that_is_well() {
     assert_eq!(bob.open_addresses(), ["north"]);
     assert_eq!(next_try(&mut bob), None);
     assert!(bob.story().iter().all(|event| event == "CaughtUp"));
+}
+
+#[test]
+fn a_device_returns_to_a_home_that_was_slow_once_but_not_while_it_is() {
+    let (authority, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    bob.wait(millis(900));
+    bob.welcome(&authority, bob.link);
+    bob.break_link(bob.link);
+    let abroad = bob.newest_link();
+    bob.wait(millis(80));
+    bob.welcome(&authority, abroad);
+    bob.verdict(CAUGHT_UP);
+    let far = bob.device.status().relay;
+    assert_ne!(far.as_deref(), Some("north"));
+    let next_try = |bob: &mut Phone| seconds_until_a_dial(bob, |relay, time| authority.welcome(relay, time));
+
+    assert!(next_try(&mut bob).is_some());
+    bob.wait(millis(600));
+    bob.link = bob.newest_link();
+    bob.shake_hands();
+    assert_eq!((bob.device.status().relay, bob.wires.open.len()), (far, 1));
+
+    bob.link = abroad;
+    assert!(next_try(&mut bob).is_some());
+    bob.welcome(&authority, bob.newest_link());
+    assert_eq!(bob.open_addresses(), ["north"]);
 }
 
 #[test]
