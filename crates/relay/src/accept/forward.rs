@@ -1,6 +1,8 @@
 //! Takes what a sender submits to the custodians of each recipient. The forwarder keeps nothing: if the
 //! way breaks, the sender submits again.
 
+use std::time::Duration;
+
 use postern_wire::limits::RECIPIENTS_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::peer_request::Kind as Request;
@@ -10,6 +12,11 @@ use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
 use super::Accepting;
 use crate::fence::{ServerLink, Sockets};
 use crate::route::Route;
+
+/// A custodian in another zone must answer this much sooner than the one in this zone, to be used in its place.
+const ZONE_BIAS: Duration = Duration::from_millis(50);
+/// Stands for the lag of a custodian in another zone that has no link yet.
+const LAG_ABROAD: Duration = Duration::from_millis(150);
 
 /// Items by the relay that they go to. `None` is this one.
 struct Split<T>(Vec<(Option<RelayId>, Vec<T>)>);
@@ -94,9 +101,11 @@ impl Accepting<'_> {
         let candidates = self.view.co_custodians(partition).filter(|relay| {
             self.view.counts(partition, *relay) && self.peers.is_worth_trying(*relay, self.view.now)
         });
-        let relay = candidates
-            .min_by_key(|relay| zone_of(*relay) != zone_of(self.view.own))
-            .ok_or(Reason::NoSecondZone)?;
+        let lag = |relay: &RelayId| match self.peers.lag(*relay) {
+            lag if zone_of(*relay) == zone_of(self.view.own) => lag.unwrap_or_default(),
+            lag => lag.unwrap_or(LAG_ABROAD) + ZONE_BIAS,
+        };
+        let relay = candidates.min_by_key(lag).ok_or(Reason::NoSecondZone)?;
         match self.peers.reach(net, self.view, relay) {
             Some(link) if link.is_congested(net) => Err(Reason::Busy),
             Some(_) => Ok(Some(relay)),

@@ -4,7 +4,7 @@
 //! 2. `admit` says whether it may go to the disk.
 //! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
-//! 5. `quorum` counts the zones that have it.
+//! 5. `quorum` counts the zones that have it, and times each one's `pace`.
 //! 6. `answers` tells the sender, and later brings it the receipt.
 
 mod admit;
@@ -12,6 +12,7 @@ mod answers;
 mod copies;
 mod forward;
 mod keep;
+mod pace;
 mod quorum;
 mod third_copy;
 mod vouch;

@@ -1,13 +1,15 @@
 //! Counts the zones that have fsynced each envelope, and answers its sender once two have or cannot.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use postern_store::SyncPoint;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{GrantId, IdMap, RelayId, WireError};
+use postern_wire::{BootTime, GrantId, IdMap, RelayId, WireError};
 
 use super::Accepting;
 use super::answers::Senders;
+use super::pace::Pace;
 use crate::route::Route;
 
 const ZONES_NEEDED: u8 = 2;
@@ -25,6 +27,7 @@ struct Copied {
     /// For each that has no signal yet, the acceptance that it counts towards.
     unsignalled: VecDeque<Option<u64>>,
     signalled: u64,
+    pace: Pace,
 }
 
 #[derive(Default)]
@@ -33,6 +36,8 @@ pub(super) struct Quorum {
     open: VecDeque<Option<Acceptance>>,
     first: u64,
     own_copies: VecDeque<(SyncPoint, u64)>,
+    own_counted: u64,
+    own_pace: Pace,
     copied: IdMap<RelayId, Copied>,
     stored: u64,
 }
@@ -71,8 +76,25 @@ impl Quorum {
 
     pub(super) fn count_own_copies(&mut self, durable: SyncPoint, senders: &mut Senders) {
         while let Some((_, number)) = self.own_copies.pop_front_if(|(sync_point, _)| *sync_point <= durable) {
+            self.own_counted += 1;
             self.count_copy(number, true, senders);
         }
+    }
+
+    fn time_copies(&mut self, now: BootTime) {
+        self.own_pace.observe(now, self.own_counted + self.own_copies.len() as u64, self.own_counted);
+        for Copied { unsignalled, signalled, pace } in self.copied.values_mut() {
+            pace.observe(now, *signalled + unsignalled.len() as u64, *signalled);
+        }
+    }
+
+    pub(super) fn own_fsync_time(&self, now: BootTime) -> Option<Duration> {
+        self.own_pace.expected(now)
+    }
+
+    /// From a copy to the peer's signal, if that has been measured lately.
+    pub(super) fn fsync_time(&self, peer: RelayId, now: BootTime) -> Option<Duration> {
+        self.copied.get(&peer)?.pace.expected(now)
     }
 
     pub(super) fn take_signal(
@@ -137,6 +159,7 @@ impl Quorum {
 impl Accepting<'_> {
     pub(crate) fn count_own_copies(&mut self) {
         self.accepts.quorum.count_own_copies(self.custody.store.durable(), &mut self.accepts.senders);
+        self.accepts.quorum.time_copies(self.view.now);
     }
 
     pub(crate) fn take_signal(&mut self, peer: RelayId, signal: &pb::Signal) -> Result<(), WireError> {

@@ -1,7 +1,7 @@
 //! A busy relay holds back the third copy of a bundle whose recipient is collecting. Most are acknowledged
 //! within moments, and then the third custodian never has to receive or write them.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,20 +16,20 @@ const HOLD_TIME: Duration = Duration::from_millis(400);
 const HELD_MAX: usize = 32_768;
 /// With fewer accepts under way, copying to both peers costs little and hides a slow one.
 const BUSY_ACCEPTS: usize = 16;
-/// The second copy never goes to a peer that is more than this farther than the other.
+/// Holding a copy back may be expected to slow an accept by this much.
 const DETOUR_MAX: Duration = Duration::from_millis(20);
 
 struct Held {
-    due: BootTime,
+    until: BootTime,
     peer: RelayId,
-    acceptance: u64,
     envelope: Envelope,
     body: Bytes,
     received_at: TimeBounds,
 }
 
+/// By when each is next looked at, and its acceptance.
 #[derive(Default)]
-pub(super) struct ThirdCopies(VecDeque<Held>);
+pub(super) struct ThirdCopies(BTreeMap<(BootTime, u64), Held>);
 
 impl Accepting<'_> {
     /// The custodian whose copy can wait, if any.
@@ -47,14 +47,19 @@ impl Accepting<'_> {
             return None;
         }
         let collector = self.accepts.ends.get(&grant)?.collector?;
-        let mut co_custodians = self
-            .view
-            .co_custodians(partition)
-            .map(|co_custodian| Some((co_custodian, self.peers.distance(co_custodian)?)));
+        let (quorum, now) = (&self.accepts.quorum, self.view.now);
+        let own = quorum.own_fsync_time(now)?;
+        let mut co_custodians = self.view.co_custodians(partition).map(|peer| {
+            self.peers.distance(peer)?;
+            Some((peer, quorum.fsync_time(peer, now)?))
+        });
         let (one, other) = (co_custodians.next()??, co_custodians.next()??);
-        let prefers_one = collector == one.0 || (collector != other.0 && grant.0[0].is_multiple_of(2));
-        let (second, third) = if prefers_one { (one, other) } else { (other, one) };
-        (second.1 <= third.1 + DETOUR_MAX).then_some(third.0)
+        let mut choices = [(one, other), (other, one)];
+        choices.rotate_left(usize::from(grant.0[0] % 2));
+        let (_, (third, _)) = choices.into_iter().find(|((_, second), (third, spare))| {
+            *third != collector && own.max(*second) <= own.min(*second).max(*spare) + DETOUR_MAX
+        })?;
+        Some(third)
     }
 
     pub(super) fn hold_third_copy(
@@ -64,30 +69,40 @@ impl Accepting<'_> {
         envelope: &Envelope,
         arrival: &Arrival,
     ) {
-        let (due, received_at) = (self.view.now + HOLD_TIME, arrival.received_at);
+        let (quorum, now) = (&self.accepts.quorum, self.view.now);
+        let partition = self.custody.directory.edges.get(&envelope.header().grant).map(|edge| edge.partition);
+        let others = partition.into_iter().flat_map(|partition| self.view.co_custodians(partition));
+        let times = others.filter(|other| *other != peer).map(|second| quorum.fsync_time(second, now));
+        let expected = times.fold(quorum.own_fsync_time(now), Option::max).unwrap_or_default();
+        let hedge_at = now + (expected + expected / 4 + DETOUR_MAX).min(HOLD_TIME);
         let held = Held {
-            due,
+            until: now + HOLD_TIME,
             peer,
-            acceptance,
             envelope: envelope.clone(),
             body: arrival.body.clone(),
-            received_at,
+            received_at: arrival.received_at,
         };
-        self.accepts.third_copies.0.push_back(held);
+        self.accepts.third_copies.0.insert((hedge_at, acceptance), held);
     }
 
-    /// Sends the copies whose time is up, unless the bundle is both stored and acknowledged.
+    /// Sends the copies of bundles that are late in being stored, or whose receipt has not come in time.
     pub(crate) fn send_third_copies(&mut self, net: &mut Sockets) {
-        while let Some(held) = self.accepts.third_copies.0.pop_front_if(|held| held.due <= self.view.now) {
+        let now = self.view.now;
+        while let Some(due) = self.accepts.third_copies.0.first_entry().filter(|held| held.key().0 <= now) {
+            let ((_, acceptance), held) = due.remove_entry();
             let header = held.envelope.header();
-            let queue = self.custody.directory.queue(header.grant);
-            match queue.filter(|queue| !queue.is_acknowledged(&header.place)) {
-                Some(_) => _ = self.accepts.ends.entry(header.grant).and_modify(|ends| ends.collector = None),
-                None if self.accepts.quorum.is_open(held.acceptance) => {}
-                None => continue,
+            if !self.accepts.quorum.is_open(acceptance) {
+                let queue = self.custody.directory.queue(header.grant);
+                if queue.is_none_or(|queue| queue.is_acknowledged(&header.place)) {
+                    continue;
+                } else if now < held.until {
+                    self.accepts.third_copies.0.insert((held.until, acceptance), held);
+                    continue;
+                }
+                self.accepts.ends.entry(header.grant).and_modify(|ends| ends.collector = None);
             }
             let mut batches = Vec::new();
-            Batch::add(&mut batches, held.peer, false, &held.envelope, Some(held.acceptance));
+            Batch::add(&mut batches, held.peer, false, &held.envelope, Some(acceptance));
             self.send_copies(
                 net,
                 batches,

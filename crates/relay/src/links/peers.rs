@@ -20,6 +20,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(300);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(5);
 const ROUND_TRIP_GUESS: Duration = Duration::from_millis(150);
+/// A round trip that exceeds the one before by this much is measured again at once.
+const SURPRISE: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Beyond this, copies are skipped and left to a later merge.
@@ -47,6 +49,8 @@ pub(crate) struct Outbound {
     awaits_pong: bool,
     is_in_use: bool,
     round_trip: Duration,
+    /// What its last two pings took, the newer first.
+    pings: [Duration; 2],
     placement_epoch: u64,
     is_refusing: bool,
     usage: Option<pb::Usage>,
@@ -177,6 +181,11 @@ impl Peers {
         self.outbound(relay).filter(|link| !link.is_refusing).map(|link| link.round_trip)
     }
 
+    /// How long it takes to answer at present, if it has a link. One late answer does not count.
+    pub(crate) fn lag(&self, relay: RelayId) -> Option<Duration> {
+        self.outbound(relay).filter(|link| link.is_ready).map(|link| link.pings[0].min(link.pings[1]))
+    }
+
     /// Whether it is healthy, or has given no cause to doubt that it is.
     pub(crate) fn is_worth_trying(&self, relay: RelayId, now: BootTime) -> bool {
         self.all.get(&relay).is_none_or(|peer| {
@@ -229,6 +238,7 @@ impl Peers {
                 awaits_pong: false,
                 is_in_use: false,
                 round_trip: ROUND_TRIP_GUESS,
+                pings: [ROUND_TRIP_GUESS; 2],
                 placement_epoch: 0,
                 is_refusing: false,
                 usage: None,
@@ -307,7 +317,8 @@ impl Peers {
                 link.ask(net, Request::Skipped(pb::Resubmit {}));
             }
             let is_quiet = link.is_in_use && now - link.heard_at >= BUSY_PING_INTERVAL;
-            if !link.awaits_pong && (is_quiet || now - link.pinged_at >= PING_INTERVAL) {
+            let is_in_doubt = link.pings[0] >= link.pings[1] + SURPRISE;
+            if !link.awaits_pong && (is_quiet || is_in_doubt || now - link.pinged_at >= PING_INTERVAL) {
                 link.ping(net, now);
             }
         }
@@ -355,6 +366,7 @@ impl Peers {
 
     pub(crate) fn take_pong(&mut self, now: BootTime, relay: RelayId, pong: pb::Pong, effects: &mut Effects) {
         let Some(link) = self.link(relay) else { return };
+        link.pings = [now - link.pinged_at, link.pings[0]];
         // Queueing and freezes only ever add, so a long sample says little about the distance.
         link.round_trip =
             (now - link.pinged_at).min(link.round_trip + link.round_trip / 4 + Duration::from_millis(1));
