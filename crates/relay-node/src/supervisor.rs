@@ -1,5 +1,5 @@
-//! Keeps one worker running. A worker is always ended by SIGKILL: it has nothing to save, and a kill
-//! resets its sockets.
+//! Keeps one worker running. A worker that is to stop gets a moment to hand its lease back, and is then
+//! killed: it has nothing to save, and a kill resets its sockets.
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, parent_id};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -24,6 +24,7 @@ const STEADY_AFTER: Duration = Duration::from_secs(5);
 /// How long the first worker's start is tried again: a relay that was just killed may still hold the
 /// port and the data folder.
 const FIRST_START_TIME_MAX: Duration = Duration::from_secs(3);
+const STOP_TIME_MAX: Duration = Duration::from_millis(1_500);
 /// A killed worker lingers while one of its threads is stuck on the disk.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -93,6 +94,11 @@ fn announced_serving(ended: &mut Child) -> bool {
 
 /// Waits for the worker, so that the port and the data folder are free once the supervisor has gone.
 fn stop(mut worker: Child, signals: &Receiver<i32>) -> Result<()> {
+    kill_process(Pid::from_child(&worker), Signal::TERM)?;
+    let began = Instant::now();
+    while worker.try_wait()?.is_none()
+        && signals.recv_timeout(STOP_TIME_MAX.saturating_sub(began.elapsed())).is_ok()
+    {}
     worker.kill()?;
     while worker.try_wait()?.is_none() {
         signals.recv_timeout(EXIT_TIME_MAX).context("the worker is killed, but stuck on its disk")?;

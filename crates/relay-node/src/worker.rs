@@ -2,6 +2,7 @@
 //! none of them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -11,13 +12,16 @@ use postern_relay::{DeadMan, Identity, Relay};
 use postern_store::{FileDisk, ThreadHooks};
 use postern_sys::KillTimer;
 use postern_wire::{BootTime, Entropy, Service, Time};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::folder::Folder;
 use crate::{metrics, supervisor};
 
 const METRICS_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a relay that stops waits for the leader to take its lease back.
+const HAND_BACK_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// Returns only with an error.
+/// Runs until SIGTERM or SIGINT.
 pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     // Until the first socket is opened, a thread can take a copy of the descriptor table for itself.
     let mut reactor = Reactor::new(&key, config.routes)?;
@@ -52,9 +56,13 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
 /// Owns the reactor, so that on any way out the sockets are reset before the relay is dropped, which
 /// disarms the timer and waits for the disk.
 fn serve(mut reactor: Reactor, relay: &mut Relay, monitor: &Monitor) -> Result<()> {
+    let must_stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, must_stop.clone())?;
+    }
     let started = BootTime::now();
     let (mut due, mut metrics_due) = (started, started);
-    loop {
+    while !must_stop.load(Ordering::Relaxed) {
         relay.read_wall_clock(Time::wall_clock(), BootTime::now());
         due = reactor.turn(relay, due.min(metrics_due))?;
         check(relay)?;
@@ -65,6 +73,14 @@ fn serve(mut reactor: Reactor, relay: &mut Relay, monitor: &Monitor) -> Result<(
             return_memory();
         }
     }
+    tracing::info!("stopping");
+    relay.stop(&mut reactor, BootTime::now());
+    let give_up_at = BootTime::now() + HAND_BACK_TIME_MAX;
+    while !relay.has_stopped() && BootTime::now() < give_up_at {
+        due = reactor.turn(relay, due)?;
+        check(relay)?;
+    }
+    Ok(())
 }
 
 /// Left alone, the allocator keeps for each thread what a burst has freed, which can be most of a relay's memory.

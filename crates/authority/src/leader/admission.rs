@@ -164,7 +164,7 @@ impl Reign {
         kind: Kind,
     ) -> Option<()> {
         match kind {
-            Kind::Hello(_) => return None,
+            Kind::Hello(_) | Kind::HandBack(_) => return None,
             Kind::Renew(renew) => applicant.nonce = Some((Nonce::parse(&renew.nonce).ok()?, turn.now)),
             Kind::Confirm(confirm) => applicant.confirm = Some(confirm),
             Kind::Recalled(recalled) => self.take_recalled(turn, &mut applicant, recalled)?,
@@ -221,6 +221,10 @@ impl Reign {
         let relay = match kind {
             Kind::Renew(renew) => self.leases.renew(turn, link, Nonce::parse(&renew.nonce).ok()?)?,
             Kind::Confirm(confirm) => self.leases.confirm(turn.state, &mut self.holders, link, &confirm)?,
+            Kind::HandBack(_) => {
+                self.leases.hand_back(&mut self.holders, link);
+                return None;
+            }
             Kind::Hello(_) | Kind::Recalled(_) => return None,
         };
         self.tracker.hear(relay, turn.now);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use postern_wire::limits::LEASE_WAIT_OUT;
-use postern_wire::{BootId, BootTime, Partition, RelayId, pb};
+use postern_wire::{BootId, BootTime, LinkId, Partition, RelayId, pb};
 
 use crate::state::{Roster, State, relay_id};
 
@@ -36,8 +36,8 @@ impl Versions {
 #[derive(Default)]
 struct Holder {
     confirmed: Versions,
-    /// The least that each of its checkpoints says, and when that one is waited out. Oldest first.
-    leases: VecDeque<(Versions, BootTime)>,
+    /// The least that each of its checkpoints says, when that one is waited out, and its link. Oldest first.
+    leases: VecDeque<(Versions, BootTime, LinkId)>,
 }
 
 pub(super) struct Holders {
@@ -54,10 +54,21 @@ impl Holders {
 
     /// Called when a checkpoint is proposed, not when it is signed: a revocation that is logged in
     /// between must find the holder. `versions` may be lower than what the checkpoint will say.
-    pub(super) fn record(&mut self, relay: RelayId, boot: BootId, versions: Versions, now: BootTime) {
-        let leases = &mut self.holders.entry((relay, boot)).or_default().leases;
-        leases.pop_back_if(|(earlier, _)| *earlier == versions);
-        leases.push_back((versions, now + LEASE_WAIT_OUT));
+    pub(super) fn record(
+        &mut self,
+        holder: (RelayId, BootId),
+        link: LinkId,
+        versions: Versions,
+        now: BootTime,
+    ) {
+        let leases = &mut self.holders.entry(holder).or_default().leases;
+        leases.pop_back_if(|(earlier, _, via)| (*earlier, *via) == (versions, link));
+        leases.push_back((versions, now + LEASE_WAIT_OUT, link));
+    }
+
+    /// Only the leases of that link end. Those of another may be a twin's, even under the same boot.
+    pub(super) fn hand_back(&mut self, holder: (RelayId, BootId), link: LinkId) {
+        self.holders.entry(holder).and_modify(|holder| holder.leases.retain(|(.., via)| *via != link));
     }
 
     /// What a boot confirms says nothing about the relay's earlier boots, which may still be running.
@@ -77,7 +88,7 @@ impl Holders {
     /// Forgets the leases that are waited out, and returns when the next one will be.
     pub(super) fn wait_out(&mut self, now: BootTime) -> Option<BootTime> {
         self.holders.retain(|_, holder| {
-            while holder.leases.pop_front_if(|(_, ends)| *ends <= now).is_some() {}
+            while holder.leases.pop_front_if(|(_, ends, _)| *ends <= now).is_some() {}
             !holder.leases.is_empty()
         });
         let ends = self.holders.values().map(|holder| holder.leases[0].1);
@@ -125,7 +136,7 @@ impl Holders {
         let is_safe = |partition, zone, since| {
             let is_fenced = |relay| {
                 let is_stale = |holder: &Holder| {
-                    holder.confirmed.epoch < since && holder.leases.iter().any(|(it, _)| it.epoch < since)
+                    holder.confirmed.epoch < since && holder.leases.iter().any(|(it, ..)| it.epoch < since)
                 };
                 now >= self.takeover_ends && !self.boots(relay).any(is_stale)
             };
@@ -159,10 +170,12 @@ impl Holders {
             let older = holder
                 .leases
                 .iter()
-                .rfind(|(versions, ends)| versions.revocation < revocation && *ends > now);
+                .rfind(|(versions, ends, _)| versions.revocation < revocation && *ends > now);
             let until = relays.entry(*relay).or_default();
-            *until =
-                older.filter(|_| holder.confirmed.revocation < revocation).map(|(_, ends)| *ends).max(*until);
+            *until = older
+                .filter(|_| holder.confirmed.revocation < revocation)
+                .map(|(_, ends, _)| *ends)
+                .max(*until);
         }
         relays
     }

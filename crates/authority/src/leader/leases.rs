@@ -180,6 +180,13 @@ impl Leases {
         self.links.remove(&link);
     }
 
+    /// The link is served no more, so a checkpoint that is still on its way through the log never reaches it.
+    pub(super) fn hand_back(&mut self, holders: &mut Holders, link: LinkId) {
+        if let Some(served) = self.links.remove(&link) {
+            holders.hand_back((served.relay, served.boot), link);
+        }
+    }
+
     pub(super) fn renew(&mut self, turn: &Turn, link: LinkId, nonce: Nonce) -> Option<RelayId> {
         let served = self.links.get_mut(&link)?;
         served.nonce = Some((nonce, turn.now));
@@ -265,7 +272,7 @@ impl Leases {
                 self.links.iter_mut().filter(|(_, served)| is_regular || served.is_urgent(news))
             {
                 let Some((nonce, came)) = served.nonce.take() else { continue };
-                holders.record(served.relay, served.boot, news.versions, now);
+                holders.record((served.relay, served.boot), *link, news.versions, now);
                 leaves.push(merkle::leaf(served.key, served.boot, nonce));
                 waiting.push((*link, nonce, came));
             }

@@ -56,6 +56,35 @@ fn a_new_boot_does_not_confirm_for_the_old_one() {
     assert!(rig.await_commit(number) > seconds(9));
 }
 
+fn stop_cleanly(rig: &mut Rig, relay: usize) {
+    rig.relays[relay].hand_back();
+    rig.step();
+    rig.relays[relay].silent = true;
+}
+
+#[test]
+fn a_lease_that_is_handed_back_is_not_waited_out() {
+    let mut rig = network(1);
+    stop_cleanly(&mut rig, 2);
+    let number = rig.revoke(device("a"));
+    assert!(rig.await_commit(number) < Duration::from_millis(20));
+}
+
+#[test]
+fn nobody_hands_back_the_lease_of_a_twin_or_of_an_earlier_leader() {
+    let as_another_boot = |rig: &mut Rig| rig.relays[2].restart();
+    let on_another_link = |rig: &mut Rig| rig.relays[2].lease_link = None;
+    let to_another_leader = |rig: &mut Rig| rig.take_over(Some(&rig.backup()));
+    for return_as in [as_another_boot, on_another_link, to_another_leader] {
+        let mut rig = network(1);
+        return_as(&mut rig);
+        rig.run(seconds(1));
+        stop_cleanly(&mut rig, 2);
+        let number = rig.revoke(device("a"));
+        assert!(rig.await_commit(number) > seconds(8));
+    }
+}
+
 #[test]
 fn a_holder_counts_from_when_its_checkpoint_is_proposed() {
     let mut rig = network(1);

@@ -106,6 +106,10 @@ impl Relay {
         (self.lease_link, self.feed_link, self.leased_at) = (None, None, None);
     }
 
+    pub(crate) fn hand_back(&mut self) {
+        self.ask_lease(lease_request::Kind::HandBack(pb::HandBack {}));
+    }
+
     pub(crate) fn wipe(&mut self) {
         self.restart();
         (self.checkpoint, self.placement) = (None, None);

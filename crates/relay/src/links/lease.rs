@@ -35,7 +35,10 @@ pub(crate) struct Uplink {
     dial_at: BootTime,
     attempts: usize,
     leader_hint: Option<pb::Contact>,
-
+    /// This boot asks for no lease again.
+    is_stopping: bool,
+    /// The link on which the lease was handed back, until the leader ends it. Nothing on it is read.
+    parting: Option<LinkId>,
     /// The last reading, and when it was taken.
     wall_clock: Option<(Time, BootTime)>,
 }
@@ -65,6 +68,17 @@ pub(crate) struct Following<'a> {
 impl Uplink {
     pub(crate) fn is_lease(&self, link: LinkId) -> bool {
         self.lease.as_ref().is_some_and(|lease| lease.link.id() == link)
+    }
+
+    /// Only once the lease is void and every connection is fenced.
+    pub(crate) fn hand_back(&mut self, net: &mut Sockets) {
+        self.tell(net, Request::HandBack(pb::HandBack {}));
+        self.parting = self.lease.take().map(|lease| lease.link.id()).or(self.parting);
+        self.is_stopping = true;
+    }
+
+    pub(crate) fn has_parted(&self) -> bool {
+        self.is_stopping && self.parting.is_none()
     }
 
     pub(crate) fn heard(&mut self, now: BootTime) {
@@ -117,7 +131,9 @@ impl Following<'_> {
     pub(crate) fn poll(&mut self, net: &mut Sockets, confirmation: Confirmation) {
         match &self.uplink.lease {
             Some(lease) if self.view.now >= lease.give_up_at => self.reset_lease(net),
-            None if self.view.now >= self.uplink.dial_at => self.dial_authority(net),
+            None if self.view.now >= self.uplink.dial_at && !self.uplink.is_stopping => {
+                self.dial_authority(net)
+            }
             _ => {}
         }
         self.confirm_feed(net);
@@ -220,6 +236,7 @@ impl Following<'_> {
 
     /// Ends the link, if it is one to the authority.
     pub(crate) fn reset(&mut self, net: &mut Sockets, link: LinkId) {
+        self.uplink.parting.take_if(|parting| *parting == link);
         if self.uplink.is_lease(link) {
             self.reset_lease(net);
         } else if self.uplink.is_feed(link) {

@@ -102,6 +102,20 @@ impl Relay {
         self.failure.as_deref()
     }
 
+    /// Closes the gate for good, fences, and then hands the lease back, so that no commit waits it out.
+    pub fn stop(&mut self, net: &mut dyn Network, now: BootTime) {
+        let net = &mut Sockets::new(net);
+        self.now = now;
+        self.apply().fencing().void_lease(net);
+        self.pass_on_effects(net);
+        self.uplink.hand_back(net);
+    }
+
+    /// After [`Self::stop`]: there is nothing more to wait for.
+    pub fn has_stopped(&self) -> bool {
+        self.uplink.has_parted()
+    }
+
     pub fn releasing(&self, now: BootTime) -> Result<(), Reason> {
         self.ledger.view(now).gate.open(now).map(|_| ())
     }

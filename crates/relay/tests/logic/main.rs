@@ -9,4 +9,6 @@ mod restores;
 mod retirement;
 mod rig;
 mod sample;
+mod slow_peers;
+mod stopping;
 mod testimony;

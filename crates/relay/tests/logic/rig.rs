@@ -183,6 +183,11 @@ impl Rig {
         self.boot_again(relay, self.store.clone());
     }
 
+    pub(crate) fn stop(&mut self, relay: usize) {
+        let (now, member) = (self.now(), &mut self.members[relay]);
+        member.relay.stop(&mut member.links, now);
+    }
+
     pub(crate) fn restart_with_disk(&mut self, relay: usize, disk_bytes_max: u64) {
         self.boot_again(relay, Config { disk_bytes_max, ..self.store.clone() });
     }

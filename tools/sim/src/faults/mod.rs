@@ -32,6 +32,7 @@ impl Fault {
 
     pub(crate) const ALL: &[Self] = &[
         Self("kill", processes::kill),
+        Self("clean stop", processes::stop),
         Self("power loss", processes::lose_power),
         Self("pause", processes::pause),
         Self("pause before a write", processes::pause_before_write),

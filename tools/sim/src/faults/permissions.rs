@@ -59,13 +59,14 @@ pub(super) fn revoke_with_bytes_queued(world: &mut World) -> bool {
         }
         let relays = near_relays(world, edge.to);
         let span = world.dice.within(8 * SECOND..25 * SECOND);
-        match world.dice.within(0..4) {
+        match world.dice.within(0..5) {
             0 => relays.into_iter().for_each(|relay| processes::pause_for(world, relay, span)),
             1 => links::cut(world, links::both_ways(&relays, &AUTHORITIES), span),
             2 => {
                 let extra = world.dice.within(SECOND..7 * SECOND);
                 links::slow(world, links::both_ways(&relays, &AUTHORITIES), extra, span);
             }
+            3 => relays.into_iter().for_each(|relay| processes::stop_cleanly(world, relay)),
             _ => {}
         }
         world.restrict(Action::Revoke, subject, move |world| {

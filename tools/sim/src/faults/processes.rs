@@ -11,6 +11,28 @@ pub(super) fn kill(world: &mut World) -> bool {
     true
 }
 
+pub(super) fn stop(world: &mut World) -> bool {
+    let Some(host) = world.dice.pick(&world.relays()) else { return false };
+    stop_cleanly(world, host);
+    true
+}
+
+/// The relay may be slow to exit, or freeze first. What it has handed back must not rest on its death.
+pub(super) fn stop_cleanly(world: &mut World, host: HostId) {
+    let exiting = world.dice.spread(MS..12 * SECOND);
+    if world.is_running(host) {
+        world.stop_relay(host);
+        if world.dice.percent(30) {
+            let delay = world.dice.spread(1..10 * MS);
+            undo_after(world, delay, move |world| pause_for(world, host, exiting));
+        }
+    }
+    undo_after(world, exiting, move |world| {
+        world.kill(host);
+        world.start(host);
+    });
+}
+
 pub(super) fn lose_power(world: &mut World) -> bool {
     any_nodes(world).into_iter().for_each(|host| cut_power(world, host));
     true

@@ -8,7 +8,7 @@ use postern_wire::{BootTime, SigningKey, pb};
 
 use super::hosts::{HostId, Role};
 use crate::clock::{MS, Micros, SECOND};
-use crate::net::Presence;
+use crate::net::{Port, Presence};
 use crate::trace;
 use crate::world::World;
 
@@ -114,6 +114,18 @@ impl World {
                 self.restart_worker(host);
             }
         }
+    }
+
+    /// As on SIGTERM.
+    pub(crate) fn stop_relay(&mut self, host: HostId) {
+        trace::enter(self.now(), &self.hosts[host].name);
+        tracing::info!("STOP");
+        let now = self.hosts[host].clock.monotonic(self.now());
+        if let Role::Relay(relay) = &mut self.hosts[host].role {
+            relay.logic.iter_mut().for_each(|logic| logic.stop(&mut Port { net: &mut self.net, host }, now));
+        }
+        self.tend_relay(host);
+        self.wake(host);
     }
 
     fn read_relays_wall_clock(&mut self, host: HostId) {
