@@ -11,6 +11,7 @@ mod mix;
 mod net;
 mod reports;
 mod script;
+mod storm;
 mod trace;
 mod world;
 
@@ -46,9 +47,18 @@ pub fn faults_of(seed: u64) -> Vec<&'static str> {
 
 /// Runs one seed. With `trace`, prints every log line and observation as it happens.
 pub fn run(seed: u64, trace: bool) -> Outcome {
+    run_script(seed, trace, script::play)
+}
+
+/// Like [`run`], with no fault but an overload of one relay's disk.
+pub fn run_storm(seed: u64, trace: bool) -> Outcome {
+    run_script(seed, trace, storm::play)
+}
+
+fn run_script(seed: u64, trace: bool, play: fn(&mut world::World) -> Option<()>) -> Outcome {
     trace::begin(trace);
     let mut world = world::World::new(seed);
-    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| script::play(&mut world))) {
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| play(&mut world))) {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         world.fail("panic", text.unwrap_or_default());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::builder::PossibleValuesParser;
 use clap::{ArgGroup, Parser};
-use postern_sim::{Counters, Outcome, fault_names, faults_of, run, unreached};
+use postern_sim::{Counters, Outcome, fault_names, faults_of, run, run_storm, unreached};
 use rayon::prelude::*;
 
 const PROGRESS_SEEDS: u64 = 1_000;
@@ -24,6 +24,9 @@ struct Arguments {
     /// Run only the seeds that draw this kind of fault. Repeat it to ask for several together
     #[arg(long, value_name = "FAULT", conflicts_with = "seed", value_parser = PossibleValuesParser::new(fault_names()))]
     with: Vec<String>,
+    /// Overload one relay's disk, in place of faults
+    #[arg(long, conflicts_with = "with")]
+    storm: bool,
     /// Seeds to run at once [default: one for each core]
     #[arg(long)]
     jobs: Option<usize>,
@@ -74,6 +77,7 @@ fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
     rayon::ThreadPoolBuilder::new().num_threads(arguments.jobs.unwrap_or(0)).build_global()?;
     let (started, totals) = (Instant::now(), Mutex::new(Totals::default()));
     let lock = || totals.lock().expect("no holder panics");
+    let run = if arguments.storm { run_storm } else { run };
     if let Some(seed) = arguments.seed {
         let outcome = run(seed, true);
         println!("{}", outcome.report);
@@ -98,7 +102,7 @@ fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
         println!("{kind}: {} seeds, the lowest {}", seeds.len(), seeds.iter().min().unwrap_or(&0));
     }
     // A batch that presses on one corner, or was cut short, owes nothing elsewhere.
-    let is_whole = arguments.with.is_empty() && totals.failed < arguments.max_failures;
+    let is_whole = arguments.with.is_empty() && !arguments.storm && totals.failed < arguments.max_failures;
     let unreached = if is_whole { unreached(&totals.counters, totals.seeds) } else { Vec::new() };
     unreached.iter().for_each(|mark| println!("never ran: {mark}"));
     let (hours, seconds) = (totals.simulated.as_secs_f64() / 3600.0, started.elapsed().as_secs_f64());

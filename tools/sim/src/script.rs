@@ -43,7 +43,7 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
     crate::reports::check(world)
 }
 
-fn found(world: &mut World) {
+pub(crate) fn found(world: &mut World) {
     let authorities: Vec<_> = AUTHORITIES
         .map(|zone| {
             let key = SigningKey::from_seed(world.dice.bytes());
@@ -68,9 +68,8 @@ fn found(world: &mut World) {
     faults::add_relays(world, zones, |_| {});
 }
 
-fn enrol_phones(world: &mut World) -> Option<()> {
-    let zones: Vec<_> = (0..world.mix.phones).map(|_| world.dice.index(ZONES.len())).collect();
-    let rows = (b'A'..).zip(&zones).map(|(letter, &zone)| DeviceRow {
+pub(crate) fn add_phones(world: &mut World, zones: Vec<usize>) -> Option<Vec<HostId>> {
+    let rows = (b'A'..=b'Z').chain(b'0'..=b'9').zip(&zones).map(|(letter, &zone)| DeviceRow {
         line: 0,
         name: char::from(letter).into(),
         mission: format!("mission{}", world.dice.within(0..3)),
@@ -81,8 +80,12 @@ fn enrol_phones(world: &mut World) -> Option<()> {
         unreachable!("no devices were added")
     };
     let invites = added.invites.into_iter().zip(zones);
-    let phones: Vec<_> = invites.map(|(it, zone)| world.add_phone_host(it.name, zone, &it.invite)).collect();
+    Some(invites.map(|(it, zone)| world.add_phone_host(it.name, zone, &it.invite)).collect())
+}
 
+fn enrol_phones(world: &mut World) -> Option<()> {
+    let zones = (0..world.mix.phones).map(|_| world.dice.index(ZONES.len())).collect();
+    let phones = add_phones(world, zones)?;
     let mut pairs: Vec<_> =
         phones.iter().flat_map(|&from| phones.iter().map(move |&to| (from, to))).collect();
     pairs.retain(|(from, to)| from != to);
@@ -157,13 +160,13 @@ fn awaits_notice(world: &mut World, host: HostId) -> bool {
     outbox.iter().flatten().any(is_due)
 }
 
-fn open_order(world: &mut World) -> Option<String> {
+pub(crate) fn open_order(world: &mut World) -> Option<String> {
     let request = world.open_requests().next().map(|request| format!("{request:?}"));
     request.or_else(|| (!world.roster.is_idle()).then(String::new))
 }
 
 /// Until the authority says that every partition has its three copies again.
-fn await_cluster(world: &mut World) -> Option<()> {
+pub(crate) fn await_cluster(world: &mut World) -> Option<()> {
     wait(world, "cluster", 500 * MS, |world| {
         let Response::Status(status) = answer(world, Request::Status)? else {
             unreachable!("that is no status")
@@ -229,7 +232,7 @@ pub(crate) fn answer(world: &mut World, request: Request) -> Option<Response> {
 }
 
 /// Runs until `obstacle` names none. `None` if the run has failed.
-fn wait(
+pub(crate) fn wait(
     world: &mut World,
     stage: &str,
     interval: Micros,

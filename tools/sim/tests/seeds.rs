@@ -15,6 +15,13 @@ fn a_quick_batch_of_seeds_keeps_every_promise() {
 }
 
 #[test]
+fn an_overloaded_relay_finishes_one_drain_after_another() {
+    (0..4).into_par_iter().for_each(|seed| {
+        assert_eq!(postern_sim::run_storm(seed, false).failures, [""; 0], "seed {seed}");
+    });
+}
+
+#[test]
 fn a_batch_owes_every_fault_and_a_longer_one_owes_more() {
     let owed = |seeds| unreached(&Counters::new(), seeds);
     assert!(owed(1).is_empty());

@@ -7,6 +7,7 @@ mod custody;
 mod devices;
 mod limits;
 mod load;
+mod overload;
 mod revocation;
 mod secrecy;
 mod strangers;
