@@ -132,10 +132,12 @@ impl Store {
         let batch = writer.tail.waiting().expect("a batch was just closed");
         let write = |offset, data| Op::Write { file: file.clone(), offset, data };
         let padded_end = batch.end().next_multiple_of(PAGE_BYTES).min(stem.capacity.into());
-        let padding = Bytes::from_static(&ZERO_PAGE[..padded_end.saturating_sub(batch.end()) as usize]);
+        // The last page is written whole first. Else the kernel would read it, in line behind every drain.
+        let padded_from = (batch.end() / PAGE_BYTES * PAGE_BYTES).max(batch.offset.into());
+        let padding = Bytes::from_static(&ZERO_PAGE[..padded_end.saturating_sub(padded_from) as usize]);
         let ops = vec![
+            write(padded_from, padding),
             write(batch.offset.into(), batch.data.clone()),
-            write(batch.end(), padding),
             Op::Sync { file: file.clone() },
         ];
         (writer.committing, writer.lazy_until) = (true, None);

@@ -10,21 +10,27 @@ use super::{Delivering, Sessions};
 use crate::fence::Sockets;
 
 /// Well within the 0.9 s after which a device leaves a relay that sends it nothing but pongs.
-const BUSY_INTERVAL: Duration = Duration::from_millis(300);
-/// A disk that holds a read for this long is sick, not busy, and devices should try another custodian.
-const READ_DELAY_MAX: Duration = Duration::from_millis(500);
+const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+/// A disk that does fewer reads in that time is sick, not busy, and devices should try another custodian.
+const READS_MIN: u64 = 8;
 /// With this much read or queued ahead in all, every stream gets the smallest window.
 const AHEAD_BYTES_MAX: usize = 32 << 20;
 
-/// As of the last tick.
 #[derive(Default)]
 pub(super) struct Load {
-    /// Also what has been added since.
+    /// At the last tick, and what has been added since.
     ahead_bytes: usize,
     longest_wait: Duration,
+    /// When the disk's work was last counted, and the count.
+    counted: (BootTime, u64),
 }
 
 impl Load {
+    fn is_time_to_tell(&mut self, now: BootTime, work_done: u64) -> bool {
+        now - self.counted.0 >= BUSY_INTERVAL
+            && work_done - std::mem::replace(&mut self.counted, (now, work_done)).1 >= READS_MIN
+    }
+
     pub(super) fn add(&mut self, bytes: usize) {
         self.ahead_bytes += bytes;
     }
@@ -32,13 +38,6 @@ impl Load {
     pub(super) fn is_short_of_memory(&self) -> bool {
         self.ahead_bytes >= AHEAD_BYTES_MAX
     }
-}
-
-/// One stream's wait for the disk.
-#[derive(Clone, Copy)]
-pub(super) struct Wait {
-    since: BootTime,
-    told_at: BootTime,
 }
 
 impl Sessions {
@@ -63,23 +62,22 @@ impl Delivering<'_> {
     }
 
     pub(super) fn review_load(&mut self, net: &mut Sockets) {
-        let (now, mut load) = (self.view.now, Load::default());
-        let is_disk_sound = self.custody.store.read_load().delay < READ_DELAY_MAX;
-        for (link, session) in &mut self.sessions.all {
+        let (now, Sessions { all, load, line, .. }) = (self.view.now, &mut *self.sessions);
+        let tells = load.is_time_to_tell(now, self.custody.store.read_load().work_done);
+        (load.ahead_bytes, load.longest_wait) = (0, Duration::ZERO);
+        for (link, session) in all {
             let Some(stream) = &mut session.stream else { continue };
             load.add(stream.ahead_bytes(net, *link));
             if !stream.waits_for_disk() && !session.reminders.is_reading() || net.backlog(*link) > 0 {
-                stream.wait = None;
+                stream.waiting_since = None;
                 continue;
             }
-            let wait = stream.wait.get_or_insert(Wait { since: now, told_at: now });
-            load.longest_wait = load.longest_wait.max(now - wait.since);
-            if is_disk_sound && now - wait.told_at >= BUSY_INTERVAL {
-                wait.told_at = now;
+            let wait = now - *stream.waiting_since.get_or_insert(now);
+            load.longest_wait = load.longest_wait.max(wait);
+            if tells && wait >= BUSY_INTERVAL / 2 {
                 self.fence.tell(net, *link, ToDevice::Answers(pb::Answers::default()));
             }
         }
-        self.sessions.load = load;
-        self.sessions.line.forget_old_tickets(now);
+        line.forget_old_tickets(now);
     }
 }

@@ -13,7 +13,6 @@ use postern_wire::pb::Reason;
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, LinkId, Place, Time};
 
 use super::Delivering;
-use super::load::Wait;
 use super::rotation::Rotation;
 use super::turns::{Turn, Turns};
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
@@ -77,7 +76,8 @@ pub(super) struct Stream {
     bundles: u64,
     /// It could take more, but has not been called.
     is_in_line: bool,
-    pub(super) wait: Option<Wait>,
+    /// Since when it has written nothing because of the disk.
+    pub(super) waiting_since: Option<BootTime>,
     blocked: Vec<GrantId>,
     retry_at: BootTime,
     reading: ReadAhead<Piece>,
@@ -137,7 +137,7 @@ impl Stream {
             turns: Rotation::default(),
             bundles,
             is_in_line: false,
-            wait: None,
+            waiting_since: None,
             blocked: Vec::new(),
             retry_at: BootTime::default(),
             reading: ReadAhead::default(),
@@ -236,7 +236,7 @@ impl Stream {
                 && let Some((piece, records)) = self.reading.pop()
             {
                 self.write(context, &piece, records);
-                self.wait = None;
+                self.waiting_since = None;
             }
             if self.turns.is_empty() || self.reading.bytes() as u64 >= context.fence.credit_left(context.link)
             {

@@ -38,6 +38,8 @@ pub struct ReadLoad {
     pub delay: Duration,
     /// Reads, since the store was opened.
     pub started: u64,
+    /// Finished since then, in small reads. A large one counts as several.
+    pub work_done: u64,
     /// Records, since the store was opened.
     pub cancelled: u64,
 }
@@ -133,6 +135,7 @@ impl Store {
         ReadLoad {
             unfinished: queues.clone().map(|queue| queue.waiting() + queue.running()).sum(),
             delay: queues.clone().map(|queue| queue.delay(self.now)).max().unwrap_or_default(),
+            work_done: queues.clone().map(Queue::work_done).sum(),
             started: queues.map(Queue::started).sum(),
             cancelled: self.reads.cancelled,
         }

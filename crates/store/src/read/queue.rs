@@ -22,6 +22,7 @@ pub(super) struct Queue {
     running: BTreeMap<u64, (BootTime, u64)>,
     running_cost: u64,
     started: u64,
+    finished_cost: u64,
     window: u64,
     /// The cost of what has finished, while more waited, since the window was last adapted.
     earned: u64,
@@ -35,6 +36,7 @@ impl Default for Queue {
             running: BTreeMap::new(),
             running_cost: 0,
             started: 0,
+            finished_cost: 0,
             window: WINDOW_MIN,
             earned: 0,
             shrunk_at: BootTime::default(),
@@ -60,6 +62,7 @@ impl Queue {
     pub(super) fn finish(&mut self, number: u64) {
         let (_, cost) = self.running.remove(&number).expect("a read finishes once");
         self.running_cost -= cost;
+        self.finished_cost += cost;
         self.earned += if self.waiting.is_empty() { 0 } else { cost };
     }
 
@@ -88,6 +91,10 @@ impl Queue {
 
     pub(super) fn started(&self) -> u64 {
         self.started
+    }
+
+    pub(super) fn work_done(&self) -> u64 {
+        self.finished_cost / SEEK_BYTES
     }
 
     pub(super) fn retain(&mut self, keep: impl FnMut(&mut Span) -> bool) {
