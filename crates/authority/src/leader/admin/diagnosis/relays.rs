@@ -57,6 +57,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             Condition::Unheard | Condition::Well | Condition::OutOfService => {}
         }
     }
+    problems.extend(saturated(view));
     let cuts: Vec<_> = conditions.other_cuts().collect();
     if !cuts.is_empty() {
         let name = |id| view.state.roster.name(id);
@@ -104,6 +105,21 @@ fn silent(view: View, zone: &str, ids: &[RelayId], is_whole_zone: bool) -> Probl
         );
         problem("relay_silent", message, None)
     }
+}
+
+/// Apart from the conditions, since a relay that is catching up may be saturated too.
+fn saturated(view: View) -> Option<Problem> {
+    let report = |id: &RelayId| Some((*id, view.reign.tracker.recent_report(*id, view.now)?));
+    let (ids, reports): (Vec<_>, Vec<_>) =
+        view.state.roster.relays.keys().filter_map(report).filter(|(_, report)| report.saturated).unzip();
+    let seconds = reports.iter().map(|report| report.longest_wait_ms / 1_000).max()?;
+    let devices = count(reports.iter().map(|report| report.drains_waiting as usize).sum(), "device");
+    let message = format!(
+        "{}: the disk cannot keep up, with {devices} in line and waits of up to {seconds} s; a restart will not \
+         help, so if this lasts, use a faster disk or add a relay to the zone",
+        subject(view, &ids)
+    );
+    Some(problem("relay_saturated", message, None))
 }
 
 fn cloned(view: View, id: RelayId) -> Option<Problem> {
