@@ -6,7 +6,7 @@ use postern_wire::pb::Reason;
 use postern_wire::{BootId, BootTime, KeyRing, Partition, RelayId};
 
 use crate::custody::Custody;
-use crate::layout::{Custodian, Layout};
+use crate::layout::Layout;
 
 /// The present moment, and what the authority has signed as of then.
 #[derive(Clone, Copy)]
@@ -51,15 +51,19 @@ impl View<'_> {
 
     /// Whether the relay is a custodian whose copies count towards two zones.
     pub(crate) fn counts(self, partition: Partition, relay: RelayId) -> bool {
-        // Until its epoch has taken effect, some relay may compare copies without knowing of it.
-        let is_in_effect = |custodian: Custodian| custodian.since <= self.effective_epoch();
-        self.layout.custodian(partition, relay).is_some_and(is_in_effect) && !self.is_vacant(partition, relay)
+        self.is_in_effect(partition, relay) && !self.is_vacant(partition, relay)
     }
 
     /// Whether this relay takes that one's copies and clearances. A newcomer or a survivor may have merged from
-    /// this relay already, so a replaced or vacant custodian must not get anything accepted with it.
+    /// this relay already, so a replaced or vacant custodian must not get anything accepted with it. A newcomer
+    /// neither takes nor gives any, since it may still be counted for an earlier time as a custodian.
     pub(crate) fn takes_from(self, partition: Partition, relay: RelayId) -> bool {
-        self.layout.custodian(partition, relay).is_some() && !self.is_vacant(partition, relay)
+        self.is_in_effect(partition, self.own) && self.counts(partition, relay)
+    }
+
+    /// Until a custodian's epoch has taken effect, some relay may compare copies without knowing of it.
+    fn is_in_effect(self, partition: Partition, relay: RelayId) -> bool {
+        self.layout.custodian(partition, relay).is_some_and(|it| it.since <= self.effective_epoch())
     }
 
     /// A vacancy's end holds only once it is in effect, since until then a restore of the authority can lose it.

@@ -12,10 +12,12 @@ impl Accepting<'_> {
         replica.is_some_and(|replica| replica.openings().compare_at(header.grant, header.place.run).is_some())
     }
 
+    /// Without a lease it may have been replaced unawares, and be a newcomer in the peer's placement.
     pub(super) fn can_vouch_for(&self, header: &Header) -> bool {
         self.custody.directory.edges.get(&header.grant).is_some_and(|edge| {
             edge.queue.as_ref().is_some_and(|queue| queue.is_line_through(&header.place))
                 && self.replicas.get(edge.partition).is_some_and(|replica| replica.is_whole())
+                && self.view.gate.open(self.view.now).is_ok()
         })
     }
 

@@ -76,8 +76,7 @@ impl Recording<'_> {
         let is_too_late = clear.revocation < self.view.gate.revocations.number()
             && (self.view.gate.revocations.is_device_revoked(device)
                 || directory.incoming(device).iter().any(has_ended));
-        let is_custodian = self.view.layout.custodian(clear.partition, self.view.own).is_some();
-        if is_custodian && self.view.takes_from(clear.partition, asker) && !is_too_late {
+        if self.view.takes_from(clear.partition, asker) && !is_too_late {
             self.save_clearance(Some(link), device, clear);
         }
         Ok(())

@@ -15,8 +15,9 @@ const DIES_DURING_A_MOVE: &[Change] = &[Move { zone: 0, relay: SPARE }, Vacate(2
 const MOVES_AFTERWARDS: &[Change] = &[Vacate(2), Return, Move { zone: 0, relay: SPARE }];
 const ANOTHER_DIES: &[Change] = &[Vacate(2), Return, Vacate(1)];
 const MOVES_BACK: &[Change] = &[Move { zone: 0, relay: SPARE }, Move { zone: 0, relay: 0 }];
-const LONGER: [&[Change]; 6] =
-    [IS_REPLACED, SURVIVOR_IS_REPLACED, DIES_DURING_A_MOVE, ANOTHER_DIES, MOVES_BACK, MOVES_AFTERWARDS];
+const MOVES_ON: &[Change] =
+    &[Move { zone: 0, relay: SPARE }, Move { zone: 0, relay: 0 }, Move { zone: 0, relay: SPARE }];
+const TWO_CHANGES: [&[Change]; 4] = [IS_REPLACED, SURVIVOR_IS_REPLACED, DIES_DURING_A_MOVE, MOVES_BACK];
 
 /// The shortest way to a state that is `sought`, if there is one.
 fn search(model: &Model, sought: impl Fn(&State) -> bool) -> Option<Vec<State>> {
@@ -52,14 +53,14 @@ fn no_order_of_faults_loses_a_bundle_in_a_vacancy_or_a_move() {
 
 #[test]
 fn no_restart_loses_a_bundle_among_several_changes() {
-    LONGER.into_iter().for_each(|changes| assert_safe(changes, Reach::OneRestart));
+    TWO_CHANGES.into_iter().chain([ANOTHER_DIES]).for_each(|changes| assert_safe(changes, Reach::OneRestart));
 }
 
 #[test]
 #[ignore = "takes many minutes and some gigabytes"]
-fn no_order_of_faults_loses_a_bundle_among_two_changes() {
-    let pairs = LONGER.into_iter().filter(|changes| changes.len() == 2);
-    pairs.for_each(|changes| assert_safe(changes, Reach::Everything));
+fn no_longer_run_loses_a_bundle() {
+    [MOVES_AFTERWARDS, MOVES_ON].into_iter().for_each(|changes| assert_safe(changes, Reach::OneRestart));
+    TWO_CHANGES.into_iter().for_each(|changes| assert_safe(changes, Reach::Everything));
 }
 
 #[test]
@@ -74,9 +75,11 @@ fn a_bundle_is_lost_without_any_one_safeguard() {
         (Safeguard::UnbrokenSinceVacancy, RETURNS, Reach::Everything),
         (Safeguard::CameBeforeVacancyEnded, MOVES_AFTERWARDS, Reach::OneRestart),
         (Safeguard::MergeOnceInEffect, MOVES, Reach::Everything),
-        (Safeguard::FirstOnceInEffect, MOVES, Reach::Everything),
+        (Safeguard::GiveOnceInEffect, MOVES, Reach::Everything),
+        (Safeguard::TakeOnceInEffect, MOVES_BACK, Reach::OneRestart),
+        (Safeguard::VouchWithLease, MOVES_BACK, Reach::OneRestart),
         (Safeguard::FormerWasWhole, MOVES, Reach::Everything),
-        (Safeguard::FormerIsPredecessor, MOVES_BACK, Reach::OneRestart),
+        (Safeguard::FormerIsPredecessor, MOVES_ON, Reach::OneRestart),
         (Safeguard::UnbrokenSinceItCame, MOVES, Reach::Everything),
         (Safeguard::ReplacedIsFenced, MOVES, Reach::Everything),
         (Safeguard::TwoHaveConfirmed, MOVES, Reach::Everything),

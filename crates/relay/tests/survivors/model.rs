@@ -17,7 +17,9 @@ pub(crate) enum Safeguard {
     UnbrokenSinceVacancy,
     CameBeforeVacancyEnded,
     MergeOnceInEffect,
-    FirstOnceInEffect,
+    GiveOnceInEffect,
+    VouchWithLease,
+    TakeOnceInEffect,
     FormerWasWhole,
     FormerIsPredecessor,
     UnbrokenSinceItCame,
@@ -190,7 +192,6 @@ impl Model {
             if relay.whole || !is_custodian {
                 relay.unbroken_from = 0;
             }
-            relay.has_lease |= !is_custodian;
         }
         state
     }
@@ -206,10 +207,13 @@ impl Model {
         };
         let mut askers = (0..RELAYS).filter(|asker| state.relays[*asker].has_lease);
         // A peer vouches for a new run with a signal, whatever placement it has itself.
-        let is_empty_and_whole = |relay: &usize| state.relays[*relay].whole && !state.relays[*relay].holds;
+        let vouches = |relay: &usize| {
+            let Relay { whole, holds, has_lease, .. } = state.relays[*relay];
+            whole && !holds && (has_lease || self.lacks(Safeguard::VouchWithLease))
+        };
         let is_vouched_to = |asker: usize| {
             let custodians = self.placement(&state.relays[asker]).custodians;
-            is_empty_and_whole(&asker) && custodians.into_iter().filter(is_empty_and_whole).count() >= 2
+            vouches(&asker) && custodians.into_iter().filter(vouches).count() >= 2
         };
         state.is_accepted
             && askers
@@ -245,8 +249,7 @@ impl Model {
             (is_fenced(replaced) || self.lacks(Safeguard::ReplacedIsFenced))
                 && (confirmed >= 2 || self.lacks(Safeguard::TwoHaveConfirmed))
         };
-        let may = (0..RELAYS)
-            .all(|relay| is_fenced(relay) || !self.placement(&state.relays[relay]).keeps(relay))
+        let may = (0..RELAYS).all(is_fenced)
             || (0..3).filter(|zone| placement.since[*zone] > state.effective).all(is_safe);
         state.effective = state.logged;
         may.then_some(state)
@@ -313,9 +316,7 @@ impl Model {
     fn submit(&self, mut state: State, first: usize) -> Option<State> {
         let judge = state.relays[first];
         let placement = self.placement(&judge);
-        let is_in_effect = placement.since[placement.zone_of(first)?] <= state.effective;
-        let may_be_first = is_in_effect || self.lacks(Safeguard::FirstOnceInEffect);
-        if state.is_accepted || state.first.is_some() || !may_be_first {
+        if state.is_accepted || state.first.is_some() || placement.zone_of(first).is_none() {
             return None;
         }
         for (zone, relay) in placement.custodians.into_iter().enumerate() {
@@ -330,12 +331,17 @@ impl Model {
 
     fn take_copy(&self, mut state: State, index: usize) -> Option<State> {
         let judge = state.relays[index];
-        let (_, from) =
+        let (own, from) =
             (self.placement(&judge).zone_of(index)?, self.placement(&judge).zone_of(state.first? as usize)?);
         let is_welcome = !self.is_vacant(&state, &judge, from) || self.lacks(Safeguard::RefuseVacantCopies);
+        let is_in_effect = |zone: usize, safeguard| {
+            self.placement(&judge).since[zone] <= state.effective || self.lacks(safeguard)
+        };
+        let are_in_effect =
+            is_in_effect(own, Safeguard::TakeOnceInEffect) && is_in_effect(from, Safeguard::GiveOnceInEffect);
         let was_sent = std::mem::replace(&mut state.copies[index], Copied::Signalled) == Copied::Sent;
         state.relays[index].holds = true;
-        (was_sent && is_welcome).then_some(state)
+        (was_sent && is_welcome && are_in_effect).then_some(state)
     }
 
     fn accept(&self, state: State) -> Option<State> {
