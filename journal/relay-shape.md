@@ -61,3 +61,14 @@ The four safeguards of [mutations.md](mutations.md) that live in the relay were 
 | the fence | `fence_all` in `fence/mod.rs` picks no link | 0 | 26 of 1,000 |
 | the timer | `set_dead_man` there never arms it | 182 | 8 of 1,000 |
 | catch-up after a boot | a new `Replica` in `repair/replicas.rs` is whole | 22 | 8 of 1,000 |
+
+## What it cost
+
+`postern-peers --trials large,reconnect --sides postern --supply 2000000`, before (`bb0d0a1`) and after (`f57d8cf`) in turn, on an idle virtual
+machine with 32 AMD EPYC cores. The new medians lie inside the old ranges.
+
+| | before | after |
+| --- | --- | --- |
+| Thousand deliveries/s | 92, 107, 100 | 98, 97, 101 |
+| Server CPU a delivery, µs | 61, 54, 56 | 57, 58, 56 |
+| Reconnect p99, ms | 14.8, 6.3, 8.8 | 6.8, 7.0, 13.8 |
