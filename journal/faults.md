@@ -55,6 +55,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| D2 | On a cold, slow disk no phone finished, and relays grew to 900 MB while they said that all was well | `a_storm_on_slow_disks_costs_time_and_no_progress` (needs root), `an_overloaded_relay_finishes_one_drain_after_another`, the relay's `overload::` | Drains wait in one line and are told to stay; dead sessions' reads are cancelled; saturation shows. See [overload](overload.md) |
 | D5 | After a power cut of every machine, time stayed behind by the outage, and edges stalled | `after_every_machine_has_rebooted_the_time_is_right_with_no_operator`, and those in `authority/tests/logic/reboot.rs` | Relays tell their wall clocks, and a gap of up to an hour that both sets agree on is crossed at once ([authority-time.md](authority-time.md)) |
 
 ## E. What the operator is shown
