@@ -7,6 +7,13 @@ import { restrictButtons } from "./restrict.js";
 
 const STATES = ["active", "invited", "invite_expired", "suspended", "revoked"];
 
+const TALK = { none: "by grants only", leads: "leads and members", all: "everyone" };
+
+function memberships({ missions }) {
+  const one = ({ mission, leads }, index) => [index > 0 && ", ", link("missions", mission), leads && " (lead)"];
+  return missions.length ? el("span", missions.map(one)) : "–";
+}
+
 export function devicesPage(page, mission = null) {
   const options = STATES.map((value) => el("option", { value }, words(value)));
   const state = el(
@@ -18,10 +25,10 @@ export function devicesPage(page, mission = null) {
   const list = pagedList(page, {
     placeholder: "Search names and missions",
     load: (search, paging) => ask({ list_devices: { search, mission, state: state.value || null, paging } }),
-    headings: ["Device", "Mission", "Zone", "State", "Issued by", "Joined"],
+    headings: ["Device", "Missions", "Zone", "State", "Issued by", "Joined"],
     cells: (device) => [
       link("devices", device.name),
-      link("missions", device.mission),
+      memberships(device),
       device.zone || "–",
       badge(device.state),
       device.issued_by,
@@ -38,10 +45,12 @@ export function missionsPage(page) {
   const list = pagedList(page, {
     placeholder: "Search missions",
     load: (search, paging) => ask({ list_missions: { search, ...paging } }),
-    headings: ["Mission", "Devices", "Active", "Not joined", "Suspended", "Revoked"],
-    cells: ({ name, devices, active, unjoined, suspended, revoked }) => [
+    headings: ["Mission", "Who may talk", "Ends", "Devices", "Leads", "Active", "Not joined", "Suspended", "Revoked"],
+    cells: ({ name, talk, until, devices, leads, active, unjoined, suspended, revoked }) => [
       link("missions", name),
-      ...[devices, active, unjoined, suspended, revoked].map(number),
+      TALK[talk],
+      until ? time(until) : "–",
+      ...[devices, leads, active, unjoined, suspended, revoked].map(number),
     ],
   });
   page.root.append(el("div.bar", el("h1", "Missions"), list.search), list.results, list.pager);
@@ -58,7 +67,7 @@ export function devicePage(page, name) {
       end(grant.to),
       badge(grant.state),
       time(grant.expires_at),
-      grant.issued_by,
+      grant.by_rule ? `${grant.issued_by} (rule)` : grant.issued_by,
     ]);
     fill(
       page.root,
@@ -71,8 +80,8 @@ export function devicePage(page, name) {
       el(
         "section.tiles.plain",
         tile(
-          "Mission",
-          link("missions", device.mission),
+          "Missions",
+          memberships(device),
           device.zone ? `nearest to ${device.zone}` : "no zone given",
         ),
         tile("Joined", time(device.joined_at), ["invited by ", el("bdi", device.issued_by)]),

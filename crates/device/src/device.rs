@@ -16,8 +16,8 @@ use crate::parts::Parts;
 use crate::records::{self, Records};
 use crate::timing::earliest;
 use crate::{
-    Clocks, Config, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result, Sent, Settings, Status,
-    Store, Wait,
+    Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result, Sent, Settings,
+    Status, Store, ToMission, Wait,
 };
 
 const STORE_RETRY: Duration = Duration::from_secs(1);
@@ -168,6 +168,21 @@ impl Device {
     /// Seals and stores a bundle. It needs no connection.
     pub fn send(&mut self, now: BootTime, outgoing: Outgoing) -> Result<Sent> {
         Ok(self.send_all(now, &[outgoing])?[0])
+    }
+
+    /// One bundle to the mission's members among the [contacts](Self::contacts).
+    pub fn send_to_mission(&mut self, now: BootTime, bundle: ToMission) -> Result<Sent> {
+        let ToMission { mission, payload, valid_for, idempotency_key } = bundle;
+        let (to, key) = self.parts.transact(now, |Parts { tx, directory, outbox, .. }| {
+            outbox.address_mission(tx, directory, mission, idempotency_key)
+        })?;
+        self.send(now, Outgoing { to: &to, payload, valid_for, idempotency_key: key.as_deref() })
+    }
+
+    /// Whom it may reach, as of its last connection.
+    pub fn contacts(&mut self) -> Result<Vec<Contact>> {
+        self.parts
+            .transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| outbox.contacts(tx, directory))
     }
 
     /// All or none, in one transaction.

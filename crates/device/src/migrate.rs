@@ -1,17 +1,30 @@
 //! Brings an earlier release's records up to date, in the transaction that opens the store.
 
-use crate::outbox::{Outcomes, deliveries};
+use crate::directory::Directory;
+use crate::outbox::{Outcomes, deliveries, waiting_key};
 use crate::transaction::Transaction;
 use crate::{Delivery, Result, State, records};
 
 /// A store without a format record has format 1.
 pub(crate) const FORMAT: u8 = 2;
 
-pub(crate) fn migrate(tx: &mut Transaction, outcomes: &mut Outcomes) -> Result<()> {
+pub(crate) fn migrate(
+    tx: &mut Transaction,
+    directory: &mut Directory,
+    outcomes: &mut Outcomes,
+) -> Result<()> {
     if tx.records.find(&records::format())? == Some(FORMAT) {
         return Ok(());
     }
     tx.records.put(&records::from_first_release(), &())?;
+    // Format 1 kept no contacts' missions, and a waiting list for each spelling of a name.
+    directory.start_over();
+    let waiting = tx.records.all(&records::waiting())?;
+    tx.records.delete(&records::waiting())?;
+    for waiting in waiting {
+        let number = tx.records.get(&records::sent_bundles().id(&waiting.copy.bundle.0))?.number;
+        tx.records.put(&waiting_key(tx, number, &waiting), &waiting)?;
+    }
     // Format 1 did not record whether a failure had been told, so each is told now.
     let mut sent_bundles = tx.records.all(&records::sent_bundles())?;
     sent_bundles.sort_by_key(|bundle| bundle.number);

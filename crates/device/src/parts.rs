@@ -55,7 +55,9 @@ impl Parts {
             stale: true,
             is_wiped: false,
         };
-        parts.transact(clocks.now, |parts| migrate(&mut parts.tx, &mut parts.outbox.outcomes))?;
+        parts.transact(clocks.now, |parts| {
+            migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox.outcomes)
+        })?;
         Ok(parts)
     }
 
@@ -136,7 +138,7 @@ impl Parts {
             }
         }
         for signed in &update.grants {
-            sound &= self.directory.take_grant(signed).is_ok();
+            sound &= self.directory.take_grant(&mut self.tx, signed)?;
         }
         if sound {
             self.directory.advance_to(update.through);

@@ -70,6 +70,27 @@ pub struct Outgoing<'a> {
     pub idempotency_key: Option<&'a str>,
 }
 
+/// A bundle for every member of a mission whom the device may reach.
+#[derive(Clone, Copy)]
+pub struct ToMission<'a> {
+    pub mission: &'a str,
+    pub payload: &'a [u8],
+    pub valid_for: Duration,
+    /// As [`Outgoing::idempotency_key`]. Each mission has keys of its own.
+    pub idempotency_key: Option<&'a str>,
+}
+
+/// A device that this one has a grant to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Contact {
+    pub name: String,
+    pub missions: Vec<String>,
+    /// When the grant lapses unless it is renewed. Unknown until a store from release 0.1.0 has connected.
+    pub until: Option<Time>,
+    /// Until it has, bundles for it wait on this device.
+    pub has_joined: bool,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Sent {
     pub id: BundleId,

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use postern_device as device;
 
-pub use types::{Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings, State, Status, Synced};
+pub use types::{
+    Contact, Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings, State, Status, Synced,
+};
 
 uniffi::setup_scaffolding!("postern");
 
@@ -60,6 +62,32 @@ impl Device {
     ) -> Result<Sent> {
         let idempotency_key = idempotency_key.as_deref();
         Ok(self.0.send(device::Outgoing { to: &to, payload: &payload, valid_for, idempotency_key })?.into())
+    }
+
+    /// One bundle to the mission's members among the contacts. It needs no connection.
+    #[uniffi::method(default(idempotency_key = None))]
+    pub fn send_to_mission(
+        &self,
+        mission: String,
+        payload: Vec<u8>,
+        valid_for: Duration,
+        idempotency_key: Option<String>,
+    ) -> Result<Sent> {
+        let idempotency_key = idempotency_key.as_deref();
+        Ok(self
+            .0
+            .send_to_mission(device::ToMission {
+                mission: &mission,
+                payload: &payload,
+                valid_for,
+                idempotency_key,
+            })?
+            .into())
+    }
+
+    /// Whom this device may reach and their missions, as of its last connection.
+    pub fn contacts(&self) -> Result<Vec<Contact>> {
+        Ok(list(self.0.contacts()?))
     }
 
     /// All or none, with one write to the disk.

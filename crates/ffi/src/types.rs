@@ -50,6 +50,16 @@ pub struct Sent {
 }
 
 #[derive(uniffi::Record)]
+pub struct Contact {
+    pub name: String,
+    pub missions: Vec<String>,
+    /// When the grant lapses unless it is renewed.
+    pub until: Option<u64>,
+    /// Until it has, bundles for it wait on this device.
+    pub has_joined: bool,
+}
+
+#[derive(uniffi::Record)]
 pub struct Delivery {
     pub id: String,
     pub recipient: String,
@@ -170,6 +180,12 @@ impl From<device::Error> for PosternError {
 impl<'a> From<&'a Outgoing> for device::Outgoing<'a> {
     fn from(Outgoing { to, payload, valid_for, idempotency_key }: &'a Outgoing) -> Self {
         Self { to, payload, valid_for: *valid_for, idempotency_key: idempotency_key.as_deref() }
+    }
+}
+
+impl From<device::Contact> for Contact {
+    fn from(device::Contact { name, missions, until, has_joined }: device::Contact) -> Self {
+        Self { name, missions, until: until.map(|until| until.0), has_joined }
     }
 }
 

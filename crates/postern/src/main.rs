@@ -91,6 +91,8 @@ enum Command {
     Join(field::join::Options),
     /// Queue a bundle, and wait until it is accepted
     Send(field::send::Options),
+    /// List whom this device may reach, with their missions
+    Contacts,
     /// Print what has come, until caught up
     Recv(field::recv::Options),
     /// Show the bundles that recipients have not signed for, and why
@@ -135,6 +137,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Console(options) => operate::console::run(options, context),
         Command::Join(options) => field::join::run(options, context),
         Command::Send(options) => field::send::run(options, context),
+        Command::Contacts => field::contacts::run(context),
         Command::Recv(options) => field::recv::run(options, context),
         Command::Outbox(options) => field::outbox::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),

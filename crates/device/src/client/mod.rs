@@ -14,8 +14,8 @@ use postern_net::{Reactor, Waker};
 use postern_wire::{BootTime, BundleId, Entropy, pb};
 
 use crate::{
-    Clocks, Config, Delay, Delivery, Device, Error, Event, Mode, Outgoing, Pending, Result, Sent, Settings,
-    SqliteStore, State, Status,
+    Clocks, Config, Contact, Delay, Delivery, Device, Error, Event, Mode, Outgoing, Pending, Result, Sent,
+    Settings, SqliteStore, State, Status, ToMission,
 };
 use worker::Shared;
 
@@ -134,6 +134,16 @@ impl Client {
     /// Returns once the bundle is on this device's disk. It needs no connection.
     pub fn send(&self, outgoing: Outgoing) -> Result<Sent> {
         self.change(|state| state.device.send(BootTime::now(), outgoing))
+    }
+
+    /// One bundle to the mission's members among the [contacts](Self::contacts). It needs no connection.
+    pub fn send_to_mission(&self, bundle: ToMission) -> Result<Sent> {
+        self.change(|state| state.device.send_to_mission(BootTime::now(), bundle))
+    }
+
+    /// Whom this device may reach and their missions, as of its last connection.
+    pub fn contacts(&self) -> Result<Vec<Contact>> {
+        self.shared.lock().device.contacts()
     }
 
     /// All or none, with one write to the disk.

@@ -5,7 +5,7 @@ use postern_wire::{DeviceId, GrantId, Message, PublicKey, SUITE, Time, WireError
 use super::Directory;
 use crate::Result;
 use crate::identity::Me;
-use crate::records::{self, Peer};
+use crate::records::{self, Peer, Reach};
 use crate::transaction::Transaction;
 
 impl Directory {
@@ -54,10 +54,15 @@ impl Directory {
         Ok(Some(id))
     }
 
-    pub(crate) fn take_grant(&mut self, signed: &pb::Signed) -> std::result::Result<(), WireError> {
-        let grant: pb::Grant = self.keys.open(signed)?;
-        let id = GrantId::parse(&grant.grant)?;
-        let (sender, recipient) = (DeviceId::parse(&grant.sender)?, DeviceId::parse(&grant.recipient)?);
+    /// Returns false if it fails to verify.
+    pub(crate) fn take_grant(&mut self, tx: &mut Transaction, signed: &pb::Signed) -> Result<bool> {
+        let Ok((id, sender, recipient, grant)) = self.keys.open(signed).and_then(read_grant) else {
+            return Ok(false);
+        };
+        // Also under a known number, which release 0.1.0 may have taken without the missions.
+        if sender == self.own_id && self.find_edge(id).is_none_or(|edge| edge.number <= grant.number) {
+            keep_reach(tx, id, recipient, &grant)?;
+        }
         let is_mine = [sender, recipient].contains(&self.own_id);
         if is_mine && self.find_edge(id).is_none_or(|edge| edge.number < grant.number) {
             let edge = self.edges.get_mut(id);
@@ -69,7 +74,12 @@ impl Directory {
             edge.follows = follows.map(|id| (id, Time(grant.follows_at))).or(edge.follows);
             edge.revoked |= grant.standing != pb::Standing::Good as i32;
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Asks for every card and grant again.
+    pub(crate) fn start_over(&mut self) {
+        self.known_mut().directory = 0;
     }
 
     /// Every card and grant up to this number has been taken.
@@ -78,6 +88,24 @@ impl Directory {
             self.known_mut().directory = number;
         }
     }
+}
+
+fn read_grant(grant: pb::Grant) -> std::result::Result<(GrantId, DeviceId, DeviceId, pb::Grant), WireError> {
+    Ok((
+        GrantId::parse(&grant.grant)?,
+        DeviceId::parse(&grant.sender)?,
+        DeviceId::parse(&grant.recipient)?,
+        grant,
+    ))
+}
+
+fn keep_reach(tx: &mut Transaction, id: GrantId, recipient: DeviceId, grant: &pb::Grant) -> Result<()> {
+    let key = records::reach().id(&id.0);
+    if grant.standing != pb::Standing::Good as i32 {
+        return tx.records.delete(&key);
+    }
+    let missions = tx.me.names.open_missions(recipient, &grant.sealed_missions).unwrap_or_default();
+    tx.records.put(&key, &Reach { grant: id, not_after: Time(grant.not_after), missions })
 }
 
 fn read_card(me: &Me, card: &pb::DeviceCard) -> std::result::Result<Peer, WireError> {

@@ -1,6 +1,7 @@
 //! Sending. A bundle is queued, gets a position on each edge, is submitted, accepted and at last settled.
 
 mod bundles;
+mod contacts;
 mod dating;
 mod listing;
 mod names;
@@ -17,6 +18,7 @@ mod version1;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use postern_names::NameIndex;
 use postern_wire::{GrantId, Place, Time};
 
 pub(crate) use bundles::{deliveries, sent};
@@ -24,6 +26,7 @@ pub(crate) use outcomes::Outcomes;
 pub(crate) use receipts::ReceiptWatcher;
 pub(crate) use submit::Submitter;
 use unplaced::Unplaced;
+pub(crate) use unplaced::waiting_key;
 
 use crate::per_edge::PerEdge;
 use crate::records::{Sending, Waiting};
@@ -36,7 +39,7 @@ pub(crate) struct Outbox {
     /// This process's last write on each edge. Any other tip calls for a new run.
     own_tips: BTreeMap<GrantId, Place>,
     /// The latest grant to each name, whether or not it is in force.
-    grant_to: BTreeMap<String, GrantId>,
+    grant_to: NameIndex<GrantId>,
     unplaced: Unplaced,
     pub outcomes: Outcomes,
 }

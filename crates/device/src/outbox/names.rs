@@ -1,7 +1,8 @@
 //! Which edge a name leads to, and what becomes of an edge that the authority has ended.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
+use postern_names::{NameIndex, name_key};
 use postern_wire::GrantId;
 
 use super::Outbox;
@@ -16,11 +17,17 @@ impl Outbox {
         // One with the number 0 is from before a retirement, and may have been planted.
         outgoing
             .sort_by_key(|edge| (edge.number > 0, self.can_send_on(directory, edge.grant), edge.not_before));
-        let named = |edge: &Edge| Some((directory.find_peer(edge.recipient)?.name.clone(), edge.grant));
+        let named = |edge: &Edge| Some((directory.find_peer(edge.recipient)?.name.as_str(), edge.grant));
         // Inserted in turn, so that the last for each name wins.
-        let mut grant_to = BTreeMap::new();
-        grant_to.extend(outgoing.into_iter().filter_map(named));
-        self.grant_to = grant_to;
+        self.grant_to = NameIndex::default();
+        outgoing.into_iter().filter_map(named).for_each(|(name, grant)| self.grant_to.insert(name, grant));
+    }
+
+    /// In the order given, and each device once, however it is spelled.
+    pub(super) fn recipients<'a>(&self, names: &'a [String]) -> Vec<&'a str> {
+        let mut seen = BTreeSet::new();
+        let is_first = |name: &&'a str| seen.insert(self.grant_to.get(name).ok_or_else(|| name_key(name)));
+        names.iter().map(String::as_str).filter(is_first).collect()
     }
 
     pub(crate) fn live_grant_to(&self, directory: &Directory, name: &str) -> Option<GrantId> {

@@ -1,7 +1,9 @@
 //! Checks what the application asks to send.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use postern_names::name_key;
 use postern_wire::limits::{PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
 
 use crate::{Error, Outgoing, Reason, Result};
@@ -10,7 +12,7 @@ impl Outgoing<'_> {
     pub(crate) fn check(&self) -> Result<()> {
         Err(if self.payload.len() > PAYLOAD_BYTES_MAX {
             Error::Limit(Reason::PayloadTooLarge)
-        } else if self.to.len() > RECIPIENTS_MAX && self.names().len() > RECIPIENTS_MAX {
+        } else if self.to.len() > RECIPIENTS_MAX && self.name_keys().len() > RECIPIENTS_MAX {
             Error::Limit(Reason::TooManyRecipients)
         } else if self.valid_for > VALIDITY_MAX {
             Error::Limit(Reason::ValidityTooLong)
@@ -23,9 +25,7 @@ impl Outgoing<'_> {
         })
     }
 
-    /// In the order given, each once.
-    pub(super) fn names(&self) -> Vec<&str> {
-        let mut seen = BTreeSet::new();
-        self.to.iter().map(String::as_str).filter(|name| seen.insert(*name)).collect()
+    pub(super) fn name_keys(&self) -> BTreeSet<Cow<'_, str>> {
+        self.to.iter().map(|name| name_key(name)).collect()
     }
 }

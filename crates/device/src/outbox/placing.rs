@@ -5,7 +5,7 @@ use postern_wire::{GrantId, Header, Place, SUITE};
 use super::Outbox;
 use super::bundles::{entry_key, envelop, expired, sent_bundle, state_on_dead_edge};
 use super::dating::{dated, signed_time};
-use super::unplaced::waiting_key;
+use super::unplaced::{waiting_key, waiting_list};
 use crate::directory::Directory;
 use crate::records::{CopyId, Edge, Entry, SentBundle, Waiting};
 use crate::transaction::Transaction;
@@ -47,7 +47,7 @@ impl Outbox {
     pub(crate) fn place_waiting(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
         let passed = tx.clock.passed(tx.now);
         for name in self.unplaced.take_due(passed) {
-            for waiting in tx.records.all(&waiting_key(tx, &name))? {
+            for waiting in tx.records.all(&waiting_list(tx, &name))? {
                 // An expiry is signed for good, so it waits for authority time.
                 let sent = match dated(tx, waiting.copy.bundle)? {
                     Some(sent) => sent,
@@ -89,7 +89,7 @@ impl Outbox {
                         continue;
                     }
                 }
-                tx.records.delete(&waiting_key(tx, &name).number(sent.number))?;
+                tx.records.delete(&waiting_key(tx, sent.number, &waiting))?;
             }
         }
         Ok(())

@@ -33,7 +33,7 @@ impl Outbox {
             return repeat(tx, bundle, outgoing);
         }
         let (key, body) = outgoing.seal(tx)?;
-        let names = outgoing.names();
+        let names = self.recipients(outgoing.to);
         if tx.records.0.room()? < (body.len() + names.len() * COPY_BYTES) as u64 {
             return Err(Error::DiskFull);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_names::name_key;
 use postern_seal::{PayloadKey, RepeatId};
 use postern_wire::limits::{CHUNK_TAG_BYTES, PAYLOAD_BYTES_MAX};
 use postern_wire::{BundleId, Hash, chunk_count};
@@ -39,7 +40,7 @@ impl Outgoing<'_> {
 /// The bundle that has the key, if `outgoing` asks for the same.
 pub(super) fn repeat(tx: &mut Transaction, first: BundleId, outgoing: &Outgoing) -> Result<Sent> {
     let (sent, deliveries) = (sent_bundle(tx, first)?, deliveries(tx, first)?);
-    let names = BTreeSet::from_iter(deliveries.iter().map(|delivery| &delivery.to[..]));
+    let names = BTreeSet::from_iter(deliveries.iter().map(|delivery| name_key(&delivery.to)));
     let deadline = tx.clock.counted(tx.now) + outgoing.valid_for;
     let has_same_deadline = (deadline - sent.expires_at).max(sent.expires_at - deadline) <= DEADLINE_SLACK;
     // Format 1 kept no intent, which leaves the recipients and the size to go by.
@@ -50,7 +51,7 @@ pub(super) fn repeat(tx: &mut Transaction, first: BundleId, outgoing: &Outgoing)
             intent.payload == outgoing.intent().payload
                 && (intent.valid_for == outgoing.valid_for || has_same_deadline)
         });
-    if has_same_intent && names == BTreeSet::from_iter(outgoing.names()) {
+    if has_same_intent && names == outgoing.name_keys() {
         return Ok(sent.summary());
     }
     Err(Error::BadInput(

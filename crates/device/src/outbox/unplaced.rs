@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use postern_names::name_key;
 use postern_wire::Time;
 
 use crate::Result;
@@ -10,6 +11,7 @@ use crate::transaction::Transaction;
 
 #[derive(Default)]
 pub(super) struct Unplaced {
+    /// By [`name_key`], so that what waits under two spellings stays in order.
     names: BTreeSet<String>,
     /// The numbers of the bundles among them that this process has queued.
     pub own: BTreeSet<u64>,
@@ -21,13 +23,13 @@ pub(super) struct Unplaced {
 
 impl Unplaced {
     pub(super) fn reload(&mut self, waiting: Vec<Waiting>) {
-        self.names = waiting.into_iter().map(|waiting| waiting.name).collect();
+        self.names = waiting.into_iter().map(|waiting| name_key(&waiting.name).into_owned()).collect();
         self.look_again();
     }
 
     pub(super) fn wait(&mut self, tx: &mut Transaction, sent: &SentBundle, waiting: Waiting) -> Result<()> {
-        tx.records.put(&waiting_key(tx, &waiting.name).number(sent.number), &waiting)?;
-        self.names.insert(waiting.name);
+        tx.records.put(&waiting_key(tx, sent.number, &waiting), &waiting)?;
+        self.names.insert(name_key(&waiting.name).into_owned());
         self.expect_expiry(sent.expires_at);
         Ok(())
     }
@@ -58,7 +60,7 @@ impl Unplaced {
     }
 
     pub(super) fn contains(&self, name: &str) -> bool {
-        self.names.contains(name)
+        self.names.contains(&*name_key(name))
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -70,6 +72,11 @@ impl Unplaced {
     }
 }
 
-pub(super) fn waiting_key(tx: &Transaction, name: &str) -> Key<Waiting> {
-    records::waiting().id(&tx.me.blind(name).first_half())
+pub(super) fn waiting_list(tx: &Transaction, name: &str) -> Key<Waiting> {
+    records::waiting().id(&tx.me.blind(&name_key(name)).first_half())
+}
+
+/// `number` is the bundle's.
+pub(crate) fn waiting_key(tx: &Transaction, number: u64, waiting: &Waiting) -> Key<Waiting> {
+    waiting_list(tx, &waiting.name).number(number).number(waiting.copy.index)
 }

@@ -86,6 +86,15 @@ pub(crate) struct Edge {
     pub revoked: bool,
 }
 
+/// What an outgoing grant says besides.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub grant: GrantId,
+    pub not_after: Time,
+    /// The recipient's.
+    pub missions: Vec<String>,
+}
+
 /// `settled <= accepted <= tip.seq`, and an [`Entry`] exists for each position after `settled`.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sending {

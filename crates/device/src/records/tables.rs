@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork, Moment, Outcome, Partial,
-    Peer, Receiving, Run, Sending, SentBundle, Waiting,
+    Peer, Reach, Receiving, Run, Sending, SentBundle, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Error, Result, Settings, Store};
@@ -61,6 +61,8 @@ tables! {
     peers = b"p": Peer;
     /// By grant. The directory, the outbox and the inbox each keep their share in memory.
     edges = b"e": (Edge, Sending, Receiving);
+    /// By grant, until it ends.
+    reach = b"M": Reach;
     /// By bundle.
     sent_bundles = b"o": SentBundle;
     /// By bundle and chunk.
@@ -69,7 +71,7 @@ tables! {
     addressees = b"a": Addressee;
     /// By grant and sequence number.
     entries = b"n": Entry;
-    /// By the name's hash and the bundle's number.
+    /// By the hash of the name's key, the bundle's number and the copy's index.
     waiting = b"w": Waiting;
     /// By the key's hash.
     idempotency = b"y": BundleId;

@@ -5,6 +5,7 @@
 mod authority;
 mod bad_days;
 mod branches;
+mod contacts;
 mod failover;
 mod histories;
 mod receiving;

@@ -109,6 +109,16 @@ impl Authority {
         id
     }
 
+    /// The recipient's.
+    pub(crate) fn name_missions(&mut self, id: GrantId, missions: &[&str]) {
+        self.number += 1;
+        let (grant, missions) =
+            (self.grants.get_mut(&id).unwrap(), missions.iter().map(|name| name.to_string()));
+        let recipient = DeviceId::parse(&grant.recipient).unwrap();
+        grant.sealed_missions = NamesKey::from_bytes([9; 32]).seal_missions(recipient, missions.collect());
+        grant.number = self.number;
+    }
+
     pub(crate) fn revoke(&mut self, id: GrantId) {
         self.number += 1;
         let grant = self.grants.get_mut(&id).unwrap();

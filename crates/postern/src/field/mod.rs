@@ -1,5 +1,6 @@
 //! A device for the terminal and for scripts, on the library that apps use.
 
+pub(crate) mod contacts;
 pub(crate) mod join;
 pub(crate) mod outbox;
 mod reader;
@@ -40,8 +41,8 @@ fn failure(state: State) -> Option<&'static str> {
     match state {
         State::Queued | State::Accepted | State::Delivered => None,
         State::Expired => Some("it has expired"),
-        State::Withheld => Some("the edge or one of its devices is revoked"),
-        State::RecipientReplaced => Some("the name now belongs to another phone"),
+        State::Withheld => Some("the edge has ended, or one of its devices is revoked"),
+        State::RecipientReplaced => Some("the name now belongs to another phone; send it again"),
         State::Unopenable => Some("the recipient could not open it"),
         State::Unknown => Some("it can no longer be delivered, though it may have been"),
         State::NoGrant => Some("no grant leads to that name"),

@@ -2,13 +2,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use postern_device::{Client, Delivery, Outgoing, State, SyncLimits};
+use postern_device::{Client, Delivery, Outgoing, State, SyncLimits, ToMission};
+use postern_names::is_same_name;
 use postern_operator::{normal_name, parse_duration};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
-use super::failure;
 use super::words::{Text, Words};
+use super::{contacts, failure};
 use crate::context::Context;
 use crate::exit::{bad_input, unfinished};
 use crate::files::read_some;
@@ -16,10 +17,15 @@ use crate::files::read_some;
 const GRANTS_TIME_MAX: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
-#[command(override_usage = "postern send --to <NAME>... [OPTIONS] <TEXT | --file <FILE>>")]
+#[command(
+    override_usage = "postern send <--to <NAME>... | --mission <MISSION>> [OPTIONS] <TEXT | --file <FILE>>"
+)]
 pub(crate) struct Options {
     #[command(flatten)]
     words: Words,
+    /// In place of --to: every member of this mission whom this device may reach
+    #[arg(long, conflicts_with = "to")]
+    mission: Option<String>,
     /// How long the bundle may wait for its recipients
     #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_duration)]
     valid_for: Duration,
@@ -32,7 +38,7 @@ pub(crate) struct Options {
 }
 
 pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
-    let Options { words, valid_for, file, idempotency_key } = options;
+    let Options { words, mission, valid_for, file, idempotency_key } = options;
     let (names, text) = words.read(file.is_some())?;
     let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
     let payload = match &file {
@@ -41,20 +47,22 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     };
     let device = super::open(context)?;
     if let Some(Text { text, may_be_name: true }) = &text
-        && !to.contains(&normal_name(text))
+        && !to.iter().any(|name| is_same_name(name, text))
         && is_contact(&device, &to[0], &normal_name(text), context.timeout())?
     {
         bail!(bad_input(format!(
             "{text:?} is a device's name: add the text, or put -- before it if it is the text"
         )));
     }
-    let sent = device.send(Outgoing {
-        to: &to,
-        payload: &payload,
-        valid_for,
-        idempotency_key: idempotency_key.as_deref(),
-    })?;
-    let deliveries = device.wait_accepted(sent.id, context.timeout())?;
+    let (payload, idempotency_key, mut timeout) =
+        (&payload[..], idempotency_key.as_deref(), context.timeout());
+    let sent = if let Some(mission) = &mission {
+        timeout = contacts::refresh(&device, context)?;
+        device.send_to_mission(ToMission { mission, payload, valid_for, idempotency_key })?
+    } else {
+        device.send(Outgoing { to: &to, payload, valid_for, idempotency_key })?
+    };
+    let deliveries = device.wait_accepted(sent.id, timeout)?;
     let sent = device.sent(sent.id)?.unwrap_or(sent);
 
     let failed: Vec<_> = deliveries.iter().filter(|each| failure(each.state).is_some()).cloned().collect();
