@@ -3,6 +3,7 @@
 mod callers;
 mod commit;
 mod directory;
+mod missions;
 mod model;
 mod operators;
 mod reboot;

@@ -1,0 +1,255 @@
+//! What the model of operators' commands leaves out: time, races, limits and names.
+
+use postern_admin::*;
+use postern_seal::NamesKey;
+use postern_wire::{PublicKey, RequestId, pb};
+
+use crate::requests::{DAY_MS, ask, device, device_rows, edge, grant_rows};
+use crate::rig::{Rig, seconds};
+
+fn strings(names: &[&str]) -> Vec<String> {
+    names.iter().map(|name| name.to_string()).collect()
+}
+
+fn rule(mission: &str, talk: Talk) -> SetMissions {
+    SetMissions { missions: strings(&[mission]), talk: Some(talk), ..Default::default() }
+}
+
+fn leave(mission: &str, name: &str) -> Request {
+    Request::ChangeMembers(ChangeMembers {
+        names: strings(&[name]),
+        leave: Some(mission.into()),
+        ..Default::default()
+    })
+}
+
+fn join(mission: &str, name: &str) -> Request {
+    Request::ChangeMembers(ChangeMembers {
+        names: strings(&[name]),
+        join: Some(mission.into()),
+        ..Default::default()
+    })
+}
+
+fn roster(rows: &[(&str, &str)]) -> SyncRoster {
+    let row = |(name, mission): &(&str, &str)| RosterRow {
+        device: device_rows(mission, &[name]).rows.remove(0),
+        leads: None,
+    };
+    SyncRoster { rows: rows.iter().map(row).collect(), ..Default::default() }
+}
+
+/// `a` and `b` are in `red`, whose rule makes grants of a minute.
+fn talking_pair() -> Rig {
+    let mut rig = Rig::new(1);
+    rig.add_devices("red", &["a", "b"]);
+    ask!(rig, Request::SetMissions(SetMissions { term_ms: Some(60_000), ..rule("red", Talk::All) }) => MissionsSet);
+    rig
+}
+
+fn grant_of(rig: &mut Rig, from: &str, to: &str) -> GrantInfo {
+    ask!(rig, Request::Why { from: from.into(), to: to.into() } => Explanation).grant.unwrap()
+}
+
+fn refusal(rig: &mut Rig, key: PublicKey, request: Request) -> Option<ErrorKind> {
+    rig.ask_as(key, request).err().map(|error| error.kind)
+}
+
+#[test]
+fn a_rule_renews_its_grants_through_a_change_of_leader_until_the_mission_ends() {
+    let mut rig = talking_pair();
+    let (first, end) = (grant_of(&mut rig, "a", "b"), rig.true_time() + seconds(200));
+    ask!(rig, Request::SetMissions(SetMissions { until: Some(end), ..rule("red", Talk::All) }) => MissionsSet);
+    for round in 0..18 {
+        rig.run(seconds(10));
+        if round == 7 {
+            rig.take_over(Some(&rig.backup()));
+        }
+        let grant = grant_of(&mut rig, "a", "b");
+        assert_eq!((grant.id, grant.state), (first.id, GrantState::Active));
+        assert!(grant.expires_at <= end.min(rig.true_time() + seconds(60)));
+    }
+    rig.run(seconds(30));
+    let last = grant_of(&mut rig, "a", "b");
+    assert_eq!((last.state, last.expires_at, rig.status().revocation), (GrantState::Lapsed, end, 0));
+}
+
+#[test]
+fn an_edge_that_an_explicit_grant_keeps_ends_with_that_and_not_with_the_rules_term() {
+    let mut rig = talking_pair();
+    let mut short = grant_rows(&[("a", "b")]);
+    short.rows[0].validity = Validity::ForMs(10_000);
+    ask!(rig, Request::AddGrants(short) => GrantsAdded);
+    let left = ask!(rig, leave("red", "b") => MembersChanged);
+    assert_eq!((left.ended, left.kept, left.revocation), (1, 1, Some(1)));
+    rig.take_over(None);
+    rig.authority.note_use();
+    assert_eq!(grant_of(&mut rig, "a", "b").state, GrantState::Active);
+    rig.run(seconds(11));
+    assert_eq!(grant_of(&mut rig, "a", "b").state, GrantState::Ended);
+    rig.await_commit(2);
+}
+
+#[test]
+fn a_mission_whose_end_is_brought_forward_ends_its_edges_then() {
+    let mut rig = talking_pair();
+    let until = Some(rig.true_time() + seconds(5));
+    assert_eq!(
+        ask!(rig, Request::SetMissions(SetMissions { until, ..rule("red", Talk::All) }) => MissionsSet).ended,
+        0
+    );
+    rig.run(seconds(6));
+    assert_eq!(grant_of(&mut rig, "b", "a").state, GrantState::Ended);
+}
+
+#[test]
+fn renewals_are_paced_and_revive_no_edge_that_ends_meanwhile() {
+    let mut rig = Rig::new(1);
+    let names: Vec<_> = (0..60).map(|number| format!("d{number}")).collect();
+    rig.add_devices("red", &names);
+    let mission = Some(MissionGrant { mission: "red".into(), validity: Validity::ForMs(DAY_MS) });
+    ask!(rig, Request::AddGrants(AddGrants { mission, ..Default::default() }) => GrantsAdded);
+    let validity = Validity::ForMs(30 * DAY_MS);
+    let renew = RenewGrants {
+        expiring_within_ms: 2 * DAY_MS,
+        skip_lapsed: false,
+        mission: None,
+        validity,
+        dry_run: false,
+    };
+    let (began, renewing) = (rig.now, rig.send(rig.operator, Request::RenewGrants(renew)));
+    rig.run(seconds(1) / 10);
+    let stayers: Vec<_> = names[1..].iter().map(|name| (&**name, "red")).collect();
+    assert_eq!(ask!(rig, Request::SyncRoster(roster(&stayers)) => DevicesAdded).members.ended, 2 * 59);
+    assert!(matches!(rig.answer(renewing, seconds(60)), Some(Step::Finished(Ok(_)))));
+    assert!(rig.now - began > seconds(1), "3,540 renewals came in a rush");
+    assert_eq!(grant_of(&mut rig, "d0", "d1").state, GrantState::Ended);
+    assert!(grant_of(&mut rig, "d1", "d2").expires_at > rig.true_time() + seconds(29 * 86_400));
+    assert_eq!(rig.status().grants, 60 * 59);
+}
+
+#[test]
+fn a_grant_names_its_recipients_missions_to_devices_alone_and_a_card_names_none() {
+    let mut rig = talking_pair();
+    let invite = pb::Invite::from_text(&rig.add_devices("covert", &["c"])[0].invite).unwrap();
+    let (names, b) = (NamesKey::parse(&invite.names_key).unwrap(), rig.show("b").device.id);
+    let id = grant_of(&mut rig, "a", "b").id;
+    ask!(rig, join("covert", "b") => MembersChanged);
+    assert_eq!(
+        names.open_missions(b, &rig.relays[0].grants[&id].1.sealed_missions).unwrap(),
+        ["red", "covert"]
+    );
+    assert!(names.open_dossier(b, &rig.relays[0].cards[&b].1.sealed_dossier).is_err());
+    let relay = &rig.relays[0];
+    let mut papers = relay.cards.values().map(|it| &it.0).chain(relay.grants.values().map(|it| &it.0));
+    assert!(papers.all(|signed| !signed.payload.windows(6).any(|bytes| bytes == b"covert")));
+
+    ask!(rig, leave("red", "a") => MembersChanged);
+    rig.run(seconds(1));
+    assert!(rig.relays[0].grants[&id].1.sealed_missions.is_empty());
+}
+
+#[test]
+fn a_roster_that_is_cut_short_changes_nothing() {
+    let mut rig = Rig::new(1);
+    let whole = [("a", "ridge-1"), ("b", "ridge-1"), ("c", "ridge-1"), ("d", "ridge-12")];
+    ask!(rig, Request::SyncRoster(roster(&whole)) => DevicesAdded);
+    let admin = rig.operator;
+    assert_eq!(refusal(&mut rig, admin, Request::SyncRoster(roster(&whole[..1]))), Some(ErrorKind::Refused));
+    let cut = SyncRoster { ends_abruptly: true, ..roster(&[whole[0], whole[1], whole[2], ("d", "ridge-1")]) };
+    assert_eq!(refusal(&mut rig, admin, Request::SyncRoster(cut)), Some(ErrorKind::BadInput));
+    let unterminated =
+        SyncRoster { ends_abruptly: true, ..roster(&[whole[3], whole[0], whole[1], whole[2]]) };
+    assert_eq!(ask!(rig, Request::SyncRoster(unterminated) => DevicesAdded).unchanged, 4);
+    let meant = SyncRoster { leavers_max: Some(3), ..roster(&whole[..1]) };
+    assert_eq!(ask!(rig, Request::SyncRoster(meant) => DevicesAdded).members.leavers, 3);
+}
+
+#[test]
+fn a_key_that_is_limited_to_missions_changes_nothing_outside_them_even_after_a_restore() {
+    let mut rig = talking_pair();
+    rig.add_devices("blue", &["x", "y"]);
+    ask!(rig, join("blue", "b") => MembersChanged);
+    let (backup, key) = (rig.backup(), rig.new_key());
+    let add = AddOperator {
+        name: "rita".into(),
+        key,
+        role: Role::Admin,
+        valid_ms: DAY_MS,
+        missions: strings(&["RED"]),
+    };
+    ask!(rig, Request::AddOperator(add.clone()) => Operator);
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+
+    let replace = |name: &str| Request::ReplaceDevice {
+        request: RequestId([name.as_bytes()[0]; 16]),
+        name: name.into(),
+        reason: String::new(),
+        shown: None,
+        is_broken: false,
+    };
+    let mut restrict = |action, target| Request::Restrict(rig.restriction(action, vec![target]));
+    let forbidden = [
+        Request::AddOperator(AddOperator { missions: Vec::new(), ..add }),
+        Request::Node(NodeRequest::Backup),
+        Request::AddDevices(device_rows("blue", &["z"])),
+        Request::AddGrants(grant_rows(&[("a", "x")])),
+        Request::AddGrants(AddGrants { sync: Some(RequestId([1; 16])), ..grant_rows(&[("a", "b")]) }),
+        Request::SetMissions(rule("blue", Talk::All)),
+        Request::SyncRoster(roster(&[("a", "red"), ("x", "red")])),
+        join("red", "x"),
+        join("blue", "a"),
+        leave("blue", "b"),
+        replace("b"),
+        restrict(Action::Revoke, device("x")),
+        restrict(Action::Resume, device("b")),
+    ];
+    let allowed = [
+        Request::AddDevices(device_rows("red", &["c"])),
+        restrict(Action::Suspend, edge("a", "b")),
+        restrict(Action::Suspend, device("b")),
+        replace("a"),
+        Request::SyncRoster(roster(&[("a", "red"), ("c", "red")])),
+    ];
+    for request in forbidden {
+        assert_eq!(refusal(&mut rig, key, request.clone()), Some(ErrorKind::Forbidden), "{request:?}");
+    }
+    for request in allowed {
+        assert_eq!(refusal(&mut rig, key, request.clone()), None, "{request:?}");
+    }
+    assert_eq!(["b", "x", "y"].map(|name| rig.show(name).device.mission), ["blue"; 3]);
+    let (admin, first) =
+        (rig.operator, Request::RevokeOperator { name: "First".into(), reason: String::new() });
+    assert_eq!(refusal(&mut rig, admin, first), Some(ErrorKind::Refused), "a limited admin is no last admin");
+}
+
+#[test]
+fn a_name_is_one_in_any_spelling_and_no_other_may_look_like_it() {
+    let mut rig = Rig::new(1);
+    let (admin, id) = (rig.operator, rig.add_devices("Straße", &["Zoë Weiß", "ana"])[0].id);
+    assert_eq!(rig.add_devices("STRASSE", &["ZOE\u{308} WEISS"])[0].id, id);
+    for (mission, names) in
+        [("Straße", &["\u{430}na"][..]), ("Straße", &["Ian", "lan"]), ("Str\u{430}ße", &["new"])]
+    {
+        assert_eq!(
+            refusal(&mut rig, admin, Request::AddDevices(device_rows(mission, names))),
+            Some(ErrorKind::Refused)
+        );
+    }
+    let racers =
+        ["bob", "b\u{43e}b"].map(|name| rig.send(admin, Request::AddDevices(device_rows("Straße", &[name]))));
+    let added = racers.map(|link| matches!(rig.answer(link, seconds(10)), Some(Step::Finished(Ok(_)))));
+    assert_eq!((added, rig.status().devices), ([true, false], 3));
+}
+
+#[test]
+fn a_phone_that_is_reported_stolen_while_it_is_replaced_as_broken_stays_quarantined() {
+    let mut rig = talking_pair();
+    let theft = Request::Restrict(rig.restriction(Action::Revoke, vec![device("a")]));
+    let (request, name, reason) = (RequestId([7; 16]), "a".into(), String::new());
+    let links = [theft, Request::ReplaceDevice { request, name, reason, shown: None, is_broken: true }]
+        .map(|request| rig.send(rig.operator, request));
+    links.into_iter().for_each(|link| _ = rig.answer(link, seconds(10)));
+    assert_eq!(rig.revocation(2, seconds(1)).summary, "revoke 1 device");
+}
