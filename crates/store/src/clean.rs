@@ -21,10 +21,10 @@ const ROUND_SECONDS: u64 = 120;
 const PACE_BYTES_MIN: u64 = 4 << 20;
 /// A segment is worth a patient sweep once one byte in this many is dead. More will die by themselves.
 const DEAD_ONE_IN: u64 = 4;
-/// Or once one in this many is purged. One device's mailbox is spread too thinly to reach that.
-const PURGED_ONE_IN: u64 = 200;
 /// On a full disk, it is swept at once from here.
 const FULL_DEAD_ONE_IN: u64 = 20;
+/// A small store need not take its time.
+const SWEEPS_A_PATIENCE_MIN: u32 = 36;
 /// For a segment that its sweep did not empty.
 const SWEPT_REST: Duration = Duration::from_secs(60);
 
@@ -64,7 +64,7 @@ impl Cleaner {
 }
 
 fn is_worth_patience(segment: &Segment) -> bool {
-    (segment.dead_bytes * DEAD_ONE_IN).max(segment.purged_bytes * PURGED_ONE_IN) > segment.file_bytes
+    segment.dead_bytes * DEAD_ONE_IN > segment.file_bytes
 }
 
 fn live_thousandths(segment: &Segment) -> u64 {
@@ -72,12 +72,6 @@ fn live_thousandths(segment: &Segment) -> u64 {
 }
 
 impl Store {
-    /// Like [`Self::free`], for a record whose space must come back even if its neighbours stay.
-    pub fn purge(&mut self, at: Location) {
-        self.free(at);
-        self.segment(at.segment).purged_bytes += at.framed_bytes();
-    }
-
     pub(crate) fn note_damage(&mut self, id: SegmentId) {
         let segment = self.segment(id);
         if !std::mem::replace(&mut segment.damaged, true) {
@@ -122,15 +116,19 @@ impl Store {
             .clone()
             .filter(|each| each.damaged || live_thousandths(each) < 490 || (full && makes_room(each)))
             .min_by_key(|segment| (!segment.damaged, live_thousandths(segment)));
-        if urgent.is_some() || now < self.cleaner.next_patient_sweep {
-            return urgent.map(|segment| segment.stem.id);
-        }
         let patience = self.config.clean_patience;
-        let overdue =
-            candidates.filter(|each| each.worthwhile_since.is_some_and(|since| now - since >= patience));
-        let id = overdue.min_by_key(|segment| live_thousandths(segment))?.stem.id;
+        let is_overdue = |each: &Segment| each.worthwhile_since.is_some_and(|since| now - since >= patience);
+        // An erasure has a deadline, so on a disk with room it does not give way to urgent sweeps.
+        let patient = candidates
+            .filter(|each| now >= self.cleaner.next_patient_sweep && (each.is_condemned || is_overdue(each)))
+            .min_by_key(|each| (!each.is_condemned, live_thousandths(each)))
+            .filter(|each| urgent.is_none() || (each.is_condemned && !full));
+        let Some(id) = patient.map(|segment| segment.stem.id) else {
+            return urgent.map(|segment| segment.stem.id);
+        };
         // At this pace, even a store with dead records everywhere is done in twice the patience.
-        self.cleaner.next_patient_sweep = now + 2 * patience / self.segments.len() as u32;
+        self.cleaner.next_patient_sweep =
+            now + patience / SWEEPS_A_PATIENCE_MIN.max(self.segments.len() as u32 / 2);
         Some(id)
     }
 

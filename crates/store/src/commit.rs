@@ -189,7 +189,7 @@ impl Store {
         SegmentId(self.writer.tail.segment().0 + 1)
     }
 
-    fn roll(&mut self) {
+    pub(crate) fn roll(&mut self) {
         let index = std::mem::take(&mut self.writer.index);
         let active = self.active();
         active.unwritten_index = Some(index.finish(active.stem, active.end.max(active.stem.capacity.into())));

@@ -8,6 +8,7 @@ mod clean;
 mod commit;
 mod config;
 mod disk;
+mod erase;
 mod format;
 mod location;
 mod read;
@@ -22,6 +23,7 @@ pub use config::Config;
 pub use disk::{
     Completion, Disk, FileDisk, FileName, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume,
 };
+pub use erase::Subject;
 pub use location::{Location, SegmentId, SyncPoint};
 pub use read::{ReadLoad, Urgency};
 pub use recover::{OpenError, Recovery};

@@ -5,11 +5,12 @@ use std::io;
 use std::path::PathBuf;
 
 use crate::disk::{Disk, JobError, Lane, Op, Outcome};
+use crate::erase::Residue;
 use crate::format::index::{Builder, Index};
 use crate::format::name::{Name, Stem};
 use crate::format::{VERSION, record};
 use crate::segment::{Phase, Segment};
-use crate::space::Space;
+use crate::space::{Space, Spare};
 use crate::{Config, Event, Location, SegmentId, Store};
 
 /// Index files that are read at once.
@@ -97,7 +98,9 @@ impl Store {
         // An old segment never takes another record: what a crash tore off its end must stay dead.
         let first = SegmentId(segments.keys().next_back().map_or(0, |last| last.0 + 1));
         let mut space = Space::default();
-        space.spares.extend(listing.spares);
+        space
+            .spares
+            .extend(listing.spares.into_iter().map(|number| Spare { number, residue: Residue::Dangerous }));
         let mut store = Self::new(disk, config, segments, space, first);
         loop {
             store.tend_files();
@@ -133,10 +136,10 @@ impl Opener<'_> {
     }
 
     fn tidy(&mut self, listing: &Listing) -> Result<(), JobError> {
-        let mut ops: Vec<_> = listing.litter.iter().map(|name| Op::Remove { file: name.file() }).collect();
+        let mut ops: Vec<_> = listing.litter.iter().map(|name| Op::Shred { file: name.file() }).collect();
         for &stem in listing.indexes.keys().filter(|stem| !listing.logs.contains_key(stem)) {
             self.report(Name::Log(stem), "it is missing");
-            ops.push(Op::Remove { file: Name::Index(stem).file() });
+            ops.push(Op::Shred { file: Name::Index(stem).file() });
         }
         if !listing.versioned {
             ops.push(Op::Create { file: Name::Format(VERSION).file(), bytes: 0, prewrite: false });
@@ -167,6 +170,7 @@ impl Opener<'_> {
                     Some(index) => self.follow_index(segment, index),
                     None => self.scan(segment)?,
                 }
+                segment.residue = Residue::Dangerous;
                 self.recovery.records += segment.records;
             }
         }

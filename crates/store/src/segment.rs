@@ -2,8 +2,10 @@ use bytes::Bytes;
 use postern_wire::BootTime;
 
 use crate::disk::{FileName, Op};
+use crate::erase::Residue;
 use crate::format::name::{Name, Stem};
-use crate::{Location, SyncPoint};
+use crate::format::record::HEADER_BYTES;
+use crate::{Location, Subject, SyncPoint};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -32,8 +34,12 @@ pub(crate) struct Segment {
     pub records: u64,
     pub live_bytes: u64,
     pub dead_bytes: u64,
-    /// The part of `dead_bytes` that was purged.
-    pub purged_bytes: u64,
+    /// Whose secrets are among the dead.
+    pub buried: Vec<Subject>,
+    pub holds_purged: bool,
+    /// It is to be swept and wiped.
+    pub is_condemned: bool,
+    pub residue: Residue,
     /// Jobs under way that need its files.
     pub pins: u32,
     pub damaged: bool,
@@ -59,7 +65,10 @@ impl Segment {
             records: 0,
             live_bytes: 0,
             dead_bytes: 0,
-            purged_bytes: 0,
+            buried: Vec::new(),
+            holds_purged: false,
+            is_condemned: false,
+            residue: Residue::None,
             pins: 0,
             damaged: false,
             was_thin: false,
@@ -70,9 +79,15 @@ impl Segment {
     }
 
     pub(crate) fn add(&mut self, at: Location) {
+        // A gap that is more than a stamp was a record, and nobody can tell whose.
+        self.is_condemned |= u64::from(at.offset) > self.end + HEADER_BYTES as u64;
         self.records += 1;
         self.live_bytes += at.framed_bytes();
         self.end = self.end.max(at.end());
+    }
+
+    pub(crate) fn is_dangerous(&self) -> bool {
+        self.is_condemned || self.residue == Residue::Dangerous
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {

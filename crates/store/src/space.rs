@@ -7,6 +7,7 @@ use std::time::Duration;
 use postern_wire::BootTime;
 
 use crate::disk::{JobError, Lane, Op, Outcome};
+use crate::erase::Residue;
 use crate::format::name::Name;
 use crate::segment::{Phase, Segment};
 use crate::store::{Job, RETRY_PAUSE};
@@ -20,9 +21,17 @@ const HURRY_RECYCLED: i64 = 12;
 /// For this long after the disk was full, emptied files are kept: whoever filled it would take their space.
 const HOARDING: Duration = Duration::from_secs(20);
 
+#[derive(Clone, Copy)]
+pub(crate) struct Spare {
+    pub number: u64,
+    pub residue: Residue,
+}
+
 #[derive(Default)]
 pub(crate) struct Space {
-    pub spares: Vec<u64>,
+    pub spares: Vec<Spare>,
+    /// One more spare is back in a moment.
+    pub is_wiping: bool,
     /// Segments that wait for a file, oldest first.
     pub unbound: VecDeque<SegmentId>,
     binding: bool,
@@ -40,6 +49,16 @@ pub(crate) struct Space {
 }
 
 impl Space {
+    fn spare_count(&self) -> usize {
+        self.spares.len() + usize::from(self.is_wiping)
+    }
+
+    /// One that waits to be wiped is the last choice.
+    fn take_spare(&mut self) -> Option<Spare> {
+        let harmless = self.spares.iter().rposition(|spare| spare.residue != Residue::Dangerous);
+        harmless.map(|index| self.spares.remove(index)).or_else(|| self.spares.pop())
+    }
+
     pub(crate) fn note_roll(&mut self, started: BootTime, now: BootTime) {
         if now - started < HURRY {
             self.hurried_until = now + HURRY;
@@ -63,7 +82,7 @@ impl Store {
 
     /// The length of all the store's files, and of those that it is about to write.
     pub fn disk_bytes(&self) -> u64 {
-        let spares = self.space.spares.len() as u64 + self.space.making as u64;
+        let spares = self.space.spare_count() as u64 + self.space.making as u64;
         let segments: u64 = self.segments.values().map(Segment::disk_bytes).sum();
         segments + spares * u64::from(self.config.segment_bytes)
     }
@@ -84,7 +103,7 @@ impl Store {
     /// How many segments can follow the active one without new space.
     pub(crate) fn ready_segments(&self) -> i64 {
         let upcoming = self.segments.contains_key(&self.upcoming());
-        self.space.spares.len() as i64 + i64::from(upcoming) - self.space.unbound.len() as i64
+        self.space.spare_count() as i64 + i64::from(upcoming) - self.space.unbound.len() as i64
     }
 
     fn is_hurried(&self) -> bool {
@@ -139,17 +158,20 @@ impl Store {
 
     /// Gives the oldest segment without a file a spare, or else a new file.
     pub(crate) fn bind_segments(&mut self) {
-        if self.space.binding || (self.space.spares.is_empty() && self.now < self.space.retry_at) {
+        if self.space.binding
+            || (self.space.spares.is_empty() && (self.space.is_wiping || self.now < self.space.retry_at))
+        {
             return;
         }
         let Some(id) = self.space.unbound.pop_front() else { return };
-        let spare = self.space.spares.pop();
+        let spare = self.space.take_spare();
         let segment = self.segment(id);
         segment.phase = Phase::Binding;
+        segment.residue = spare.map_or(Residue::None, |spare| spare.residue);
         segment.file_bytes = segment.stem.capacity.into();
         let log = Name::Log(segment.stem);
         let mut ops = match spare {
-            Some(spare) => vec![Op::Rename { file: Name::Spare(spare).file(), to: log.file() }],
+            Some(spare) => vec![Op::Rename { file: Name::Spare(spare.number).file(), to: log.file() }],
             None => self.create_ops(log, false),
         };
         ops.push(Op::SyncFolder);
@@ -157,7 +179,7 @@ impl Store {
         self.submit(Lane::Prepare, Job::Bind { segment: id, spare }, ops);
     }
 
-    pub(crate) fn bound(&mut self, id: SegmentId, spare: Option<u64>, outcome: Outcome) {
+    pub(crate) fn bound(&mut self, id: SegmentId, spare: Option<Spare>, outcome: Outcome) {
         self.space.binding = false;
         let Err(error) = outcome else { return self.segment(id).phase = Phase::Open };
         let segment = self.segment(id);
@@ -165,7 +187,7 @@ impl Store {
         self.space.unbound.push_front(id);
         // Even a rename can need space, for the folder to grow.
         if let Some(spare) = spare {
-            self.discard(Name::Spare(spare));
+            self.discard_spare(spare);
         }
         self.note_refusal(&error);
     }
@@ -220,7 +242,7 @@ impl Store {
         self.space.making -= 1;
         match outcome {
             Ok(_) => {
-                self.space.spares.push(spare);
+                self.space.spares.push(Spare { number: spare, residue: Residue::None });
                 self.space.disk_full = false;
             }
             Err(error) => self.note_refusal(&error),
@@ -229,11 +251,14 @@ impl Store {
 
     /// Returns a spare's space to the file system. False if there is none.
     pub(crate) fn give_up_spare(&mut self) -> bool {
-        self.space.spares.pop().map(|spare| self.discard(Name::Spare(spare))).is_some()
+        self.space.take_spare().map(|spare| self.discard_spare(spare)).is_some()
     }
 
-    fn discard(&mut self, name: Name) {
-        self.submit(Lane::Bulk, Job::Discard, vec![Op::Remove { file: name.file() }]);
+    /// Blocks that the file system has taken back are out of any erasure's reach, so they are wiped first.
+    pub(crate) fn discard_spare(&mut self, spare: Spare) {
+        let file = Name::Spare(spare.number).file();
+        let discard = if spare.residue == Residue::None { Op::Remove { file } } else { Op::Shred { file } };
+        self.submit(Lane::Bulk, Job::Discard, vec![discard]);
     }
 
     fn retire(&mut self, id: SegmentId) {
@@ -242,32 +267,42 @@ impl Store {
         let spare = (reusable && self.surplus() < self.surplus_max()).then(|| self.disk.random());
         let segment = self.segment(id);
         segment.phase = Phase::Leaving;
+        // A file that a crash leaves half wiped must not pass for a damaged one, so it becomes a draft.
+        let (log, index) = (Name::Draft(segment.stem.salt).file(), Name::Draft(!segment.stem.salt).file());
         let mut ops = Vec::new();
         // An index without its segment means loss, so the index goes first.
         if segment.index_bytes > 0 {
-            ops.extend([Op::Remove { file: segment.index_file() }, Op::SyncFolder]);
+            let rename = Op::Rename { file: segment.index_file(), to: index.clone() };
+            ops.extend([rename, Op::SyncFolder, Op::Shred { file: index }]);
         }
-        let file = segment.file.clone();
-        ops.push(match spare {
-            Some(spare) => Op::Rename { file, to: Name::Spare(spare).file() },
-            None => Op::Remove { file },
-        });
-        ops.push(Op::SyncFolder);
+        let to = spare.map_or(log.clone(), |spare| Name::Spare(spare).file());
+        ops.extend([Op::Rename { file: segment.file.clone(), to }, Op::SyncFolder]);
+        ops.extend(spare.is_none().then_some(Op::Shred { file: log }));
         self.space.recycling += i64::from(spare.is_some());
         self.submit(Lane::Bulk, Job::Retire { segment: id, spare }, ops);
     }
 
     pub(crate) fn retired(&mut self, id: SegmentId, spare: Option<u64>, outcome: Outcome) {
         self.space.recycling -= i64::from(spare.is_some());
+        let segment = &self.segments[&id];
         match outcome {
             Ok(_) => {
+                let residue = if segment.is_dangerous() { Residue::Dangerous } else { Residue::Harmless };
+                self.space.spares.extend(spare.map(|number| Spare { number, residue }));
                 self.segments.remove(&id);
-                self.space.spares.extend(spare);
             }
-            Err(error) if spare.is_some() && (error.lacks_space() || error.is_missing()) => {
-                self.segment(id).damaged = true;
-                self.retire(id);
+            Err(error) if error.lacks_space() || error.is_missing() => {
+                let files = [segment.index_file(), segment.file.clone()];
+                let ops = files.into_iter().flat_map(|file| [Op::Shred { file }, Op::SyncFolder]);
+                self.submit(Lane::Bulk, Job::Shred(id), ops.collect());
             }
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    pub(crate) fn shredded(&mut self, id: SegmentId, outcome: Outcome) {
+        match outcome {
+            Ok(_) => _ = self.segments.remove(&id),
             Err(error) => self.fail(&error),
         }
     }
@@ -296,7 +331,7 @@ impl Store {
             Err(error) => {
                 tracing::warn!(%error, "an index stays unwritten for now");
                 self.space.index_retry_at = self.now + 10 * RETRY_PAUSE;
-                self.discard(Name::Draft(draft));
+                self.submit(Lane::Bulk, Job::Discard, vec![Op::Shred { file: Name::Draft(draft).file() }]);
             }
         }
     }

@@ -9,9 +9,10 @@ use postern_wire::BootTime;
 use crate::clean::Cleaner;
 use crate::commit::Writer;
 use crate::disk::{Completion, Disk, JobError, Lane, Op};
+use crate::erase::Eraser;
 use crate::read::{Reads, Running};
 use crate::segment::Segment;
-use crate::space::Space;
+use crate::space::{Space, Spare};
 use crate::{Config, Location, SegmentId};
 
 /// How often the store looks for background work, when no completed job prompts it.
@@ -44,11 +45,24 @@ pub enum Event {
 /// What a job under way is for.
 pub(crate) enum Job {
     Commit,
-    Bind { segment: SegmentId, spare: Option<u64> },
+    Bind {
+        segment: SegmentId,
+        spare: Option<Spare>,
+    },
     Read(Running),
-    WriteIndex { segment: SegmentId, draft: u64 },
+    WriteIndex {
+        segment: SegmentId,
+        draft: u64,
+    },
     MakeSpare(u64),
-    Retire { segment: SegmentId, spare: Option<u64> },
+    Retire {
+        segment: SegmentId,
+        spare: Option<u64>,
+    },
+    /// Of a segment whose files could not be renamed.
+    Shred(SegmentId),
+    WipeSpare(Spare),
+    WipeEnd(SegmentId),
     Discard,
     Load(SegmentId),
     CheckIndex(SegmentId),
@@ -61,6 +75,7 @@ pub struct Store {
     pub(crate) writer: Writer,
     pub(crate) space: Space,
     pub(crate) cleaner: Cleaner,
+    pub(crate) eraser: Eraser,
     pub(crate) reads: Reads,
     pub(crate) events: VecDeque<Event>,
     /// The time of the latest poll.
@@ -86,6 +101,7 @@ impl Store {
             writer: Writer::new(first_segment),
             space,
             cleaner: Cleaner::default(),
+            eraser: Eraser::default(),
             reads: Reads::default(),
             events: VecDeque::new(),
             now: BootTime::default(),
@@ -111,6 +127,7 @@ impl Store {
             } else if !self.failed && now >= self.next_chores {
                 self.next_chores = now + CHORE_INTERVAL;
                 self.tend_tail();
+                self.tend_erasure();
                 self.tend_files();
                 self.choose_pass();
             } else if self.failed || !self.advance_pass() {
@@ -129,6 +146,11 @@ impl Store {
         if segment.live_bytes == 0 {
             self.hasten_chores();
         }
+    }
+
+    /// Whether a wake will follow.
+    pub fn is_waiting_for_disk(&self) -> bool {
+        !self.jobs.is_empty()
     }
 
     pub(crate) fn segment(&mut self, id: SegmentId) -> &mut Segment {
@@ -157,6 +179,9 @@ impl Store {
             Job::WriteIndex { segment, draft } => self.index_written(segment, draft, outcome),
             Job::MakeSpare(spare) => self.spare_made(spare, outcome),
             Job::Retire { segment, spare } => self.retired(segment, spare, outcome),
+            Job::Shred(segment) => self.shredded(segment, outcome),
+            Job::WipeSpare(spare) => self.spare_wiped(spare, outcome),
+            Job::WipeEnd(segment) => self.end_wiped(segment, outcome),
             Job::Discard => outcome.map_or_else(|error| self.fail(&error), drop),
             Job::Load(segment) => self.loaded(segment, outcome),
             Job::CheckIndex(segment) => self.index_checked(segment, outcome),

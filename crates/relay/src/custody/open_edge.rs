@@ -5,7 +5,7 @@ use postern_wire::{DeviceId, GrantId, IdMap, Partition, Receipt, Time};
 
 use super::directory::{Device, Directory, Shelf};
 use super::receipts::Receipts;
-use super::{Bodies, Custody, Edge, Entry, Free, Queue, Usage, weight};
+use super::{Bodies, Custody, Edge, Entry, Free, Queue, Usage, subject, weight};
 
 pub(super) struct OpenEdge<'a> {
     pub(super) edge: &'a mut Edge,
@@ -69,7 +69,7 @@ impl OpenEdge<'_> {
         freed
     }
 
-    /// Frees the entries that `remove` takes out of the queue, and returns how many.
+    /// Frees the entries that `remove` takes out of the queue, and returns how many. `free` is for bodies.
     pub(super) fn unindex(
         &mut self,
         free: Free,
@@ -83,7 +83,7 @@ impl OpenEdge<'_> {
             bundles += 1;
             bytes += weight(self.bodies, &entry);
             self.usage.envelopes.refund(terms.sender, entry.at);
-            free(self.store, entry.at);
+            self.store.free_secret(entry.at, subject(terms.grant));
             entry.body().into_iter().for_each(|body| self.bodies.release(self.store, free, body));
         });
         queue.bundles -= bundles;

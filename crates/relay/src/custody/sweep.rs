@@ -4,10 +4,10 @@ use bytes::Bytes;
 use postern_store::Location;
 use postern_wire::{DeviceId, GrantId, IdSet, Message, Partition, Receipt, Signable, pb};
 
-use super::Custody;
 use super::queue::{Entry, Queue};
 use super::receipts::run_key;
 use super::record::{self, Label, SignedKind};
+use super::{Custody, subject};
 
 /// Going through all edges pays once it saves reading this many records for each.
 const RECORDS_PER_EDGE_MIN: u64 = 4;
@@ -31,8 +31,14 @@ impl Custody {
             };
             if pointer == Some(*at) {
                 let moved = record::append(&mut self.store, &[bytes]);
-                self.store.free(*at);
-                if let Some(pointer) = Label::parse(bytes).ok().and_then(|label| self.pointer_to(&label)) {
+                let label = Label::parse(bytes).ok();
+                match &label {
+                    Some(Label::Envelope { header, .. }) => {
+                        self.store.free_secret(*at, subject(header.grant))
+                    }
+                    _ => self.store.free(*at),
+                }
+                if let Some(pointer) = label.and_then(|label| self.pointer_to(&label)) {
                     *pointer = moved;
                 }
             }

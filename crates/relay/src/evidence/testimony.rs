@@ -30,6 +30,9 @@ const STRETCHES_MIN: usize = 16;
 const PROMPT_WITHIN: Duration = Duration::from_secs(15);
 const WHOLE_WAIT: Duration = Duration::from_secs(20);
 
+/// Without a lease there is no testimony, but what was revoked must be erased all the same.
+const PURGE_WAIT_MAX: Duration = Duration::from_secs(120);
+
 /// What testifying needs of the relay.
 pub(super) struct Sources<'a> {
     pub(super) view: View<'a>,
@@ -41,7 +44,9 @@ pub(super) struct Sources<'a> {
 struct Summons {
     revocation: pb::Revocation,
     since: BootTime,
+    /// The edges may have been purged.
     is_repeat: bool,
+    holds_up_purges: bool,
     /// A directory number that has every grant which it names.
     directory: Option<u64>,
 }
@@ -82,6 +87,7 @@ impl Witness {
                 revocation: revocation.clone(),
                 since: now,
                 is_repeat: false,
+                holds_up_purges: true,
                 directory: None,
             });
         }
@@ -104,7 +110,20 @@ impl Witness {
 
     /// Whether ended edges must stay as they are.
     pub(crate) fn is_busy(&self) -> bool {
-        self.draft.is_some() || !self.summoned.is_empty()
+        self.holding_up_purges().next().is_some()
+    }
+
+    fn holding_up_purges(&self) -> impl Iterator<Item = &Summons> {
+        let all = self.summoned.iter().chain(self.draft.as_ref().map(|draft| &draft.summons));
+        all.filter(|summons| summons.holds_up_purges)
+    }
+
+    /// After a long wait purges go ahead, and testimony will say so.
+    fn give_way_to_purges(&mut self, now: BootTime) {
+        if self.holding_up_purges().any(|summons| now - summons.since >= PURGE_WAIT_MAX) {
+            self.summoned.extend(self.draft.take().map(|draft| draft.summons));
+            self.summoned.iter_mut().for_each(|it| (it.is_repeat, it.holds_up_purges) = (true, false));
+        }
     }
 
     pub(crate) fn given(&self) -> impl Iterator<Item = &pb::Testimony> {
@@ -121,6 +140,7 @@ impl Witness {
     /// Returns the testimonies that this step has finished.
     pub(super) fn step(&mut self, sources: &Sources, custody: &mut Custody) -> Vec<pb::Testimony> {
         let (mut finished, mut budget) = (Vec::new(), STEP_COST);
+        self.give_way_to_purges(sources.view.now);
         // Only a fresh lease shows that no other custodians have taken over.
         let Ok(time) = sources.view.gate.open(sources.view.now) else { return finished };
         let booted_by = *self.booted_by.get_or_insert(time.late);

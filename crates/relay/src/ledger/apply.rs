@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use postern_gate::{Lease, LeaseError, subjects};
 use postern_wire::pb::{self, MeasureKind};
-use postern_wire::{BootTime, DeviceId, GrantId, Hash, Signable, WireError};
+use postern_wire::{BootTime, DeviceId, GrantId, Hash, Signable, Time, WireError};
 
 use super::Ledger;
 use crate::custody::{Custody, SignedKind, SignedRecords};
@@ -96,11 +96,12 @@ impl Applying<'_> {
             self.ledger.layout = Layout::parse(pb::Placement::unverified(&signed)?)?;
         }
         self.ledger.saved = self.ledger.applied();
-        let edges = self.custody.directory.edges.values().filter(|edge| edge.queue.is_some());
+        let edges = self.custody.directory.edges.values();
         self.ledger.purges = edges
             .filter(|edge| self.ledger.gate.ended(&edge.terms).is_some())
             .map(|edge| edge.terms.grant)
             .collect();
+        self.ledger.purges_since = (!self.ledger.purges.is_empty()).then_some(Time(0));
         Ok(())
     }
 
@@ -274,9 +275,11 @@ impl Applying<'_> {
         // No envelope can ever name what a revoked sender was uploading.
         let Custody { bodies, store, .. } = &mut *self.custody;
         bodies.discard_loose(store, |body, _| self.ledger.gate.revocations.is_device_revoked(body.key.0));
-        self.ledger.purges.extend(
-            ended.into_iter().chain(discarded).filter(|grant| self.custody.directory.queue(*grant).is_some()),
-        );
+        let known = |grant: &GrantId| self.custody.directory.edges.contains_key(grant);
+        self.ledger.purges.extend(ended.into_iter().chain(discarded).filter(known));
+        if !self.ledger.purges.is_empty() {
+            self.ledger.purges_since.get_or_insert(Time(revocation.issued_at));
+        }
     }
 
     pub(crate) fn purge_step(&mut self) {
@@ -285,6 +288,11 @@ impl Applying<'_> {
             && let Some(grant) = self.ledger.purges.pop()
         {
             freed += 1 + self.custody.purge(grant);
+        }
+        // A relay that hears of a revocation late has that much less time.
+        if let Some(since) = self.ledger.purges_since.take_if(|_| self.ledger.purges.is_empty()) {
+            let ago = self.ledger.gate.time(self.now).map_or(Duration::MAX, |time| time.early - since);
+            self.custody.store.plan_erasure(ago);
         }
     }
 

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use postern_gate::Gate;
 use postern_store::SyncPoint;
-use postern_wire::{BootId, BootTime, GrantId, KeyRing, RelayId, pb};
+use postern_wire::{BootId, BootTime, GrantId, KeyRing, RelayId, Time, pb};
 
 use crate::custody::{Custody, SignedKind};
 use crate::identity::Identity;
@@ -30,8 +30,10 @@ pub(crate) struct Ledger {
     saving: VecDeque<(SyncPoint, Progress)>,
     /// When the latest retirement of signing keys is durable.
     retired_at: Option<SyncPoint>,
-    /// Edges that have ended, and still hold bundles.
+    /// Edges that have ended, and are not purged yet.
     purges: Vec<GrantId>,
+    /// When the first of them ended.
+    purges_since: Option<Time>,
 }
 
 /// How far the relay has followed the authority.
@@ -63,6 +65,7 @@ impl Ledger {
             saving: VecDeque::new(),
             retired_at: None,
             purges: Vec::new(),
+            purges_since: None,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod authority;
+mod erasure;
 mod floods;
 mod merges;
 mod receipts;

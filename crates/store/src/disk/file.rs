@@ -28,6 +28,8 @@ const THREADS: [(Lane, &str, usize); 5] = [
     (Lane::Bulk, "store-bulk", 2),
 ];
 const BLOCK_BYTES: usize = 4096;
+/// A commit waits behind no more of a wipe than this.
+const WIPE_STEP_BYTES: u64 = 1 << 20;
 const QUICK_READS_MAX: usize = 128;
 const TIDY_DELAY: Duration = Duration::from_millis(500);
 
@@ -254,6 +256,17 @@ impl Runner<'_> {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => {}
             },
+            Op::Wipe { file, from } => wipe(self.writable(file)?, *from)?,
+            Op::Shred { file } => {
+                match self.writable(file).and_then(|handle| wipe(handle, 0)) {
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                        tracing::error!(%error, file = &**file, "a file is removed without being wiped")
+                    }
+                    _ => {}
+                }
+                self.open = None;
+                return self.apply(&Op::Remove { file: file.clone() });
+            }
             Op::SyncFolder => File::open(self.folder)?.sync_all()?,
         }
         Ok(Bytes::new())
@@ -267,9 +280,23 @@ fn allocate(file: &File, bytes: u64, prewrite: bool) -> io::Result<()> {
             result => return Ok(result?),
         }
     }
+    write_zeros(file, 0, bytes)
+}
+
+fn write_zeros(file: &File, from: u64, to: u64) -> io::Result<()> {
     let zeros = vec![0; 64 << 10];
-    for offset in (0..bytes).step_by(zeros.len()) {
-        file.write_all_at(&zeros[..(bytes - offset).min(zeros.len() as u64) as usize], offset)?;
+    for offset in (from..to).step_by(zeros.len()) {
+        file.write_all_at(&zeros[..(to - offset).min(zeros.len() as u64) as usize], offset)?;
+    }
+    Ok(())
+}
+
+/// Zeroing a range or punching a hole would only unlink the blocks.
+fn wipe(file: &File, from: u64) -> io::Result<()> {
+    let length = file.metadata()?.len();
+    for start in (from..length).step_by(WIPE_STEP_BYTES as usize) {
+        write_zeros(file, start, length.min(start + WIPE_STEP_BYTES))?;
+        file.sync_data()?;
     }
     Ok(())
 }

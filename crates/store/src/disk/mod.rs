@@ -58,6 +58,15 @@ pub enum Op {
     Remove {
         file: FileName,
     },
+    /// Overwrites the file with zeros from `from` to its end, durably.
+    Wipe {
+        file: FileName,
+        from: u64,
+    },
+    /// Wipes the whole file as far as the medium lets it, and removes it. Succeeds if it is missing.
+    Shred {
+        file: FileName,
+    },
     /// Makes all names durable.
     SyncFolder,
 }
@@ -90,7 +99,8 @@ impl JobError {
             Op::Sync { file } => format!("sync {file}"),
             Op::Uncache { file } | Op::Read { file, .. } => format!("read {file}"),
             Op::Rename { file, .. } => format!("rename {file}"),
-            Op::Remove { file } => format!("remove {file}"),
+            Op::Wipe { file, .. } => format!("wipe {file}"),
+            Op::Remove { file } | Op::Shred { file } => format!("remove {file}"),
             Op::SyncFolder => "sync the folder".into(),
         };
         Self { action, syncing: matches!(op, Op::Sync { .. } | Op::SyncFolder), source }

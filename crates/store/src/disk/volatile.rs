@@ -83,6 +83,11 @@ impl Folder {
                 self.unsynced.push(NameChange::Renamed { file: file.clone(), to: to.clone() });
             }
             Op::Remove { file } => self.remove(file),
+            Op::Wipe { file, from } => self.file(file)?.wipe(*from as usize),
+            Op::Shred { file } => {
+                self.file(file).into_iter().for_each(|file| file.wipe(0));
+                self.remove(file);
+            }
             Op::SyncFolder => self.unsynced.clear(),
         }
         Ok(Bytes::new())
@@ -115,6 +120,11 @@ impl File {
             self.before.entry(start).or_insert_with(|| sector.to_vec());
         }
         self.data[offset..end].copy_from_slice(data);
+    }
+
+    fn wipe(&mut self, from: usize) {
+        self.data.get_mut(from..).unwrap_or_default().fill(0);
+        self.sync();
     }
 
     fn sync(&mut self) {

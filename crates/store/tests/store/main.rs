@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod erasure;
 mod files;
 mod owner;
 mod space;
