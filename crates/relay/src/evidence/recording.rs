@@ -120,6 +120,7 @@ impl Recording<'_> {
     }
 
     pub(crate) fn tick(&mut self, net: &mut Sockets, has_left: impl Fn(DeviceId) -> bool) {
+        self.evidence.witness.give_way_to_purges(self.view.now);
         let Some(time) = self.view.gate.time(self.view.now) else { return };
         let due = self.evidence.clearing.review(self.view.now, time.early);
         self.effects.extend(due.into_iter().map(Effect::ClearanceDue));

@@ -119,7 +119,7 @@ impl Witness {
     }
 
     /// After a long wait purges go ahead, and testimony will say so.
-    fn give_way_to_purges(&mut self, now: BootTime) {
+    pub(super) fn give_way_to_purges(&mut self, now: BootTime) {
         if self.holding_up_purges().any(|summons| now - summons.since >= PURGE_WAIT_MAX) {
             self.summoned.extend(self.draft.take().map(|draft| draft.summons));
             self.summoned.iter_mut().for_each(|it| (it.is_repeat, it.holds_up_purges) = (true, false));
@@ -140,7 +140,6 @@ impl Witness {
     /// Returns the testimonies that this step has finished.
     pub(super) fn step(&mut self, sources: &Sources, custody: &mut Custody) -> Vec<pb::Testimony> {
         let (mut finished, mut budget) = (Vec::new(), STEP_COST);
-        self.give_way_to_purges(sources.view.now);
         // Only a fresh lease shows that no other custodians have taken over.
         let Ok(time) = sources.view.gate.open(sources.view.now) else { return finished };
         let booted_by = *self.booted_by.get_or_insert(time.late);
