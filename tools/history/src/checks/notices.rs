@@ -1,46 +1,62 @@
 //! Gives each gap on an edge a notice of its own, for the check of P5.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use crate::Micros;
 use crate::edge::{Edge, Parcel};
 use crate::records::NoticeKind;
 
 pub(super) struct Notices<'a> {
     edge: &'a Edge<'a>,
-    /// When each came, how much of its count no gap has taken yet, and whether that is a least count.
-    unspent: Vec<(Micros, u64, bool)>,
-    /// How many gaps have shared a least count that was spent.
-    uncounted: usize,
+    /// When each came, its count, and whether that is a least count.
+    notices: Vec<(Micros, u64, bool)>,
+    gaps: Vec<Gap>,
+    /// The gaps that each place holds. The places are the notices, and then one for each gap that goes uncounted.
+    holders: Vec<Vec<usize>>,
+}
+
+struct Gap {
+    fitting: Range<usize>,
+    /// The places that a fitting least count allows it besides.
+    uncounted: Range<usize>,
 }
 
 impl<'a> Notices<'a> {
     pub(super) fn of(edge: &'a Edge<'a>) -> Self {
         let of_gaps = edge.notices.iter().filter(|notice| notice.kind != NoticeKind::Remark);
-        Self {
-            edge,
-            unspent: of_gaps.map(|notice| (notice.at, notice.count, notice.at_least)).collect(),
-            uncounted: 0,
-        }
+        let notices = of_gaps.map(|notice| (notice.at, notice.count, notice.at_least)).collect();
+        Self { edge, notices, gaps: Vec::new(), holders: Vec::new() }
     }
 
-    /// Whether a notice that came between the parcel's expiry and `by` can stand for it. As `by` only
-    /// rises from call to call, taking the earliest notice leaves the most for later gaps.
+    /// Whether a notice that came between the parcel's expiry and `by` can stand for it, while every earlier
+    /// gap keeps one too.
     pub(super) fn account_for(&mut self, parcel: &Parcel, by: Micros) -> bool {
         let (edge, sent) = (self.edge, parcel.sent);
-        let first = self.unspent.partition_point(|&(at, ..)| {
+        let first = self.notices.partition_point(|&(at, ..)| {
             at + edge.context.clock_error < sent.at || !edge.may_be_over(sent.expires_at, at)
         });
-        let end = self.unspent.partition_point(|&(at, ..)| at <= by).max(first);
-        let fitting = &mut self.unspent[first..end];
-        // A least count takes the gap before any later notice does, which a later gap may need.
-        let open = fitting.iter().rposition(|(.., at_least)| *at_least);
-        let open = open.filter(|&index| self.uncounted < numbers_used_twice(edge, fitting[index].0));
-        let mut counting = fitting.iter_mut().take(open.map_or(usize::MAX, |index| index + 1));
-        if let Some((_, count, _)) = counting.find(|(_, count, _)| *count > 0) {
-            *count -= 1;
+        let fitting = first..self.notices.partition_point(|&(at, ..)| at <= by).max(first);
+        let open = self.notices[fitting.clone()].iter().rfind(|(.., at_least)| *at_least);
+        let end = self.notices.len() + open.map_or(0, |&(at, ..)| numbers_used_twice(edge, at));
+        self.holders.resize(end.max(self.holders.len()), Vec::new());
+        self.gaps.push(Gap { fitting, uncounted: self.notices.len()..end });
+        self.seat(self.gaps.len() - 1, &mut BTreeSet::new())
+    }
+
+    /// Finds the gap a place, and moves others if it must.
+    fn seat(&mut self, gap: usize, tried: &mut BTreeSet<usize>) -> bool {
+        let mut places = self.gaps[gap].fitting.clone().chain(self.gaps[gap].uncounted.clone());
+        let size = |place: usize| self.notices.get(place).map_or(1, |&(_, count, _)| count);
+        if let Some(free) = places.clone().find(|&place| (self.holders[place].len() as u64) < size(place)) {
+            self.holders[free].push(gap);
             return true;
         }
-        self.uncounted += usize::from(open.is_some());
-        open.is_some()
+        places.any(|place| {
+            let movable = if tried.insert(place) { self.holders[place].len() } else { 0 };
+            let moved = (0..movable).find(|&at| self.seat(self.holders[place][at], tried));
+            moved.inspect(|&at| self.holders[place][at] = gap).is_some()
+        })
     }
 }
 
