@@ -108,7 +108,7 @@ Runs were stopped to move to a newer commit, or once they had failed.
 ## With the faults whole
 
 The aim became 300,000 fresh seeds, with restores to any entry and both checkers strict on branches. **It is not met: the last run had
-one failure.** Runs were split over 8 to 40 machines of 8 cores, in batches of 5,000 seeds or more, so each batch owed every rare path.
+nine failures, of which four are not fixed.** Runs were split over 8 to 40 machines of 8 cores, in batches of 5,000 seeds or more, so each batch owed every rare path.
 A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a seed that passes later proves nothing.
 
 | commit | seeds | failed | causes |
@@ -117,10 +117,12 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | `7ffed98` | 80,000, from 41000000 | 7 | 37, 39, 40, 41 twice, a report, a time in doubt |
 | `7ffed98` | 400,000: 50,000 from each of 42000000, 42100000, … 42700000 | 28 | 36, 37, 41, the checker, reports, order, authority time. Not every one was traced to its end |
 | `e296615` | 200,000, from 43000000 | 9 | 37, 38, 39; four of order, from a lease that was read late |
-| `683d4eb` with the fix for 37 | 300,000, from 44000000 | about 200 | Nearly all 42. A miscounted notice (44104513) and two or more of order were not traced |
+| `683d4eb` with the fix for 37 | 300,000, from 44000000 | about 200 | Nearly all 42. A miscounted notice (44104513); two of order (44155533, 44195308) are 48 |
 | A draft of the fix for 42, only seeds with rotations and restores | 407, from 45000000 | 8 | The simulated operator restored the same backup again and again, and started nodes too early |
-| `bb0d0a1` | 300,000, from 46000000 | 6 | 43, 44, 45, 46 twice. 46210267 is **not fixed**: a restored sender's dates went back by 8 s, and a later bundle came first |
+| `bb0d0a1` | 300,000, from 46000000 | 6 | 43, 44, 45, 46 twice. 46210267 is 48 and 49 |
 | `777f1ca` | **300,000, from 47000000** | **1** | 47. No rare path was missed. 3,877 simulated hours |
+| `3b2b330`, before its last rebase | 1,000, from 0 | 0 | |
+| The same | **300,000, from 48000000** | **9** | The checker five times; 54 twice, 55, 56 |
 
 | # | where | what | remedy |
 | --- | --- | --- | --- |
@@ -136,15 +138,29 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | 45 | authority | A recovery ended on two custodians that had missed a retirement, without the third. A confirmed grant was missing | They do not count |
 | 46 | simulated operator | It went for the root key only once a write-off had been answered, which those witnesses held up | It watches from the start |
 | 47 | device | **P5, not fixed** (47030004). A backup held a bundle undated, and two restored copies dated it 4.5 s apart. The recipient was told *expired*, got later ones, and then got it from the other branch | Perhaps: remember the ids that a notice has named |
+| 48 | relay | P5: a lease that was read 3 to 8 s late turned the early bound back by as much, so a later branch was put first | A slow lease keeps the early bound of the one before. The first lease of a boot has none to keep |
+| 49 | device | It took such a relay's bounds after a reboot. Better ones were not saved, since their late end was the same, and each restart brought the old ones back | Either end counts |
+| 50 | device | 72062 at `77c2677`: a restored sender was told *unknown*, and its outbox went on saying that the bundle waited to be collected | What has ended is kept for a receipt, but not listed |
+| 51 | authority | By reading: a wiped relay that had had a checkpoint and no cards was a witness | Its checkpoint can show that the log is old, and then it does not count |
+| 52 | authority | By reading: once wrong clocks had put the numbers ahead, a restore gave out the lost ones again | Numbers also go on from the newest checkpoint's, by the time since |
+| 53 | keys | By reading, a leak: `--retire-older` spared a lost rotation's key if no relay in reach knew it | Only one rotation can be unconfirmed, and the command passes over an epoch |
+| 54 | relay | **P5, not fixed** (48192511, 48193397). With bounds over 65.535 s apart, a reread bundle's early bound is its late one less that span, so it goes behind later branches | Keep the early bound whole in the record |
+| 55 | device | **P5, not fixed** (48290532). A restored sender placed new bundles on a new grant while earlier ones were unaccepted on the old one. Those were recalled, and came last | Perhaps: hold the new grant until the old one's are accepted or recalled |
+| 56 | authority | **Not fixed, not traced to its end** (48215652). After a retirement and many wipes of the authority, each new log was distrusted, and the last called its directory whole without the devices | |
 
 For 36, epochs taken from the clock were considered and not built. They change what operators see, and a second restore can still bring
 back a key that a phone has never had.
 
-39 is made rarer, not impossible: wall clocks that are ahead while the bounds are wide still give high numbers. The exact cure is to tell relays
+39 is made rarer, not impossible. After 52 it takes a lost reign that began with wall clocks ahead and wide bounds, and whose checkpoints no witness has. The exact cure is to tell relays
 which ranges were skipped, so that they distrust a phone's number from one. It was not built.
 
 The checker was wrong once more. A history has one expiry for a bundle, and one that was dated twice has two. It is now owed until the
 earlier and barred after the later, and the simulator holds each parcel to its own envelope's.
+
+And once more in the run from 48000000. It gave gaps to notices greedily, and used up the allowance for least counts while counted notices
+were left. It now finds a matching, with the same allowance. The five seeds pass with that change alone.
+
+A restore that goes back to the backup's signing key, after a rotation that retired nothing, is no leak and no loss: that key was never withdrawn.
 
 ## Wrong guesses
 
