@@ -3,8 +3,12 @@
 
 #[path = "../tests/changes/scene.rs"]
 mod scene;
+#[allow(dead_code)]
+#[path = "../tests/changes/wiring.rs"]
+mod wiring;
 
-use std::process::ExitCode;
+use std::collections::{HashMap, HashSet};
+use std::process::{Child, Command, ExitCode};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
@@ -12,12 +16,15 @@ use postern_admin::{
     AddDevices, AddGrants, DeviceRow, DevicesAdded, GrantsAdded, RelayChange, RelayInfo, RelayState, Request,
     Status, WriteOff, WrittenOff,
 };
-use postern_cluster::{Cluster, ZONES};
+use postern_cluster::{Cluster, Node, Role, ZONES};
 use postern_faults::Faults;
 use postern_fleet::{Report, Run};
+use postern_history::Event as Line;
+use postern_proxy::Speed;
 use postern_workload::{Event, FaultAction};
 use scene::{Scene, await_status, is_at_rest, phase, send};
 use serde_json::{Value, json};
+use wiring::Wiring;
 
 const MISSIONS: u64 = 1_000;
 /// Bundles a second.
@@ -32,10 +39,15 @@ fn main() -> ExitCode {
         Some("grow-briefly") => grow(1),
         Some("repair") => repair(),
         Some("outage") => outage(),
+        Some("zone-return") => zone_return(),
+        Some("slow-disk") => slow_relay(Duration::ZERO),
+        Some("slow-link") => slow_relay(Duration::from_millis(300)),
         Some("failover") => failover(),
         Some("snapshot") => snapshot(),
         _ => {
-            eprintln!("name a benchmark: grow, grow-briefly, repair, outage, failover or snapshot");
+            eprintln!(
+                "name a benchmark: grow, grow-briefly, repair, outage, zone-return, slow-disk, slow-link, failover or snapshot"
+            );
             return ExitCode::from(2);
         }
     };
@@ -115,6 +127,85 @@ fn outage() -> Value {
     run.fault(FaultAction::Kill, "relay:north:0").unwrap();
     scene.under_load(&mut run, "one more", RATE, |_| sleep(2 * QUIET));
     phases(&finish(run), &["quiet", "zone down", "one more"])
+}
+
+/// A zone is down for 75 s, and one of its relays returns 5 s before the others.
+fn zone_return() -> Value {
+    let scene = Scene::new(3, MISSIONS);
+    let mut run = scene.start();
+    let before = await_status(&run.cluster(), "rest", is_at_rest);
+    run.fault(FaultAction::Kill, "zone:west").unwrap();
+    scene.under_load(&mut run, "away", RATE, |_| sleep(Duration::from_secs(75)));
+    let after = scene.under_load(&mut run, "return", RATE, |cluster| {
+        cluster.start("relay-west-0").unwrap();
+        sleep(Duration::from_secs(5));
+        ["relay-west-1", "relay-west-2"].iter().for_each(|name| cluster.start(name).unwrap());
+        await_status(cluster, "three copies", is_at_rest)
+    });
+    let held = |status: &Status| status.relays.iter().map(|relay| relay.partitions).collect::<Vec<_>>();
+    json!({"before": held(&before), "after": held(&after), "phases": phases(&finish(run), &["away", "return"])})
+}
+
+/// Zones are 40, 80 and 120 ms apart. One northern relay's links are slower by `lag`, or else its fsyncs take
+/// 400 ms, as at 20 IOPS. The figures are for senders that never collected from that relay.
+fn slow_relay(lag: Duration) -> Value {
+    const SLOW: &str = "relay-north-0";
+    let scene = Scene::new(3, MISSIONS);
+    let mut run = scene.start();
+    let _wiring = Wiring::install_where(&run.cluster(), |from, to| {
+        let zones = [from, to].map(|node| ZONES.iter().position(|zone| *zone == node.zone).unwrap());
+        let apart = [[0, 40, 120], [40, 0, 80], [120, 80, 0]][zones[0]][zones[1]];
+        let round_trip = Duration::from_millis(apart) + lag * u32::from(from.name == SLOW || to.name == SLOW);
+        let is_wired = from.role == Role::Relay && to.role == Role::Relay && !round_trip.is_zero();
+        is_wired.then_some(Speed { kbit_s: None, round_trip })
+    });
+    scene.under_load(&mut run, "warm", RATE, |_| sleep(QUIET));
+    scene.under_load(&mut run, "before", RATE, |_| sleep(QUIET));
+    let tracer = lag.is_zero().then(|| delay_fsyncs(&run.cluster().node(SLOW).unwrap()));
+    scene.under_load(&mut run, "slow", RATE, |_| sleep(2 * QUIET));
+    if let Some(mut tracer) = tracer {
+        tracer.kill().and_then(|()| tracer.wait()).unwrap();
+    }
+    let history = run.history().unwrap();
+    finish(run);
+
+    let (mut its_own, mut sent, mut took) = (HashSet::new(), HashMap::new(), HashMap::<_, Vec<_>>::new());
+    let mut phase = "";
+    for line in &history {
+        match line {
+            Line::Phase { name, .. } => phase = name,
+            Line::Handed { device, relay, .. } if relay == "relay:north:0" => _ = its_own.insert(device),
+            Line::Sent { at, id, from, .. } => _ = sent.insert(id, (phase, from, at)),
+            _ => {}
+        }
+    }
+    for line in &history {
+        if let Line::Accepted { at, id, .. } = line
+            && let (phase, from, sent_at) = sent[id]
+            && !its_own.contains(from)
+        {
+            took.entry(phase).or_default().push(at.saturating_sub(*sent_at) / 1_000);
+        }
+    }
+    let figures = ["before", "slow"].map(|phase| {
+        let took = took.entry(phase).or_default();
+        took.sort_unstable();
+        let [p50, p90, p99] = [50, 90, 99].map(|percent| took[took.len() * percent / 100]);
+        json!({"phase": phase, "accepts": took.len(), "p50_ms": p50, "p90_ms": p90, "p99_ms": p99})
+    });
+    json!(figures)
+}
+
+/// Needs `strace`, and the right to trace the relay.
+fn delay_fsyncs(relay: &Node) -> Child {
+    let read = |path: String| std::fs::read_to_string(path).unwrap();
+    let worker = read(format!("/proc/{0}/task/{0}/children", relay.pid)).trim().to_string();
+    let threads = std::fs::read_dir(format!("/proc/{worker}/task")).unwrap();
+    let mut threads = threads.map(|thread| thread.unwrap().file_name().into_string().unwrap());
+    let committer =
+        threads.find(|thread| read(format!("/proc/{thread}/comm")).trim() == "store-commit").unwrap();
+    let delay = ["-o", "/dev/null", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=400000"];
+    Command::new("strace").args(delay).args(["-p", &committer]).spawn().unwrap()
 }
 
 /// From the death of the authority's leader to its successor's first checkpoint, ten times.

@@ -3,10 +3,12 @@
 mod authority_failures;
 mod authority_upkeep;
 mod custody;
+mod detours;
 mod restores;
 mod scene;
 mod support;
 mod vanishing_data;
+mod wiring;
 
 use std::time::Duration;
 

@@ -1,18 +1,16 @@
-use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use postern_admin::{RelayInfo, Status};
-use postern_cluster::toml::{Table, Value};
 use postern_cluster::{Cluster, Node, Plan, Role};
 pub(crate) use postern_faults::Faults;
-use postern_proxy::{Exchange, Line, Speed};
 use tempfile::TempDir;
 
 use crate::PATIENCE;
 use crate::scene::POSTERN;
+pub(crate) use crate::wiring::Wiring;
 
 /// Bundles a second.
 pub(crate) const RATE: u64 = 50;
@@ -93,39 +91,4 @@ pub(crate) fn authorities(cluster: &Cluster) -> [Node; 3] {
 
 pub(crate) fn relay<'a>(status: &'a Status, name: &str) -> &'a RelayInfo {
     status.relays.iter().find(|relay| relay.name == name).unwrap()
-}
-
-/// Puts a line of its own between each authority node and every other node.
-pub(crate) struct Wiring {
-    lines: HashMap<[String; 2], Line>,
-    _exchange: Exchange,
-}
-
-impl Wiring {
-    /// Restarts every node.
-    pub(crate) fn install(cluster: &Cluster, speed: Speed) -> Self {
-        let (exchange, nodes) = (Exchange::start(2).unwrap(), cluster.nodes());
-        let (mut lines, mut routes) = (HashMap::new(), HashMap::<String, Table>::new());
-        for (from, to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
-            if to.role == Role::Authority && from != to {
-                let line = lines.entry(pair(from, to)).or_insert_with(|| exchange.line(speed));
-                let detour = Value::String(line.route(to.address).unwrap().to_string());
-                routes.entry(from.name.clone()).or_default().insert(to.address.to_string(), detour);
-            }
-        }
-        cluster.configure(move |node, config| {
-            drop(config.insert("routes".into(), routes[&node.name].clone().into()))
-        });
-        nodes.iter().for_each(|node| cluster.kill(&node.name).unwrap());
-        cluster.start_all().unwrap();
-        Self { lines, _exchange: exchange }
-    }
-
-    pub(crate) fn set_cut(&self, a: &Node, b: &Node, cut: bool) {
-        self.lines[&pair(a, b)].set_cut(cut).unwrap();
-    }
-}
-
-fn pair(a: &Node, b: &Node) -> [String; 2] {
-    [a.name.clone().min(b.name.clone()), a.name.clone().max(b.name.clone())]
 }
