@@ -34,6 +34,22 @@ commands for 3,000 devices, 60 relays, 500,000 grants, nine in each run, runs al
 would say "no such device", or refuse an invite for good, for something that its successor had added. Such answers now wait for
 the next entry. Strangers and refused joins wait for the regular checkpoint, so that they cannot fill the log.
 
+## Handing a lease back
+
+In a rolling restart commits took 7 s at the median, since each old boot's lease was waited out. On SIGTERM a relay now voids its lease,
+fences, and says so on its lease link.
+
+| Danger | Answer |
+| --- | --- |
+| A lease is on its way | The relay throws away the nonce that it answers, reads that link no more, and dials no other |
+| Replay, or a clone | The frame names nothing. It ends only the leases given on its own TLS connection, so even a twin with the same boot id keeps its own |
+| A frozen worker | Only the worker can say it, after the fence. The supervisor kills one that takes 1.5 s, and that lease is waited out |
+| A new leader | It still waits 10.2 s, since a hand-back is not logged. So restarting the leader still delays commits |
+
+Letting the next boot speak for the last would cover crashes too, but a copied folder looks just like a next boot. That fell on paper.
+The simulator stops relays with bytes queued, and lets them live or freeze for up to 12 s afterwards: 6,000 seeds passed. With the voiding
+and the fence taken out, 3 of 1,000 broke P2.
+
 ## The tests can fail
 
 Each rule was taken out in turn, and `cargo test -p postern-authority` run.

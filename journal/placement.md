@@ -31,7 +31,7 @@ From `cargo test -p postern-placement -- --nocapture`, a model with no data in i
 | A 61st joins | 45 | its share is 48 | 14 |
 | 6 grow to 30 | 2,412 | 2,457 for exact evenness | 15 |
 | 60 grow to 300 | 2,353 | 2,457 | 13 |
-| 3 grow to 60 | 2,907 | 2,918 | **23** |
+| 3 grow to 60 | 3,051 | 2,918 | 16 |
 | 120 times, one of 60 is written off and another added | 11,913 | about 12,290 | 16 |
 
 ## What went wrong
@@ -40,12 +40,21 @@ From `cargo test -p postern-placement -- --nocapture`, a model with no data in i
   had under half its share. Growing from 3 to 60 then took 46 epochs for 14, still reached 24 peers, and left the three
   old relays with 129 to 147 partitions against a mean of 51. The single relay of a zone has to be a peer of every
   newcomer in the others, so the limit was broken before the first choice. It now gives way when either end is 25% off.
-  That case ends at 23 peers, and its test allows 24 where the others allow 16. A pass that moves partitions only to
-  end thin links would mend it, and is not built.
+  That case ended at 23 peers, and its test allowed 24 where the others allow 16. A later pass now moves partitions only to
+  end thin links, a whole link at a time: 3,051 moves in 16 epochs for 2,907 in 14, and 16 peers. Its test allows 16.
 - **Percentages fail at small counts.** With 12 partitions a relay, 8% is less than one partition, and a repair of 13
   caused 20 moves. The tolerance is now at least two idle partitions.
 - **A two-minute average is not hysteresis.** A burst of one minute halves into it and still moves data, by which time
   it is over. The rate is now the lowest of three minutes.
+
+## A zone that returns
+
+After 75 s away all of a zone's relays are overdue, and the first one back is the only place to go. In the model it took 334 moves of 256 partitions to
+undo a lead of 5 s. Now a missed relay is replaced only if its zone has one that has not been away for 10.2 s within the last minute.
+A new relay counts at once. A partition that is down to one custodian cannot wait, and is exempt.
+
+Waiting for a majority of the zone fell on paper: a zone that has lost two of three for good would never be repaired. So did counting from a relay's
+boot, which misses a zone that was only cut off. The price: if a zone's only other relay is away for 11 s, a dead one's repair starts up to a minute later.
 
 ## Waves
 

@@ -1,0 +1,57 @@
+# Going round a slow relay, and leaving a silent one sooner
+
+## The problem
+
+With round trips of 40, 80 and 120 ms, one relay at 20 IOPS took the others' accept p99 from 87 to 483 ms, and one with
+300 ms more on its link to 648 ms. A dead relay cost less than a slow one. Reading the paths gave four causes.
+
+| Path | Did it wait for the slow one? | Now |
+| --- | --- | --- |
+| The second copy | Yes. It went by ping, which no disk slows, and the third was held for 400 ms | By measured time to fsync, with a hedge |
+| The first custodian's own disk | Yes, for the same reason | Its own time counts too, and if it is the slowest both peers get the copy at once |
+| Forwarding | Yes, always within the zone | To another zone's custodian if that answers pings 50 ms sooner |
+| *Caught up*, and clearances | No. Both peers are asked at once, and any two zones will do | Unchanged |
+
+## The second copy
+
+Each relay times its own fsyncs, and each peer's from copy to signal. The figure rises at once, falls by an eighth with
+each signal, and is never less than the age of the oldest copy under way. So a disk that stops is noticed before it has
+answered anything. A third copy is held only if that is expected to cost under 20 ms, and goes out once the accept
+is a quarter and 20 ms later than expected.
+
+| Option | Why not |
+| --- | --- |
+| Always send both | Simplest and quickest, but holding saves over a third of the disk writes ([speed-against-valkey.md](speed-against-valkey.md)) |
+| A hedge alone | Every second accept would pay the wait and then the far round trip: 70 + 120 ms |
+| The peer reports its fsync time in its pong | Up to a second late, and blind to the link |
+
+Those three fell on paper. In `slow_peers.rs`, where a quiet accept takes 30 ms and one disk syncs every 300 ms, accepts took 270 to 420 ms
+before. Now the first takes 80 ms, and after 130 ms all take 30 again.
+
+The measured round trip could not serve for forwarding: it rises by a quarter with each ping, so going from 1 ms to 300 takes about 20 pings.
+Forwarding takes the lesser of the last two pings, and a surprising one is repeated at once.
+
+**What remains.** With the near custodian out, the way round has two legs: to another zone, and from there to the third. From the zone
+whose neighbours are 40 and 120 ms away that is 40 + 80 ms, but from the middle one it is 40 + 120 ms, which misses 150.
+A phone that is itself on a relay with a slow link stays there until it stalls.
+
+## A phone whose home is silent
+
+The path is the wait, two round trips for TCP and TLS, one for the request, and one between the two live custodians.
+These are sums, not measurements, with the phone beside its home. The three zones' distances always add up to 240 ms.
+
+| Home is 40 and 80 ms from the others | 40 and 120 | 80 and 120 |
+| --- | --- | --- |
+| Before, silent: 200 + 3 × 40 + 120 = 440, or 560 by the far one | 400, or 640 | 480, or 600 |
+| Now, silent: 50 + 3 × 40 + 120 = 290 | 250 | 330 |
+
+A phone that had never failed over did not know which was nearer, and drew one by hash. Now it dials both after 50 ms
+plus twice its quickest handshake, and the first to finish cancels the other. There is no race beside a link that
+serves, where silence may mean overload and more dials would add to it. Sending the request with the handshake (0-RTT) would
+save a round trip, but needs tickets, which relays do not issue.
+
+## Going home
+
+A phone went home only if its last handshake there had been quicker than the present one. After an outage, the last was the slow one in the
+crush, and nothing ever measured it again. Now it dials home whenever its present handshake took 20 ms, and judges by the new one. A home that is really
+slower costs one handshake every two minutes at most, once the pauses have grown.
