@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::DEVICE_SILENCE_MAX;
+use postern_wire::limits::{DEVICE_SILENCE_MAX, is_wake_token};
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::{
     BootTime, BundleId, DeviceId, Entropy, Envelope, GrantId, LinkId, Message, Network, Node, PublicKey,
@@ -16,8 +16,8 @@ use crate::parts::Parts;
 use crate::records::{self, Records};
 use crate::timing::earliest;
 use crate::{
-    Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result, Sent, Settings,
-    Status, Store, ToMission, Wait,
+    Cancellation, Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result,
+    Sent, Settings, Status, Store, ToMission, Wait,
 };
 
 const STORE_RETRY: Duration = Duration::from_secs(1);
@@ -128,6 +128,16 @@ impl Device {
         self.change_settings(|settings| settings.failover = failover)
     }
 
+    /// Relays hear of it with the next connection. `None` takes it back.
+    pub fn set_wake_token(&mut self, token: Option<&str>) -> Result<()> {
+        if token.is_some_and(|token| !is_wake_token(token)) {
+            return Err(Error::BadInput(
+                "a wake token has 1 to 256 of the characters A-Z, a-z, 0-9, - and _",
+            ));
+        }
+        self.change_settings(|settings| settings.wake_token = Some(token.unwrap_or_default().into()))
+    }
+
     fn change_settings(&mut self, change: impl FnOnce(&mut Settings)) -> Result<()> {
         self.parts.transact(self.parts.tx.now, |Parts { tx, .. }| {
             change(&mut tx.settings);
@@ -196,6 +206,16 @@ impl Device {
             Err(Error::DiskFull) if self.parts.tx.records.0.scrub() => self.parts.transact(now, queue),
             result => result,
         }
+    }
+
+    /// Stores a request to take a bundle back from the recipients in `to`, or from all if that is empty.
+    pub fn cancel(&mut self, id: BundleId, to: &[String]) -> Result<()> {
+        self.parts.transact(self.parts.tx.now, |Parts { tx, outbox, .. }| outbox.cancel(tx, id, to))
+    }
+
+    /// What became of such a request.
+    pub fn cancellations(&mut self, id: BundleId, to: &[String]) -> Result<Vec<Cancellation>> {
+        self.parts.transact(self.parts.tx.now, |parts| outbox::cancellations(&mut parts.tx, id, to))
     }
 
     /// Outcomes from other processes come last, so that old ones never stand before news.
@@ -385,7 +405,11 @@ impl Node for Device {
         self.traffic_bytes += bytes as u64;
         let input = match pb::ToDevice::decode(frame).map(|frame| frame.kind) {
             Ok(Some(Frame::Parcel(parcel))) => match Envelope::parse(parcel.envelope) {
-                Ok(envelope) => Input::Parcel(Parcel::new(envelope, parcel.body, parcel.turn), bytes),
+                Ok(envelope) => {
+                    let mut taken = Parcel::new(envelope, parcel.body, parcel.turn);
+                    taken.is_cancelled = parcel.cancelled;
+                    Input::Parcel(taken, bytes)
+                }
                 Err(_) => Input::Garbage,
             },
             Ok(Some(frame)) => Input::Frame(frame, bytes),

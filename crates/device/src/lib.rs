@@ -55,6 +55,6 @@ pub use postern_wire::pb::Reason;
 pub use postern_wire::{BundleId, DeviceId, Time};
 pub use store::{MemoryStore, SqliteStore, Store};
 pub use types::{
-    Bundle, Clocks, Config, Contact, Delay, Delivery, Event, Mode, Outgoing, Pending, Sent, Settings, Skip,
-    Skipped, State, Status, ToMission, Wait,
+    Bundle, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Event, Mode, Outgoing,
+    Pending, Sent, Settings, Skip, Skipped, State, Status, ToMission, Wait,
 };

@@ -121,6 +121,27 @@ pub enum State {
     NoGrant,
     /// The edge was revoked and granted again, and the bundle may be from before that. Sending it anew works.
     InDoubt,
+    /// Every custodian has fenced it, and vouches that it was never handed over.
+    Cancelled,
+}
+
+/// What became of a request to take a bundle back from one recipient.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Cancellation {
+    pub to: String,
+    pub answer: Cancelled,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Cancelled {
+    /// The recipient has not had it, and gets a notice in its place.
+    Yes,
+    /// The recipient may have it. Its state tells, once there is a receipt.
+    Maybe,
+    /// The recipient has signed for it.
+    TooLate,
+    /// Not every custodian has answered. The request is stored, and goes on with each connection.
+    Pending,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -216,7 +237,7 @@ pub struct Skipped {
 pub enum Skip {
     Expired,
     Unopenable,
-    /// The sender gave it up before it expired.
+    /// Its header came alone, long before its expiry, and not as cancelled.
     Abandoned,
     /// This device collected them before it was restored from a backup.
     Restored,
@@ -226,6 +247,8 @@ pub enum Skip {
     Revoked,
     /// The sender is revoked. Whatever waited comes only if an operator releases it.
     Quarantined,
+    /// The sender took it back.
+    Cancelled,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Delay, Skip, State, Wait};
+use crate::{Cancelled, Delay, Skip, State, Wait};
 
 impl State {
     /// A stable name for programs.
@@ -18,7 +18,31 @@ impl State {
             Self::Unknown => "unknown",
             Self::NoGrant => "no_grant",
             Self::InDoubt => "in_doubt",
+            Self::Cancelled => "cancelled",
         }
+    }
+}
+
+impl Cancelled {
+    /// A stable name for programs.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Yes => "cancelled",
+            Self::Maybe => "maybe",
+            Self::TooLate => "too_late",
+            Self::Pending => "pending",
+        }
+    }
+}
+
+impl fmt::Display for Cancelled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Yes => "cancelled",
+            Self::Maybe => "maybe; nothing proves that it was never handed over",
+            Self::TooLate => "too late; it was delivered",
+            Self::Pending => "pending",
+        })
     }
 }
 
@@ -33,6 +57,7 @@ impl Skip {
             Self::Branched => "branched",
             Self::Revoked => "revoked",
             Self::Quarantined => "quarantined",
+            Self::Cancelled => "cancelled",
         }
     }
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use postern_device as device;
 
 pub use types::{
-    Contact, Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings, State, Status, Synced,
+    Cancellation, Cancelled, Contact, Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings,
+    State, Status, Synced,
 };
 
 uniffi::setup_scaffolding!("postern");
@@ -100,6 +101,13 @@ impl Device {
         Ok(list(self.0.wait_accepted(bundle_id(&id)?, timeout)?))
     }
 
+    /// Takes a bundle back from the recipients in `to`, or from all if that is empty. Connects if need be, and waits
+    /// until none is pending, or the time is over.
+    #[uniffi::method(default(to = []))]
+    pub fn cancel(&self, id: String, timeout: Duration, to: Vec<String>) -> Result<Vec<Cancellation>> {
+        Ok(list(self.0.cancel(bundle_id(&id)?, &to, timeout)?))
+    }
+
     /// Connects, sends and collects within the limits, and then hangs up unless the device follows.
     #[uniffi::method(default(byte_budget = None, collect = true))]
     pub fn sync(&self, timeout: Duration, byte_budget: Option<u64>, collect: bool) -> Result<Synced> {
@@ -175,6 +183,11 @@ impl Device {
     /// Lets a copy of the folder take over: receipts wait for `confirm`, and recipients drop a repeated order.
     pub fn set_failover(&self, failover: bool) -> Result<()> {
         Ok(self.0.set_failover(failover)?)
+    }
+
+    /// What relays pass to their webhook when mail waits. They hear of it with the next connection.
+    pub fn set_wake_token(&self, token: Option<String>) -> Result<()> {
+        Ok(self.0.set_wake_token(token.as_deref())?)
     }
 
     /// How long a quiet link waits before it checks that its relay is alive: 1 to 110 s, and 10 s at each start.

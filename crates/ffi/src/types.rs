@@ -2,7 +2,7 @@
 //! milliseconds of authority time, and reasons are the stable codes that the command prints too.
 
 use postern_device as device;
-pub use postern_device::{Settings, State};
+pub use postern_device::{Cancelled, Settings, State};
 
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum PosternError {
@@ -25,6 +25,21 @@ pub enum State {
     Unknown,
     NoGrant,
     InDoubt,
+    Cancelled,
+}
+
+#[uniffi::remote(Enum)]
+pub enum Cancelled {
+    Yes,
+    Maybe,
+    TooLate,
+    Pending,
+}
+
+#[derive(uniffi::Record)]
+pub struct Cancellation {
+    pub recipient: String,
+    pub answer: Cancelled,
 }
 
 /// One bundle of a batch.
@@ -186,6 +201,12 @@ impl<'a> From<&'a Outgoing> for device::Outgoing<'a> {
 impl From<device::Contact> for Contact {
     fn from(device::Contact { name, missions, until, has_joined }: device::Contact) -> Self {
         Self { name, missions, until: until.map(|until| until.0), has_joined }
+    }
+}
+
+impl From<device::Cancellation> for Cancellation {
+    fn from(device::Cancellation { to, answer }: device::Cancellation) -> Self {
+        Self { recipient: to, answer }
     }
 }
 

@@ -62,13 +62,27 @@ impl<'gate> Permit<'gate> {
     pub fn parcel(self, envelope: &Envelope, body: Bytes, turn: u64) -> Permitted<'gate> {
         assert_eq!(envelope.header().grant, self.grant, "a permit is for one edge");
         let parcel = match self.until {
-            None => pb::Parcel { envelope: envelope.shrunk().bytes().clone(), body: Bytes::new(), turn },
+            None => pb::Parcel {
+                envelope: envelope.shrunk().bytes().clone(),
+                body: Bytes::new(),
+                turn,
+                cancelled: false,
+            },
             Some(_) => {
                 let body = if chunk_count(envelope.header().body_bytes) == 1 { body } else { Bytes::new() };
-                pb::Parcel { envelope: envelope.bytes().clone(), body, turn }
+                pb::Parcel { envelope: envelope.bytes().clone(), body, turn, cancelled: false }
             }
         };
         Permitted { permit: self, frame: ToDevice::Parcel(parcel) }
+    }
+
+    /// The notice for a bundle that its sender has taken back.
+    pub fn cancellation(self, envelope: &Envelope, turn: u64) -> Permitted<'gate> {
+        let mut permitted = Self { until: None, ..self }.parcel(envelope, Bytes::new(), turn);
+        if let ToDevice::Parcel(parcel) = &mut permitted.frame {
+            parcel.cancelled = true;
+        }
+        permitted
     }
 
     /// One chunk of a longer body.

@@ -93,6 +93,8 @@ enum Command {
     Send(field::send::Options),
     /// List whom this device may reach, with their missions
     Contacts,
+    /// Take back a bundle that has not been collected
+    Cancel(field::cancel::Options),
     /// Print what has come, until caught up
     Recv(field::recv::Options),
     /// Show the bundles that recipients have not signed for, and why
@@ -138,6 +140,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Join(options) => field::join::run(options, context),
         Command::Send(options) => field::send::run(options, context),
         Command::Contacts => field::contacts::run(context),
+        Command::Cancel(options) => field::cancel::run(options, context),
         Command::Recv(options) => field::recv::run(options, context),
         Command::Outbox(options) => field::outbox::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),

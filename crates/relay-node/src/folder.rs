@@ -10,6 +10,8 @@ use postern_relay::Identity;
 use postern_wire::{Entropy, SigningKey, pb};
 use serde::{Deserialize, Serialize};
 
+use crate::webhook::WakeUrl;
+
 const CONFIG_FILE: &str = "relay.toml";
 const KEY_FILE: &str = "relay.key";
 const INVITE_FILE: &str = "relay.invite";
@@ -27,6 +29,8 @@ pub struct RelayConfig {
     pub data: PathBuf,
     /// The relay treats its disk as full beyond this.
     pub disk_bytes_max: Option<u64>,
+    /// Called when mail waits for a phone that has left a token.
+    pub wake_url: Option<WakeUrl>,
     #[serde(default, skip_serializing_if = "Routes::is_empty")]
     pub routes: Routes,
 }
@@ -91,8 +95,16 @@ pub fn init(dir: &Path, invite: &str, listen: Option<SocketAddr>, metrics: Optio
         write_key(&dir.join(KEY_FILE), &new_key)?;
     }
     let (metrics, data) = (metrics.unwrap_or(METRICS_DEFAULT), "data".into());
-    RelayConfig { version: VERSION, listen, metrics, data, disk_bytes_max: None, routes: Routes::new() }
-        .write(dir)
+    RelayConfig {
+        version: VERSION,
+        listen,
+        metrics,
+        data,
+        disk_bytes_max: None,
+        wake_url: None,
+        routes: Routes::new(),
+    }
+    .write(dir)
 }
 
 fn read_invite(dir: &Path) -> Result<pb::Invite> {

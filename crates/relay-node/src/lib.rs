@@ -5,12 +5,14 @@ mod folder;
 mod log_pipe;
 mod metrics;
 mod supervisor;
+mod webhook;
 mod worker;
 
 use std::net::SocketAddr;
 use std::path::Path;
 
 pub use folder::{RelayConfig, init};
+pub use webhook::WakeUrl;
 
 /// Runs the relay in `dir` until SIGTERM or SIGINT. The addresses override the configuration's for this run.
 ///

@@ -15,6 +15,7 @@ use postern_wire::{BootTime, Entropy, Service, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::folder::Folder;
+use crate::webhook::Webhook;
 use crate::{metrics, supervisor};
 
 const METRICS_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,6 +30,11 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     let waker = reactor.waker();
     let hooks = ThreadHooks { start: keep_clear_of_sockets, tidy: return_memory };
     let disk = FileDisk::open(&config.data, hooks, Arc::new(move || waker.wake()))?;
+
+    let waker = reactor.waker();
+    let webhook =
+        config.wake_url.map(|url| Webhook::start(&url, keep_clear_of_sockets, move || waker.wake()));
+    let webhook = webhook.transpose()?;
 
     let monitor = Monitor::serve(config.metrics)?;
     let timer = KillTimer::new().context("the fence needs the system call `timer_create`")?;
@@ -50,12 +56,17 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     let address = reactor.listen(config.listen, &[Service::Device, Service::Peer])?;
     tracing::info!(relay = %id, %address, metrics = %monitor.address(), "listening");
     supervisor::announce_serving()?;
-    serve(reactor, &mut relay, &monitor)
+    serve(reactor, &mut relay, webhook, &monitor)
 }
 
 /// Owns the reactor, so that on any way out the sockets are reset before the relay is dropped, which
 /// disarms the timer and waits for the disk.
-fn serve(mut reactor: Reactor, relay: &mut Relay, monitor: &Monitor) -> Result<()> {
+fn serve(
+    mut reactor: Reactor,
+    relay: &mut Relay,
+    mut webhook: Option<Webhook>,
+    monitor: &Monitor,
+) -> Result<()> {
     let must_stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, must_stop.clone())?;
@@ -67,6 +78,7 @@ fn serve(mut reactor: Reactor, relay: &mut Relay, monitor: &Monitor) -> Result<(
         due = reactor.turn(relay, due.min(metrics_due))?;
         check(relay)?;
         let now = BootTime::now();
+        webhook.iter_mut().for_each(|webhook| webhook.serve(relay, now));
         if now >= metrics_due {
             monitor.publish(metrics::snapshot(relay, reactor.link_count(), started, now));
             metrics_due = now + METRICS_INTERVAL;
@@ -94,7 +106,7 @@ fn check(relay: &Relay) -> Result<()> {
 
 fn keep_clear_of_sockets() {
     if let Err(error) = postern_sys::unshare_descriptors() {
-        tracing::error!(%error, "a disk thread cannot have a descriptor table of its own");
+        tracing::error!(%error, "a thread cannot have a descriptor table of its own");
         std::process::exit(1);
     }
 }

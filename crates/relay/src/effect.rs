@@ -9,6 +9,7 @@ use crate::custody::Wanted;
 use crate::fence::ServerLink;
 use crate::layout::Layout;
 use crate::repair::Standing;
+use crate::route::Route;
 
 /// One queue serves for the relay's whole life, so an effect costs no allocation.
 pub(crate) type Effects = VecDeque<Effect>;
@@ -57,6 +58,9 @@ pub(crate) enum Effect {
     },
     /// The device's clearance has grown, or must be asked for again.
     ClearanceDue(DeviceId),
+    /// An edge's sender takes a bundle back.
+    CancelAsked(Route, Box<pb::Cancel>),
+    CancelAnswered(Route, Box<pb::CancelAnswer>),
 
     /// A device has brought news of retired keys, and its greeting waits for that.
     RetirementTold {

@@ -7,7 +7,8 @@
 //! | `accept` | From a sender's frame to its answer: route, admit, copy, count zones |
 //! | `deliver` | From a device's Hello to *caught up*, and its receipts |
 //! | `repair` | Merges between custodians, and the hand-off of a partition |
-//! | `evidence` | What makes a revocation's report true |
+//! | `evidence` | What makes a revocation's report true, and a sender's *cancelled* |
+//! | `wake` | When to tell a sleeping phone that mail waits |
 //! | `ledger` | What the authority has signed |
 //! | `links` | Connections to peers and to the authority |
 //! | `fence` | The only outlet to devices, and the dead-man timer |
@@ -33,7 +34,9 @@ mod relay;
 mod repair;
 mod route;
 mod view;
+mod wake;
 
 pub use fence::DeadMan;
 pub use identity::Identity;
 pub use relay::Relay;
+pub use wake::{WAKE_CALL_TIME_MAX, WakeCall};

@@ -79,3 +79,13 @@ const _: () = {
     // One frame holds a bundle for the most recipients.
     assert!(RECIPIENTS_MAX * 300 + CHUNK_BYTES < DEVICE_FRAME_BYTES_MAX);
 };
+
+/// How many cancelled bundles of one edge its custodians remember, beyond as many as wait on it.
+pub const EDGE_CANCELLED_MAX: u64 = 1_000;
+pub const WAKE_TOKEN_BYTES_MAX: usize = 256;
+
+/// A token goes into a URL, so it has none of the characters that mean anything there.
+pub fn is_wake_token(token: &str) -> bool {
+    (1..=WAKE_TOKEN_BYTES_MAX).contains(&token.len())
+        && token.bytes().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_'))
+}

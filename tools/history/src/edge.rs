@@ -19,6 +19,8 @@ pub(crate) struct Parcel<'a> {
     /// When it was refused for want of a grant.
     pub(crate) withheld_at: Micros,
     pub(crate) doubted_at: Micros,
+    pub(crate) cancel_asked_at: Micros,
+    pub(crate) cancelled_at: Micros,
     pub(crate) handed_at: Micros,
     pub(crate) delivered_at: Micros,
     /// The last that its sender heard of its end.
@@ -159,7 +161,20 @@ impl<'a> Edge<'a> {
 
     /// Whether the recipient had a right to the parcel all the while between the two times.
     pub(crate) fn is_releasable(&self, parcel: &Parcel, from: Micros, to: Micros) -> bool {
-        self.lasts(parcel.sent.expires_at, to) && self.is_open(from, to) && !self.may_be_purged(parcel, to)
+        self.lasts(parcel.sent.expires_at, to)
+            && self.is_open(from, to)
+            && !self.may_be_purged(parcel, to)
+            && !self.may_be_cancelled(parcel, to)
+    }
+
+    pub(crate) fn may_be_cancelled(&self, parcel: &Parcel, by: Micros) -> bool {
+        parcel.cancel_asked_at != NEVER
+            && parcel.cancel_asked_at <= by.saturating_add(self.context.clock_error)
+    }
+
+    /// Whether a notice at that time may stand for the parcel.
+    pub(crate) fn may_be_skipped(&self, parcel: &Parcel, by: Micros) -> bool {
+        self.may_be_over(parcel.sent.expires_at, by) || self.may_be_cancelled(parcel, by)
     }
 
     pub(crate) fn describe(&self, parcel: &Parcel) -> String {
@@ -189,6 +204,8 @@ impl<'a> Parcel<'a> {
             refused_at: NEVER,
             withheld_at: NEVER,
             doubted_at: NEVER,
+            cancel_asked_at: NEVER,
+            cancelled_at: NEVER,
             handed_at: NEVER,
             delivered_at: NEVER,
             told: None,
@@ -202,7 +219,11 @@ impl<'a> Parcel<'a> {
                 Word::Refused => parcel.refused_at = parcel.refused_at.min(answer.at),
                 Word::Withheld => parcel.withheld_at = parcel.withheld_at.min(answer.at),
                 Word::InDoubt => parcel.doubted_at = parcel.doubted_at.min(answer.at),
+                Word::CancelAsked => parcel.cancel_asked_at = parcel.cancel_asked_at.min(answer.at),
                 word => parcel.told = Some(word),
+            }
+            if answer.word == Word::Cancelled {
+                parcel.cancelled_at = parcel.cancelled_at.min(answer.at);
             }
         }
         let sender = &context.timeline.devices[sent.ends.0 as usize];

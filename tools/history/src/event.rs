@@ -145,6 +145,12 @@ pub enum Event<S = String> {
         to: S,
         state: S,
     },
+    /// Extra: the sender asked to take the bundle back from one recipient.
+    CancelAsked {
+        at: Micros,
+        id: S,
+        to: S,
+    },
     /// Extra: nodes' files and logs were searched for the payloads' marker. `found` names the hits.
     Searched {
         at: Micros,
@@ -209,6 +215,7 @@ impl<S> Event<S> {
             self,
             Self::Outcomes { .. }
                 | Self::Told { .. }
+                | Self::CancelAsked { .. }
                 | Self::Searched { .. }
                 | Self::SuspendAsked { .. }
                 | Self::SuspendCommitted { .. }

@@ -61,11 +61,13 @@ impl<'a> Recorder<'a> {
                 let word = match state.as_ref() {
                     "delivered" => Word::Delivered,
                     "expired" => Word::Expired,
+                    "cancelled" => Word::Cancelled,
                     "withheld" | "no_grant" | "in_doubt" => Word::Barred,
                     _ => Word::Undelivered,
                 };
                 self.answer(*at, id, to, word);
             }
+            Event::CancelAsked { at, id, to } => self.answer(*at, id, to, Word::CancelAsked),
             Event::Handed { at, device, from, relay, id, .. } => {
                 let (ends, relay) = (self.ends(from, device), self.name(relay));
                 let id = id.as_ref().map(|id| Id::of(id.as_ref()));
@@ -83,6 +85,7 @@ impl<'a> Recorder<'a> {
             Event::Skipped { at, device, from, count, reason, ids, at_least } => {
                 let kind = match reason.as_ref() {
                     "expired" => NoticeKind::Expired,
+                    "cancelled" => NoticeKind::Cancelled,
                     "quarantined" | "revoked" | "branched" | "restored" => NoticeKind::Remark,
                     _ => NoticeKind::Other,
                 };

@@ -31,6 +31,9 @@ pub(crate) enum Word {
     Expired,
     /// Ended for want of a grant.
     Barred,
+    /// Not heard, but said by the sender.
+    CancelAsked,
+    Cancelled,
     /// Any other end of a bundle.
     Undelivered,
 }
@@ -63,6 +66,7 @@ pub(crate) struct Delivery {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum NoticeKind {
     Expired,
+    Cancelled,
     /// Of a quarantine, a revocation, a branch, or what a restored recipient once had. It accounts for no gap.
     Remark,
     Other,

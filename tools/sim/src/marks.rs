@@ -35,6 +35,7 @@ const QUICK: &[&str] = &[
     "sim: relay written off",
     "sim: reported as never handed",
     "sim: restored",
+    "sim: sender told that a bundle is cancelled",
     "sim: stored answer checked against the disks",
     "sim: whole authority wiped",
     "store: the disk is full",

@@ -1,7 +1,9 @@
-//! Logs the clearances of custodians that cannot reach the others, so that they can go on releasing.
+//! Logs the clearances of custodians that cannot reach the others, so that they can go on releasing, and lists
+//! them for a custodian that cancels a bundle.
 
 use std::collections::BTreeMap;
 
+use postern_wire::limits::CLEARANCE_SPAN;
 use postern_wire::pb::feed_reply::Kind as Reply;
 use postern_wire::{DeviceId, LinkId, pb};
 
@@ -12,11 +14,14 @@ use crate::state::{Change, Clearance};
 
 /// The latest request on each link for each device.
 type Requests = BTreeMap<(LinkId, DeviceId), pb::Clear>;
+type Listings = Vec<(LinkId, pb::LoggedClearances)>;
 
 #[derive(Default)]
 pub(super) struct ClearanceRequests {
     asked: Requests,
-    logging: Option<(Ticket, Requests)>,
+    to_list: Listings,
+    /// A listing waits for an entry too, which shows that no other leader has logged more.
+    logging: Option<(Ticket, Requests, Listings)>,
 }
 
 impl ClearanceRequests {
@@ -26,18 +31,32 @@ impl ClearanceRequests {
         }
     }
 
+    pub(super) fn queue_listing(&mut self, link: LinkId, asked: pb::LoggedClearances) {
+        self.to_list.push((link, asked));
+    }
+
     /// One entry at a time, with all that has gathered.
     pub(super) fn poll(&mut self, turn: &mut Turn, log: &mut Proposer) {
-        if let Some((_, logged)) = self.logging.take_if(|(ticket, _)| log.is_applied(*ticket)) {
+        if let Some((_, logged, to_list)) = self.logging.take_if(|(ticket, ..)| log.is_applied(*ticket)) {
             logged.into_iter().for_each(|((link, _), clear)| send(turn.net, link, Reply::Cleared(clear)));
+            to_list.into_iter().for_each(|(link, asked)| list(turn, link, asked));
         }
-        if self.logging.is_none() && !self.asked.is_empty() {
+        if self.logging.is_none() && !(self.asked.is_empty() && self.to_list.is_empty()) {
             let clearances = self.asked.iter().map(|(&(_, device), clear)| {
                 let pb::Clearance { tenure, until } = clear.clearance.unwrap_or_default();
                 Clearance { device, tenure, until }
             });
             let ticket = log.propose(turn.now, vec![Change::Clear(clearances.collect())]);
-            self.logging = Some((ticket, std::mem::take(&mut self.asked)));
+            self.logging = Some((ticket, std::mem::take(&mut self.asked), std::mem::take(&mut self.to_list)));
         }
     }
+}
+
+fn list(turn: &mut Turn, link: LinkId, asked: pb::LoggedClearances) {
+    let (Ok(device), all) = (DeviceId::parse(&asked.device), &turn.state.clearances) else { return };
+    let lost = all
+        .lapses_before(u64::MAX)
+        .map(|lapse| pb::Clearance { tenure: 0, until: (lapse.to + CLEARANCE_SPAN).0 });
+    let clearances = all.before(u64::MAX, device).chain(lost).collect();
+    send(turn.net, link, Reply::Clearances(pb::LoggedClearances { clearances, ..asked }));
 }

@@ -107,6 +107,7 @@ impl Reign {
             }
             Ok(Some(Kind::Testimony(testimony))) => self.log_testimony(turn, relay, &testimony),
             Ok(Some(Kind::Clear(clear))) => self.clearances.queue(link, clear),
+            Ok(Some(Kind::ListClearances(asked))) => self.clearances.queue_listing(link, asked),
             Ok(None) => {}
             Err(_) => turn.end(link),
         }

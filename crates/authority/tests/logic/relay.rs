@@ -374,7 +374,7 @@ impl Relay {
                     self.ask_feed(feed_request::Kind::Followed(directory.through));
                 }
             }
-            feed_reply::Kind::Cleared(_) => {}
+            feed_reply::Kind::Cleared(_) | feed_reply::Kind::Clearances(_) => {}
             feed_reply::Kind::Enrolled(enrolled) => self.enrolled.push(enrolled),
             feed_reply::Kind::Inspect(pb::Inspect { request, grants }) => {
                 let edges =

@@ -14,8 +14,8 @@ use postern_net::{Reactor, Waker};
 use postern_wire::{BootTime, BundleId, Entropy, pb};
 
 use crate::{
-    Clocks, Config, Contact, Delay, Delivery, Device, Error, Event, Mode, Outgoing, Pending, Result, Sent,
-    Settings, SqliteStore, State, Status, ToMission,
+    Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Error, Event, Mode, Outgoing,
+    Pending, Result, Sent, Settings, SqliteStore, State, Status, ToMission,
 };
 use worker::Shared;
 
@@ -154,12 +154,7 @@ impl Client {
     /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over.
     /// The link stays up until [`go_offline`](Self::go_offline).
     pub fn wait_accepted(&self, id: BundleId, timeout: Duration) -> Result<Vec<Delivery>> {
-        self.change(|state| {
-            state.resting_mode = state.resting_mode.max(Mode::SendOnly);
-            if state.device.mode() == Mode::Offline {
-                state.device.set_mode(Mode::SendOnly);
-            }
-        });
+        self.stay_online();
         self.shared.wait_for(timeout, |state| {
             let is_decided =
                 state.device.deliveries(id)?.iter().all(|delivery| delivery.state != State::Queued);
@@ -170,6 +165,28 @@ impl Client {
             }
         })?;
         self.deliveries(id)
+    }
+
+    /// Takes a bundle back from the recipients in `to`, or from all if that is empty. Connects if need be, and waits
+    /// until none is pending, or the time is over. Safe to repeat. The link stays up until [`go_offline`](Self::go_offline).
+    pub fn cancel(&self, id: BundleId, to: &[String], timeout: Duration) -> Result<Vec<Cancellation>> {
+        self.change(|state| state.device.cancel(id, to))?;
+        self.stay_online();
+        let mut answers = Vec::new();
+        self.shared.wait_for(timeout, |state| {
+            answers = state.device.cancellations(id, to)?;
+            Ok(answers.iter().all(|it| it.answer != Cancelled::Pending).then_some(()))
+        })?;
+        Ok(answers)
+    }
+
+    fn stay_online(&self) {
+        self.change(|state| {
+            state.resting_mode = state.resting_mode.max(Mode::SendOnly);
+            if state.device.mode() == Mode::Offline {
+                state.device.set_mode(Mode::SendOnly);
+            }
+        });
     }
 
     /// Connects, sends and collects within the limits, and then hangs up unless the client follows.
@@ -296,6 +313,11 @@ impl Client {
     /// See [`Settings::failover`]. Set it before the folder is copied for a standby.
     pub fn set_failover(&self, failover: bool) -> Result<()> {
         self.change(|state| state.device.set_failover(failover))
+    }
+
+    /// What relays pass to their webhook when mail waits. They hear of it with the next connection. `None` takes it back.
+    pub fn set_wake_token(&self, token: Option<&str>) -> Result<()> {
+        self.change(|state| state.device.set_wake_token(token))
     }
 
     /// How long a quiet link waits before it checks that its relay is alive: 1 to 110 s, and 10 s at each start.

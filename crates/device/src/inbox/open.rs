@@ -16,6 +16,7 @@ pub(crate) struct Parcel {
     pub body: Bytes,
     /// The relay's rank for it among the branches of its edge, or 0 if there are none.
     pub turn: u64,
+    pub is_cancelled: bool,
     opened: Option<Opened>,
 }
 
@@ -31,7 +32,7 @@ pub(super) enum Opened {
 
 impl Parcel {
     pub(crate) fn new(envelope: Envelope, body: Bytes, turn: u64) -> Self {
-        Self { envelope, body, turn, opened: None }
+        Self { envelope, body, turn, is_cancelled: false, opened: None }
     }
 
     pub(super) fn open(&mut self, me: &Me, sender: &PublicKey) -> Opened {

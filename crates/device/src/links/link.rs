@@ -12,7 +12,7 @@ use super::route::Target;
 use crate::directory::ShownLease;
 use crate::identity::Me;
 use crate::inbox::{Collector, Intake, Parcel};
-use crate::outbox::{ReceiptWatcher, Submitter};
+use crate::outbox::{Canceller, ReceiptWatcher, Submitter};
 use crate::parts::Parts;
 use crate::timing::{backoff, earliest};
 use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN, Uplink};
@@ -39,6 +39,9 @@ pub(super) struct Link {
     pub synced: bool,
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
+    canceller: Canceller,
+    /// The last that was sent on this link.
+    wake_token: Option<String>,
     pub collector: Option<Collector>,
     intake: Intake,
     greeted_at: Option<BootTime>,
@@ -72,6 +75,8 @@ impl Link {
             synced: false,
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
+            canceller: Canceller::default(),
+            wake_token: None,
             collector: None,
             intake: Intake::default(),
             greeted_at: None,
@@ -147,12 +152,20 @@ impl Link {
             self.flush_through = self.receipts_through;
         }
         if self.serving || directory.handshake_with(self.target.key).is_some() {
+            if let Some(token) =
+                tx.settings.wake_token.as_ref().filter(|it| self.wake_token.as_ref() != Some(it))
+            {
+                self.uplink.send(Kind::WakeToken(self.wake_token.insert(token.clone()).clone()));
+                // So that the device does not go to sleep before it has arrived.
+                self.receipts_through = self.uplink.sent_bytes();
+            }
             due = earliest(due, self.watcher.pump(tx, outbox, &mut self.uplink, self.serving));
             due = earliest(due, self.submitter.pump(tx, directory, outbox, &mut self.uplink)?);
         }
         if !self.serving {
             return Ok(due);
         }
+        due = earliest(due, self.canceller.pump(tx, outbox, &mut self.uplink)?);
         let awaits = self.submitter.awaits_answer()
             || !self.synced
             || self.collector.is_some() && self.delay() == Some(Delay::Collecting);
@@ -236,6 +249,7 @@ impl Link {
             (Frame::Receipts(receipts), _) => {
                 self.watcher.take_receipts(tx, directory, outbox, &receipts.receipts)?
             }
+            (Frame::CancelAnswer(answer), _) => outbox.take_cancel_answer(tx, answer)?,
             (Frame::Resubmit(_), _) => {
                 self.submitter.start_over();
                 self.watcher.start_over(tx.now);

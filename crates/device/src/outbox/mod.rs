@@ -1,6 +1,7 @@
 //! Sending. A bundle is queued, gets a position on each edge, is submitted, accepted and at last settled.
 
 mod bundles;
+mod cancel;
 mod contacts;
 mod dating;
 mod listing;
@@ -22,6 +23,7 @@ use postern_names::NameIndex;
 use postern_wire::{GrantId, Place, Time};
 
 pub(crate) use bundles::{deliveries, sent};
+pub(crate) use cancel::{Canceller, cancellations};
 pub(crate) use outcomes::Outcomes;
 pub(crate) use receipts::ReceiptWatcher;
 pub(crate) use submit::Submitter;
@@ -42,6 +44,8 @@ pub(crate) struct Outbox {
     grant_to: NameIndex<GrantId>,
     unplaced: Unplaced,
     pub outcomes: Outcomes,
+    /// Rises whenever there may be a new copy to cancel.
+    cancel_requests: u64,
 }
 
 impl Outbox {
@@ -50,6 +54,7 @@ impl Outbox {
         self.unaccepted = unaccepted.map(|(grant, _)| grant).collect();
         self.sending = sending;
         self.outcomes.reload(outcomes);
+        self.cancel_requests += 1;
         self.unplaced.reload(waiting);
     }
 

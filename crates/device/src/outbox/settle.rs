@@ -16,7 +16,7 @@ use crate::{Delivery, Error, Event, Result, State};
 const RECEIPT_WAIT_MIN: Duration = Duration::from_secs(24 * 3600);
 
 impl Outbox {
-    /// The envelope to submit for a position: its header alone, once the bundle has expired.
+    /// The envelope to submit for a position: its header alone, once the bundle has expired or is being cancelled.
     pub(super) fn envelope_to_submit(
         &mut self,
         tx: &mut Transaction,
@@ -33,6 +33,9 @@ impl Outbox {
             let is_own = self.own_tips.get(&grant).is_some_and(|own| own.run == entry.run);
             let was_submitted = seq <= self.sending.get(grant).submitted || !is_own;
             self.advance(tx, entry.copy, false, |_| expired(was_submitted))?;
+        }
+        if envelope.wrapped_key().is_some() && tx.records.find(&entry.copy.cancelling_key())?.is_some() {
+            envelope = envelope.shrunk();
         }
         Ok((envelope, sent_bundle(tx, entry.copy.bundle)?))
     }
@@ -92,6 +95,7 @@ impl Outbox {
                 .map(|skip| skip.reason)
             {
                 None => State::Delivered,
+                Some(SkipReason::Expired | SkipReason::Unknown) if before == State::Cancelled => before,
                 Some(SkipReason::Expired) => State::Expired,
                 Some(SkipReason::Unopenable) => State::Unopenable,
                 Some(SkipReason::Unknown) if before == State::Expired => before,
@@ -217,7 +221,7 @@ impl Outbox {
         self.advance(tx, copy, true, |_| state)
     }
 
-    fn advance(
+    pub(super) fn advance(
         &mut self,
         tx: &mut Transaction,
         copy: CopyId,

@@ -10,8 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::layouts::{
-    Addressee, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork, Moment, Outcome, Partial,
-    Peer, Reach, Receiving, Run, Sending, SentBundle, Waiting,
+    Addressee, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork, Moment, Outcome,
+    Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Error, Result, Settings, Store};
@@ -84,6 +84,8 @@ tables! {
     /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up
     /// can have sent them at a position of its own, of which no receipt tells this one.
     inherited = b"l": ();
+    /// By bundle and recipient: copies to take back, until that is answered.
+    cancelling = b"C": CopyId;
     /// By number.
     outcomes = b"m": Outcome;
     /// By bundle and the name's hash.

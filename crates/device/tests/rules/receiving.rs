@@ -128,7 +128,12 @@ fn a_forgery_is_dropped_and_an_unopenable_bundle_becomes_a_notice() {
         postern_wire::PublicKey::parse(&Authority::default().invite("").root_key).unwrap().network();
     let signed_by = |phone: &Phone| {
         let envelope = Envelope::sign(header, &[7; 80], network, phone.device.signing_key());
-        Down::Parcel(pb::Parcel { envelope: envelope.bytes().clone(), body: first.body.clone(), turn: 0 })
+        Down::Parcel(pb::Parcel {
+            envelope: envelope.bytes().clone(),
+            body: first.body.clone(),
+            turn: 0,
+            cancelled: false,
+        })
     };
     bob.connect(&authority, Mode::Collect);
     bob.hear(signed_by(&bob));

@@ -1,5 +1,6 @@
 //! A device for the terminal and for scripts, on the library that apps use.
 
+pub(crate) mod cancel;
 pub(crate) mod contacts;
 pub(crate) mod join;
 pub(crate) mod outbox;
@@ -45,6 +46,7 @@ fn failure(state: State) -> Option<&'static str> {
         State::RecipientReplaced => Some("the name now belongs to another phone; send it again"),
         State::Unopenable => Some("the recipient could not open it"),
         State::Unknown => Some("it can no longer be delivered, though it may have been"),
+        State::Cancelled => Some("it was cancelled"),
         State::NoGrant => Some("no grant leads to that name"),
         State::InDoubt => Some("it may be from before the edge was revoked and granted again; send it anew"),
     }

@@ -1,6 +1,7 @@
 //! The commands, run as a user or a script runs them, against real clusters.
 
 mod browser;
+mod cancelling;
 mod console;
 mod devices;
 mod failover;
@@ -16,4 +17,5 @@ mod slow_upload;
 mod status;
 mod support;
 mod upgrade;
+mod waking;
 mod wiping;

@@ -116,7 +116,7 @@ impl Accepting<'_> {
         }
     }
 
-    fn send_to_sender(&mut self, net: &mut Sockets, route: Route, kind: ToDevice) {
+    pub(crate) fn send_to_sender(&mut self, net: &mut Sockets, route: Route, kind: ToDevice) {
         if let Some(via) = route.via {
             let forwarded =
                 pb::Forwarded { session: route.session.0, frame: Some(pb::ToDevice { kind: Some(kind) }) };
@@ -135,7 +135,7 @@ impl Accepting<'_> {
 
     /// Only answers and receipts pass: a parcel must go through this relay's own gate.
     pub(crate) fn pass_to_device(&mut self, net: &mut Sockets, forwarded: pb::Forwarded) {
-        if let Some(kind @ (ToDevice::Answers(_) | ToDevice::Receipts(_))) =
+        if let Some(kind @ (ToDevice::Answers(_) | ToDevice::Receipts(_) | ToDevice::CancelAnswer(_))) =
             forwarded.frame.and_then(|frame| frame.kind)
         {
             self.send_to_sender(net, Route::direct(LinkId(forwarded.session)), kind);

@@ -10,6 +10,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
 
 use super::Accepting;
+use crate::effect::Effect;
 use crate::fence::{ServerLink, Sockets};
 use crate::route::Route;
 
@@ -31,7 +32,7 @@ impl<T> Split<T> {
 }
 
 impl Accepting<'_> {
-    /// Takes a Submit, an Upload or a Watch from a device that is connected here.
+    /// Takes a Submit, an Upload, a Watch or a Cancel from a device that is connected here.
     pub(crate) fn take_from_device(
         &mut self,
         net: &mut Sockets,
@@ -73,6 +74,7 @@ impl Accepting<'_> {
             FromDevice::Submit(submit) => self.submit(net, route, sender, submit),
             FromDevice::Upload(upload) => self.upload(net, route, sender, upload)?,
             FromDevice::Watch(watch) => self.watch(net, route, sender, watch)?,
+            FromDevice::Cancel(cancel) => self.cancel(net, route, sender, cancel)?,
             _ => {}
         }
         Ok(())
@@ -193,6 +195,28 @@ impl Accepting<'_> {
                     }),
                 ),
             }
+        }
+        Ok(())
+    }
+
+    fn cancel(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        cancel: pb::Cancel,
+    ) -> Result<(), WireError> {
+        let grant = GrantId::parse(&cancel.grant)?;
+        // Whoever has a revoked or suspended phone must not take back what it had sent.
+        let revocations = &self.view.gate.revocations;
+        let is_barred = revocations.is_device_revoked(sender) || revocations.is_device_suspended(sender);
+        match self.way_to(net, route, sender, grant) {
+            Ok(Some(relay)) => self.forward(net, relay, route, sender, FromDevice::Cancel(cancel)),
+            Ok(None) if !is_barred && self.view.gate.open(self.view.now).is_ok() => {
+                self.watch_for(route, grant, true, cancel.seq.saturating_sub(1));
+                self.effects.push_back(Effect::CancelAsked(route, Box::new(cancel)));
+            }
+            _ => {}
         }
         Ok(())
     }

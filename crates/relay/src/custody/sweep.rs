@@ -22,6 +22,10 @@ impl Custody {
                     loose_signed_records.push(*at);
                     continue;
                 }
+                Ok(Label::Note(encoded)) => {
+                    self.notes.sweep(&mut self.store, *at, encoded);
+                    continue;
+                }
                 Ok(Label::Logbook(encoded)) => {
                     self.logbooks.sweep(&mut self.store, *at, encoded);
                     continue;
@@ -69,7 +73,7 @@ impl Custody {
                 let device = self.directory.devices.get_mut(&DeviceId::parse(&card.device).ok()?)?;
                 Some(&mut device.card.as_mut()?.record.at)
             }
-            Label::SignedRecord(..) | Label::Logbook(_) => None,
+            Label::SignedRecord(..) | Label::Logbook(_) | Label::Note(_) => None,
         }
     }
 
@@ -81,10 +85,11 @@ impl Custody {
         }
     }
 
-    /// Moves the `picked` ones among signed records, logbooks and each edge's highest receipt.
+    /// Moves the `picked` ones among signed records, logbooks, notes and each edge's highest receipt.
     fn rewrite_from_memory(&mut self, picked: &dyn Fn(Location) -> bool) {
         self.signed_records.rewrite_if(&mut self.store, picked);
         self.logbooks.rewrite_if(&mut self.store, picked);
+        self.notes.rewrite_if(&mut self.store, picked);
         let cards = self.directory.devices.values_mut().filter_map(|device| device.card.as_mut());
         cards
             .filter(|card| picked(card.record.at))

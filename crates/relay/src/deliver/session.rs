@@ -157,7 +157,7 @@ impl Sessions {
 }
 
 impl Delivering<'_> {
-    /// A frame that the device sends as a sender is not for this part, and comes back.
+    /// A frame that is not about collecting is not for this part, and comes back.
     pub(crate) fn device_frame(
         &mut self,
         net: &mut Sockets,
@@ -186,7 +186,11 @@ impl Delivering<'_> {
             }
             (
                 Stage::Served { device, .. },
-                frame @ (FromDevice::Submit(_) | FromDevice::Upload(_) | FromDevice::Watch(_)),
+                frame @ (FromDevice::Submit(_)
+                | FromDevice::Upload(_)
+                | FromDevice::Watch(_)
+                | FromDevice::Cancel(_)
+                | FromDevice::WakeToken(_)),
             ) => {
                 return Ok(Some((device, frame)));
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use postern_gate::{Stamp, Verdict};
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::Reason;
-use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, LinkId, Place, Time};
+use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, LinkId, Place, Time};
 
 use super::Delivering;
 use super::rotation::Rotation;
@@ -329,9 +329,13 @@ impl Stream {
             return self.include(piece.grant, piece.turn);
         };
         let bundle = piece.chunk.is_none().then(|| StoredBundle::parse(record.clone(), body.as_ref()));
+        let is_cancelled = bundle.as_ref().is_some_and(|it| context.is_cancelled(edge, &it.envelope));
         if let Some(StoredBundle { envelope, received_at, .. }) = &bundle {
-            let expires_at =
-                if envelope.wrapped_key().is_some() { envelope.header().expires_at } else { Time(0) };
+            let expires_at = if envelope.wrapped_key().is_some() && !is_cancelled {
+                envelope.header().expires_at
+            } else {
+                Time(0)
+            };
             flow.open = Some(Stamp { expires_at, received_at: *received_at });
         }
         let Some(stamp) = flow.open else { return };
@@ -359,7 +363,11 @@ impl Stream {
                 context.fence.hand_over(context.net, context.view.now, context.link, download);
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
-                let notice = permit.parcel(&bundle.envelope, bundle.body, turn);
+                let notice = if is_cancelled {
+                    permit.cancellation(&bundle.envelope, turn)
+                } else {
+                    permit.parcel(&bundle.envelope, bundle.body, turn)
+                };
                 context.fence.hand_over(context.net, context.view.now, context.link, notice);
                 is_done = true;
             }
@@ -409,6 +417,15 @@ impl Flow {
 }
 
 impl Context<'_, '_> {
+    /// Its sender has had it fenced, or has sent only the header of a bundle that is surely still valid.
+    fn is_cancelled(&self, edge: &Edge, envelope: &Envelope) -> bool {
+        let header = envelope.header();
+        let is_valid =
+            || self.view.gate.time(self.view.now).is_some_and(|time| time.late < header.expires_at);
+        self.custody.notes.is_cancelled(edge.terms.recipient, header.grant, header.bundle())
+            || envelope.wrapped_key().is_none() && is_valid()
+    }
+
     /// What would stop the entry at the gate, as far as can be told without reading it.
     fn obstacle(&self, edge: &Edge, entry: &Entry) -> Option<Reason> {
         let expires_at = if entry.is_shrunk() { Time(0) } else { entry.expires_by() };

@@ -1,6 +1,7 @@
 //! What makes a revocation's report true: a clearance before each release, a log of handovers after it, and
-//! testimony when a revocation ends an edge.
+//! testimony when a revocation ends an edge. A cancelled bundle rests on the same proof.
 
+mod cancelling;
 mod clearing;
 mod edge;
 mod handed;
@@ -9,6 +10,7 @@ mod testimony;
 
 use postern_wire::{BootTime, DeviceId, Header, Partition, Time};
 
+use self::cancelling::Inquiries;
 use self::clearing::Clearing;
 use self::handed::Handed;
 use self::testimony::Witness;
@@ -25,6 +27,7 @@ pub(crate) struct Evidence {
     clearing: Clearing,
     handed: Handed,
     witness: Witness,
+    inquiries: Inquiries,
 }
 
 impl Evidence {

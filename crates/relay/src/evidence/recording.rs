@@ -126,6 +126,7 @@ impl Recording<'_> {
         self.effects.extend(due.into_iter().map(Effect::ClearanceDue));
         self.log_handovers(net, time.late, has_left);
         self.testify();
+        self.tick_inquiries(net);
     }
 
     /// Nobody waits for pages. A merge brings those that a peer has missed.

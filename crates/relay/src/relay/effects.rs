@@ -1,6 +1,7 @@
 //! Which parts get each effect.
 
 use postern_wire::pb::feed_request::Kind as FeedRequest;
+use postern_wire::pb::to_device::Kind as ToDevice;
 
 use super::Relay;
 use crate::effect::Effect;
@@ -15,9 +16,13 @@ impl Relay {
 
     fn pass_on(&mut self, net: &mut Sockets, effect: Effect) {
         match effect {
-            Effect::BundleKept(grant, place) => self.deliver().stream(grant, place),
+            Effect::BundleKept(grant, place) => {
+                self.deliver().stream(grant, place);
+                self.wake().bundle_kept(grant);
+            }
             Effect::RunVouchedFor(device) => self.sessions.unblock(device),
             Effect::ReceiptKept { grant, recipient, wanted, collector } => {
+                self.wake().receipt_kept(recipient);
                 self.accepts.receipt_kept(grant, wanted, collector);
                 if collector != Some(self.identity.id) {
                     self.sessions.remind(recipient, grant, wanted);
@@ -40,6 +45,10 @@ impl Relay {
                 self.record().seek_clearance(net, (device, partition), heard_at, waiting);
             }
             Effect::ClearanceDue(device) => self.sessions.wake_device(device),
+            Effect::CancelAsked(route, cancel) => _ = self.record().open_inquiry(net, route, *cancel),
+            Effect::CancelAnswered(route, answer) => {
+                self.accept().send_to_sender(net, route, ToDevice::CancelAnswer(*answer))
+            }
 
             Effect::RetirementTold { link, mut hello } => {
                 let told = hello.retirement.take().unwrap_or_default();

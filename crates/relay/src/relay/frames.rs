@@ -6,7 +6,7 @@ use postern_wire::pb::feed_request::Kind as FeedRequest;
 use postern_wire::pb::lease_reply::Kind as LeaseReply;
 use postern_wire::pb::peer_reply::Kind as PeerReply;
 use postern_wire::pb::peer_request::Kind as PeerRequest;
-use postern_wire::{GrantId, LinkId, Message, RelayId, WireError, pb};
+use postern_wire::{DeviceId, GrantId, LinkId, Message, RelayId, WireError, pb};
 
 use super::Relay;
 use crate::fence::Sockets;
@@ -41,6 +41,9 @@ impl Relay {
         frame: pb::FromDevice,
     ) -> Result<(), WireError> {
         match self.deliver().device_frame(net, link, frame)? {
+            Some((device, pb::from_device::Kind::WakeToken(token))) => {
+                self.wake().take_token(net, device, token)
+            }
             Some((sender, frame)) => self.accept().take_from_device(net, link, sender, frame),
             None => Ok(()),
         }
@@ -67,6 +70,9 @@ impl Relay {
             PeerRequest::Skipped(_) => self.repair().fall_behind(caller.relay, None),
             PeerRequest::Clear(clear) => self.record().take_clear(caller, clear)?,
             PeerRequest::Logbooks(pages) => self.record().take_logbooks(&pages.logbooks)?,
+            PeerRequest::Fence(fence) => self.record().take_fence(caller, &fence),
+            PeerRequest::Notes(part) => self.record().take_notes(&part.notes)?,
+            PeerRequest::Woken(device) => self.wake().woken(DeviceId::parse(&device)?),
             PeerRequest::Placement(signed) => {
                 if let Err(error) = self.apply().take_placement(&signed, false) {
                     tracing::debug!(%error, "a peer's placement cannot be verified yet");
@@ -90,6 +96,7 @@ impl Relay {
             PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, forwarded),
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
+            PeerReply::Statement(statement) => self.record().take_statement(peer, statement),
             PeerReply::Retirement(told) => self.apply().take_retirement(net, &told)?,
         }
         Ok(())
@@ -137,6 +144,7 @@ impl Relay {
             FeedReply::Feed(news) => self.follow().take_directory(news)?,
             FeedReply::Enrolled(enrolled) => self.deliver().enrolled(net, enrolled),
             FeedReply::Cleared(clear) => self.record().take_cleared(None, &clear)?,
+            FeedReply::Clearances(logged) => self.record().take_logged_clearances(&logged),
             FeedReply::Inspect(pb::Inspect { request, grants }) => {
                 let edges =
                     grants.iter().filter_map(|grant| self.edge_report(GrantId::parse(grant).ok()?)).collect();

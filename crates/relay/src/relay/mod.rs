@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_store::{Config, Disk, Event, Location, OpenError};
 use postern_wire::pb::Reason;
-use postern_wire::{BootId, BootTime, Entropy, LinkId, Network, Node, PublicKey, Service, Time};
+use postern_wire::{BootId, BootTime, DeviceId, Entropy, LinkId, Network, Node, PublicKey, Service, Time};
 
 use crate::accept::Accepts;
 use crate::custody::{Custody, Expiry, Reader};
@@ -23,6 +23,7 @@ use crate::identity::Identity;
 use crate::ledger::Ledger;
 use crate::links::{Peers, Uplink};
 use crate::repair::{Merges, Replicas};
+use crate::wake::{WakeCall, Wakes};
 
 /// How often timeouts, expiries and exposed connections are looked at.
 const TICK: Duration = Duration::from_millis(50);
@@ -43,6 +44,7 @@ pub struct Relay {
     merges: Merges,
     replicas: Replicas,
     evidence: Evidence,
+    wakes: Wakes,
     ledger: Ledger,
     uplink: Uplink,
     peers: Peers,
@@ -86,6 +88,7 @@ impl Relay {
             accepts: Accepts::default(),
             merges: Merges::default(),
             evidence: Evidence::default(),
+            wakes: Wakes::default(),
         };
         if let Some(error) = recovered.unreadable.or_else(|| relay.apply().recall_signed_records().err()) {
             relay.failure =
@@ -128,6 +131,18 @@ impl Relay {
     /// The relay only passes it on to the authority, which needs it after every machine has rebooted.
     pub fn read_wall_clock(&mut self, reading: Time, now: BootTime) {
         self.uplink.note_wall_clock(reading, now);
+    }
+
+    /// A phone to wake, if one is due. Ask only when the call can be made at once.
+    pub fn next_wake_call(&mut self, now: BootTime) -> Option<WakeCall> {
+        self.now = now;
+        self.wake().next_call()
+    }
+
+    /// Any other call is made again later.
+    pub fn wake_call_went_through(&mut self, now: BootTime, device: DeviceId) {
+        self.now = now;
+        self.wake().call_went_through(device);
     }
 
     fn store_event(&mut self, net: &mut Sockets, event: Event) {
@@ -173,6 +188,7 @@ impl Relay {
         self.accept().send_owed_receipts(net);
         self.deliver().tick_sessions(net);
         self.follow().tick_feed(net);
+        self.wake().tell_co_custodians(net);
         self.repair().tick(net);
         let (mut recording, sessions) = self.recording_and_sessions();
         recording.tick(net, |device| sessions.links_of(device).is_empty());

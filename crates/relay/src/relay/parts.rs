@@ -8,6 +8,7 @@ use crate::ledger::Applying;
 use crate::links::Following;
 use crate::repair::Repairing;
 use crate::view::View;
+use crate::wake::Waking;
 
 impl Relay {
     pub(super) fn view(&self) -> View<'_> {
@@ -73,6 +74,15 @@ impl Relay {
             custody: &mut self.custody,
             fence: &mut self.fence,
             effects: &mut self.effects,
+        }
+    }
+
+    pub(super) fn wake(&mut self) -> Waking<'_> {
+        Waking {
+            wakes: &mut self.wakes,
+            view: self.ledger.view(self.now),
+            custody: &mut self.custody,
+            peers: &mut self.peers,
         }
     }
 

@@ -124,6 +124,7 @@ impl Repairing<'_> {
                     epoch,
                     logbooks,
                     wants_logbooks: is_last_of_partition,
+                    wants_notes: true,
                 }),
             );
             if !more {
@@ -165,6 +166,10 @@ impl Repairing<'_> {
                 has_room && self.custody.keep_chunk(self.view.now, &chunk).map(|()| true)?
             }
             Some(Part::Copy(copy)) => has_room && self.keep_merged(&copy)?,
+            Some(Part::Notes(part)) => {
+                self.custody.merge_notes(&part.notes, |partition| self.replicas.get(partition).is_some())?;
+                true
+            }
             Some(Part::Logbooks(part)) => {
                 self.custody
                     .merge_logbooks(&part.logbooks, |partition| self.replicas.get(partition).is_some())?;

@@ -9,8 +9,8 @@ use postern_wire::{DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, R
 
 use super::{Repairing, Standing};
 use crate::custody::{
-    BodyKey, Comparison, Custody, Edge, ReadAhead, Reader, RunKey, StoredBundle, chunk_data, receipt_data,
-    run_key,
+    BodyKey, Comparison, Custody, Edge, NOTES_A_FRAME, ReadAhead, Reader, RunKey, StoredBundle, chunk_data,
+    receipt_data, run_key,
 };
 use crate::evidence::LOGBOOKS_A_FRAME;
 use crate::fence::{ServerLink, Sockets};
@@ -129,6 +129,15 @@ impl Repairing<'_> {
         }
         if !plan.directory.grants.is_empty() {
             send_part(net, link, summary.merge, Part::Directory(plan.directory));
+        }
+        // Ahead of the bundles that they may fence.
+        let notes = match DeviceId::parse(&summary.mailbox) {
+            _ if !summary.wants_notes => Vec::new(),
+            Ok(device) => self.custody.notes.cancellations_for(device),
+            Err(_) => self.custody.notes.of_partition(partition),
+        };
+        for part in notes.chunks(NOTES_A_FRAME) {
+            send_part(net, link, summary.merge, Part::Notes(pb::Notes { notes: part.to_vec() }));
         }
         // Only the last answer counts, and so it has the clearances as they are now.
         if summary.wants_logbooks && !plan.more && plan.unsure.is_empty() {

@@ -53,7 +53,12 @@ fn a_version_1_store_opens() {
     rig.run(20);
     let told = rig.told(recipient);
     let parcel = |envelope: Envelope, body: &'static [u8]| {
-        ToDevice::Parcel(pb::Parcel { envelope: envelope.bytes().clone(), body: body.into(), turn: 0 })
+        ToDevice::Parcel(pb::Parcel {
+            envelope: envelope.bytes().clone(),
+            body: body.into(),
+            turn: 0,
+            cancelled: false,
+        })
     };
     let sent = |seq| signed(Header { queued_after: None, ..*sent(seq).header() });
     let first = Receipt { expires_at: None, ..Receipt::parse(&receipt(EDGE, place(1))).unwrap() };

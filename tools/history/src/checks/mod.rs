@@ -1,5 +1,6 @@
 //! One check a promise, and those that no promise can do without.
 
+mod cancelling;
 mod caught_up;
 mod custody;
 mod expiry;
@@ -35,7 +36,7 @@ struct Check {
     overall: fn(&Context, &mut Finding),
 }
 
-const CHECKS: [Check; 11] = [
+const CHECKS: [Check; 12] = [
     custody::CHECK,
     revocation::CHECK,
     expiry::CHECK,
@@ -45,6 +46,7 @@ const CHECKS: [Check; 11] = [
     caught_up::CHECK,
     origin::CHECK,
     senders::CHECK,
+    cancelling::CHECK,
     reports::CHECK,
     progress::CHECK,
 ];

@@ -34,7 +34,7 @@ impl<'a> Notices<'a> {
     pub(super) fn account_for(&mut self, parcel: &Parcel, by: Micros) -> bool {
         let (edge, sent) = (self.edge, parcel.sent);
         let first = self.notices.partition_point(|&(at, ..)| {
-            at + edge.context.clock_error < sent.at || !edge.may_be_over(sent.expires_at, at)
+            at + edge.context.clock_error < sent.at || !edge.may_be_skipped(parcel, at)
         });
         let fitting = first..self.notices.partition_point(|&(at, ..)| at <= by).max(first);
         let open = self.notices[fitting.clone()].iter().rfind(|(.., at_least)| *at_least);

@@ -50,7 +50,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
         while let Some(ancestor) = next.filter(|&ancestor| remembered(passed[ancestor]).is_none()) {
             let missing = &edge.parcels[ancestor];
             if passed[ancestor].is_none() && held_a_position(edge, missing, now) {
-                if !edge.may_be_over(missing.sent.expires_at, now) {
+                if !edge.may_be_skipped(missing, now) {
                     finding.violation(|| {
                         format!("{}, ahead of the valid {}", delivered(), edge.describe(missing))
                     });
@@ -124,7 +124,7 @@ fn last_gaps_have_notices(
     };
     for (parcel, _) in edge.parcels.iter().zip(passed).filter(|(_, passed)| passed.is_none()) {
         let due = parcel.accepted_at + edge.context.clock_error < last.asked_at;
-        let expired = edge.may_be_over(parcel.sent.expires_at, last.at);
+        let expired = edge.may_be_skipped(parcel, last.at);
         let missing = due && expired && !parcel.is_delivered() && !edge.may_be_purged(parcel, last.at);
         if missing && !notices.account_for(parcel, NEVER) {
             finding.violation(|| format!("no notice is left for {}", edge.describe(parcel)));

@@ -1,6 +1,7 @@
 //! The faults and the operator's interventions, and when they strike and end.
 
 mod authority;
+mod cancelling;
 mod disks;
 mod links;
 mod permissions;
@@ -66,6 +67,7 @@ impl Fault {
         Self("phone's disk is nearly full", phones::fill_disk),
         Self("phone stalls or slows", phones::stall),
         Self("phone stolen", phones::steal),
+        Self("bundle cancelled", cancelling::cancel),
         Self("revocation", permissions::revoke),
         Self("revocation with bytes queued", permissions::revoke_with_bytes_queued),
         Self("expiry with bytes queued", permissions::expire_with_bytes_queued),

@@ -180,6 +180,9 @@ impl World {
             let reason = state.code().into();
             self.observer.record(Line::Refused { at, id: text.clone(), to: vec![to.clone()], reason });
         }
+        if state == State::Cancelled {
+            trace::count("sender told that a bundle is cancelled");
+        }
         if state == State::Unopenable {
             self.fail("device", format!("the sound bundle {id} for {to} ended as {state:?}"));
         }

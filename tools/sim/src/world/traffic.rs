@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use postern_device::{Error, Mode, Outgoing};
 use postern_history::Event;
-use postern_wire::Hash;
 use postern_wire::limits::CHUNK_PLAIN_BYTES;
+use postern_wire::{BundleId, Hash};
 
 use crate::clock::{MS, Micros, SECOND};
 use crate::trace;
@@ -40,6 +40,10 @@ impl World {
     }
 
     pub(crate) fn send(&mut self, host: HostId, to: &[HostId], validity: Micros) {
+        self.send_with_id(host, to, validity);
+    }
+
+    pub(crate) fn send_with_id(&mut self, host: HostId, to: &[HostId], validity: Micros) -> Option<BundleId> {
         let chunk = CHUNK_PLAIN_BYTES as u64;
         let long = self.dice.percent(self.mix.long_bodies);
         let bytes = if long { self.dice.within(chunk - 20..3 * chunk) } else { self.dice.spread(10..1_500) };
@@ -49,10 +53,10 @@ impl World {
         let (at, from, now) =
             (self.phone_time(), self.name(host), self.hosts[host].clock.monotonic(self.now()));
         if !self.is_running(host) {
-            return;
+            return None;
         }
         trace::enter(self.now(), &from);
-        let Some(device) = self.device(host) else { return };
+        let device = self.device(host)?;
         let valid_for = Duration::from_micros(validity);
         match device.send(now, Outgoing { to: &to, payload: &payload, valid_for, idempotency_key: None }) {
             Ok(sent) => {
@@ -63,12 +67,14 @@ impl World {
                 self.observer.record(Event::Sent { at, due_at: at, id, from, to, n, expires_at, digest });
                 self.note_date(host, sent.id, sent.expires_at, validity);
                 self.wake(host);
+                return Some(sent.id);
             }
             Err(Error::DiskFull) if self.phone(host).is_some_and(|phone| phone.has_small_disk) => {}
             Err(Error::NotJoined) => {}
             Err(Error::Revoked) if self.roster.is_revoked(host) => {}
             Err(error) => self.fail("device", format!("{from} cannot send: {error}")),
         }
+        None
     }
 
     pub(crate) fn come_and_go(&mut self, host: HostId) {

@@ -1,0 +1,150 @@
+//! The wake webhook, against a mock on loopback.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+
+use crate::support::{Desk, eventually};
+
+const RELAYS: [&str; 3] = ["relay-north-0", "relay-south-0", "relay-west-0"];
+const CREATED: &str = "HTTP/1.1 201 Created\r\nContent-Length: 0\r\n\r\n";
+
+/// Keeps the head of each request. It gives them all one answer, or none.
+#[derive(Clone)]
+struct Endpoint {
+    address: String,
+    requests: Arc<Mutex<Vec<Vec<String>>>>,
+    answer: Arc<Mutex<Option<String>>>,
+}
+
+impl Endpoint {
+    fn start(answer: Option<&str>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let endpoint =
+            Self { address, requests: Arc::default(), answer: Arc::new(Mutex::new(answer.map(Into::into))) };
+        let served = endpoint.clone();
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let served = served.clone();
+                std::thread::spawn(move || served.serve(&stream));
+            }
+        });
+        endpoint
+    }
+
+    fn serve(&self, mut stream: &TcpStream) {
+        let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
+        loop {
+            let head: Vec<_> = lines.by_ref().take_while(|line| !line.is_empty()).collect();
+            if head.is_empty() {
+                return;
+            }
+            self.requests.lock().unwrap().push(head);
+            if let Some(answer) = &*self.answer.lock().unwrap() {
+                stream.write_all(answer.as_bytes()).ok();
+            }
+        }
+    }
+
+    fn calls(&self, token: &str) -> usize {
+        let line = format!("POST /wake/{token} HTTP/1.1");
+        self.requests.lock().unwrap().iter().filter(|head| head[0] == line).count()
+    }
+
+    fn await_calls(&self, token: &str, count: usize) {
+        eventually(&format!("{token} has had {count} calls"), || self.calls(token) >= count);
+    }
+}
+
+/// Each phone's token is its name.
+fn desk_calling(endpoint: &Endpoint, phones: &[&str]) -> Desk {
+    let desk = Desk::with_devices(&[&["hq"], phones].concat());
+    // Before the restart, which the tokens must outlast.
+    phones.iter().for_each(|name| _ = desk.json(&format!("--home {name} settings --wake-token {name}")));
+    desk.send("hq", phones[0], "so-that-all-is-fsynced");
+    desk.collect(phones[0]);
+    for relay in RELAYS {
+        desk.cluster().kill(relay).unwrap();
+        let url = format!("http://{}/wake/{{token}}", endpoint.address);
+        desk.cluster()
+            .node(relay)
+            .unwrap()
+            .edit_config(|config| _ = config.insert("wake_url".into(), url.into()))
+            .unwrap();
+    }
+    desk.cluster().start_all().unwrap();
+    desk
+}
+
+/// A wake is due at most 11 s after its mail, on the custodian whose turn is last.
+fn await_every_turn(desk: &Desk) {
+    desk.await_time(desk.cluster().admin().status().unwrap().time.late + std::time::Duration::from_secs(12));
+}
+
+#[test]
+fn a_burst_draws_one_call_with_the_token_alone_and_the_gate_decides_who_is_woken() {
+    let endpoint = Endpoint::start(Some(CREATED));
+    let desk = desk_calling(&endpoint, &["asleep", "suspended", "stolen", "silenced"]);
+    desk.json("--home silenced settings --no-wake-token");
+    desk.run("--home asleep settings --wake-token ../admin?x=").exits(2).says("a wake token has");
+    desk.json("suspend --device suspended --device stolen --yes");
+    (0..10).for_each(|_| desk.send("hq", "asleep suspended stolen silenced --", "order"));
+    desk.json("revoke --device stolen --yes");
+    endpoint.await_calls("asleep", 1);
+    await_every_turn(&desk);
+    let mut requests = endpoint.requests.lock().unwrap().clone();
+    requests.iter_mut().for_each(|head| head.sort());
+    let host = format!("host: {}", endpoint.address);
+    assert_eq!(
+        requests,
+        [[
+            "POST /wake/asleep HTTP/1.1",
+            "content-length: 0",
+            &host,
+            "topic: mail",
+            "ttl: 86400",
+            "urgency: high"
+        ]]
+    );
+
+    assert_eq!(desk.collect("asleep").len(), 10);
+    desk.send("hq", "asleep", "next");
+    endpoint.await_calls("asleep", 2);
+    desk.json("resume --device suspended --yes");
+    endpoint.await_calls("suspended", 1);
+    assert_eq!(["stolen", "silenced"].map(|token| endpoint.calls(token)), [0, 0]);
+}
+
+#[test]
+fn any_two_custodians_wake_a_phone() {
+    let endpoint = Endpoint::start(Some(CREATED));
+    let desk = desk_calling(&endpoint, &["asleep"]);
+    for (round, relay) in RELAYS.into_iter().enumerate() {
+        desk.cluster().kill(relay).unwrap();
+        let before = endpoint.calls("asleep").max(round);
+        desk.send("hq", "asleep", "order");
+        endpoint.await_calls("asleep", before + 1);
+        desk.cluster().start_all().unwrap();
+        assert_eq!(desk.collect("asleep"), ["order"]);
+    }
+}
+
+#[test]
+fn an_endpoint_that_hangs_or_redirects_holds_up_no_delivery_and_is_called_again() {
+    let (endpoint, elsewhere) = (Endpoint::start(None), Endpoint::start(Some(CREATED)));
+    let desk = desk_calling(&endpoint, &["asleep", "awake"]);
+    desk.send("hq", "asleep", "order");
+    endpoint.await_calls("asleep", 1);
+    desk.send("hq", "awake", "meanwhile");
+    assert_eq!(desk.collect("awake"), ["meanwhile"]);
+
+    let redirect = format!(
+        "HTTP/1.1 303 See Other\r\nLocation: http://{}/\r\nContent-Length: 0\r\n\r\n",
+        elsewhere.address
+    );
+    *endpoint.answer.lock().unwrap() = Some(redirect);
+    endpoint.await_calls("asleep", endpoint.calls("asleep") + 2);
+    assert!(elsewhere.requests.lock().unwrap().is_empty());
+    assert_eq!(desk.collect("asleep"), ["order"]);
+}

@@ -1,0 +1,176 @@
+//! Calls the operator's webhook to wake phones, as an application server does in Web Push (RFC 8030).
+//!
+//! Each caller is a thread that makes one call at a time. The relay is asked for a call only when one is free, so
+//! none waits here while the gate changes its mind, and a slow endpoint holds up nothing but other calls.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use postern_relay::{Relay, WAKE_CALL_TIME_MAX, WakeCall};
+use postern_wire::limits::is_wake_token;
+use postern_wire::{BootTime, DeviceId};
+use serde::{Deserialize, Serialize};
+use ureq::Agent;
+use ureq::http::{StatusCode, Uri};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+const PLACEHOLDER: &str = "{token}";
+const CALLERS: usize = 16;
+/// The same for every call, so that it tells nothing of the bundles.
+const TTL_SECONDS: &str = "86400";
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A URL with `{token}` after its host.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct WakeUrl(String);
+
+impl TryFrom<String> for WakeUrl {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let wanted = "write it like https://push.example.org/wake/{token}, with {token} once, in the path or the query";
+        let (before, after) = text.split_once(PLACEHOLDER).ok_or(wanted)?;
+        let rest = before.strip_prefix("https://").or(before.strip_prefix("http://")).ok_or(wanted)?;
+        let has_host = format!("{before}token{after}")
+            .parse::<Uri>()
+            .is_ok_and(|uri| uri.host().is_some_and(|it| !it.is_empty()));
+        // After a per cent sign, a token could spell a dot or a slash.
+        let ends_in_escape = before.bytes().rev().take(2).any(|byte| byte == b'%');
+        let is_sound = has_host
+            && rest.contains('/')
+            && !ends_in_escape
+            && !text.contains('#')
+            && !after.contains(PLACEHOLDER);
+        if is_sound { Ok(Self(text)) } else { Err(wanted) }
+    }
+}
+
+/// The caller's index, the device, and how the call went.
+type Outcome = (usize, DeviceId, Result<()>);
+
+pub(crate) struct Webhook {
+    callers: Vec<Sender<WakeCall>>,
+    /// The one that was used last goes first, as its connection may still be open.
+    idle: Vec<usize>,
+    outcomes: Receiver<Outcome>,
+    warn_at: BootTime,
+}
+
+impl Webhook {
+    /// Returns once each thread has run `prepare`. A thread calls `wake` when a call has ended.
+    pub(crate) fn start(
+        url: &WakeUrl,
+        prepare: fn(),
+        wake: impl Fn() + Clone + Send + 'static,
+    ) -> Result<Self> {
+        let (roots, (report, outcomes)) = (roots(url)?, mpsc::channel());
+        let mut callers = Vec::new();
+        for index in 0..CALLERS {
+            let ((caller, calls), (ready, is_ready)) = (mpsc::channel::<WakeCall>(), mpsc::channel());
+            // An agent's sockets are in its thread's own descriptor table, so none is shared.
+            let (agent, url, report, wake) =
+                (agent(roots.clone()), url.clone(), report.clone(), wake.clone());
+            std::thread::Builder::new().name("webhook".into()).spawn(move || {
+                prepare();
+                ready.send(()).ok();
+                for WakeCall { device, token } in calls {
+                    report.send((index, device, call(&agent, &url, &token))).ok();
+                    wake();
+                }
+            })?;
+            is_ready.recv()?;
+            callers.push(caller);
+        }
+        Ok(Self { callers, idle: (0..CALLERS).collect(), outcomes, warn_at: BootTime::default() })
+    }
+
+    /// Never waits.
+    pub(crate) fn serve(&mut self, relay: &mut Relay, now: BootTime) {
+        for (caller, device, outcome) in self.outcomes.try_iter() {
+            self.idle.push(caller);
+            match outcome {
+                Ok(()) => relay.wake_call_went_through(now, device),
+                Err(error) if now >= self.warn_at => {
+                    self.warn_at = now + WARNING_INTERVAL;
+                    tracing::warn!(%error, "the wake webhook fails; phones get their mail when they next connect");
+                }
+                Err(_) => {}
+            }
+        }
+        while let Some(&caller) = self.idle.last()
+            && let Some(call) = relay.next_wake_call(now)
+        {
+            self.idle.pop();
+            self.callers[caller].send(call).ok();
+        }
+    }
+}
+
+fn roots(url: &WakeUrl) -> Result<RootCerts> {
+    let found =
+        if url.0.starts_with("https:") { rustls_native_certs::load_native_certs().certs } else { Vec::new() };
+    ensure!(
+        !found.is_empty() || url.0.starts_with("http:"),
+        "wake_url needs root certificates: install ca-certificates, or set SSL_CERT_FILE"
+    );
+    Ok(found.iter().map(|root| Certificate::from_der(root).to_owned()).into())
+}
+
+fn agent(roots: RootCerts) -> Agent {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    Agent::config_builder()
+        .tls_config(
+            TlsConfig::builder().root_certs(roots).unversioned_rustls_crypto_provider(provider).build(),
+        )
+        .timeout_global(Some(WAKE_CALL_TIME_MAX))
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .user_agent("")
+        .accept("")
+        .build()
+        .into()
+}
+
+fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<()> {
+    // It may have come from a peer.
+    ensure!(is_wake_token(token), "a token is malformed");
+    let request = agent.post(url.0.replace(PLACEHOLDER, token));
+    let mut response =
+        request.header("TTL", TTL_SECONDS).header("Urgency", "high").header("Topic", "mail").send(&[])?;
+    // Only a connection whose answer is read can be used again.
+    response.body_mut().with_config().limit(16 << 10).read_to_vec().ok();
+    let status = response.status();
+    // The last two say that the subscription has ended, which no retry mends.
+    (status.is_success() || [StatusCode::NOT_FOUND, StatusCode::GONE].contains(&status))
+        .then_some(())
+        .with_context(|| format!("it answered {status}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_can_only_be_part_of_the_path_or_the_query() {
+        let is_taken = |text: &str| WakeUrl::try_from(text.to_owned()).is_ok();
+        assert!(is_taken("https://push.example/up/{token}?up=1") && is_taken("http://[::1]:80/?t={token}"));
+        for text in [
+            "https://push.example/wake",
+            "https://{token}.push.example/",
+            "https://push.example{token}",
+            "https://push.example:{token}/",
+            "https://push.example/%{token}",
+            "https://push.example/%2{token}",
+            "https://push.example/#{token}",
+            "https://push.example/{token}/{token}",
+            "https:///{token}",
+            "ftp://push.example/{token}",
+        ] {
+            assert!(!is_taken(text), "{text}");
+        }
+    }
+}

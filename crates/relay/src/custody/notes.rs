@@ -1,0 +1,176 @@
+//! What a mailbox's custodians are told about it: which bundles are cancelled, and how its device is woken.
+//! Of two notes on one subject, the one that lasts longer wins.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_store::{Location, Room, Store};
+use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, Message, Partition, Time, WireError, pb};
+
+use super::record;
+
+pub(crate) const NOTES_A_FRAME: usize = 1_000;
+const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    WakeToken,
+    Cancelled(GrantId, BundleId),
+}
+
+struct Note {
+    until: Time,
+    wake_token: Box<str>,
+    /// `None` if the disk was full.
+    at: Option<Location>,
+}
+
+struct Mailbox {
+    partition: Partition,
+    notes: BTreeMap<Subject, Note>,
+}
+
+#[derive(Default)]
+pub(crate) struct Notes {
+    mailboxes: IdMap<DeviceId, Mailbox>,
+    prune_at: BootTime,
+}
+
+fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
+    let subject = match note.grant.is_empty() {
+        true => Subject::WakeToken,
+        false => Subject::Cancelled(GrantId::parse(&note.grant)?, BundleId::parse(&note.bundle)?),
+    };
+    Ok((DeviceId::parse(&note.device)?, subject))
+}
+
+impl Note {
+    fn to_wire(&self, device: DeviceId, partition: Partition, subject: Subject) -> pb::Note {
+        let (grant, bundle) = match subject {
+            Subject::WakeToken => (Bytes::new(), Bytes::new()),
+            Subject::Cancelled(grant, bundle) => (grant.to_bytes(), bundle.to_bytes()),
+        };
+        let wake_token = self.wake_token.to_string();
+        pb::Note { device: device.to_bytes(), partition, until: self.until.0, grant, bundle, wake_token }
+    }
+
+    fn free(&self, store: &mut Store) {
+        self.at.into_iter().for_each(|at| store.free(at));
+    }
+}
+
+impl Notes {
+    /// Returns whether the subject's note is durable at the store's present sync point.
+    pub(crate) fn keep(&mut self, store: &mut Store, new: &pb::Note) -> Result<bool, WireError> {
+        let (device, subject) = parse(new)?;
+        let known = self.get(device, subject).map(|known| (known.until.0, known.at.is_some()));
+        let has_room = store.room() != Room::Full;
+        if known < Some((new.until, has_room)) {
+            let at = has_room.then(|| record::append_note(store, &new.encode_to_vec()));
+            self.insert(store, new, at)?;
+        }
+        Ok(self.get(device, subject).is_some_and(|note| note.at.is_some()))
+    }
+
+    pub(super) fn recover(
+        &mut self,
+        store: &mut Store,
+        at: Location,
+        found: &pb::Note,
+    ) -> Result<(), WireError> {
+        let (device, subject) = parse(found)?;
+        if self.get(device, subject).is_some_and(|known| known.until.0 >= found.until) {
+            store.free(at);
+            return Ok(());
+        }
+        self.insert(store, found, Some(at))
+    }
+
+    fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
+        let (device, subject) = parse(new)?;
+        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new() };
+        let note = Note { until: Time(new.until), wake_token: new.wake_token[..].into(), at };
+        let old = self.mailboxes.entry(device).or_insert_with(blank).notes.insert(subject, note);
+        old.iter().for_each(|old| old.free(store));
+        Ok(())
+    }
+
+    fn get(&self, device: DeviceId, subject: Subject) -> Option<&Note> {
+        self.mailboxes.get(&device)?.notes.get(&subject)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.mailboxes.is_empty()
+    }
+
+    pub(crate) fn is_cancelled(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
+        self.get(device, Subject::Cancelled(grant, bundle)).is_some()
+    }
+
+    pub(crate) fn count_cancelled(&self, device: DeviceId, grant: GrantId) -> usize {
+        let [first, last] = [0, u8::MAX].map(|byte| Subject::Cancelled(grant, BundleId([byte; 16])));
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.range(first..=last).count())
+    }
+
+    /// The token, which is empty once it is taken back, and how long it lasts.
+    pub(crate) fn wake_token(&self, device: DeviceId) -> Option<(&str, Time)> {
+        self.get(device, Subject::WakeToken).map(|note| (&*note.wake_token, note.until))
+    }
+
+    /// A device waits for this, so it leaves out what has no bearing on releases.
+    pub(crate) fn cancellations_for(&self, device: DeviceId) -> Vec<pb::Note> {
+        let all = self.mailboxes.get(&device).into_iter().flat_map(|mailbox| mailbox.to_wire(device));
+        all.filter(|note| !note.grant.is_empty()).collect()
+    }
+
+    pub(crate) fn of_partition(&self, partition: Partition) -> Vec<pb::Note> {
+        let own = self.mailboxes.iter().filter(|(_, mailbox)| mailbox.partition == partition);
+        own.flat_map(|(device, mailbox)| mailbox.to_wire(*device)).collect()
+    }
+
+    /// Writes the record again if it is still needed.
+    pub(super) fn sweep(&mut self, store: &mut Store, at: Location, record: &[u8]) -> Option<()> {
+        let (device, subject) = parse(&pb::Note::decode(record).ok()?).ok()?;
+        let note = self.mailboxes.get_mut(&device)?.notes.get_mut(&subject).filter(|it| it.at == Some(at))?;
+        note.at = Some(record::append_note(store, record));
+        store.free(at);
+        Some(())
+    }
+
+    pub(super) fn rewrite_if(&mut self, store: &mut Store, picked: &dyn Fn(Location) -> bool) {
+        for (device, Mailbox { partition, notes }) in &mut self.mailboxes {
+            for (subject, note) in notes.iter_mut().filter(|(_, note)| note.at.is_some_and(picked)) {
+                let moved =
+                    record::append_note(store, &note.to_wire(*device, *partition, *subject).encode_to_vec());
+                note.free(store);
+                note.at = Some(moved);
+            }
+        }
+    }
+
+    /// `early` is a time that has surely come.
+    pub(crate) fn prune(&mut self, store: &mut Store, now: BootTime, early: Time) {
+        if now >= self.prune_at {
+            self.prune_at = now + PRUNE_INTERVAL;
+            self.drop_if(store, |_, note| note.until <= early);
+        }
+    }
+
+    pub(super) fn keep_only(&mut self, store: &mut Store, kept: &dyn Fn(Partition) -> bool) {
+        self.drop_if(store, |partition, _| !kept(partition));
+    }
+
+    fn drop_if(&mut self, store: &mut Store, doomed: impl Fn(Partition, &Note) -> bool) {
+        self.mailboxes.retain(|_, Mailbox { partition, notes }| {
+            notes.extract_if(.., |_, note| doomed(*partition, note)).for_each(|(_, note)| note.free(store));
+            !notes.is_empty()
+        });
+    }
+}
+
+impl Mailbox {
+    fn to_wire(&self, device: DeviceId) -> impl Iterator<Item = pb::Note> {
+        self.notes.iter().map(move |(subject, note)| note.to_wire(device, self.partition, *subject))
+    }
+}

@@ -1,0 +1,213 @@
+//! Cancels a bundle for its sender. The custodian that is asked holds an inquiry:
+//!
+//! 1. It has each custodian fence the bundle, itself first. Each fsyncs that, and says what it knows of handovers.
+//! 2. It asks the authority for the clearances in its log.
+//! 3. It answers *cancelled* only if every clearance that covers the bundle is of a boot that says it did not hand it over.
+//!
+//! Nothing of an inquiry is stored. One that cannot end is dropped, and the sender asks again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use postern_store::SyncPoint;
+use postern_wire::limits::EDGE_CANCELLED_MAX;
+use postern_wire::pb::feed_request::Kind as ToAuthority;
+use postern_wire::pb::peer_request::Kind as ToPeer;
+use postern_wire::{BootTime, BundleId, DeviceId, GrantId, Partition, RelayId, Time, WireError, pb};
+
+use super::Recording;
+use crate::custody::Queue;
+use crate::effect::Effect;
+use crate::fence::{ServerLink, Sockets};
+use crate::links::{Caller, reply};
+use crate::route::Route;
+
+const INQUIRIES_MAX: usize = 8_192;
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A restored sender may date the same bundle a little later.
+const FENCE_SLACK: Duration = Duration::from_secs(24 * 3600);
+
+struct Inquiry {
+    route: Route,
+    cancel: pb::Cancel,
+    device: DeviceId,
+    partition: Partition,
+    epoch: u64,
+    /// As it is compared with clearances.
+    queued_after: Time,
+    began: BootTime,
+    statements: BTreeMap<RelayId, pb::Statement>,
+}
+
+#[derive(Default)]
+pub(super) struct Inquiries {
+    open: BTreeMap<u64, Inquiry>,
+    count: u64,
+    /// This relay's statements, until its fence is on the disk, each with the link of the peer that asked.
+    unsynced: VecDeque<(SyncPoint, Option<ServerLink>, pb::Statement)>,
+}
+
+impl Inquiry {
+    fn proves_never_handed(&self, logged: &[pb::Clearance]) -> bool {
+        let statements = || self.statements.values();
+        let mut covering = statements()
+            .flat_map(|it| &it.clearances)
+            .chain(logged)
+            .filter(|it| self.queued_after.0 < it.until);
+        !statements().any(|it| it.handed)
+            && covering.all(|clearance| statements().any(|it| it.tenure == clearance.tenure))
+    }
+}
+
+fn is_acknowledged(queue: &Queue, cancel: &pb::Cancel) -> bool {
+    queue.receipts.iter().any(|((_, run), held)| run == cancel.run && held.seq >= cancel.seq)
+}
+
+impl Recording<'_> {
+    /// The edge's sender asks.
+    pub(crate) fn open_inquiry(&mut self, net: &mut Sockets, route: Route, cancel: pb::Cancel) -> Option<()> {
+        let grant = GrantId::parse(&cancel.grant).ok()?;
+        let bundle = BundleId::parse(&cancel.bundle).ok()?;
+        let edge = self.custody.directory.edges.get(&grant)?;
+        let (device, partition) = (edge.terms.recipient, edge.partition);
+        let early = self.view.gate.time(self.view.now)?.early;
+        // The receipt answers the sender.
+        let queue = edge.queue.as_deref().filter(|queue| !is_acknowledged(queue, &cancel));
+        let notes = &self.custody.notes;
+        let is_over_limit = |queue: &Queue| {
+            !notes.is_cancelled(device, grant, bundle)
+                && notes.count_cancelled(device, grant) as u64 >= EDGE_CANCELLED_MAX + queue.bundles
+        };
+        if Time(cancel.expires_at) <= early || queue.is_some_and(is_over_limit) {
+            self.answer(route, cancel, false);
+            return None;
+        }
+        // One that is not here yet comes with a copy or a merge.
+        let entry = queue?.find(cancel.run, cancel.seq)?;
+        let inquiries = &mut self.evidence.inquiries;
+        if inquiries.open.len() >= INQUIRIES_MAX {
+            return None;
+        }
+        inquiries.count += 1;
+        let epoch = self.view.layout.version(partition);
+        let fence = pb::Fence {
+            inquiry: inquiries.count,
+            epoch,
+            cancel: Some(cancel.clone()),
+            until: (entry.expires_by() + FENCE_SLACK).0,
+        };
+        let (queued_after, began, statements) = (entry.queued_after(), self.view.now, BTreeMap::new());
+        let inquiry = Inquiry { route, cancel, device, partition, epoch, queued_after, began, statements };
+        inquiries.open.insert(inquiries.count, inquiry);
+        // Its own first: a peer that answers and then loses its disk gets the fence back from here.
+        self.fence(None, &fence)?;
+        for co_custodian in self.view.co_custodians(partition) {
+            self.peers.tell(net, co_custodian, ToPeer::Fence(fence.clone()));
+        }
+        Some(())
+    }
+
+    pub(crate) fn take_fence(&mut self, caller: Caller, fence: &pb::Fence) {
+        self.fence(Some(caller.link), fence);
+    }
+
+    /// `None` if the bundle is not fenced. A relay that cannot vouch fences it all the same, and says nothing.
+    fn fence(&mut self, asker: Option<ServerLink>, fence: &pb::Fence) -> Option<()> {
+        let cancel = fence.cancel.as_ref()?;
+        let edge = self.custody.directory.edges.get(&GrantId::parse(&cancel.grant).ok()?)?;
+        let (device, partition) = (edge.terms.recipient, edge.partition);
+        self.replicas.get(partition)?;
+        let note = pb::Note {
+            device: device.to_bytes(),
+            partition,
+            until: fence.until,
+            grant: cancel.grant.clone(),
+            bundle: cancel.bundle.clone(),
+            wake_token: String::new(),
+        };
+        let is_saved = self.custody.notes.keep(&mut self.custody.store, &note).ok()?;
+        if let Some(statement) = self.statement(fence, cancel).filter(|_| is_saved) {
+            self.evidence.inquiries.unsynced.push_back((self.custody.store.sync_point(), asker, statement));
+        }
+        Some(())
+    }
+
+    fn statement(&self, fence: &pb::Fence, cancel: &pb::Cancel) -> Option<pb::Statement> {
+        let (grant, bundle) = (GrantId::parse(&cancel.grant).ok()?, BundleId::parse(&cancel.bundle).ok()?);
+        let edge = self.custody.directory.edges.get(&grant)?;
+        let (device, partition) = (edge.terms.recipient, edge.partition);
+        let time = self.view.gate.open(self.view.now).ok()?;
+        // Once the epoch has taken effect, no replaced custodian releases any more.
+        let is_in_office = fence.epoch == self.view.layout.version(partition)
+            && fence.epoch <= self.view.effective_epoch()
+            && self.replicas.get(partition)?.is_whole();
+        if !is_in_office || edge.queue.as_deref().is_some_and(|queue| is_acknowledged(queue, cancel)) {
+            return None;
+        }
+        let handed = &self.evidence.handed;
+        let mut logged = handed.unlogged(device).chain(self.custody.logbooks.handovers(device));
+        let was_handed = handed
+            .on(device, grant)
+            .any(|(from, last)| last.run == cancel.run && (from..=last.seq).contains(&cancel.seq))
+            || logged.any(|it| (it.grant, it.bundle) == (grant, bundle));
+        Some(pb::Statement {
+            inquiry: fence.inquiry,
+            tenure: super::tenure(self.view, partition)?,
+            // After the expiry a receipt may be gone, and with it the memory of the handover.
+            handed: was_handed || Time(cancel.expires_at) <= time.late,
+            clearances: self.custody.logbooks.clearances(device).to_vec(),
+        })
+    }
+
+    pub(crate) fn take_statement(&mut self, custodian: RelayId, statement: pb::Statement) {
+        let request = statement.inquiry;
+        let Some(inquiry) = self.evidence.inquiries.open.get_mut(&request) else { return };
+        inquiry.statements.insert(custodian, statement);
+        // Only now, so that the log has whatever the boots before these were cleared for.
+        if self
+            .view
+            .layout
+            .custodians(inquiry.partition)
+            .iter()
+            .all(|it| inquiry.statements.contains_key(&it.relay))
+        {
+            let device = inquiry.device.to_bytes();
+            let asked = pb::LoggedClearances { request, device, clearances: Vec::new() };
+            self.effects.push_back(Effect::tell_authority(ToAuthority::ListClearances(asked)));
+        }
+    }
+
+    pub(crate) fn take_logged_clearances(&mut self, logged: &pb::LoggedClearances) {
+        if let Some(inquiry) = self.evidence.inquiries.open.remove(&logged.request)
+            && inquiry.epoch == self.view.layout.version(inquiry.partition)
+        {
+            let never_handed = inquiry.proves_never_handed(&logged.clearances);
+            self.answer(inquiry.route, inquiry.cancel, never_handed);
+        }
+    }
+
+    fn answer(&mut self, route: Route, cancel: pb::Cancel, never_handed: bool) {
+        let answer = pb::CancelAnswer { cancel: Some(cancel), never_handed };
+        self.effects.push_back(Effect::CancelAnswered(route, Box::new(answer)));
+    }
+
+    pub(super) fn tick_inquiries(&mut self, net: &mut Sockets) {
+        let (now, durable) = (self.view.now, self.custody.store.durable());
+        while let Some((_, asker, statement)) =
+            self.evidence.inquiries.unsynced.pop_front_if(|(sync_point, ..)| *sync_point <= durable)
+        {
+            match asker {
+                Some(link) => reply(net, link, pb::peer_reply::Kind::Statement(statement)),
+                None => self.take_statement(self.view.own, statement),
+            }
+        }
+        let open = &mut self.evidence.inquiries.open;
+        while open.first_key_value().is_some_and(|(_, oldest)| now - oldest.began >= PATIENCE) {
+            open.pop_first();
+        }
+    }
+
+    pub(crate) fn take_notes(&mut self, notes: &[pb::Note]) -> Result<(), WireError> {
+        self.custody.merge_notes(notes, |partition| self.replicas.get(partition).is_some())
+    }
+}

@@ -1,0 +1,32 @@
+//! The exception to P1: what its sender hears is *cancelled* never leaves a relay, before or after, and nothing is
+//! skipped as cancelled unless its sender has asked.
+
+use super::Check;
+use crate::Finding;
+use crate::edge::Edge;
+use crate::records::NoticeKind;
+use crate::timeline::NEVER;
+
+pub(super) const CHECK: Check =
+    Check { name: "cancellations", unit: "requests", each_edge, overall: |_, _| {} };
+
+fn each_edge(edge: &Edge, finding: &mut Finding) {
+    for parcel in &edge.parcels {
+        finding.examined += u64::from(parcel.cancel_asked_at != NEVER);
+        let had_at = parcel.handed_at.min(parcel.delivered_at);
+        if parcel.cancelled_at != NEVER && had_at != NEVER {
+            let [told, had] = [parcel.cancelled_at, had_at].map(|at| edge.context.time(at));
+            finding.violation(|| {
+                format!("{} was called cancelled at {told}, but handed over at {had}", edge.describe(parcel))
+            });
+        }
+    }
+    for notice in edge.notices.iter().filter(|notice| notice.kind == NoticeKind::Cancelled) {
+        let mut named = notice.ids.iter().filter_map(|&id| edge.parcel(id));
+        if let Some(wrong) = named.find(|parcel| !edge.may_be_cancelled(parcel, notice.at)) {
+            finding.violation(|| {
+                format!("{} was skipped as cancelled, which nobody had asked for", edge.describe(wrong))
+            });
+        }
+    }
+}
