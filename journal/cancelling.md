@@ -1,0 +1,34 @@
+# Cancelling a bundle
+
+## The problem
+
+A coordinator wants an order back before a phone collects it, and acts on the answer. So *cancelled* must be true of the past, which relays forget at a
+restart, and of the future, in which an old disk can return.
+
+## Options
+
+| for the past | verdict |
+| --- | --- |
+| Each custodian says what its boot has handed over | Wrong after any restart |
+| The same, and *maybe* if any custodian has restarted since the bundle was queued | True, but one routine upgrade makes every waiting order *maybe* |
+| Clearances, from the three custodians | Wrong if a lone custodian had the authority log its clearance and then lost its disk |
+| **Clearances, from the custodians and then the authority** | Chosen. It is the report's proof. The authority answers behind a log entry, so that a deposed leader cannot |
+
+| for the future | verdict |
+| --- | --- |
+| A measure in the revocation list | Every relay would keep every sender's second thoughts for good, and each would wait for a commit |
+| Shrink the stored envelope | Merges are unions of positions, so an old disk's whole copy would never be shrunk |
+| **A note that merges by union, checked at each release** | Chosen. A relay that is not whole releases nothing before it has merged, so the note is always there first |
+
+The fence names the bundle's id, not its position, since a sender's backup can put the same bundle in another position. The ciphertext stays until the notice is
+collected. Freeing it sooner would be a second path through the store for little gain.
+
+A bundle that is still in the outbox could be cancelled on the spot. But a backup of the outbox would then send it after the sender had heard *cancelled*. So it takes
+the same way, with its header alone.
+
+## Wrong guesses
+
+- The first plan reused the `abandoned` notice, which a recipient infers from a header that comes over a minute before its expiry. A bundle cancelled in its last
+  minute would have been reported as expired. The relay now says so in the parcel.
+- It seemed enough that no custodian recalled a handover. But a custodian forgets handovers that are acknowledged, and drops the receipt after the expiry.
+  So one that has the receipt makes no statement, and an expired bundle is always *maybe*.

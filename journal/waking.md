@@ -1,0 +1,30 @@
+# Waking phones
+
+## The problem
+
+A phone's system stops an application's sockets within minutes, so an order waited for the next scheduled sync.
+
+## Who calls
+
+| option | verdict |
+| --- | --- |
+| The custodian that accepts the bundle | Senders in three zones make three calls, and one that dies after accepting makes none |
+| The first healthy custodian | A restart makes the second call again for every phone with mail. A relay that is up but cannot reach the endpoint is never made up for |
+| **All three in turn, 5 s apart, and the first to get through tells the others** | Chosen. It costs one small frame to two peers for each call. An endpoint that takes over 4 s can get three calls |
+
+## Where the token lives
+
+On the device's card it would need the authority, and reach every device that has a grant to it. It is a note at the mailbox's custodians instead, which merges
+and moves like the fence of a [cancelled bundle](cancelling.md), and outlasts restarts.
+
+## The call
+
+- RFC 8030 has the device name a whole URL. That would let any phone aim a relay at any host, so the operator gives the URL, and the token has an alphabet
+  that means nothing in one. Even so, `%{token}` could spell `%2F`, and such a URL is refused.
+- There is no queue between the relay's logic and the HTTP threads. With one, a call could wait behind a slow endpoint and go out after a revocation.
+  The logic is asked for a call only when a thread is free.
+- `ureq` was already in the tree for tests, blocks, and needs no runtime. It reads proxies from the environment and follows redirects unless told not to.
+- Each thread has its own descriptor table, as the disk threads do, so that it cannot keep a killed relay's sockets open. So each needs its own agent.
+- `TTL` is constant. The bundle's real validity would tell the endpoint something about it.
+
+Nothing was measured: 16 threads and a 100 ms endpoint would allow 160 calls a second from each relay.
