@@ -71,6 +71,8 @@ pub(crate) struct ReadAhead<T> {
     bytes: usize,
     /// Its reads are wanted for as long as this lives.
     interest: Option<Arc<()>>,
+    /// In place of the one that is usual for its reader.
+    urgency: Option<Urgency>,
 }
 
 struct Item<T> {
@@ -90,11 +92,15 @@ impl<T> Item<T> {
 
 impl<T> Default for ReadAhead<T> {
     fn default() -> Self {
-        Self { items: VecDeque::new(), bytes: 0, interest: None }
+        Self { items: VecDeque::new(), bytes: 0, interest: None, urgency: None }
     }
 }
 
 impl<T> ReadAhead<T> {
+    pub(crate) fn prompt() -> Self {
+        Self { urgency: Some(Urgency::Prompt), ..Self::default() }
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
@@ -120,13 +126,17 @@ impl<T> ReadAhead<T> {
         let mut read = |at: Location| {
             let token = custody.reads.next_token;
             custody.reads.next_token += 1;
-            custody.store.read(at, token, reader.urgency()).map(Part::Read).unwrap_or_else(|| {
-                custody
-                    .reads
-                    .waiting
-                    .insert(token, (reader, at, Arc::downgrade(self.interest.get_or_insert_default())));
-                Part::Waiting(token)
-            })
+            custody
+                .store
+                .read(at, token, self.urgency.unwrap_or(reader.urgency()))
+                .map(Part::Read)
+                .unwrap_or_else(|| {
+                    custody
+                        .reads
+                        .waiting
+                        .insert(token, (reader, at, Arc::downgrade(self.interest.get_or_insert_default())));
+                    Part::Waiting(token)
+                })
         };
         let bytes = (first.bytes() + second.map_or(0, |at| at.bytes())) as usize;
         let (first, second) = (read(first), second.map(read));

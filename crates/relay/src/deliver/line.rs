@@ -88,3 +88,54 @@ impl Line {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> BootTime {
+        BootTime(Duration::from_millis(ms))
+    }
+
+    fn join(line: &mut Line, ms: u64, device: u8, bundles: u64) {
+        line.join(at(ms), DeviceId([device; 16]), LinkId(device.into()), bundles);
+    }
+
+    fn order(line: &mut Line) -> Vec<u64> {
+        std::iter::from_fn(|| Some(line.call_next(at(2_000))?.0)).collect()
+    }
+
+    #[test]
+    fn shorter_drains_pass_a_long_one_only_for_a_while() {
+        let line = &mut Line::default();
+        join(line, 0, 1, 2_000_000);
+        join(line, 500, 2, 100);
+        join(line, 1_001, 3, 100);
+        assert_eq!(order(line), [2, 1, 3]);
+    }
+
+    #[test]
+    fn a_drain_keeps_its_place_until_its_ticket_is_spent() {
+        let line = &mut Line::default();
+        for (ms, expected) in [(0, [1, 2]), (20, [1, 2]), (30, [2, 1])] {
+            join(line, 10, 2, 100);
+            join(line, ms, 1, 100);
+            assert_eq!(order(line), expected);
+            line.charge(DeviceId([1; 16]), RECORDS_A_TICKET / 2);
+        }
+    }
+
+    #[test]
+    fn a_device_that_is_soon_back_keeps_its_place() {
+        for (back_at, expected) in [(30_000, [1, 2]), (90_000, [2, 1])] {
+            let line = &mut Line::default();
+            join(line, 0, 1, 100);
+            join(line, 10, 2, 100);
+            line.leave(DeviceId([1; 16]), LinkId(1));
+            assert_eq!(line.len(), 1);
+            line.forget_old_tickets(at(back_at));
+            join(line, back_at, 1, 100);
+            assert_eq!(order(line), expected);
+        }
+    }
+}

@@ -43,6 +43,7 @@ pub(super) struct Merge {
 }
 
 impl Repairing<'_> {
+    /// One at a time for a device and a peer, or each new session would add to what a slow peer has to read.
     pub(crate) fn compare_mailbox(
         &mut self,
         net: &mut Sockets,
@@ -50,7 +51,11 @@ impl Repairing<'_> {
         partition: Partition,
         asker: MailboxCheck,
     ) {
-        if !self.ask_to_merge(net, peer, partition, Purpose::Mailbox(asker)) {
+        if let Some(next) = self.merges.comparing.get_mut(&(peer, asker.device)) {
+            *next = Some(asker);
+        } else if self.ask_to_merge(net, peer, partition, Purpose::Mailbox(asker)) {
+            self.merges.comparing.insert((peer, asker.device), None);
+        } else {
             self.effects.push_back(Effect::MailboxCompared { peer, asker, standing: None });
         }
     }
@@ -259,7 +264,10 @@ impl Repairing<'_> {
     fn conclude_merge(&mut self, merge: Merge, outcome: Option<Standing>) {
         match (merge.purpose, outcome) {
             (Purpose::Mailbox(asker), standing) => {
-                self.effects.push_back(Effect::MailboxCompared { peer: merge.peer, asker, standing })
+                let Merge { peer, partition, .. } = merge;
+                self.effects.push_back(Effect::MailboxCompared { peer, asker, standing });
+                let next = self.merges.comparing.remove(&(peer, asker.device)).flatten();
+                self.effects.extend(next.map(|asker| Effect::CompareMailbox { peer, partition, asker }));
             }
             (Purpose::Partition { .. }, Some(standing)) => {
                 self.merges.schedule.settling.push_back((self.custody.store.sync_point(), merge, standing))

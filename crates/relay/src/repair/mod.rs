@@ -12,14 +12,14 @@ mod standing;
 
 use std::collections::BTreeMap;
 
-use postern_wire::{Entropy, IdMap, RelayId};
+use postern_wire::{DeviceId, Entropy, IdMap, RelayId};
 
 use self::hand_off::HandOff;
 use self::merge::Merge;
 use self::schedule::Schedule;
 use self::serve::Serving;
 use crate::custody::Custody;
-use crate::effect::Effects;
+use crate::effect::{Effects, MailboxCheck};
 use crate::fence::{ServerLink, Sockets};
 use crate::links::Peers;
 use crate::view::View;
@@ -32,6 +32,8 @@ pub(crate) use self::standing::Standing;
 pub(crate) struct Merges {
     next_id: u64,
     asked: BTreeMap<u64, Merge>,
+    /// The mailboxes that are being compared with each peer, and the latest check that waits for that to end.
+    comparing: BTreeMap<(RelayId, DeviceId), Option<MailboxCheck>>,
     schedule: Schedule,
     serving: IdMap<ServerLink, Serving>,
     hand_off: HandOff,

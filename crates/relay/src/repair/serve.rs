@@ -23,6 +23,8 @@ const ANSWER_BYTES_PER_SUMMARY_BYTE: usize = 16;
 const RECEIPT_BYTES_USUAL: usize = 128;
 /// What may be read or queued ahead on one link. Signals wait behind it.
 const WINDOW_BYTES: usize = 256 << 10;
+/// A mailbox of which no more is missing is read ahead of drains and repair.
+const PROMPT_ITEMS_MAX: usize = 64;
 
 enum Item {
     Bundle(GrantId, Place),
@@ -148,12 +150,13 @@ impl Repairing<'_> {
             }
         }
         let is_for_custodian = self.view.layout.custodian(partition, asker).is_some();
+        let is_short_mailbox = !summary.mailbox.is_empty() && plan.items.len() <= PROMPT_ITEMS_MAX;
         Ok(Answer {
             merge: summary.merge,
             partition,
             standing: self.replicas.standing(self.view, partition).filter(|_| is_for_custodian),
             items: plan.items,
-            reading: ReadAhead::default(),
+            reading: if is_short_mailbox { ReadAhead::prompt() } else { ReadAhead::default() },
             more: plan.more || !plan.unsure.is_empty(),
             unsure: plan.unsure,
             has_failed: false,

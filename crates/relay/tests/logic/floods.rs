@@ -137,3 +137,70 @@ fn an_edge_keeps_the_receipt_of_every_run() {
     let kept: Vec<_> = kept.receipts.iter().map(|signed| Receipt::parse(signed).unwrap().place.seq).collect();
     assert_eq!(kept, [1, 2].into_iter().chain(10..30).collect::<Vec<_>>());
 }
+
+/// The other recipient's bundles push them out of memory.
+fn with_backlog(bundles: u64) -> Rig {
+    let mut rig = Rig::new();
+    let sender = rig.connect(0, SENDER);
+    for seq in 1..=bundles {
+        for (edge, body) in RECIPIENTS.into_iter().zip([&[1; 10][..], &[2; 9_000]]) {
+            rig.submit(sender, &[envelope(edge, place(seq), body, NEXT_DAY)], body);
+        }
+        rig.run(4);
+    }
+    rig.run(100);
+    assert_eq!(rig.report(0).bundles, 2 * bundles);
+    rig
+}
+
+fn is_busy(frame: &ToDevice) -> bool {
+    *frame == ToDevice::Answers(pb::Answers::default())
+}
+
+#[test]
+fn a_phone_that_keeps_starting_again_adds_no_reads() {
+    for bundles in [20, 200] {
+        let mut rig = with_backlog(bundles);
+        rig.members[0].disk.stall(true);
+        let mut phone = rig.connect(0, EDGE);
+        for _ in 0..100 {
+            phone = rig.connect(0, EDGE);
+            rig.send(phone, collect(1));
+            rig.run(6);
+        }
+        let load = rig.members[0].relay.read_load();
+        assert!(load.cancelled > 0 && load.unfinished as u64 <= 16 + bundles, "{load:?}");
+        assert!(rig.report(0).saturated && rig.members[0].relay.releasing(rig.now()).is_ok());
+
+        rig.members[0].disk.stall(false);
+        rig.run(100);
+        let told = rig.told(phone);
+        assert_eq!(told.iter().filter(|frame| matches!(frame, ToDevice::Parcel(_))).count() as u64, bundles);
+        assert!(is_caught_up(&told, 1) && !rig.report(0).saturated);
+    }
+}
+
+#[test]
+fn a_relay_whose_disk_is_stuck_asks_no_phone_to_stay() {
+    let mut rig = with_backlog(200);
+    rig.members[0].disk.stall(true);
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(300);
+    assert!(rig.report(0).saturated && !rig.told(phone).iter().any(is_busy));
+}
+
+#[test]
+fn a_phone_that_keeps_starting_again_adds_no_comparisons() {
+    let mut rig = with_backlog(1);
+    let mut phone = rig.connect(0, EDGE);
+    rig.summaries = 0;
+    for _ in 0..100 {
+        phone = rig.connect(0, EDGE);
+        rig.send(phone, collect(1));
+        rig.turn_alone(0);
+    }
+    rig.run(20);
+    assert!(is_caught_up(&rig.told(phone), 1));
+    assert_eq!(rig.summaries, 2 * 2);
+}
