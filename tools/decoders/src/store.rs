@@ -67,6 +67,7 @@ pub(crate) mod folder {
         for &(at, number) in &shown {
             assert!(store.read(at, number.into(), postern_store::Urgency::Prompt).is_none());
         }
+        store.commit();
         let mut answers = 0;
         while let Some(event) = store.poll(BootTime(Duration::from_secs(1))) {
             match event {

@@ -69,9 +69,9 @@ pub(crate) fn found(world: &mut World) {
 }
 
 pub(crate) fn add_phones(world: &mut World, zones: Vec<usize>) -> Option<Vec<HostId>> {
-    let rows = (b'A'..=b'Z').chain(b'0'..=b'9').zip(&zones).map(|(letter, &zone)| DeviceRow {
+    let rows = zones.iter().enumerate().map(|(index, &zone)| DeviceRow {
         line: 0,
-        name: char::from(letter).into(),
+        name: "ABCDEFGH"[index % 8..][..1].repeat(1 + index / 8),
         mission: format!("mission{}", world.dice.within(0..3)),
         zone: ZONES[zone].into(),
     });
