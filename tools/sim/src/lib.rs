@@ -3,6 +3,7 @@
 
 mod agenda;
 mod clock;
+mod delays;
 mod dice;
 mod faults;
 mod frames;

@@ -29,6 +29,10 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
     await_cluster(world)?;
     enrol_phones(world)?;
 
+    crate::delays::watch(world);
+    if faults::drill(world)? {
+        await_cluster(world)?;
+    }
     world.phones().into_iter().for_each(|host| world.come_and_go(host));
     world.record_trouble("cut");
     world.keep_sending();

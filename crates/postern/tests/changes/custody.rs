@@ -3,14 +3,15 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use postern_admin::{Copies, RelayState};
-use postern_cluster::ZONES;
+use postern_admin::{Copies, RelayChange, RelayInfo, RelayState, Request, Status};
+use postern_cluster::{Cluster, ZONES};
+use postern_fleet::Run;
 use postern_history::Event as Line;
 use postern_placement::REPLACE_AFTER;
 use postern_workload::{Event, FaultAction};
 
 use crate::PATIENCE;
-use crate::scene::{Scene, await_status, is_at_rest, send};
+use crate::scene::{Scene, await_status, device, is_at_rest, phase, send};
 use crate::support::*;
 
 /// The offline devices end up knowing no relay that still exists, and no signing key that is in use.
@@ -69,6 +70,97 @@ fn service_goes_on_with_a_zone_down_and_returns_after_one_more_death() {
     // Timing is the benchmark's to judge. This shows only that the usual minute was not waited for.
     let stalled = outcome.report.phase("one more").unwrap().accept.max_ms;
     assert!(stalled > 5_000.0 && stalled < REPLACE_AFTER.as_millis() as f64, "{stalled} ms");
+}
+
+/// The phones that have been offline come for their mail, and leave again once all are caught up.
+fn collect(run: &mut Run, name: &str) {
+    let devices: Vec<_> = (0..24).map(|mission| device(mission, 'c')).collect();
+    let (online, settle) =
+        (Event::Online { t: 0, devices: devices.clone() }, Event::Settle { timeout_s: PATIENCE.as_secs() });
+    run.play_events([phase(name), online, settle]).unwrap();
+    run.play_events([phase("leave"), Event::Offline { t: 0, devices, abrupt: false }]).unwrap();
+}
+
+#[track_caller]
+fn assert_collected(run: Run, phases: &[&str]) {
+    let outcome = run.finish().unwrap();
+    println!("{}", outcome.report);
+    outcome.assert_passed();
+    for phase in phases.iter().map(|name| outcome.report.phase(name).unwrap()) {
+        assert_eq!((phase.reconnect.count, phase.reconnects_unfinished), (24, 0), "{phase}");
+        assert!(phase.delivered > 0, "{phase}");
+    }
+}
+
+#[test]
+fn with_a_zone_down_the_survivors_lose_their_disks_in_turn() {
+    let have_merged =
+        |status: &Status| status.problems.iter().any(|it| it.message.contains("may restart one at a time"));
+    let scene = Scene::new(1, 24);
+    let mut run = scene.start();
+    run.fault(FaultAction::Snapshot, "relay:north:0").unwrap();
+    run.fault(FaultAction::Kill, "zone:west").unwrap();
+    let rounds = [
+        ("old disk", FaultAction::Rollback, "relay:north:0"),
+        ("empty disk", FaultAction::Wipe, "relay:south:0"),
+        ("same disk", FaultAction::Kill, "relay:north:0"),
+    ];
+    for (name, loss, survivor) in rounds {
+        run.play_events((0..24).map(|mission| send(0, mission, 'a', "c", 5))).unwrap();
+        scene
+            .under_load(&mut run, "zone down", RATE, |cluster| await_status(cluster, "merging", have_merged));
+        run.fault(loss, survivor).unwrap();
+        await_status(&run.cluster(), "its absence", |status| !have_merged(status));
+        run.fault(FaultAction::Start, survivor).unwrap();
+        collect(&mut run, name);
+    }
+    assert_collected(run, &rounds.map(|(name, ..)| name));
+}
+
+#[test]
+fn after_every_machine_reboots_service_and_commits_need_no_operator() {
+    let scene = Scene::new(2, 24);
+    let mut run = scene.start();
+    run.fault(FaultAction::Kill, "all").unwrap();
+    scene.under_load(&mut run, "outage", RATE, |_| sleep(Duration::from_secs(20)));
+    // All that a reboot does to a dead node is to void its note of the time.
+    for node in run.cluster().nodes() {
+        let _ = std::fs::remove_file(node.data.with_file_name("time.toml"));
+    }
+    run.fault(FaultAction::Start, "all").unwrap();
+    let devices = (0..24).map(|mission| device(mission, 'c')).collect();
+    let revoke = Event::Revoke { t: 0, devices: Vec::new(), edges: vec![(device(0, 'c'), device(0, 'a'))] };
+    let sends = (0..24).map(|mission| send(0, mission, 'a', "b", 1));
+    let events = [phase("back"), Event::Online { t: 0, devices }, revoke].into_iter().chain(sends);
+    run.play_events(events.chain([Event::Settle { timeout_s: PATIENCE.as_secs() }])).unwrap();
+    assert_collected(run, &["back"]);
+}
+
+#[test]
+fn a_death_during_a_move_needs_no_write_off() {
+    let scene = Scene::new(2, 24);
+    let mut run = scene.start();
+    let change = |cluster: &Cluster, change| {
+        let request = Request::ChangeRelay { name: "relay-north-0".into(), change };
+        cluster.admin().ask::<RelayInfo>(request).unwrap();
+    };
+    let dying = ["relay-south-0", "relay-south-1"];
+    // The planner starts a move only if it has yet to miss the dead, and on a busy machine it may be too late.
+    while scene.under_load(&mut run, "death", RATE, |cluster| {
+        dying.iter().for_each(|name| cluster.kill(name).unwrap());
+        change(cluster, RelayChange::Drain);
+        let is_missed = |status: &Status| relay(status, dying[0]).silent_ms > Some(5_000);
+        await_status(cluster, "their absence", is_missed).copies.moving == 0
+    }) {
+        change(&run.cluster(), RelayChange::Activate);
+        dying.iter().for_each(|name| run.cluster().start(name).unwrap());
+        await_status(&run.cluster(), "rest", is_at_rest);
+    }
+    let is_whole = |relay: &RelayInfo| relay.zone == "south" || relay.partitions_whole == relay.partitions;
+    await_status(&run.cluster(), "a whole newcomer", |status| status.relays.iter().all(is_whole));
+    collect(&mut run, "still dead");
+    dying.iter().for_each(|name| run.cluster().start(name).unwrap());
+    assert_collected(run, &["still dead"]);
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Relay {
                 (shelf.bundles - shelf.leftovers, shelf.bytes, shelf.taken);
         }
         if let Some(replica) = self.replicas.get(partition) {
-            report.whole = replica.is_whole();
+            (report.whole, report.paired) = (replica.is_whole(), replica.is_paired(view, partition));
             report.in_step = replica.is_whole()
                 && view.co_custodians(partition).all(|co_custodian| !replica.is_behind(co_custodian));
             if !replica.is_whole() {

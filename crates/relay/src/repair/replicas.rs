@@ -64,6 +64,10 @@ impl Replica {
         self.whole
     }
 
+    pub(crate) fn is_paired(&self, view: View, partition: Partition) -> bool {
+        view.layout.vacancy(partition).is_some_and(|it| it.until.is_none() && self.paired_in == Some(it.from))
+    }
+
     pub(crate) fn merged(&self) -> &[(RelayId, Standing)] {
         &self.merged
     }

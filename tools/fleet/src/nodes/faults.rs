@@ -25,8 +25,6 @@ pub(crate) struct Outage {
     pub node: String,
     pub from: Micros,
     pub until: Micros,
-    /// The action that ended it.
-    pub undo: FaultAction,
 }
 
 pub(crate) struct Faults {
@@ -190,7 +188,6 @@ impl State {
                 node: self.nodes.targets[node].to_string(),
                 from,
                 until: clock::now(),
-                undo,
             });
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::Latency;
+use super::{Delay, Latency};
 use crate::clock::Micros;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -13,6 +13,7 @@ pub(crate) struct Figures {
     /// Each wait counts in the phase in which it was due.
     pub phases: Vec<PhaseFigures>,
     pub reconnects: Vec<Reconnect>,
+    pub delays: Vec<Delay>,
     pub warnings: Vec<String>,
 }
 
@@ -66,6 +67,7 @@ impl Figures {
 
     pub(crate) fn absorb(&mut self, other: Self) {
         self.reconnects.extend(other.reconnects);
+        self.delays.extend(other.delays);
         self.warnings.extend(other.warnings);
         for (index, other) in other.phases.into_iter().enumerate() {
             let own = self.phase(index);

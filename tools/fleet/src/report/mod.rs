@@ -1,5 +1,6 @@
 //! What a run found: `report.json`. `docs/fleet.md` explains each figure.
 
+mod delays;
 mod figures;
 mod phases;
 mod summary;
@@ -11,6 +12,7 @@ use anyhow::Result;
 use postern_history::Event;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::delays::Delay;
 pub(crate) use self::figures::{Figures, PhaseFigures, Reconnect, Waits};
 pub(crate) use self::phases::{Phase, phase_reports};
 use crate::clock::Micros;
@@ -73,6 +75,9 @@ pub struct PhaseReport {
     pub reconnect_with_two_custodians_out: Latency,
     pub reconnect_otherwise: Latency,
     pub slowest_reconnects: Vec<SlowReconnect>,
+    /// From when a phone was told so, or came online in vain, until it was caught up or left.
+    pub delayed: Latency,
+    pub delayed_with_two_custodians_up: Latency,
     pub driver_lag: Latency,
     pub waits: Vec<Wait>,
     pub relay_rss_bytes_max: u64,

@@ -1,7 +1,5 @@
 //! Turns the shards' figures into each phase's report.
 
-use postern_workload::FaultAction::Start;
-
 use super::{Figures, PhaseReport, Reconnect, SlowReconnect, Wait, Waits};
 use crate::clock::Micros;
 use crate::nodes::{Outage, Sample};
@@ -32,6 +30,11 @@ pub(crate) fn phase_reports(
             all.record(reconnect.due, reconnect.ended);
             let group = if had_two_out(reconnect, outages) { &mut two_out } else { &mut served };
             group.record(reconnect.due, reconnect.ended);
+        }
+        let (mut delayed, mut needlessly) = (Waits::default(), Waits::default());
+        for delay in figures.delays.iter().filter(|it| span.contains(&it.span.start)) {
+            delayed.record(delay.span.start, delay.span.end);
+            needlessly.record(0, delay.longest_with_service(outages));
         }
         let samples: Vec<_> = usage.iter().filter(|sample| span.contains(&sample.at)).collect();
         let mean = |cpu: fn(&Sample) -> f64| {
@@ -68,6 +71,8 @@ pub(crate) fn phase_reports(
             reconnect_with_two_custodians_out: two_out.latency(),
             reconnect_otherwise: served.latency(),
             slowest_reconnects: reconnects.iter().take(SLOWEST_LISTED).map(slow).collect(),
+            delayed: delayed.latency(),
+            delayed_with_two_custodians_up: needlessly.latency(),
             driver_lag: own.lag.latency(),
             waits: phase.waits.clone(),
             relay_rss_bytes_max: samples.iter().map(|it| it.relay_rss_bytes_max).max().unwrap_or(0),
@@ -79,14 +84,11 @@ pub(crate) fn phase_reports(
     phases.iter().enumerate().map(report).collect()
 }
 
-/// Whether two of its custodians were out at one moment of the reconnect. One that starts again while
-/// another is dead stays out for as long, since it cannot tell that its disk is current.
+/// Whether two of its custodians were out at one moment of the reconnect.
 fn had_two_out(reconnect: &Reconnect, outages: &[Outage]) -> bool {
     let own: Vec<_> = outages.iter().filter(|outage| reconnect.custodians.contains(&outage.node)).collect();
     let overlap = |a: &Outage, b: &Outage| {
-        let (from, until) = (a.from.max(b.from), a.until.min(b.until));
-        let out_until = if [a.undo, b.undo] == [Start; 2] { a.until.max(b.until) } else { until };
-        from < until && from.max(reconnect.due) < out_until.min(reconnect.ended)
+        a.from.max(b.from).max(reconnect.due) < a.until.min(b.until).min(reconnect.ended)
     };
     own.iter().any(|a| own.iter().any(|b| a.node != b.node && overlap(a, b)))
 }

@@ -81,6 +81,8 @@ impl Display for PhaseReport {
             row(f, "  two custodians out", self.reconnect_with_two_custodians_out)?;
             row(f, "  otherwise", self.reconnect_otherwise)?;
         }
+        row(f, "delayed", self.delayed)?;
+        row(f, "  two custodians up", self.delayed_with_two_custodians_up)?;
         row(f, "driver's lag", self.driver_lag)
     }
 }

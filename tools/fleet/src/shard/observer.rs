@@ -8,7 +8,7 @@ use postern_wire::pb::to_device::Kind;
 
 use crate::clock::Micros;
 use crate::recorder::Recorder;
-use crate::report::{Figures, PhaseFigures, Reconnect};
+use crate::report::{Delay, Figures, PhaseFigures, Reconnect};
 
 const WARNINGS_MAX: usize = 5;
 
@@ -56,6 +56,10 @@ impl Observer {
 
     pub(super) fn add_reconnect(&mut self, reconnect: Reconnect) {
         self.figures.reconnects.push(reconnect);
+    }
+
+    pub(super) fn add_delay(&mut self, delay: Delay) {
+        self.figures.delays.push(delay);
     }
 
     pub(super) fn warn(&mut self, warning: String) {

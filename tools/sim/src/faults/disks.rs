@@ -107,9 +107,14 @@ fn lose(world: &mut World, relay: HostId, how: &str, harm: impl FnOnce(&MemoryDi
     if world.relay(relay).retired || !may_lose(world, Loss::Zone(world.hosts[relay].zone)) {
         return false;
     }
+    lose_anyway(world, relay, how, harm);
+    undo_later(world, move |world| world.start(relay));
+    true
+}
+
+pub(super) fn lose_anyway(world: &mut World, relay: HostId, how: &str, harm: impl FnOnce(&MemoryDisk)) {
+    world.trouble.lost_at[world.hosts[relay].zone] = Some(world.now());
     world.kill(relay);
     tracing::info!("{how} the disk of {}", world.name(relay));
     harm(&world.relay(relay).disk);
-    undo_later(world, move |world| world.start(relay));
-    true
 }

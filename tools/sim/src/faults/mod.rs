@@ -3,12 +3,14 @@
 mod authority;
 mod cancelling;
 mod disks;
+mod drills;
 mod links;
 mod permissions;
 mod phones;
 mod placement;
 mod processes;
 
+pub(crate) use drills::drill;
 pub(crate) use placement::add_relays;
 
 use crate::clock::{MS, Micros, NEVER, SECOND};

@@ -33,9 +33,13 @@ pub(super) fn add(world: &mut World) -> bool {
     room
 }
 
-/// A relay that is said to be drained is removed and its disk destroyed, which must lose nothing.
 pub(super) fn drain(world: &mut World) -> bool {
     let relay = any_relay(world);
+    drain_relay(world, relay)
+}
+
+/// A relay that is said to be drained is removed and its disk destroyed, which must lose nothing.
+pub(super) fn drain_relay(world: &mut World, relay: HostId) -> bool {
     if !claim(world, relay) {
         return false;
     }

@@ -39,6 +39,13 @@ impl Paths {
         self.paths[from][to].cuts == 0
     }
 
+    /// Neither cut nor slowed, in either direction.
+    pub(crate) fn are_clear(&self, one: HostId, other: HostId) -> bool {
+        [self.paths[one][other], self.paths[other][one]]
+            .iter()
+            .all(|path| path.cuts == 0 && path.extra_delay == 0)
+    }
+
     pub(crate) fn delay(&self, from: HostId, to: HostId, dice: &mut Dice) -> Micros {
         let usual = self.zone_delays[self.zones[from]][self.zones[to]];
         usual + dice.within(0..self.jitter) + self.paths[from][to].extra_delay

@@ -28,6 +28,9 @@ pub(super) struct Share {
     pub in_step: usize,
     /// Those that it was replaced in, but is still needed for.
     pub former: usize,
+    /// Those in which its zone is vacant, and of them those whose two survivors have merged.
+    pub vacant: usize,
+    pub survived: usize,
 }
 
 impl Survey {
@@ -100,6 +103,13 @@ pub(in crate::leader) fn survey(state: &State, tracker: &RelayTracker, now: Boot
         roster
             .formers(partition)
             .for_each(|card| survey.relays.entry(relay_id(card)).or_default().former += 1);
+        if let Some(pb::Vacancy { zone, until: None, .. }) = custody.vacancy
+            && let Some(card) = roster.custodians(partition).nth(zone as usize)
+        {
+            let share = survey.relays.entry(relay_id(card)).or_default();
+            share.vacant += 1;
+            share.survived += usize::from(copies.iter().filter(|(_, _, copy)| copy.paired).count() == 2);
+        }
         let whole = || copies.iter().filter(|(_, _, copy)| copy.whole);
         for (relay, _, copy) in whole() {
             let share = survey.relays.entry(*relay).or_default();

@@ -11,7 +11,7 @@ use super::{Phone, World};
 use crate::clock::{self, Micros};
 use crate::payload;
 use crate::recorder::Hex;
-use crate::report::Reconnect;
+use crate::report::{Delay, Reconnect};
 
 /// One stay online.
 pub(super) struct Session {
@@ -20,6 +20,7 @@ pub(super) struct Session {
     /// When the application last asked to be caught up.
     asked_at: Micros,
     caught_up: bool,
+    delayed_since: Option<Micros>,
     /// Bundles that are due after this count as live ones.
     first_caught_up_at: Option<Micros>,
     bundles: u64,
@@ -30,7 +31,15 @@ pub(super) struct Session {
 impl Session {
     pub(super) fn begin(at: Micros, due: Option<Micros>) -> Self {
         let custodians = BTreeSet::new();
-        Self { due, asked_at: at, caught_up: false, first_caught_up_at: None, bundles: 0, custodians }
+        Self {
+            due,
+            asked_at: at,
+            caught_up: false,
+            delayed_since: None,
+            first_caught_up_at: None,
+            bundles: 0,
+            custodians,
+        }
     }
 
     pub(super) fn note_custodians(&mut self, addresses: &[String]) {
@@ -42,7 +51,7 @@ impl Session {
     }
 
     pub(super) fn stop_measuring(&mut self) {
-        self.due = None;
+        (self.due, self.delayed_since) = (None, None);
     }
 }
 
@@ -56,6 +65,11 @@ impl Phone {
 
     pub(in crate::shard) fn end_reconnect(&mut self, finished: bool, world: &mut World) {
         let Some(session) = &mut self.session else { return };
+        if let Some(since) = session.delayed_since.take() {
+            let custodians =
+                self.custodians.iter().map(|it| world.links.relay_name(it).to_string()).collect();
+            world.observer.add_delay(Delay { span: since..clock::now().max(since), custodians });
+        }
         let Some(due) = session.due.take() else { return };
         session.note_custodians(&self.custodians);
         let custodians =
@@ -101,7 +115,14 @@ impl Phone {
                         self.end_reconnect(true, world);
                     }
                 }
-                Told::Delayed(_) => self.session.iter_mut().for_each(|session| session.caught_up = false),
+                Told::Delayed(_) => {
+                    if let Some(session) = &mut self.session {
+                        session.caught_up = false;
+                        if !self.condemned && self.hostile.is_none() {
+                            session.delayed_since.get_or_insert(session.due.unwrap_or(at));
+                        }
+                    }
+                }
                 Told::Delivery(delivery) => deliveries.push(delivery),
                 Told::Joined => self.card = self.device.as_ref().and_then(|device| device.card().cloned()),
                 Told::JoinRefused { detail } => bail!("its invite was refused: {detail}"),

@@ -31,7 +31,9 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
         match condition {
             Condition::Silent => {
                 let is_all = groups.keys().all(|(other, at)| at != zone || other == condition);
-                problems.push(silent(view, zone, ids, is_all));
+                let mut silence = silent(view, zone, ids, is_all);
+                silence.message += survivors(survey, ids);
+                problems.push(silence);
             }
             Condition::CutFromAuthority => problems.extend(all(
                 "relay_cut_from_authority",
@@ -54,7 +56,13 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
                 let from = if awaited.is_empty() { String::new() } else { format!(" from {}", names(view, &awaited)) };
                 problems.extend(all("relay_catching_up", &format!("catching {} up{from}", count(partitions, "partition"))));
             }
-            Condition::Unheard | Condition::Well | Condition::OutOfService => {}
+            Condition::Well => {
+                let back: Vec<_> = ids.iter().copied().filter(|id| survey.share(*id).vacant > 0).collect();
+                let what = "heard again, but copies there count only once a peer is in touch";
+                let message = format!("{}: {what}", subject(view, &back));
+                problems.extend((!back.is_empty()).then(|| problem("relay_uncounted", message, None)));
+            }
+            Condition::Unheard | Condition::OutOfService => {}
         }
     }
     problems.extend(saturated(view));
@@ -120,6 +128,18 @@ fn saturated(view: View) -> Option<Problem> {
         subject(view, &ids)
     );
     Some(problem("relay_saturated", message, None))
+}
+
+/// Whether the other custodians of these relays' partitions may restart.
+fn survivors(survey: &Survey, ids: &[RelayId]) -> &'static str {
+    let shares = || ids.iter().map(|id| survey.share(*id));
+    if shares().all(|share| share.partitions == 0) {
+        ""
+    } else if shares().all(|share| share.survived == share.partitions) {
+        "; the other custodians have merged, and may restart one at a time"
+    } else {
+        "; restart none of the other custodians yet"
+    }
 }
 
 fn cloned(view: View, id: RelayId) -> Option<Problem> {

@@ -1,0 +1,90 @@
+//! No phone may stay delayed for long while it could be served.
+
+use postern_device::Mode;
+use postern_history::Event;
+use postern_wire::limits::LEASE_FENCE_AGE;
+use postern_wire::{IdMap, Partition, Signable, pb};
+
+use crate::clock::{MS, Micros, SECOND};
+use crate::trace;
+use crate::world::World;
+use crate::world::hosts::HostId;
+use crate::world::orders::Subject;
+
+const DELAY_MAX: Micros = 15 * SECOND;
+const WIDE: Micros = 2 * SECOND;
+const INTERVAL: Micros = 500 * MS;
+
+/// For each delayed phone and each pair of custodians that could serve it, since when both have held.
+type Stretches = IdMap<(HostId, [HostId; 2]), Micros>;
+
+pub(crate) fn watch(world: &mut World) {
+    look(world, &Stretches::default());
+}
+
+fn look(world: &mut World, earlier: &Stretches) {
+    let (now, mut stretches) = (world.now(), Stretches::default());
+    for phone in world.phones() {
+        let Some(partition) = partition_if_delayed(world, phone) else { continue };
+        if awaits_expiry(world, phone) {
+            continue;
+        }
+        for pair in pairs_in_reach(world, phone, partition) {
+            let since = earlier.get(&(phone, pair)).copied().unwrap_or(now);
+            stretches.insert((phone, pair), since);
+            if now - since == INTERVAL {
+                trace::count("phone delayed with two custodians in reach");
+            } else if now - since > DELAY_MAX {
+                let status = world.device(phone).map(|device| device.status());
+                let (phone, [one, other]) = (world.name(phone), pair.map(|relay| world.name(relay)));
+                world.fail(
+                    "delayed",
+                    format!("{phone} has had {one} and {other} in reach, in vain: {status:?}"),
+                );
+            }
+        }
+    }
+    world.after(INTERVAL, move |world| look(world, &stretches));
+}
+
+/// Unless the cause is the phone's own, or an operator's.
+fn partition_if_delayed(world: &mut World, host: HostId) -> Option<Partition> {
+    let subject = Subject::Device(host);
+    let is_restricted = world.roster.is_revoked(host) || world.roster.suspended.contains(&subject);
+    let is_hindered = !world.is_running(host) || world.net.stations[host].bytes_a_second > 0;
+    let is_excused = is_restricted || is_hindered || !world.roster.is_free(subject);
+    let phone =
+        world.phone(host).filter(|it| it.mode == Mode::Collect && !it.has_small_disk && !is_excused)?;
+    let device = phone.logic.as_mut()?;
+    device.status().delay?;
+    Some(pb::DeviceCard::unverified(device.card()?).ok()?.partition)
+}
+
+/// While the bounds on the time are wide, a bundle that ends between them can be neither released nor given up.
+fn awaits_expiry(world: &World, phone: HostId) -> bool {
+    let Some((_, checkpoint)) = world.observer.checkpoints.last() else { return false };
+    let (early, late) = (checkpoint.time_early * MS, checkpoint.time_late * MS);
+    let is_in_doubt = |event: &Event| {
+        matches!(event, Event::Sent { to, expires_at, .. }
+            if (early - SECOND..late + WIDE).contains(expires_at) && to.contains(&world.hosts[phone].name))
+    };
+    late - early > WIDE && world.observer.history.iter().any(is_in_doubt)
+}
+
+/// Custodians that are whole, have a lease and a working disk, and reach the phone and each other.
+fn pairs_in_reach(world: &mut World, phone: HostId, partition: Partition) -> Vec<[HostId; 2]> {
+    let is_fit = |report: pb::RelayReport| {
+        report.checkpoint_age_ms.is_some_and(|age| u128::from(age) < LEASE_FENCE_AGE.as_millis())
+            && !report.disk_full
+            && report.partitions.iter().any(|copy| copy.partition == partition && copy.whole)
+    };
+    let mut fit = world.relays();
+    fit.retain(|&relay| {
+        world.is_running(relay)
+            && !world.relay(relay).disk_stuck
+            && world.net.paths.are_clear(phone, relay)
+            && world.relay_report(relay).is_some_and(is_fit)
+    });
+    let pairs = fit.iter().flat_map(|&one| fit.iter().map(move |&other| [one, other]));
+    pairs.filter(|&[one, other]| one < other && world.net.paths.are_clear(one, other)).collect()
+}
