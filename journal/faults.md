@@ -56,6 +56,8 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | row | fault | test | fix |
 | --- | --- | --- | --- |
 | D2 | On a cold, slow disk no phone finished, and relays grew to 900 MB while they said that all was well | `a_storm_on_slow_disks_costs_time_and_no_progress` (needs root), `an_overloaded_relay_finishes_one_drain_after_another`, `a_phone_that_keeps_starting_again_adds_no_reads` | Drains wait in one line and are told to stay; dead sessions' reads are cancelled; saturation shows. See [overload](overload.md) |
+| D3 | With a zone down, a restart elsewhere left phones *delayed* until the zone returned | `with_a_zone_down_the_survivors_lose_their_disks_in_turn`; the simulator's drills | The dead zone is left vacant, and the survivors merge ([two-survivors.md](two-survivors.md)) |
+| D4 | A death during a drain left phones *delayed* until the dead relay returned | `a_death_during_a_move_needs_no_write_off`; the simulator's drills | A newcomer becomes whole from the custodian that it replaces |
 | D5 | After a power cut of every machine, time stayed behind by the outage, and edges stalled | `after_every_machine_has_rebooted_the_time_is_right_with_no_operator`, and those in `authority/tests/logic/reboot.rs` | Relays tell their wall clocks, and a gap of up to an hour that both sets agree on is crossed at once ([authority-time.md](authority-time.md)) |
 | D6 | The first relay of a zone to return took all its partitions | `a_zone_that_returns_one_relay_at_a_time_keeps_its_partitions`, on the model and on processes | The others' minute counts from that return ([placement.md](placement.md#a-zone-that-returns)) |
 | D7 | One slow disk or link slowed everybody's accepts | `no_accept_waits_for_one_slow_disk…`, `nothing_is_forwarded_through_a_relay_with_a_slow_link` | Copies go by measured time to fsync, with a hedge, and forwards by ping ([slow-relays.md](slow-relays.md)) |

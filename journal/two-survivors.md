@@ -44,7 +44,7 @@ For accepts, a move now takes effect once two of the three earlier custodians ha
 lapsing leases and restores of the authority. It is a model: it shares no code with the relay, and a merge is one step in it. Each of its 17 safeguards,
 taken out, gives a loss.
 
-It found nothing wrong with vacancies. It found five orders that break the rules for moves, all of which 0.1.0 had as well, or the vouching added since:
+It found nothing wrong with vacancies. It found five orders that break the rules for moves. By reading, the earlier rules allowed them too; none was played on real code:
 
 | order | fix |
 | --- | --- |
