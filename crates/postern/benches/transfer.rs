@@ -136,12 +136,13 @@ fn zone_return() -> Value {
     let before = await_status(&run.cluster(), "rest", is_at_rest);
     run.fault(FaultAction::Kill, "zone:west").unwrap();
     scene.under_load(&mut run, "away", RATE, |_| sleep(Duration::from_secs(75)));
-    let after = scene.under_load(&mut run, "return", RATE, |cluster| {
-        cluster.start("relay-west-0").unwrap();
-        sleep(Duration::from_secs(5));
-        ["relay-west-1", "relay-west-2"].iter().for_each(|name| cluster.start(name).unwrap());
-        await_status(cluster, "three copies", is_at_rest)
-    });
+    run.fault(FaultAction::Start, "relay:west:0").unwrap();
+    scene.under_load(&mut run, "one back", RATE, |_| sleep(Duration::from_secs(5)));
+    for target in ["relay:west:1", "relay:west:2"] {
+        run.fault(FaultAction::Start, target).unwrap();
+    }
+    let after =
+        scene.under_load(&mut run, "return", RATE, |cluster| await_status(cluster, "rest", is_at_rest));
     let held = |status: &Status| status.relays.iter().map(|relay| relay.partitions).collect::<Vec<_>>();
     json!({"before": held(&before), "after": held(&after), "phases": phases(&finish(run), &["away", "return"])})
 }
