@@ -60,7 +60,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | D4 | A death during a drain left phones *delayed* until the dead relay returned | `a_death_during_a_move_needs_no_write_off`; the simulator's drills | A newcomer becomes whole from the custodian that it replaces |
 | D5 | After a power cut of every machine, time stayed behind by the outage, and edges stalled | `after_every_machine_has_rebooted_the_time_is_right_with_no_operator`, and those in `authority/tests/logic/reboot.rs` | Relays tell their wall clocks, and a gap of up to an hour that both sets agree on is crossed at once ([authority-time.md](authority-time.md)) |
 | D6 | The first relay of a zone to return took all its partitions | `a_zone_that_returns_one_relay_at_a_time_keeps_its_partitions`, on the model and on processes | The others' minute counts from that return ([placement.md](placement.md#a-zone-that-returns)) |
-| D7 | One slow disk or link slowed everybody's accepts | `no_accept_waits_for_one_slow_disk…`, `nothing_is_forwarded_through_a_relay_with_a_slow_link` | Copies go by measured time to fsync, with a hedge, and forwards by ping ([slow-relays.md](slow-relays.md)) |
+| D7 | One slow disk or link slowed everybody's accepts | `no_accept_waits_for_one_slow_disk…`, `nothing_is_forwarded_through_a_relay_with_a_slow_link` | Copies go by measured time to fsync, with a hedge, and forwards by ping. The target of 150 ms is not yet shown ([slow-relays.md](slow-relays.md)) |
 | D8 | Phones stayed in a far zone after outages | `a_device_returns_to_a_home_that_was_slow_once_but_not_while_it_is` | Only a new handshake with home counts |
 
 ## E. What the operator is shown

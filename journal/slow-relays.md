@@ -31,6 +31,17 @@ before. Now the first takes 80 ms, and after 130 ms all take 30 again.
 The measured round trip could not serve for forwarding: it rises by a quarter with each ping, so going from 1 ms to 300 takes about 20 pings.
 Forwarding takes the lesser of the last two pings, and a surprising one is repeated at once.
 
+**The target of 150 ms is not shown on real processes.** The `slow-disk` and `slow-link` benchmarks ran only beside other work, at load averages of 90 to 180
+on 32 cores, so these are no more than a guide. Others' accepts, p50/p90/p99 in ms:
+
+| Run | Before the disk was slowed | Slow disk | Slow link: first 15 s, next 30 s |
+| --- | --- | --- | --- |
+| 1 | 169/363/648 | 292/1,337/4,367 | 1,718/4,323/6,805; 262/995/2,457 |
+| 2, on `tmpfs` | 73/127/193 | 109/524/2,069 | 211/890/2,905; 107/640/2,471 |
+| 3, at 180 | Over 10 s at the median | The same | The same |
+
+Run 2's p90s are close to what a wait for the slow relay would cost (400 + 120, and 2 × 300 + 40), so a path that still waits is not ruled out.
+
 **What remains.** With the near custodian out, the way round has two legs: to another zone, and from there to the third. From the zone
 whose neighbours are 40 and 120 ms away that is 40 + 80 ms, but from the middle one it is 40 + 120 ms, which misses 150.
 A phone that is itself on a relay with a slow link stays there until it stalls.
