@@ -5,7 +5,7 @@ import secrets
 import sys
 from datetime import timedelta
 
-from postern import Device, Options, Outgoing, PosternError, State
+from postern import Cancelled, Device, Options, Outgoing, PosternError, State
 
 folder, base_invite, scout_invite = sys.argv[1:]
 patience = timedelta(seconds=30)
@@ -45,6 +45,13 @@ assert base.wait_accepted(batch[-1].id, patience)[0].state == State.ACCEPTED
 scout.set_ping_period(timedelta(seconds=100))
 assert scout.sync(patience).is_done()
 assert [event.payload for event in scout.next_events(timedelta(0)) if event.is_bundle()] == [b"north", b"south"]
+
+# The scout is offline, so an order can still be taken back.
+mistake = base.send(["scout"], b"advance", timedelta(hours=1))
+assert [each.answer for each in base.cancel(mistake.id, patience)] == [Cancelled.YES]
+scout.set_wake_token("from-the-push-service")
+assert scout.sync(patience).is_done()
+assert [event.reason for event in scout.next_events(timedelta(0)) if event.is_skipped()] == ["cancelled"]
 
 scout.wipe()
 assert os.listdir(f"{folder}/scout") == []

@@ -129,6 +129,20 @@ fn custody() {
 }
 
 #[test]
+fn cancellations() {
+    let waiting = || Story::new().sent(5.0, "x", FAR);
+    let asked = || waiting().line("cancel_asked", 6.0, json!({"id": "x", "to": "b"}));
+    let notice = json!({"device": "b", "from": "a", "count": 1, "reason": "cancelled", "ids": ["x"]});
+    let cancelled = || asked().told(7.0, "x", "cancelled");
+    cancelled().line("skipped", 8.0, notice.clone()).reconnect(9.0).passes();
+    asked().got(8.0, "x").passes();
+    cancelled().reconnect(9.0).breaks(&["P5"]);
+    cancelled().got(8.0, "x").breaks(&["cancellations"]);
+    cancelled().handed(5.5, "x").breaks(&["cancellations"]);
+    waiting().line("skipped", 8.0, notice).breaks(&["P1", "cancellations"]);
+}
+
+#[test]
 fn custody_after_a_regrant() {
     let regranted = || Story::new().revoke(9.0, json!({"edges": [["a", "b"]]})).grant(11.0, FAR);
     regranted().sent(12.0, "x", FAR).breaks(&["P1"]);

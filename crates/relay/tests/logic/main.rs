@@ -2,6 +2,7 @@
 
 mod admission;
 mod authority;
+mod cancelling;
 mod erasure;
 mod floods;
 mod merges;
@@ -13,3 +14,4 @@ mod sample;
 mod slow_peers;
 mod stopping;
 mod testimony;
+mod waking;

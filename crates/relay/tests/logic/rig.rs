@@ -124,6 +124,8 @@ pub(crate) struct Rig {
     pub authority: Authority,
     /// What the feed brings.
     pub directory: pb::Directory,
+    /// What the authority's log has, for any device.
+    pub logged_clearances: Vec<pb::Clearance>,
     /// Authority time at the first step.
     pub start: Time,
     /// The summaries that relays have sent.
@@ -156,6 +158,7 @@ impl Rig {
                 .collect(),
             authority: Authority::default(),
             directory: directory(),
+            logged_clearances: Vec::new(),
             start: START,
             summaries: 0,
             merge_bytes: 0,
@@ -352,6 +355,15 @@ impl Rig {
             Some(End::Feed) => {
                 let request = pb::FeedRequest::decode(frame).unwrap().kind;
                 let is_follow = matches!(request, Some(pb::feed_request::Kind::Follow(_)));
+                if let Some(pb::feed_request::Kind::ListClearances(asked)) = &request {
+                    let logged =
+                        pb::LoggedClearances { clearances: self.logged_clearances.clone(), ..asked.clone() };
+                    member.deliver(
+                        now,
+                        link,
+                        &pb::FeedReply { kind: Some(pb::feed_reply::Kind::Clearances(logged)) },
+                    );
+                }
                 if let Some(pb::feed_request::Kind::Testimony(testimony)) = request {
                     member.testimony = Some(testimony);
                 }

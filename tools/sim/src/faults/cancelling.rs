@@ -4,7 +4,7 @@ use postern_device::{Error, Mode};
 use postern_history::Event;
 use postern_wire::BundleId;
 
-use super::strike_after;
+use super::{disks, processes, strike_after};
 use crate::clock::{MS, SECOND};
 use crate::world::World;
 use crate::world::hosts::HostId;
@@ -17,13 +17,19 @@ pub(super) fn cancel(world: &mut World) -> bool {
     let delay = world.dice.spread(MS..20 * SECOND);
     if world.dice.percent(70) {
         world.set_mode(edge.to, Mode::Offline);
-        let absence = delay / 2 + world.dice.spread(10 * MS..40 * SECOND);
+        let absence = delay / 2 + world.dice.within(0..30 * SECOND);
         strike_after(world, absence, move |world| world.set_mode(edge.to, Mode::Collect));
     }
     let brief = world.dice.spread(SECOND..30 * SECOND);
     let validity = world.dice.one_of([brief, LONG, LONG, LONG]);
     let Some(id) = world.send_with_id(edge.from, &[edge.to], validity) else { return false };
     strike_after(world, delay, move |world| take_back(world, edge.from, edge.to, id));
+    // What a relay forgets is what could make the answer false.
+    let forget = world.dice.one_of([processes::lose_power, disks::wipe, disks::roll_back]);
+    if world.dice.percent(50) {
+        let at = world.dice.within(0..2 * delay);
+        strike_after(world, at, move |world| _ = forget(world));
+    }
     true
 }
 

@@ -1,0 +1,97 @@
+//! What it takes for a sender to hear that a bundle was never handed over.
+
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{Header, Time, pb};
+
+use crate::authority::{RECIPIENTS, SENDER};
+use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place, signed};
+
+const EDGE: u8 = RECIPIENTS[0];
+
+fn with_order() -> (Rig, Header) {
+    let mut rig = Rig::new();
+    let queued_after = Some(rig.start + rig.now().0);
+    let header = Header { queued_after, ..*envelope(EDGE, place(1), b"orders", NEXT_DAY).header() };
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[signed(header)], b"orders");
+    rig.run(100);
+    (rig, header)
+}
+
+/// Whether it was never handed over, if there is an answer.
+fn cancel(rig: &mut Rig, device: u8, header: &Header) -> Option<bool> {
+    let (grant, bundle) = (header.grant.to_bytes(), header.bundle().to_bytes());
+    let cancel = pb::Cancel { grant, run: header.place.run, seq: 1, bundle, expires_at: header.expires_at.0 };
+    let sender = rig.connect(0, device);
+    rig.send(sender, FromDevice::Cancel(cancel));
+    rig.run(100);
+    rig.told(sender).into_iter().find_map(|frame| match frame {
+        ToDevice::CancelAnswer(answer) => Some(answer.never_handed),
+        _ => None,
+    })
+}
+
+/// For each parcel, whether it is a notice of a cancellation.
+fn fetch(rig: &mut Rig, relay: usize) -> Vec<bool> {
+    let recipient = rig.connect(relay, EDGE);
+    rig.send(recipient, collect(1));
+    rig.run(200);
+    let told = rig.told(recipient);
+    assert!(is_caught_up(&told, 1));
+    let is_notice = |frame| match frame {
+        ToDevice::Parcel(parcel) => Some(parcel.cancelled && parcel.body.is_empty()),
+        _ => None,
+    };
+    told.into_iter().filter_map(is_notice).collect()
+}
+
+fn restart(rig: &mut Rig, relay: usize) {
+    rig.restart(relay);
+    rig.run(200);
+    assert!(rig.is_whole(relay));
+}
+
+#[test]
+fn a_bundle_for_an_absent_phone_is_cancelled_whatever_restarts_and_the_fence_outlasts_a_disk() {
+    let (mut rig, order) = with_order();
+    (0..3).for_each(|relay| restart(&mut rig, relay));
+    assert_eq!(cancel(&mut rig, SENDER, &order), Some(true));
+    rig.members[2].disk.wipe();
+    restart(&mut rig, 2);
+    assert_eq!(fetch(&mut rig, 2), [true]);
+}
+
+#[test]
+fn a_handover_is_not_denied_by_the_relay_that_made_it_or_by_its_next_boot() {
+    for restarts in [false, true] {
+        let (mut rig, order) = with_order();
+        assert_eq!(fetch(&mut rig, 2), [false]);
+        if restarts {
+            restart(&mut rig, 2);
+        }
+        assert_eq!(cancel(&mut rig, SENDER, &order), Some(false));
+        assert_eq!(fetch(&mut rig, 1), [true]);
+    }
+}
+
+#[test]
+fn a_clearance_that_only_the_authority_has_counts_if_it_covers_the_bundle() {
+    let (mut rig, order) = with_order();
+    let Time(queued) = order.queued_after.unwrap();
+    for (until, never_handed) in [(queued - 1_000, true), (queued + 1, false)] {
+        rig.logged_clearances = vec![pb::Clearance { tenure: 7, until }];
+        assert_eq!(cancel(&mut rig, SENDER, &order), Some(never_handed));
+    }
+}
+
+#[test]
+fn there_is_no_answer_without_every_custodian_and_no_fence_for_anyone_but_the_sender() {
+    let (mut rig, order) = with_order();
+    assert_eq!(cancel(&mut rig, RECIPIENTS[1], &order), None);
+    assert_eq!(fetch(&mut rig, 0), [false]);
+
+    let (mut rig, order) = with_order();
+    rig.unreached = Some(2);
+    assert_eq!(cancel(&mut rig, SENDER, &order), None);
+}
