@@ -272,7 +272,9 @@ impl Links {
                     .handshake_with(link.target.key)
                     .unwrap_or(handshake)
                     .max(link.uplink.handshake);
-                link.uplink.heard_at + (PATIENCE_MIN + 2 * expected) * self.dials.len() as u32
+                // A handshake that spanned a cut or a suspension says little about the link.
+                link.uplink.heard_at
+                    + ((PATIENCE_MIN + 2 * expected) * self.dials.len() as u32).min(SILENCE_MIN)
             });
             let hedge_at = hedge_at.max().filter(|at| *at > now);
             let race_at = self.race_at(parts);

@@ -30,6 +30,17 @@ fn a_frozen_relay_is_left_and_its_submissions_repeated() {
 }
 
 #[test]
+fn a_handshake_that_spans_a_suspension_holds_up_no_other_dial_for_long() {
+    let (_, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    bob.now = bob.now + millis(20_000);
+    bob.shake_hands();
+    let dials = bob.wires.dialled.len();
+    bob.wait(millis(10_100));
+    assert!(bob.wires.dialled.len() > dials);
+}
+
+#[test]
 fn a_relay_that_speaks_again_keeps_the_device() {
     let (authority, mut alice, _, _) = pair();
     alice.connect(&authority, Mode::SendOnly);
