@@ -159,6 +159,8 @@ impl World {
         match decode::<pb::ToDevice>(&departure.frame).kind {
             Some(to_device::Kind::Parcel(parcel)) => {
                 let envelope = Envelope::parse(parcel.envelope).expect("a relay hands sound envelopes");
+                // Its receipt frees it, as that of a bundle does.
+                self.observer.handed.extend(parcel.cancelled.then(|| envelope.header().bundle()));
                 if envelope.wrapped_key().is_some() || !parcel.body.is_empty() {
                     let header = envelope.header();
                     self.observer.handed_places.insert((header.grant, header.place.run, header.place.seq));
