@@ -30,5 +30,7 @@ the same way, with its header alone.
 
 - The first plan reused the `abandoned` notice, which a recipient infers from a header that comes over a minute before its expiry. A bundle cancelled in its last
   minute would have been reported as expired. The relay now says so in the parcel.
+- A relay calls a lone header cancelled if it is surely still valid. Otherwise it passed it on at once, and while the time was in doubt the simulator saw a
+  cancelled bundle reported as expired 5 s early (one seed in 1,292). Such a header now waits until it has surely expired.
 - It seemed enough that no custodian recalled a handover. But a custodian forgets handovers that are acknowledged, and drops the receipt after the expiry.
   So one that has the receipt makes no statement, and an expired bundle is always *maybe*.

@@ -331,11 +331,8 @@ impl Stream {
         let bundle = piece.chunk.is_none().then(|| StoredBundle::parse(record.clone(), body.as_ref()));
         let is_cancelled = bundle.as_ref().is_some_and(|it| context.is_cancelled(edge, &it.envelope));
         if let Some(StoredBundle { envelope, received_at, .. }) = &bundle {
-            let expires_at = if envelope.wrapped_key().is_some() && !is_cancelled {
-                envelope.header().expires_at
-            } else {
-                Time(0)
-            };
+            // A header alone also waits until it has surely expired, since it may be of a cancelled bundle.
+            let expires_at = if is_cancelled { Time(0) } else { envelope.header().expires_at };
             flow.open = Some(Stamp { expires_at, received_at: *received_at });
         }
         let Some(stamp) = flow.open else { return };
