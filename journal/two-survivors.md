@@ -76,6 +76,9 @@ Phones that stayed delayed for over 15 s with all custodians in reach. After a r
 between them can be neither released nor given up, and a stream of short validities keeps one there. That is the limit in `docs/promises.md` under "Time", so the
 check excuses it, for as long as such a bundle exists. It is not mended.
 
+Two more seeds had a phone that dialled nobody for over 15 s. In each, a handshake seems to have spanned a suspension or a cut, and the link then died. The next dial waited
+twice that handshake. It now waits 10 s at most, which a test of the device shows; the two seeds were not replayed with the change.
+
 ## Left open
 
 - Both survivors restarting at once. If the placement recorded that they had merged, their two disks would be enough, as all three are today.
