@@ -41,6 +41,19 @@ impl Outbox {
     pub(crate) fn close_ended_edges(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
         let unsettled = self.sending.iter().filter(|(_, sending)| sending.settled < sending.tip.seq);
         let ended = unsettled.map(|(grant, _)| grant).filter(|grant| directory.has_ended(*grant));
-        Vec::from_iter(ended).into_iter().try_for_each(|grant| self.withhold(tx, directory, grant))
+        Vec::from_iter(ended).into_iter().try_for_each(|grant| self.withhold(tx, directory, grant))?;
+        // A grant can come ahead of the end of the one that it replaces, and what waits there must go first.
+        let replaced = self.unaccepted.iter().copied().filter(|grant| self.is_replaced(directory, *grant));
+        Vec::from_iter(replaced).into_iter().try_for_each(|grant| self.recall(tx, directory, grant))
+    }
+
+    fn is_replaced(&self, directory: &Directory, grant: GrantId) -> bool {
+        let old = directory.edge(grant);
+        let name = directory.find_peer(old.recipient).map(|peer| peer.name.as_str());
+        let live = name.and_then(|name| self.live_grant_to(directory, name)).filter(|live| *live != grant);
+        live.map(|live| directory.edge(live)).is_some_and(|new| {
+            let follows_it = |(last, _)| last == grant || new.not_before > old.not_before;
+            new.number > 0 && new.follows.is_some_and(follows_it)
+        })
     }
 }
