@@ -86,6 +86,10 @@ impl Lease {
         if self.is_void { self.drawn_at } else { self.drawn_at + LEASE_FENCE_AGE }
     }
 
+    pub fn is_void(&self) -> bool {
+        self.is_void
+    }
+
     /// The same lease, stale from its start: for one whose signing key turns out to be retired.
     pub fn voided(&self) -> Self {
         Self { proof: self.proof.clone(), checkpoint: self.checkpoint.clone(), is_void: true, ..*self }
@@ -98,10 +102,15 @@ impl Lease {
         self.drawn_at + (life - life * CLOCK_DRIFT_PERCENT / 100).saturating_sub(EXIT_TIME_MAX)
     }
 
+    /// Whether it may have waited before it was read, so that its early bound is far behind.
+    pub fn was_slow(&self) -> bool {
+        self.age(self.received_at) > PROMPT_ANSWER
+    }
+
     /// Alone, a lease that was read late would turn the early bound back by as long as it had waited.
     pub(crate) fn keep_time_of(&mut self, earlier: &Self) {
         let took = self.received_at - self.drawn_at;
-        if took > PROMPT_ANSWER && !earlier.is_void {
+        if self.was_slow() && !earlier.is_void {
             let at_most = Time(self.checkpoint.time_early) + took;
             self.early = self.early.max(earlier.time(self.received_at).early.min(at_most));
         }

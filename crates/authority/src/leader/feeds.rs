@@ -31,6 +31,10 @@ pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: ReplyKind) {
 
 struct FeedLink {
     relay: RelayId,
+    /// The signing key when it was opened, under which papers may be on their way.
+    signer: u32,
+    /// The latest skip of directory numbers that it has been told of.
+    skip_told: u64,
     follower: Option<Follower>,
     followed: u64,
     common_saved: u64,
@@ -75,8 +79,16 @@ impl Reign {
                 .for_each(|(old, _)| turn.end(old));
         }
         let now = turn.now;
-        let fresh =
-            FeedLink { relay, follower: None, followed: 0, common_saved: 0, heard_at: now, rests_until: now };
+        let fresh = FeedLink {
+            relay,
+            signer: turn.state.keys.epoch(),
+            skip_told: 0,
+            follower: None,
+            followed: 0,
+            common_saved: 0,
+            heard_at: now,
+            rests_until: now,
+        };
         let feed = self.feeds.links.entry(link).or_insert(fresh);
         feed.heard_at = now;
         self.tracker.hear(relay, now);
@@ -92,7 +104,8 @@ impl Reign {
             }
             Ok(Some(Kind::Followed(number))) => feed.followed = number,
             Ok(Some(Kind::CommonSaved(number))) => feed.common_saved = number,
-            Ok(Some(Kind::Report(report))) => {
+            Ok(Some(Kind::Report(mut report))) => {
+                report.signer_saved = report.signer_saved.min(feed.signer);
                 self.tracker.take_report(relay, report, now);
                 // Lets the relay tell a quiet link from a dead one.
                 send(turn.net, link, ReplyKind::Feed(pb::Feed::default()));
@@ -173,7 +186,7 @@ impl Feeds {
         self.all_sent = behind.is_empty().then_some(state.directory.number());
         self.signatures.cost = 0;
         for link in behind {
-            let Some(FeedLink { relay, follower: Some(follower), rests_until, .. }) =
+            let Some(FeedLink { relay, follower: Some(follower), rests_until, skip_told, .. }) =
                 self.links.get_mut(&link)
             else {
                 continue;
@@ -187,6 +200,9 @@ impl Feeds {
             } else if now < *rests_until {
                 turn.wake_at(*rests_until);
             } else {
+                if std::mem::replace(skip_told, state.directory.last_skip()) != *skip_told {
+                    send(turn.net, link, ReplyKind::Given(state.directory.given_numbers()));
+                }
                 send(
                     turn.net,
                     link,

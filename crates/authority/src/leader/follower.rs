@@ -26,8 +26,8 @@ impl Follower {
         let is_valid = follow.partitions.len() == follow.after.len()
             && follow.partitions.len() <= directory.partitions() as usize
             && follow.partitions.iter().all(|partition| *partition < directory.partitions());
-        // A number beyond this log's is from a lost one, and says nothing about what the relay lacks.
-        let after = follow.after.iter().map(|after| if *after > directory.number() { 0 } else { *after });
+        // A number that this log never gave is from a lost one, and says nothing about what the relay lacks.
+        let after = follow.after.iter().map(|after| if directory.never_gave(*after) { 0 } else { *after });
         let common = if directory.never_gave(follow.common_after) { 0 } else { follow.common_after };
         let common = common.max(earlier.as_ref().map_or(0, |earlier| earlier.common));
         let sent: BTreeMap<_, _> = earlier.into_iter().flat_map(|earlier| earlier.cursors).collect();

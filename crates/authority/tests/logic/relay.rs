@@ -38,6 +38,7 @@ pub(crate) struct Relay {
     signed_bulletin: Option<pb::Signed>,
     /// The signing key under which it has the whole directory.
     directory_signer: u32,
+    pub given: pb::GivenNumbers,
     /// Keeps its cards and grants as they are when the signing key changes.
     pub ignores_rotation: bool,
     pub cards: BTreeMap<DeviceId, (pb::Signed, pb::DeviceCard)>,
@@ -88,6 +89,7 @@ impl Relay {
             bulletin: Default::default(),
             signed_bulletin: None,
             directory_signer: 0,
+            given: pb::GivenNumbers::default(),
             ignores_rotation: false,
             cards: BTreeMap::new(),
             grants: BTreeMap::new(),
@@ -375,6 +377,7 @@ impl Relay {
                 }
             }
             feed_reply::Kind::Cleared(_) | feed_reply::Kind::Clearances(_) => {}
+            feed_reply::Kind::Given(given) => self.given = given,
             feed_reply::Kind::Enrolled(enrolled) => self.enrolled.push(enrolled),
             feed_reply::Kind::Inspect(pb::Inspect { request, grants }) => {
                 let edges =

@@ -26,6 +26,22 @@ fn known_signer(rig: &mut Rig) -> SigningKey {
 }
 
 #[test]
+fn a_relay_that_has_reached_a_number_which_this_log_skipped_is_fed_from_the_start() {
+    let mut rig = network();
+    let lost = rig.relays[0].cursors.values().max().unwrap() + 500;
+    rig.take_over(None);
+    rig.relays[0].silent = true;
+    rig.run(seconds(3));
+    rig.relays[0].cursors.values_mut().for_each(|number| *number = lost);
+    let grants = std::mem::take(&mut rig.relays[0].grants).len();
+    rig.relays[0].silent = false;
+    rig.run(seconds(5));
+    assert_eq!((grants, rig.relays[0].grants.len()), (2, 2));
+    let given = &rig.relays[0].given;
+    assert!(given.skipped_from.last() < Some(&lost) && given.skipped_to.last() > Some(&lost));
+}
+
+#[test]
 fn a_follower_and_a_restored_node_have_the_leaders_state() {
     let mut rig = network();
     let (early, applied) = (rig.backup(), rig.applied.len());

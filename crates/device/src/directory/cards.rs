@@ -84,6 +84,7 @@ impl Directory {
 
     /// Every card and grant up to this number has been taken.
     pub(crate) fn advance_to(&mut self, number: u64) {
+        self.told_through = self.told_through.max(number);
         if number > self.known.directory {
             self.known_mut().directory = number;
         }

@@ -29,6 +29,8 @@ pub(crate) struct Directory {
     edges: PerEdge<Edge>,
     /// The newest checkpoint's time and directory number.
     checkpoint: (Time, u64),
+    /// How far a relay has brought this process. The saved number may be a lost log's, and ahead.
+    told_through: u64,
 }
 
 impl Directory {
@@ -44,6 +46,7 @@ impl Directory {
             peers: BTreeMap::new(),
             edges: PerEdge::default(),
             checkpoint: (Time(0), 0),
+            told_through: 0,
         }
     }
 
@@ -150,6 +153,10 @@ impl Directory {
 
     /// Whether the newest checkpoint names cards or grants that may not have come yet.
     pub(crate) fn lags(&self) -> bool {
+        self.is_known_to_lag() || self.told_through < self.checkpoint.1
+    }
+
+    pub(crate) fn is_known_to_lag(&self) -> bool {
         self.known.directory < self.checkpoint.1
     }
 

@@ -193,7 +193,7 @@ impl Link {
         if !self.serving || !(parts.outbox.needs_checkpoint() || doubts_verdict) {
             (self.refresh_at, self.refreshes) = (None, 0);
         } else if self.refresh_at.is_none() {
-            if !self.is_stale() && !parts.directory.lags() {
+            if !self.is_stale() && !parts.directory.is_known_to_lag() {
                 self.refreshes = 0;
             }
             let wait = backoff(&mut parts.tx.entropy, REFRESH_SOON_MIN, REFRESH_SOON_MAX, self.refreshes);
@@ -309,7 +309,10 @@ impl Link {
                 Some(reason)
             }
             _ if lacks_checkpoint => Some(Reason::CheckpointStale),
-            _ if parts.outbox.needs_checkpoint() && parts.directory.lags() && self.refreshes >= 2 => {
+            _ if parts.outbox.needs_checkpoint()
+                && parts.directory.is_known_to_lag()
+                && self.refreshes >= 2 =>
+            {
                 Some(Reason::DirectoryBehind)
             }
             _ => self.submitter.trouble(),

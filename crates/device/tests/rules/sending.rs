@@ -1,6 +1,6 @@
 use postern_device::{Clocks, Error, Mode, Outgoing, Reason, State, Wait};
 use postern_wire::limits::{PAYLOAD_BYTES_MAX, VALIDITY_MAX};
-use postern_wire::{BootId, BootTime, DeviceId, pb};
+use postern_wire::{BootId, BootTime, DeviceId, Signable, pb};
 
 use crate::stage::*;
 
@@ -178,6 +178,44 @@ fn a_new_grant_carries_only_what_was_sent_after_it() {
     bob.connect(&authority, Mode::Collect);
     bob.hear_all(submits.iter().map(parcel));
     assert_eq!(bob.story(), ["0 revoked", "later"]);
+}
+
+#[test]
+fn what_was_sent_on_a_replaced_grant_is_not_overtaken_on_the_new_one() {
+    let (mut authority, mut alice, mut bob, grant) = pair();
+    let revoked_at = alice.time();
+    alice.wait(millis(1000));
+    let new = authority.regrant(grant, revoked_at, alice.time());
+    alice.wait(millis(1000));
+    alice.send("first");
+    // A relay that lags has the new grant, and not yet the end of the old one.
+    let Down::Directory(mut part) = authority.directory() else { unreachable!() };
+    part.grants.retain(|signed| pb::Grant::unverified(signed).unwrap().grant == new.to_bytes());
+    alice.set_mode(Mode::SendOnly);
+    alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
+    alice.hear(Down::Directory(pb::Directory { through: 0, ..part }));
+    alice.send("second");
+    alice.set_mode(Mode::Offline);
+    alice.connect(&authority, Mode::SendOnly);
+    let mut submits = alice.submits();
+    submits.retain(|submit| envelope(submit).header().grant == new);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(submits.iter().map(parcel));
+    assert_eq!(bob.story(), ["0 revoked", "first", "second"]);
+}
+
+#[test]
+fn a_number_from_a_lost_log_does_not_prove_that_there_is_no_grant() {
+    let (mut authority, mut alice, ..) = pair();
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Directory(pb::Directory { through: 1 << 40, ..Default::default() }));
+    alice.restart();
+    let carol = Phone::join(&mut authority, "carol");
+    authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+    let sent = alice.send_for(&["carol"], b"orders", HOUR);
+    alice.wait(millis(1000));
+    alice.post(&authority);
+    assert_eq!(alice.state(sent), State::Accepted);
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub(crate) struct Directory {
     pub(crate) highest_number: u64,
     /// Of the cards that every relay keeps. They come in the order of their numbers.
     pub(crate) highest_common: u64,
+    /// As the leader last told them. Nothing is known of those beyond its highest.
+    pub(crate) given: pb::GivenNumbers,
     oldest_signer: u32,
 }
 

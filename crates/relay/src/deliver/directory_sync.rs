@@ -15,7 +15,23 @@ enum News<'a> {
     Grant(&'a Edge),
 }
 
+fn was_skipped(given: &pb::GivenNumbers, number: u64) -> bool {
+    given.skipped_from.iter().zip(&given.skipped_to).any(|(from, to)| *from < number && number < *to)
+}
+
 impl Delivering<'_> {
+    /// Starts over with the devices that came before this relay could tell that their number is from a lost log.
+    pub(crate) fn take_given_numbers(&mut self, given: pb::GivenNumbers) {
+        let is_lost = |number| number > given.highest || was_skipped(&given, number);
+        let lost = self.sessions.all.iter().filter(|(_, session)| is_lost(session.directory_through));
+        for link in Vec::from_iter(lost.map(|(link, _)| *link)) {
+            if let Some(session) = self.sessions.wake(link) {
+                (session.directory_through, session.is_directory_due) = (0, true);
+            }
+        }
+        self.custody.directory.given = given;
+    }
+
     pub(super) fn sync_directory(&mut self, net: &mut Sockets, link: LinkId) {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         let Some((device, partition)) = session.served() else { return };
@@ -24,8 +40,13 @@ impl Delivering<'_> {
         {
             return self.dismiss_for(net, link, pb::Reason::DirectoryBehind);
         }
-        let (directory, had) = (&self.custody.directory, session.directory_through);
+        let (directory, claimed) = (&self.custody.directory, session.directory_through);
         let through = self.replicas.get(partition).map_or(0, |replica| replica.directory_through());
+        // A lost log's numbers can be ahead of this one's. A device that is only a moment ahead gets some papers twice.
+        let is_current = self.view.gate.open(self.view.now).is_ok()
+            && self.replicas.has_current_directory(self.view, partition);
+        let is_lost = (claimed > through && is_current) || was_skipped(&directory.given, claimed);
+        let had = if is_lost { 0 } else { claimed };
 
         let ends = directory.edges_of(device).map(|edge| edge.other_end(device)).chain([device]);
         let cards = ends.filter_map(|end| Some((directory.card(end)?.number, News::Card(end))));

@@ -79,6 +79,10 @@ impl Following<'_> {
     /// Under a new signing key it asks for everything again, so that the old key can be retired.
     pub(super) fn follow(&mut self, net: &mut Sockets) {
         let has_all = self.uplink.trust.has_directory_under(self.uplink.feed.signer);
+        // A restored authority may have gone back to an older key, and its papers replace those under the newer.
+        if !has_all {
+            self.uplink.trust.doubt_directory();
+        }
         // Those numbers spoke for other partitions.
         self.uplink.feed.followed = Followed::default();
         let (partitions, after) = self

@@ -24,6 +24,8 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(1_200);
 const PATIENCE: Duration = Duration::from_millis(2_500);
 /// A leader that is taking in what it had lost needs longer.
 const RECALL_PATIENCE: Duration = Duration::from_secs(30);
+/// Beyond this many, it is the way to the authority that is slow, and no better answer will come.
+const SLOW_ANSWERS_PASSED_MAX: u8 = 3;
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const REFUSED_DELAY: Duration = Duration::from_secs(1);
 
@@ -34,6 +36,7 @@ pub(crate) struct Uplink {
     pub(super) trust: Trust,
     dial_at: BootTime,
     attempts: usize,
+    slow_answers_passed: u8,
     leader_hint: Option<pb::Contact>,
     /// This boot asks for no lease again.
     is_stopping: bool,
@@ -161,10 +164,28 @@ impl Following<'_> {
         link.renewal.answer(proof, (self.identity.key, self.view.boot), self.view.keys, self.view.now)
     }
 
+    /// Asks again, and says so, if this lease was read late and no earlier one can correct its time.
+    /// Bundles would be dated too early by it, and go ahead of another branch's.
+    pub(crate) fn pass_over_if_late(&mut self, net: &mut Sockets, lease: &Lease) -> bool {
+        let is_passed = lease.was_slow()
+            && self.view.gate.lease().is_none_or(Lease::is_void)
+            && self.uplink.slow_answers_passed < SLOW_ANSWERS_PASSED_MAX;
+        if is_passed {
+            self.uplink.slow_answers_passed += 1;
+            self.ask_for_lease(net);
+        }
+        is_passed
+    }
+
     /// After a lease has been taken: asks for the next.
     pub(crate) fn renew(&mut self, net: &mut Sockets) {
+        self.uplink.lease.iter_mut().for_each(|link| link.has_given_lease = true);
+        self.uplink.slow_answers_passed = 0;
+        self.ask_for_lease(net);
+    }
+
+    fn ask_for_lease(&mut self, net: &mut Sockets) {
         let Some(link) = &mut self.uplink.lease else { return };
-        link.has_given_lease = true;
         link.renewal = Renewal::draw(self.entropy, self.view.now);
         let nonce = link.renewal.nonce().to_bytes();
         self.uplink.tell(net, Request::Renew(pb::Renew { nonce }));

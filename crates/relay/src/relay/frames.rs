@@ -108,6 +108,9 @@ impl Relay {
         match reply {
             LeaseReply::Lease(proof) => {
                 let answered = self.follow().answer(proof);
+                if answered.as_ref().is_ok_and(|lease| self.follow().pass_over_if_late(net, lease)) {
+                    return Ok(());
+                }
                 self.apply().take_lease(net, answered)?;
                 self.follow().renew(net);
                 self.repair().lease_taken();
@@ -142,6 +145,7 @@ impl Relay {
         let Some(reply) = reply.kind else { return Ok(()) };
         match reply {
             FeedReply::Feed(news) => self.follow().take_directory(news)?,
+            FeedReply::Given(given) => self.deliver().take_given_numbers(given),
             FeedReply::Enrolled(enrolled) => self.deliver().enrolled(net, enrolled),
             FeedReply::Cleared(clear) => self.record().take_cleared(None, &clear)?,
             FeedReply::Clearances(logged) => self.record().take_logged_clearances(&logged),

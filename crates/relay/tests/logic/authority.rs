@@ -55,6 +55,12 @@ pub(crate) struct Authority {
     revocations: Vec<pb::Signed>,
     /// Signs with its second key, and has retired the first.
     pub has_retired: bool,
+    /// Signs with its second key, and has yet to retire the first.
+    pub has_rotated: bool,
+    /// How far its late bound is ahead of the time, in milliseconds.
+    pub doubt: u64,
+    /// How long its leases have waited when they are read, in milliseconds.
+    pub delay: u64,
     /// Added to the numbers of its bulletin, placement and checkpoints, as whoever has a leaked key might.
     pub outbids_by: u64,
 }
@@ -108,6 +114,7 @@ impl Authority {
 
     /// A lease, after everything that it names. The time is also the checkpoint's number.
     pub(crate) fn renew(&self, relay: u8, boot: BootId, nonce: Nonce, time: u64) -> Vec<Reply> {
+        let time = time - self.delay;
         let signer = pb::SignerCard { epoch: 1, key: key(SIGNER).public().to_bytes() };
         let member = |relay: u8| pb::RelayCard {
             relay: RelayId([relay; 16]).to_bytes(),
@@ -128,7 +135,7 @@ impl Authority {
         let checkpoint = pb::Checkpoint {
             number: time + self.outbids_by,
             time_early: time,
-            time_late: time,
+            time_late: time + self.doubt,
             revocation: self.revocations.len() as u64,
             revocation_hash: self.revocation_hash().to_bytes(),
             placement_epoch: 1,
@@ -149,6 +156,11 @@ impl Authority {
         ];
         let revocations = self.revocations.iter().cloned().map(Reply::Revocation);
         let replies = papers.into_iter().chain(revocations).chain([Reply::Lease(lease)]);
-        if self.has_retired { replies.flat_map(under_the_second_key).collect() } else { replies.collect() }
+        let under_its_key = |reply| match reply {
+            Reply::Bulletin(_) if !self.has_retired => vec![reply],
+            _ if self.has_retired || self.has_rotated => under_the_second_key(reply),
+            _ => vec![reply],
+        };
+        replies.flat_map(under_its_key).collect()
     }
 }

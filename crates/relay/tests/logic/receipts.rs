@@ -192,6 +192,44 @@ fn branches_are_streamed_by_the_time_of_sending() {
 }
 
 #[test]
+fn branches_keep_their_order_on_the_disk_however_wide_the_bounds_on_the_time_were() {
+    let mut rig = Rig::new();
+    let sent = [9, 3].map(|run| Place { first: 1, run, seq: 1, parent: 0 });
+    for (place, doubt) in sent.into_iter().zip([HOUR, Duration::ZERO]) {
+        rig.authority.doubt = doubt.as_millis() as u64;
+        rig.run(300);
+        submit(&mut rig, [header(place, NEXT_DAY)]);
+    }
+    rig.restart(0);
+    rig.run(100);
+    assert_eq!(streamed(&collected(&mut rig, collect(1))), sent);
+}
+
+#[test]
+fn a_first_lease_that_is_read_late_dates_no_branch() {
+    let mut rig = Rig::new();
+    let sent = [9, 3].map(|run| Place { first: 1, run, seq: 1, parent: 0 });
+    rig.restart(0);
+    rig.members[0].is_cut_from_authority = true;
+    rig.run(100);
+    let lost_phone = rig.connect(1, SENDER);
+    rig.submit(lost_phone, &[signed(header(sent[0], NEXT_DAY))], BODY);
+    rig.run(19);
+    assert_eq!(queued(&rig), [0, 1, 1]);
+
+    (rig.members[0].is_cut_from_authority, rig.unreached) = (false, Some(0));
+    rig.members[0].impostor.insert(Default::default()).delay = 1_100;
+    rig.run(1);
+    rig.members[0].impostor = None;
+    submit(&mut rig, [header(sent[1], NEXT_DAY)]);
+    rig.unreached = None;
+    rig.run(100);
+    submit(&mut rig, [header(sent[1], NEXT_DAY)]);
+    rig.run(300);
+    assert_eq!(streamed(&collected(&mut rig, collect(1))), sent);
+}
+
+#[test]
 fn a_new_run_waits_for_a_branch_that_only_the_other_custodians_have() {
     let mut rig = Rig::new();
     let recipient = rig.connect(0, EDGE);

@@ -192,3 +192,22 @@ fn a_relay_that_hears_only_an_impostor_learns_of_the_retirement_from_a_device() 
         assert_eq!(has_parcel(&collected(&mut rig, 0)), !is_believed);
     }
 }
+
+/// The authority retires the first key on the strength of this report.
+#[test]
+fn papers_that_a_restored_authority_has_replaced_no_longer_count_as_under_the_new_key() {
+    let mut rig = Rig::new();
+    let under_first_key = rig.directory.clone();
+    rig.authority.has_rotated = true;
+    rig.directory.cards = rig.directory.cards.iter().map(signed_again::<pb::DeviceCard>).collect();
+    rig.directory.grants = rig.directory.grants.iter().map(signed_again::<pb::Grant>).collect();
+    rig.run(300);
+    assert_eq!(rig.report(0).signer_saved, 2);
+
+    // A restore has lost the rotation. The feed gives a grant a new number under the first key, and breaks off.
+    rig.authority.has_rotated = false;
+    let grants = vec![grant(EDGE, (SENDER, EDGE), 20, u64::MAX)];
+    rig.directory = pb::Directory { grants, through: 0, ..under_first_key };
+    rig.run(300);
+    assert!(rig.report(0).signer_saved < 2);
+}

@@ -216,11 +216,15 @@ impl Rig {
 
     /// Brings one relay the present directory unasked.
     pub(crate) fn feed(&mut self, relay: usize) {
-        let (now, member) = (self.now(), &mut self.members[relay]);
-        let (&link, _) = member.ends.iter().find(|(_, end)| matches!(end, End::Feed)).unwrap();
         let feed =
             pb::Feed { directory: Some(self.directory.clone()), partitions: vec![0], common_through: 0 };
-        member.deliver(now, link, &pb::FeedReply { kind: Some(pb::feed_reply::Kind::Feed(feed)) });
+        self.tell_feed(relay, pb::feed_reply::Kind::Feed(feed));
+    }
+
+    pub(crate) fn tell_feed(&mut self, relay: usize, kind: pb::feed_reply::Kind) {
+        let (now, member) = (self.now(), &mut self.members[relay]);
+        let (&link, _) = member.ends.iter().find(|(_, end)| matches!(end, End::Feed)).unwrap();
+        member.deliver(now, link, &pb::FeedReply { kind: Some(kind) });
     }
 
     /// Breaks the links between two relays, and loses what is on them.
@@ -234,6 +238,10 @@ impl Rig {
     }
 
     pub(crate) fn connect(&mut self, relay: usize, device: u8) -> Device {
+        self.connect_with_directory(relay, device, 0)
+    }
+
+    pub(crate) fn connect_with_directory(&mut self, relay: usize, device: u8, directory: u64) -> Device {
         let (now, member) = (self.now(), &mut self.members[relay]);
         member.links.last += 1;
         let link = LinkId(member.links.last);
@@ -241,7 +249,7 @@ impl Rig {
         member.relay.opened(&mut member.links, now, link, Service::Device, key(device).public());
         self.send(
             Device(relay, link),
-            FromDevice::Hello(pb::Hello { card: Some(card(device)), ..Default::default() }),
+            FromDevice::Hello(pb::Hello { card: Some(card(device)), directory, ..Default::default() }),
         );
         Device(relay, link)
     }

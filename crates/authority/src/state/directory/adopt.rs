@@ -29,6 +29,16 @@ impl Directory {
         skipped.any(|(from, to)| from < number && number < to)
     }
 
+    pub(crate) fn given_numbers(&self) -> pb::GivenNumbers {
+        let (skipped_from, skipped_to) = self.records.skipped.iter().copied().unzip();
+        pb::GivenNumbers { highest: self.number(), skipped_from, skipped_to }
+    }
+
+    /// The number at which the latest skip ended, or 0.
+    pub(crate) fn last_skip(&self) -> u64 {
+        self.records.skipped.back().map_or(0, |(_, to)| *to)
+    }
+
     /// Whether relays may hold confirmed cards or grants that the log has yet to take back.
     pub(crate) fn is_recovering(&self) -> bool {
         self.added.is_recovering
