@@ -80,6 +80,8 @@ pub struct MembersChanged {
     pub leavers: usize,
     /// The first [`crate::limits::LISTED_MAX`], departures first.
     pub changes: Vec<MemberChange>,
+    /// Missions that nobody is in yet. One may be a slip of the pen.
+    pub new_missions: Vec<String>,
     /// Edges that end, with their queues.
     pub ended: usize,
     /// Edges of the same devices that no rule permits, and that stay by explicit grants.

@@ -196,7 +196,7 @@ pub(super) fn describe(changed: &MembersChanged) -> String {
     let shown = changed.changes.iter().take(CHANGES_SHOWN_MAX);
     let rows = shown.map(|it| [it.device.clone(), human::word(&it.change), it.mission.clone()]);
     let mut text = if total == 0 {
-        "No membership changes.".into()
+        "No known device changes its missions.".into()
     } else {
         table(["device", "change", "mission"], rows)
     };
@@ -204,6 +204,10 @@ pub(super) fn describe(changed: &MembersChanged) -> String {
         let [joined, left, recast] =
             [changed.joined, changed.left, changed.recast].map(|it| human::number(it as u64));
         text += &format!("\n... In all, {joined} join, {left} leave, and {recast} start or stop leading.");
+    }
+    if !changed.new_missions.is_empty() {
+        let names = human::some_of(&changed.new_missions, changed.new_missions.len());
+        text += &format!("\nNew missions, which have no rule yet: {names}");
     }
     text += &endings(changed.ended);
     if changed.kept > 0 {

@@ -64,7 +64,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     let summary = json!({
         "added": added, "names": names, "corrected": corrected, "unchanged": unchanged, "invites_file": saved,
         "joined": members.joined, "left": members.left, "recast": members.recast, "leavers": members.leavers,
-        "changes": members.changes, "ended": members.ended, "kept": members.kept
+        "changes": members.changes, "new_missions": members.new_missions, "ended": members.ended, "kept": members.kept
     });
     mission::conclude(&mut admin, &summary, text, members.revocation, caution.dry_run, context)
 }

@@ -194,6 +194,9 @@ pub(super) fn summarize(
         mission: mission.to_string(),
         change,
     });
+    let joined: BTreeSet<_> = sizes(&regroupings).map(|(mission, ..)| mission).collect();
+    let new_missions =
+        joined.into_iter().filter(|name| check::mission(state, name).is_err()).take(LISTED_MAX);
     let deeds: Vec<_> = regroupings.iter().map(|it| it.describe(state)).collect();
     let summary = MembersChanged {
         joined: count(Joins),
@@ -201,6 +204,7 @@ pub(super) fn summarize(
         recast: count(Leads) + count(StopsLeading),
         leavers: regroupings.iter().filter(|it| it.is_leaver || it.count(Leaves) > it.count(Joins)).count(),
         changes: listed.collect(),
+        new_missions: new_missions.map(|name| name.to_string()).collect(),
         fingerprint: Hash::of(&[deeds.join("\n").as_bytes()]),
         ..Default::default()
     };

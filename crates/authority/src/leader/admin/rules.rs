@@ -9,12 +9,14 @@ use postern_admin::{Error, Reply, Talk};
 
 use super::call::{Call, Outcome, Step, repeat, when};
 use super::check;
-use crate::state::{DeviceIndex, Outlook, Part, State};
+use crate::state::{DeviceIndex, GrantIndex, Outlook, Part, State};
 
 /// A few milliseconds of look-ups.
 const EDGES_A_STEP: usize = 8_192;
 /// The edges of more devices reach nearly every partition.
 const DEVICES_TRACED_MAX: usize = 256;
+/// Senders need no more time than this to tell an ending from what follows it.
+const JUST_NOW: Duration = Duration::from_secs(1);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) fn check_size(mission: &str, talk: Talk, members: usize, leads: usize) -> Result<(), Error> {
@@ -113,21 +115,33 @@ pub(super) fn await_grants(
         left.is_empty()
     };
     when(is_done, move |call| {
-        let (state, directory) = (call.state(), &call.state().directory);
-        let (partitions, last_ending): (Vec<_>, _) = if devices.len() > DEVICES_TRACED_MAX {
-            ((0..directory.partitions()).collect(), state.revocations.latest())
+        let directory = &call.state().directory;
+        let partitions: Vec<_> = if devices.len() > DEVICES_TRACED_MAX {
+            (0..directory.partitions()).collect()
         } else {
-            let grants = || devices.iter().flat_map(|device| directory.grants_of(*device));
-            let live = || grants().filter(|grant| !directory.is_dead(&directory.grants()[*grant]));
-            let partitions =
-                live().map(|grant| directory.devices()[directory.grants()[grant].recipient].partition);
-            let endings = live().filter_map(|grant| directory.predecessor(grant)).map(|(number, _)| number);
-            (partitions.collect(), endings.max().unwrap_or(0))
+            let grants = devices.iter().flat_map(|device| directory.grants_of(*device));
+            let live =
+                grants.map(|grant| &directory.grants()[grant]).filter(|grant| !directory.is_dead(grant));
+            live.map(|grant| directory.devices()[grant.recipient].partition).collect()
         };
-        let open = call.turn.now + call.wait_for_senders(last_ending);
+        let open = call.turn.now + call.wait_for_senders(last_reopened(call));
         let rows = (directory.number() - first_number) as usize;
         call.spread(partitions, rows, move |_| when(move |call| call.has_reached(open), then))
     })
+}
+
+/// The last revocation that closed an edge which has just been granted again.
+fn last_reopened(call: &Call) -> u64 {
+    let (state, now) = (call.state(), call.time().early);
+    let grants = state.directory.grants();
+    let newest =
+        (0..grants.len() as GrantIndex).rev().take_while(|it| now < grants[*it].not_before + JUST_NOW);
+    let newest: Vec<_> = newest.take(2 * EDGES_A_STEP).collect();
+    if newest.len() == 2 * EDGES_A_STEP {
+        return state.revocations.latest();
+    }
+    let endings = newest.into_iter().filter_map(|grant| state.directory.predecessor(grant));
+    endings.map(|(number, _)| number).max().unwrap_or(0)
 }
 
 /// An earlier attempt may have logged what a repeat finds done, and the repeat must wait for that too.
