@@ -53,6 +53,11 @@ scout.set_wake_token("from-the-push-service")
 assert scout.sync(patience).is_done()
 assert [event.reason for event in scout.next_events(timedelta(0)) if event.is_skipped()] == ["cancelled"]
 
+# A mission's members are those of the contacts who are in it. Neither call needs a link.
+assert [(contact.name, contact.missions) for contact in base.contacts()] == [("scout", ["example"])]
+to_all = base.send_to_mission("Example", b"stand down", timedelta(hours=1))
+assert [copy.recipient for copy in base.wait_accepted(to_all.id, patience)] == ["scout"]
+
 scout.wipe()
 assert os.listdir(f"{folder}/scout") == []
 

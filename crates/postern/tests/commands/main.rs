@@ -18,4 +18,5 @@ mod status;
 mod support;
 mod upgrade;
 mod waking;
+mod week;
 mod wiping;

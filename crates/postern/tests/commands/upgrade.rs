@@ -149,6 +149,32 @@ fn nothing_stored_is_lost_and_nothing_cut_off_reopens() {
 
 #[test]
 #[ignore = "needs release 0.1.0"]
+fn names_that_now_collide_stay_apart_and_no_mission_gets_a_rule() {
+    let site = Site::found(&["hq", "Weiß", "Weiss"]);
+    let desk = &site.desk;
+    for (name, mission) in [("x", "Straße"), ("y", "STRASSE"), ("z", "STRASSE")] {
+        desk.json(&format!("device add {name} --mission {mission}"));
+    }
+    desk.send("hq", "Weiß", "old");
+    site.upgrade();
+
+    assert_eq!(desk.json("status")["grants"], 6);
+    assert_eq!(column(&desk.list("device list --mission straße"), "name"), ["x"]);
+    let is_in_red = |contact: &Value| contact["missions"][0] == "red";
+    eventually("hq knows its contacts' missions", || desk.list("--home hq contacts").iter().all(is_in_red));
+    desk.json("--home hq send --mission RED both");
+    desk.send("hq", "WEISS", "one");
+    assert_eq!(desk.collect("Weiß"), ["old", "both"]);
+    assert_eq!(desk.collect("Weiss"), ["both", "one"]);
+    desk.write("roster.csv", "device,mission\nhq,red\nWeiß,red\nWeiss,red\nx,Straße\ny,STRASSE\nz,STRASSE\n");
+    assert_eq!(desk.json("device sync roster.csv")["unchanged"], 6);
+    desk.json("revoke --device weiß --yes");
+    desk.run("--home Weiß recv").exits(1);
+    desk.run("--home Weiss recv").exits(0);
+}
+
+#[test]
+#[ignore = "needs release 0.1.0"]
 fn a_phone_on_the_old_library_is_delayed_and_loses_nothing() {
     let site = Site::found(&["hq", "phone"]);
     let desk = &site.desk;
