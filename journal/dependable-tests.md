@@ -100,3 +100,13 @@ A model that had written none of these changes compared each with its form in th
 | The model's `sync` | Follows | It suspends just the edges with a quarantine, by its own record of them |
 | `vanishing_data.rs`, the forked history, the stand-in's feed link | As strict | They fail if relays had to give anything back, and compare adoptions under each leader. A real link also drops what was meant for it |
 | The simulated operator | Follows | It applies two documented remedies, and restores again only when `status` says so. No check changed |
+| `branches.rs`, `one_header_stands…` | Follows | The stories now show which counts are least counts. Three fell, where the bundles may be the other branch's. No delivery changed |
+| The checker's shortfall | Stricter in one way, **looser in two** | A shortfall needs a notice that says *at least*. Its bound grew by what waited in the backup, and by the recipient's restores. No promise rests on that bound, and the docs state it |
+| The checker's matching | As strict | Each gap still takes one unit of a notice in its window, or one of the same number of uncounted places. It has no test of its own |
+| `an_edge_that_the_first_format_blocked…` | As strict | The second envelope is read from the store, and must also have its key |
+| `full_disks_refuse_bundles…` | As strict | Smaller disks only make sure that they fill |
+| `two_zones_out_of_space…` | As strict as its first form | The dropped line stood after a purge, which frees space |
+| The model's `sync` and `settle` | Follows | Revoked rows are skipped, and must still open nothing. It waits for a relay's first feed, as a real relay does before it serves |
+| The two tests of `--retire-older` | Follows | Each expects exactly one epoch more |
+| The simulator's progress check | **Weaker; restored** | The outbox stopped listing ended bundles, so nobody missed their receipts. A sender that was never restored, and whose edges are all open, must now await none |
+| Cancellations in the checker and in the audit of copies | Follows | A bundle is excused only once its sender has asked, or its notice has been handed over |

@@ -144,15 +144,23 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | 51 | authority | By reading: a wiped relay that had had a checkpoint and no cards was a witness | Its checkpoint can show that the log is old, and then it does not count |
 | 52 | authority | By reading: once wrong clocks had put the numbers ahead, a restore gave out the lost ones again | Numbers also go on from the newest checkpoint's, by the time since |
 | 53 | keys | By reading, a leak: `--retire-older` spared a lost rotation's key if no relay in reach knew it | Only one rotation can be unconfirmed, and the command passes over an epoch |
-| 54 | relay | **P5, not fixed** (48192511, 48193397). With bounds over 65.535 s apart, a reread bundle's early bound is its late one less that span, so it goes behind later branches | Keep the early bound whole in the record |
-| 55 | device | **P5, not fixed** (48290532). A restored sender placed new bundles on a new grant while earlier ones were unaccepted on the old one. Those were recalled, and came last | Perhaps: hold the new grant until the old one's are accepted or recalled |
-| 56 | authority | **Not fixed, not traced to its end** (48215652). After a retirement and many wipes of the authority, each new log was distrusted, and the last called its directory whole without the devices | |
+| 54 | relay | P5 (48192511, 48193397). With bounds over 65.535 s apart, a reread bundle's early bound was its late one less that span, so it went behind later branches | A second kind of record keeps it whole |
+| 55 | device | P5 (48290532). A lagging relay gave a restored sender a new grant without the end of the old one. What was unaccepted there was recalled later, and came last | A grant's successor recalls it at once. Holding the new grant back would have let a stuck edge block a live one |
+| 56 | relay | **A loss** (48215652). Relays had saved everything under key 2. A restore went back to key 1, whose papers, with new numbers, replaced those. The relays still reported key 2, so a repeated `--retire-older` retired key 1 within 70 ms. The next wipe could take no device back. The distrusted logs that we first suspected played no part | A relay withdraws its report when it follows another key. The leader believes no report beyond the key under which the link was opened |
+| 57 | relay | By reading, the rest of 48: a boot's first lease that was read late had no earlier one to correct it | It is asked for again, up to three times in a row |
+| 58 | relay, device | By reading, the rest of 39: a phone or relay with a number from an unseen lost reign missed news with lower ones, and the phone could conclude that it had no grant | The leader tells relays which numbers it gave. Any other starts from 0. A phone's saved number proves nothing |
 
 For 36, epochs taken from the clock were considered and not built. They change what operators see, and a second restore can still bring
 back a key that a phone has never had.
 
-39 is made rarer, not impossible. After 52 it takes a lost reign that began with wall clocks ahead and wide bounds, and whose checkpoints no witness has. The exact cure is to tell relays
-which ranges were skipped, so that they distrust a phone's number from one. It was not built.
+After 52, numbers go lower only if a lost reign began with wall clocks ahead and wide bounds, and no witness has its checkpoints. 58 makes that cost
+a download: after any restore, whoever had reached a lost number fetches its directory once. Feeding nobody until a majority has saved a reign's first number
+would keep numbers from falling at all. It was not built, since a majority's fsync would then stand between each election and the next *caught up*.
+What remains is a card or grant that *both* logs changed: whoever has the lost version keeps it until the numbers pass it. Revocations do not depend on that.
+
+For 48, 54 and 57 we looked for an order of branches that needs no time. One custodian holds both bundles and saw which came first, but the recipient may ask
+another, and third copies and merges arrive in any order. Its word would have to travel in every comparison. That was not built, so the order still rests on an
+early bound within 2 s at the sender or at the first custodian.
 
 The checker was wrong once more. A history has one expiry for a bundle, and one that was dated twice has two. It is now owed until the
 earlier and barred after the later, and the simulator holds each parcel to its own envelope's.
