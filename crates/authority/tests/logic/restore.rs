@@ -29,7 +29,8 @@ fn known_signer(rig: &mut Rig) -> SigningKey {
 fn a_relay_that_has_reached_a_number_which_this_log_skipped_is_fed_from_the_start() {
     let mut rig = network();
     let lost = rig.relays[0].cursors.values().max().unwrap() + 500;
-    rig.take_over(None);
+    let backup = rig.backup();
+    rig.take_over(Some(&backup));
     rig.relays[0].silent = true;
     rig.run(seconds(3));
     rig.relays[0].cursors.values_mut().for_each(|number| *number = lost);

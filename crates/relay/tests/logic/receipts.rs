@@ -206,27 +206,24 @@ fn branches_keep_their_order_on_the_disk_however_wide_the_bounds_on_the_time_wer
 }
 
 #[test]
-fn a_first_lease_that_is_read_late_dates_no_branch() {
+fn a_first_lease_that_is_read_late_does_not_set_the_time_that_orders_branches() {
     let mut rig = Rig::new();
-    let sent = [9, 3].map(|run| Place { first: 1, run, seq: 1, parent: 0 });
     rig.restart(0);
     rig.members[0].is_cut_from_authority = true;
-    rig.run(100);
-    let lost_phone = rig.connect(1, SENDER);
-    rig.submit(lost_phone, &[signed(header(sent[0], NEXT_DAY))], BODY);
-    rig.run(19);
-    assert_eq!(queued(&rig), [0, 1, 1]);
-
-    (rig.members[0].is_cut_from_authority, rig.unreached) = (false, Some(0));
+    rig.run(119);
+    rig.members[0].is_cut_from_authority = false;
     rig.members[0].impostor.insert(Default::default()).delay = 1_100;
     rig.run(1);
     rig.members[0].impostor = None;
-    submit(&mut rig, [header(sent[1], NEXT_DAY)]);
-    rig.unreached = None;
-    rig.run(100);
-    submit(&mut rig, [header(sent[1], NEXT_DAY)]);
-    rig.run(300);
-    assert_eq!(streamed(&collected(&mut rig, collect(1))), sent);
+    let early_bound = |rig: &mut Rig| {
+        let sender = rig.connect(0, SENDER);
+        rig.run(1);
+        let early =
+            |frame| if let ToDevice::Welcome(welcome) = frame { Some(welcome.time_early) } else { None };
+        rig.told(sender).into_iter().find_map(early).filter(|early| *early > 0)
+    };
+    let first = (0..100).find_map(|_| early_bound(&mut rig)).unwrap();
+    assert!((START + rig.now().0) - Time(first) < Duration::from_millis(100));
 }
 
 #[test]
