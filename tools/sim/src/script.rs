@@ -198,6 +198,7 @@ fn unsettled(world: &mut World, host: HostId) -> Option<String> {
         let is_open = edge.until > LONG / 2 && !world.roster.revoked.contains(&Subject::Edge(index));
         is_open && world.phones().contains(&edge.to)
     });
+    let all_sign = signing.len() == recipients(world, host, |_, _| true).len();
     let phone = world.phone(host)?;
     let Some(device) = &mut phone.logic else { return Some("is not running".into()) };
     let status = device.status();
@@ -212,7 +213,10 @@ fn unsettled(world: &mut World, host: HostId) -> Option<String> {
         _ => signing.contains(&pending.to),
     };
     let overdue = device.outbox().expect("memory can be read").into_iter().find(is_overdue);
-    overdue.map(|pending| format!("still has {pending:?}"))
+    // The outbox does not list what has ended. Only a restore may cost that its receipt.
+    let lacks_receipt = all_sign && phone.backup.is_none() && device.awaits_receipts();
+    let overdue = overdue.map(|pending| format!("still has {pending:?}"));
+    overdue.or_else(|| lacks_receipt.then(|| "still awaits a receipt".into()))
 }
 
 fn recipients(world: &World, sender: HostId, wanted: impl Fn(usize, &Edge) -> bool) -> Vec<String> {
