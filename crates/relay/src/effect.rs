@@ -27,7 +27,7 @@ pub(crate) enum Effect {
         collector: Option<RelayId>,
     },
     /// These devices have new cards or grants.
-    DirectoryChanged(Vec<DeviceId>),
+    DirectoryChanged(Vec<(DeviceId, Option<GrantId>)>),
     /// Partitions were let go, and their edges with them.
     EdgesDropped,
 

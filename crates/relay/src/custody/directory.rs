@@ -213,26 +213,29 @@ impl Directory {
         keep_signed(&mut signed_records.grants, keys, is_new_grant);
     }
 
-    /// Takes cards and grants from the authority or a peer. Returns the devices that the news concerns.
+    /// Takes cards and grants from the authority or a peer. Returns the devices that the news concerns, each with the
+    /// edge by which it does, unless it is its own card.
     pub(crate) fn adopt(
         &mut self,
         store: &mut Store,
         news: &pb::Directory,
-    ) -> Result<Vec<DeviceId>, WireError> {
+    ) -> Result<Vec<(DeviceId, Option<GrantId>)>, WireError> {
         let mut concerned = Vec::new();
         for signed in &news.cards {
             if let Some(device) =
                 self.add_card(store, signed, |store| SignedRecord::write(store, SignedKind::Card, signed))?
             {
-                concerned.push(device);
-                concerned.extend(self.edges_of(device).map(|edge| edge.other_end(device)));
+                concerned.push((device, None));
+                concerned.extend(
+                    self.edges_of(device).map(|edge| (edge.other_end(device), Some(edge.terms.grant))),
+                );
             }
         }
         for signed in &news.grants {
             if let Some(terms) =
                 self.add_grant(store, signed, |store| SignedRecord::write(store, SignedKind::Grant, signed))?
             {
-                concerned.extend([terms.sender, terms.recipient]);
+                concerned.extend([terms.sender, terms.recipient].map(|end| (end, Some(terms.grant))));
             }
         }
         Ok(concerned)

@@ -1,5 +1,7 @@
 //! Brings a device's grants and cards up to date, as differences.
 
+use std::collections::BTreeSet;
+
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{DeviceId, IdSet, LinkId, pb};
 
@@ -26,13 +28,20 @@ impl Delivering<'_> {
         let lost = self.sessions.all.iter().filter(|(_, session)| is_lost(session.directory_through));
         for link in Vec::from_iter(lost.map(|(link, _)| *link)) {
             if let Some(session) = self.sessions.wake(link) {
-                (session.directory_through, session.is_directory_due) = (0, true);
+                (session.directory_through, session.is_directory_due, session.changed_edges) =
+                    (0, true, None);
             }
         }
         self.custody.directory.given = given;
     }
 
+    /// Looks at all of the device's edges.
     pub(super) fn sync_directory(&mut self, net: &mut Sockets, link: LinkId) {
+        self.sessions.all.get_mut(&link).into_iter().for_each(|session| session.changed_edges = None);
+        self.sync_changed_edges(net, link);
+    }
+
+    pub(super) fn sync_changed_edges(&mut self, net: &mut Sockets, link: LinkId) {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         let Some((device, partition)) = session.served() else { return };
         // A card in a Hello can be ahead of the directory, but cannot overrule it.
@@ -48,9 +57,15 @@ impl Delivering<'_> {
         let is_lost = (claimed > through && is_current) || was_skipped(&directory.given, claimed);
         let had = if is_lost { 0 } else { claimed };
 
-        let ends = directory.edges_of(device).map(|edge| edge.other_end(device)).chain([device]);
+        let edges: Vec<_> = match session.changed_edges.replace(Vec::new()).filter(|_| !is_lost) {
+            Some(changed) => {
+                BTreeSet::from_iter(changed).iter().filter_map(|grant| directory.edges.get(grant)).collect()
+            }
+            None => directory.edges_of(device).collect(),
+        };
+        let ends = edges.iter().map(|edge| edge.other_end(device)).chain([device]);
         let cards = ends.filter_map(|end| Some((directory.card(end)?.number, News::Card(end))));
-        let grants = directory.edges_of(device).map(|edge| (edge.number, News::Grant(edge)));
+        let grants = edges.iter().map(|edge| (edge.number, News::Grant(edge)));
         let mut news: Vec<_> = cards.chain(grants).filter(|(number, _)| *number > had).collect();
         news.sort_by_key(|(number, _)| *number);
 

@@ -34,6 +34,8 @@ pub(super) struct Session {
     pub(super) has_seen: (u32, u64),
     pub(super) directory_through: u64,
     pub(super) is_directory_due: bool,
+    /// The edges with a new grant or card since the device was last told. `None` if any may have one.
+    pub(super) changed_edges: Option<Vec<GrantId>>,
     /// A few bytes that ask for the whole directory, so they are answered once a turn at most.
     repeated_hello: Option<Box<pb::Hello>>,
 
@@ -63,6 +65,7 @@ impl Sessions {
             has_seen: (0, 0),
             directory_through: 0,
             is_directory_due: false,
+            changed_edges: None,
             repeated_hello: None,
 
             stream: None,
@@ -133,9 +136,11 @@ impl Sessions {
         self.wake_collector(device).into_iter().for_each(Stream::unblock);
     }
 
-    pub(crate) fn directory_changed(&mut self, device: DeviceId) {
+    pub(crate) fn directory_changed(&mut self, device: DeviceId, edge: Option<GrantId>) {
         for link in self.links_of(device).to_vec() {
-            self.wake(link).into_iter().for_each(|session| session.is_directory_due = true);
+            let Some(session) = self.wake(link) else { continue };
+            session.is_directory_due = true;
+            session.changed_edges.iter_mut().for_each(|edges| edges.extend(edge));
         }
     }
 
@@ -250,7 +255,7 @@ impl Delivering<'_> {
             } else if session.is_directory_due {
                 // A renewal must not leave its edge reported as held.
                 session.stream.iter_mut().for_each(Stream::unblock);
-                self.sync_directory(net, link);
+                self.sync_changed_edges(net, link);
             }
             self.serve(net, link, false);
         }

@@ -29,7 +29,7 @@ impl Relay {
                 }
             }
             Effect::DirectoryChanged(devices) => {
-                devices.into_iter().for_each(|device| self.sessions.directory_changed(device))
+                devices.into_iter().for_each(|(device, edge)| self.sessions.directory_changed(device, edge))
             }
             Effect::EdgesDropped => self.accepts.forget_dropped_edges(&self.custody.directory),
 
