@@ -1,5 +1,6 @@
 //! Measurements on loopback.
 
+use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use crate::site::{Site, queue, sync, take};
 
 const BACKLOG: usize = 100_000;
+const BATCH: usize = 5_000;
 const SMALL_BYTES: usize = 256;
 const FAULTS: usize = 5;
 
@@ -32,26 +34,47 @@ pub(crate) fn collect(site: &Site, python: &str) -> Result<()> {
         take(&client, BACKLOG, SMALL_BYTES)?;
         report(name, start.elapsed().as_secs_f64());
     }
-    let output = Command::new(python)
-        .args(["-c", include_str!("collect.py")])
-        .arg(site.home("python"))
-        .arg(BACKLOG.to_string())
-        .output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    report("python", String::from_utf8(output.stdout)?.trim().parse()?);
+    report("python", run_python(python, include_str!("collect.py"), &site.home("python"))?);
     Ok(())
 }
 
-pub(crate) fn collect_largest(site: &Site) -> Result<()> {
+/// From the first call until the last bundle is accepted.
+pub(crate) fn send(site: &Site, python: &str) -> Result<()> {
+    let [sender, other, _] = site.team(["rust", "python", "sink"])?;
+    drop(other);
+    let report = |name, seconds: f64| println!("send, {name}: {:.0} bundles/s", BACKLOG as f64 / seconds);
+    let start = Instant::now();
+    sender.follow()?;
+    (0..BACKLOG / BATCH).try_for_each(|_| queue(&sender, "sink", BATCH, SMALL_BYTES))?;
+    sync(&sender, false)?;
+    report("rust", start.elapsed().as_secs_f64());
+    report("python", run_python(python, include_str!("send.py"), &site.home("python"))?);
+    Ok(())
+}
+
+/// Returns the seconds that the script prints.
+fn run_python(python: &str, script: &str, home: &Path) -> Result<f64> {
+    let output = Command::new(python).args(["-c", script]).arg(home).arg(BACKLOG.to_string()).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim().parse()?)
+}
+
+pub(crate) fn largest(site: &Site) -> Result<()> {
     const BUNDLES: usize = 8;
     let [sender, recipient] = site.team(["camera", "archive"])?;
+    let report = |name, start: Instant| {
+        let rate = (BUNDLES * PAYLOAD_BYTES_MAX) as f64 / start.elapsed().as_secs_f64();
+        println!("{name}, 16 MiB bundles: {:.0} MB/s", rate / 1e6);
+    };
+    let start = Instant::now();
     queue(&sender, "archive", BUNDLES, PAYLOAD_BYTES_MAX)?;
     sync(&sender, false)?;
+    report("send", start);
+    drop(sender);
     let start = Instant::now();
     recipient.follow()?;
     take(&recipient, BUNDLES, PAYLOAD_BYTES_MAX)?;
-    let rate = (BUNDLES * PAYLOAD_BYTES_MAX) as f64 / start.elapsed().as_secs_f64();
-    println!("collect, 16 MiB bundles: {:.0} MB/s", rate / 1e6);
+    report("collect", start);
     Ok(())
 }
 

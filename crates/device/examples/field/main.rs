@@ -1,6 +1,7 @@
 //! The device library's benchmark, which `bench/device` builds and runs. It prints one figure a line.
 
 mod fast;
+mod hub;
 mod site;
 mod slow;
 
@@ -14,7 +15,10 @@ fn main() -> Result<()> {
     for part in parts {
         let site = Site::launch(postern)?;
         match part.as_str() {
-            "loopback" => fast::collect(&site, python).and_then(|()| fast::collect_largest(&site))?,
+            "collect" => fast::collect(&site, python)?,
+            "send" => fast::send(&site, python)?,
+            "largest" => fast::largest(&site)?,
+            "hub" => hub::orders(&site)?,
             "failover" => fast::failover(&site)?,
             "slow" => together(&site, &[slow::reconnect, slow::drain, slow::overhead, slow::overtaking])?,
             "dropping" => together(&site, &[slow::dropping_upload, slow::dropping_download])?,
