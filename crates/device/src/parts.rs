@@ -3,16 +3,18 @@
 //! The store is the truth. Whatever a part keeps in memory is read again when another process has written, or
 //! a transaction has failed, so that several processes can share one device.
 
-use postern_wire::{BootTime, Entropy, pb};
+use std::collections::BTreeSet;
 
+use postern_wire::{BootTime, Entropy, GrantId, pb};
+
+use crate::change_log::{ChangeLog, Rows};
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::identity::Me;
 use crate::inbox::Inbox;
 use crate::migrate::migrate;
 use crate::outbox::Outbox;
-use crate::per_edge::PerEdge;
-use crate::records::{self, Counters, Records};
+use crate::records::{self, Changes, Counters, Records};
 use crate::transaction::{Events, Transaction};
 use crate::{Clocks, Config, Error, Event, MemoryStore, Result, Settings};
 
@@ -21,6 +23,7 @@ pub(crate) struct Parts {
     pub directory: Directory,
     pub outbox: Outbox,
     pub inbox: Inbox,
+    change_log: ChangeLog,
     saved_counters: Counters,
     stale: bool,
     is_wiped: bool,
@@ -51,10 +54,14 @@ impl Parts {
             },
             outbox: Outbox::default(),
             inbox: Inbox::default(),
+            change_log: ChangeLog::default(),
             saved_counters: Counters::default(),
             stale: true,
             is_wiped: false,
         };
+        // Before the transaction, so that other processes need not wait while a long directory is read.
+        parts.load().ok();
+        parts.stale = true;
         parts.transact(clocks.now, |parts| {
             migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox.outcomes)
         })?;
@@ -72,12 +79,12 @@ impl Parts {
         }
         self.tx.now = self.tx.now.max(now);
         let (events, counters) = (self.tx.events.count(), self.tx.counters);
-        let mut outcomes = self.outbox.outcomes.count();
+        let (mut outcomes, mut logged) = (self.outbox.outcomes.count(), self.change_log.count());
         let attempt = || {
             self.stale |= self.tx.records.0.begin()?;
             if self.stale {
                 self.load()?;
-                outcomes = self.outbox.outcomes.count();
+                (outcomes, logged) = (self.outbox.outcomes.count(), self.change_log.count());
             }
             let result = work(self)?;
             self.save()?;
@@ -90,6 +97,9 @@ impl Parts {
             (self.tx.counters, self.tx.needs_scrub) = (counters, true);
             self.outbox.outcomes.roll_back(outcomes);
             self.inbox.drop_unsaved_chunks();
+            if !self.take_changes().is_empty() || self.change_log.count() != logged {
+                self.change_log.lose_track();
+            }
             // Nobody may act on what was rolled back, such as a revocation that was never shown.
             self.load().ok();
             self.stale = true;
@@ -121,7 +131,7 @@ impl Parts {
             self.tx.emit(Event::Joined);
         }
         if self.directory.is_revoked() {
-            self.close_ended_edges()?;
+            self.follow_edges(&self.directory.edges().map(|edge| edge.grant).collect())?;
             self.tx.emit(Event::Revoked);
         }
         Ok(())
@@ -131,7 +141,7 @@ impl Parts {
     pub(crate) fn take_directory(&mut self, update: &pb::Directory) -> Result<bool> {
         let mut sound = true;
         for signed in &update.cards {
-            match self.directory.take_card(&mut self.tx, signed)? {
+            match self.directory.take_card(&self.tx.me, signed) {
                 Some(id) if id == self.tx.me.id => self.take_own_card(signed)?,
                 Some(_) => {}
                 None => sound = false,
@@ -143,52 +153,63 @@ impl Parts {
         if sound {
             self.directory.advance_to(update.through);
         }
-        if !update.cards.is_empty() || !update.grants.is_empty() {
-            self.outbox.index_names(&self.tx, &self.directory);
-            self.close_ended_edges()?;
-        }
-        self.outbox.look_again();
+        let news = self.directory.take_news();
+        self.follow_edges(&news)?;
         Ok(sound)
     }
 
-    fn close_ended_edges(&mut self) -> Result<()> {
+    /// Closes those of these edges that have ended, and decides the copies that waited for any of them.
+    fn follow_edges(&mut self, grants: &BTreeSet<GrantId>) -> Result<()> {
         let Self { tx, directory, outbox, inbox, .. } = self;
-        outbox.close_ended_edges(tx, directory)?;
-        inbox.close_ended_edges(tx, directory)?;
-        outbox.look_again();
+        outbox.close_ended_edges(tx, directory, grants)?;
+        inbox.close_ended_edges(tx, directory, grants)?;
+        outbox.look_at(directory, grants);
         outbox.place_waiting(tx, directory)
     }
 
     fn load(&mut self) -> Result<()> {
-        let Self { tx, directory, outbox, inbox, .. } = self;
+        let Self { tx, directory, outbox, inbox, change_log, .. } = self;
         // Another process may have wiped the device.
         tx.records.find(&records::identity())?.ok_or(Error::NotJoined)?;
         let counters = tx.records.find(&records::counters())?.unwrap_or_default();
         let settings = tx.records.find(&records::settings())?.unwrap_or_default();
-        let (mut edges, mut sending, mut receiving) = <(PerEdge<_>, PerEdge<_>, PerEdge<_>)>::default();
-        for (edge, sent, received) in tx.records.all(&records::edges())? {
-            sending.load(edge.grant, sent);
-            receiving.load(edge.grant, received);
-            edges.load(edge.grant, edge);
-        }
+        let Rows { are_all, peers, edges } = change_log.read(&mut tx.records)?;
         let waiting = tx.records.all(&records::waiting())?;
         let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
         // The last step that can fail, so that the parts never disagree.
-        directory.reload(&mut tx.records, edges)?;
-        outbox.reload(sending, waiting, outcomes);
-        outbox.index_names(tx, directory);
-        inbox.reload(receiving);
+        directory.reload(&mut tx.records, are_all)?;
+        outbox.reload(are_all, waiting, outcomes);
+        inbox.reload(are_all);
+        peers.into_iter().for_each(|peer| directory.load_peer(peer));
+        for (edge, sending, receiving) in edges {
+            outbox.load_edge(edge.grant, sending);
+            inbox.load_edge(edge.grant, receiving);
+            directory.load_edge(edge);
+        }
+        change_log.follow(directory.edge_count());
         tx.settings = settings;
         (tx.counters, self.saved_counters, self.stale) = (counters, counters, false);
         Ok(())
     }
 
+    fn take_changes(&mut self) -> Changes {
+        let mut changes = self.directory.take_changes();
+        changes
+            .edges
+            .extend(self.outbox.take_changed_edges().into_iter().chain(self.inbox.take_changed_edges()));
+        changes
+    }
+
     fn save(&mut self) -> Result<()> {
-        let Self { tx, directory, outbox, inbox, .. } = self;
-        let mut changed = directory.take_changed_edges();
-        changed.extend(outbox.take_changed_edges().into_iter().chain(inbox.take_changed_edges()));
-        for grant in changed {
+        let changes = self.take_changes();
+        let Self { tx, directory, outbox, inbox, change_log, .. } = self;
+        // First, so that its count shows the changes whatever fails.
+        change_log.write(&mut tx.records, &changes, directory.edge_count())?;
+        for &grant in &changes.edges {
             tx.records.put_edge(directory.edge(grant), outbox.sending(grant), inbox.receiving(grant))?;
+        }
+        for &id in &changes.peers {
+            tx.records.put(&records::peers().id(&id.0), directory.peer(id))?;
         }
         directory.save(&mut tx.records)?;
         if std::mem::replace(&mut self.saved_counters, tx.counters) != tx.counters {

@@ -15,9 +15,20 @@ pub(crate) struct PerEdge<T> {
 impl<T: Default + PartialEq> PerEdge<T> {
     /// Takes a share as it is in the store.
     pub(crate) fn load(&mut self, grant: GrantId, row: T) {
-        if row != self.blank {
+        if row == self.blank {
+            self.rows.remove(&grant);
+        } else {
             self.rows.insert(grant, Box::new(row));
         }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// The row is saved with the transaction.
+    pub(crate) fn mark_changed(&mut self, grant: GrantId) {
+        self.changed.insert(grant);
     }
 
     pub(crate) fn find(&self, grant: GrantId) -> Option<&T> {

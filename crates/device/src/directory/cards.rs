@@ -1,11 +1,11 @@
 //! Verifies and keeps the cards and grants that the authority has signed.
 
-use postern_wire::{DeviceId, GrantId, Message, PublicKey, SUITE, Time, WireError, pb};
+use postern_wire::{DeviceId, GrantId, Message, PublicKey, SUITE, Signable, Time, WireError, pb};
 
 use super::Directory;
 use crate::Result;
 use crate::identity::Me;
-use crate::records::{self, Peer, Reach};
+use crate::records::{self, Edge, Peer, Reach};
 use crate::transaction::Transaction;
 
 impl Directory {
@@ -27,31 +27,27 @@ impl Directory {
         // Copied, so as not to pin the buffer that the frame came in.
         let stored = bytes::Bytes::from(signed.encode_to_vec());
         let signed = pb::Signed::decode(stored.clone()).expect("it was just encoded");
-        let card = postern_wire::Signable::unverified(&signed).expect("it was just decoded");
+        let card = Signable::unverified(&signed).expect("it was just decoded");
         self.known_mut().card = Some(stored);
         self.card = Some((signed, card));
         true
     }
 
-    /// Returns whose card it is, or `None` if it fails to verify.
-    pub(crate) fn take_card(
-        &mut self,
-        tx: &mut Transaction,
-        signed: &pb::Signed,
-    ) -> Result<Option<DeviceId>> {
-        let Ok(peer) = self.keys.open(signed).and_then(|card| read_card(&tx.me, &card)) else {
-            return Ok(None);
-        };
-        let id = peer.id;
-        if self
-            .peers
-            .get(&id)
-            .is_none_or(|known| known.number < peer.number || (peer.revoked && !known.revoked))
+    /// Returns whose card it is, or `None` if it is news and fails to verify.
+    pub(crate) fn take_card(&mut self, me: &Me, signed: &pb::Signed) -> Option<DeviceId> {
+        let card =
+            pb::DeviceCard::unverified(signed).ok().filter(|_| !self.is_retired_signer(signed.signer))?;
+        let (id, is_revoked) =
+            (DeviceId::parse(&card.device).ok()?, card.standing != pb::Standing::Good as i32);
+        // A relay sends the card again with each grant, and a signature costs a hundred times as much as this look.
+        if self.find_peer(id).is_none_or(|known| known.number < card.number || (is_revoked && !known.revoked))
         {
-            tx.records.put(&records::peers().id(&id.0), &peer)?;
-            self.peers.insert(id, peer);
+            let peer = self.keys.open(signed).and_then(|card| read_card(me, &card)).ok()?;
+            let concerned = self.set_peer(peer);
+            self.news.extend(concerned);
+            self.changed_peers.insert(id);
         }
-        Ok(Some(id))
+        Some(id)
     }
 
     /// Returns false if it fails to verify.
@@ -59,20 +55,28 @@ impl Directory {
         let Ok((id, sender, recipient, grant)) = self.keys.open(signed).and_then(read_grant) else {
             return Ok(false);
         };
+        let known = self.find_edge(id);
         // Also under a known number, which release 0.1.0 may have taken without the missions.
-        if sender == self.own_id && self.find_edge(id).is_none_or(|edge| edge.number <= grant.number) {
+        if sender == self.own_id && known.is_none_or(|edge| edge.number <= grant.number) {
             keep_reach(tx, id, recipient, &grant)?;
         }
         let is_mine = [sender, recipient].contains(&self.own_id);
-        if is_mine && self.find_edge(id).is_none_or(|edge| edge.number < grant.number) {
-            let edge = self.edges.get_mut(id);
-            edge.grant = id;
-            (edge.number, edge.sender, edge.recipient) = (grant.number, sender, recipient);
-            edge.recipient_partition = grant.recipient_partition;
-            edge.not_before = Time(grant.not_before);
-            let follows = GrantId::parse(&grant.follows).ok();
-            edge.follows = follows.map(|id| (id, Time(grant.follows_at))).or(edge.follows);
-            edge.revoked |= grant.standing != pb::Standing::Good as i32;
+        let is_revoked = grant.standing != pb::Standing::Good as i32;
+        // After a restore of the authority, a revocation's number may be below one from the log that was lost.
+        if is_mine && known.is_none_or(|edge| edge.number < grant.number || (is_revoked && !edge.revoked)) {
+            let follows = GrantId::parse(&grant.follows).ok().map(|id| (id, Time(grant.follows_at)));
+            let concerned = self.set_edge(Edge {
+                grant: id,
+                number: grant.number,
+                sender,
+                recipient,
+                recipient_partition: grant.recipient_partition,
+                not_before: Time(grant.not_before),
+                follows: follows.or(known.and_then(|edge| edge.follows)),
+                revoked: is_revoked || known.is_some_and(|edge| edge.revoked),
+            });
+            self.news.extend(concerned);
+            self.edges.mark_changed(id);
         }
         Ok(true)
     }

@@ -21,7 +21,7 @@ impl Directory {
         self.bulletin = pb::Bulletin::decode(self.known.bulletin.clone()).map_err(Error::damaged)?;
         if bulletin.oldest_signer > oldest_signer {
             self.keep_retirement(records, signed)?;
-            self.doubt_papers(records)?;
+            self.doubt_papers();
         }
         // Nobody signs how far the directory goes, so a seized relay may have left papers out.
         if self.revoked_relays_met() > revoked {
@@ -47,14 +47,12 @@ impl Directory {
 
     /// Any of them may be forged, with a number that no genuine one would reach. With the number 0 each gives way
     /// to the next that comes, and until then nothing is sealed to a key or believed under it.
-    fn doubt_papers(&mut self, records: &mut Records) -> Result<()> {
+    fn doubt_papers(&mut self) {
         self.known_mut().directory = 0;
         for grant in self.edges().map(|edge| edge.grant).collect::<Vec<_>>() {
             self.edges.get_mut(grant).number = 0;
         }
-        self.peers.values_mut().try_for_each(|peer| {
-            (peer.number, peer.keys) = (0, None);
-            records.put(&records::peers().id(&peer.id.0), peer)
-        })
+        self.peers.values_mut().for_each(|peer| (peer.number, peer.keys) = (0, None));
+        self.changed_peers.extend(self.peers.keys());
     }
 }

@@ -2,6 +2,7 @@
 
 mod cards;
 mod distrust;
+mod index;
 mod relays;
 mod welcome;
 
@@ -10,10 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use postern_wire::{DeviceId, GrantId, KeyRing, Message, PublicKey, Signable, Time, pb};
 
+use index::EdgeIndex;
 pub(crate) use welcome::ShownLease;
 
 use crate::per_edge::PerEdge;
-use crate::records::{self, Edge, KnownNetwork, Peer, Records};
+use crate::records::{self, Changes, Edge, KnownNetwork, Peer, Records};
 use crate::{Error, Result};
 
 pub(crate) struct Directory {
@@ -26,7 +28,10 @@ pub(crate) struct Directory {
     bulletin: pb::Bulletin,
     retirement: Option<pb::Retirement>,
     peers: BTreeMap<DeviceId, Peer>,
+    changed_peers: BTreeSet<DeviceId>,
     edges: PerEdge<Edge>,
+    index: EdgeIndex,
+    news: BTreeSet<GrantId>,
     /// The newest checkpoint's time and directory number.
     checkpoint: (Time, u64),
     /// How far a relay has brought this process. The saved number may be a lost log's, and ahead.
@@ -44,13 +49,17 @@ impl Directory {
             bulletin: pb::Bulletin::default(),
             retirement: None,
             peers: BTreeMap::new(),
+            changed_peers: BTreeSet::new(),
             edges: PerEdge::default(),
+            index: EdgeIndex::default(),
+            news: BTreeSet::new(),
             checkpoint: (Time(0), 0),
             told_through: 0,
         }
     }
 
-    pub(crate) fn reload(&mut self, records: &mut Records, edges: PerEdge<Edge>) -> Result<()> {
+    /// The peers and edges follow, `all` or those that have changed.
+    pub(crate) fn reload(&mut self, records: &mut Records, all: bool) -> Result<()> {
         let signed = |bytes: &Bytes| pb::Signed::decode(bytes.clone()).map_err(Error::damaged);
         let known = records.find(&records::known())?.unwrap_or_default();
         for signer in &known.signers {
@@ -62,14 +71,24 @@ impl Directory {
         let bulletin = pb::Bulletin::decode(known.bulletin.clone()).map_err(Error::damaged)?;
         let retirement = records.find(&records::retirement())?.map(pb::Retirement::decode).transpose();
         self.retirement = retirement.map_err(Error::damaged)?;
-        self.peers = records.all(&records::peers())?.into_iter().map(|peer| (peer.id, peer)).collect();
         self.keys.retire_before(bulletin.oldest_signer);
         (self.known, self.known_changed) = (known, false);
-        (self.card, self.bulletin, self.edges) = (card, bulletin, edges);
+        (self.card, self.bulletin) = (card, bulletin);
+        if all {
+            (self.peers, self.edges, self.index, self.news) = Default::default();
+        }
         Ok(())
     }
 
-    /// All but the edges, whose records it shares.
+    pub(crate) fn load_peer(&mut self, peer: Peer) {
+        self.set_peer(peer);
+    }
+
+    pub(crate) fn load_edge(&mut self, edge: Edge) {
+        self.set_edge(edge);
+    }
+
+    /// All but the edges and peers.
     pub(crate) fn save(&mut self, records: &mut Records) -> Result<()> {
         if std::mem::take(&mut self.known_changed) {
             records.put(&records::known(), &self.known)?;
@@ -77,8 +96,12 @@ impl Directory {
         Ok(())
     }
 
-    pub(crate) fn take_changed_edges(&mut self) -> BTreeSet<GrantId> {
-        self.edges.take_changed()
+    pub(crate) fn take_changes(&mut self) -> Changes {
+        Changes { edges: self.edges.take_changed(), peers: std::mem::take(&mut self.changed_peers) }
+    }
+
+    pub(crate) fn edge_count(&self) -> usize {
+        self.edges.count()
     }
 
     pub(crate) fn has_joined(&self) -> bool {

@@ -42,8 +42,16 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    pub(crate) fn reload(&mut self, receiving: PerEdge<Receiving>) {
-        (self.receiving, self.confirmed) = (receiving, None);
+    /// The edges follow, `all` or those that have changed.
+    pub(crate) fn reload(&mut self, all: bool) {
+        self.confirmed = None;
+        if all {
+            self.receiving = PerEdge::default();
+        }
+    }
+
+    pub(crate) fn load_edge(&mut self, grant: GrantId, receiving: Receiving) {
+        self.receiving.load(grant, receiving);
     }
 
     /// Its share of the edge's record.
@@ -89,9 +97,14 @@ impl Inbox {
         Ok(*self.confirmed.insert(confirmed))
     }
 
-    /// Tells the application once of each incoming edge that the authority has ended.
-    pub(crate) fn close_ended_edges(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
-        for edge in directory.edges() {
+    /// Tells the application once of each of these edges that is incoming, and that the authority has ended.
+    pub(crate) fn close_ended_edges(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        grants: &BTreeSet<GrantId>,
+    ) -> Result<()> {
+        for edge in grants.iter().map(|grant| directory.edge(*grant)) {
             let reason = match directory.find_peer(edge.sender) {
                 _ if edge.recipient != tx.me.id || self.receiving.get(edge.grant).end_noticed => continue,
                 Some(_) if edge.revoked => Skip::Revoked,

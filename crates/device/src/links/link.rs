@@ -165,7 +165,7 @@ impl Link {
         if !self.serving {
             return Ok(due);
         }
-        due = earliest(due, self.canceller.pump(tx, outbox, &mut self.uplink)?);
+        due = earliest(due, self.canceller.pump(tx, directory, outbox, &mut self.uplink)?);
         let awaits = self.submitter.awaits_answer()
             || !self.synced
             || self.collector.is_some() && self.delay() == Some(Delay::Collecting);

@@ -12,6 +12,7 @@ use postern_wire::{BootTime, BundleId, GrantId, pb};
 
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
+use crate::directory::Directory;
 use crate::records::{self, CopyId, Entry, Key};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
@@ -105,13 +106,13 @@ impl Outbox {
     }
 
     /// The frames for accepted copies, and whether any request is still open.
-    fn open_cancels(&self, tx: &mut Transaction) -> Result<(Vec<pb::Cancel>, bool)> {
+    fn open_cancels(&self, tx: &mut Transaction, directory: &Directory) -> Result<(Vec<pb::Cancel>, bool)> {
         let (mut by_edge, mut is_any_open) = (BTreeMap::<_, BTreeSet<_>>::new(), false);
         for copy in tx.records.all(&records::cancelling())? {
             let addressee = tx.records.find(&copy.key())?.filter(|it| may_come(it.state));
-            match addressee.map(|it| (it.state, self.grant_to.get(&it.name))) {
+            match addressee.map(|it| (it.state, self.grant_to(directory, &it.name))) {
                 Some((State::Accepted, Some(grant))) => {
-                    by_edge.entry(*grant).or_default().insert((copy.bundle, copy.index));
+                    by_edge.entry(grant).or_default().insert((copy.bundle, copy.index));
                 }
                 Some((State::Queued, _)) => is_any_open = true,
                 _ => tx.records.delete(&copy.cancelling_key())?,
@@ -150,6 +151,7 @@ impl Canceller {
     pub(crate) fn pump(
         &mut self,
         tx: &mut Transaction,
+        directory: &Directory,
         outbox: &Outbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
@@ -158,7 +160,7 @@ impl Canceller {
         } else if self.due.is_none_or(|at| at > tx.now) {
             return Ok(self.due);
         }
-        let (mut cancels, is_any_open) = outbox.open_cancels(tx)?;
+        let (mut cancels, is_any_open) = outbox.open_cancels(tx, directory)?;
         // From a random start, so that those which get no answer hold up no others.
         if cancels.len() > ASKED_AT_ONCE_MAX {
             let start = tx.entropy.below(cancels.len() as u64);

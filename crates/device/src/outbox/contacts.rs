@@ -19,12 +19,15 @@ impl Outbox {
             tx.records.all(&records::reach())?.into_iter().map(|it| (it.grant, it)).collect();
         // The clock alone does not tell: a grant may have been renewed while the device was away.
         let has_lapsed = |reach: &Reach| !directory.lags() && reach.not_after <= directory.checkpoint_time();
-        let live = self.grant_to.values().filter(|grant| self.can_send_on(directory, **grant));
+        let live = directory
+            .grants_by_name()
+            .filter_map(|grants| self.choose(directory, grants))
+            .filter(|grant| self.can_send_on(directory, *grant));
         let contacts = live
-            .map(|grant| (grant, reach.remove(grant)))
+            .map(|grant| (grant, reach.remove(&grant)))
             .filter(|(_, reach)| !reach.as_ref().is_some_and(has_lapsed));
-        let describe = |(grant, reach): (&GrantId, Option<Reach>)| {
-            let peer = directory.peer(directory.edge(*grant).recipient);
+        let describe = |(grant, reach): (GrantId, Option<Reach>)| {
+            let peer = directory.peer(directory.edge(grant).recipient);
             let (until, missions) = reach.map(|reach| (reach.not_after, reach.missions)).unzip();
             Contact {
                 name: peer.name.clone(),

@@ -19,7 +19,6 @@ mod version1;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_names::NameIndex;
 use postern_wire::{GrantId, Place, Time};
 
 pub(crate) use bundles::{deliveries, sent};
@@ -30,6 +29,7 @@ pub(crate) use submit::Submitter;
 use unplaced::Unplaced;
 pub(crate) use unplaced::waiting_key;
 
+use crate::directory::Directory;
 use crate::per_edge::PerEdge;
 use crate::records::{Sending, Waiting};
 
@@ -40,8 +40,6 @@ pub(crate) struct Outbox {
     unaccepted: BTreeSet<GrantId>,
     /// This process's last write on each edge. Any other tip calls for a new run.
     own_tips: BTreeMap<GrantId, Place>,
-    /// The latest grant to each name, whether or not it is in force.
-    grant_to: NameIndex<GrantId>,
     unplaced: Unplaced,
     pub outcomes: Outcomes,
     /// Rises whenever there may be a new copy to cancel.
@@ -49,13 +47,23 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub(crate) fn reload(&mut self, sending: PerEdge<Sending>, waiting: Vec<Waiting>, outcomes: u64) {
-        let unaccepted = sending.iter().filter(|(_, sending)| sending.accepted < sending.tip.seq);
-        self.unaccepted = unaccepted.map(|(grant, _)| grant).collect();
-        self.sending = sending;
+    /// The edges follow, `all` or those that have changed.
+    pub(crate) fn reload(&mut self, all: bool, waiting: Vec<Waiting>, outcomes: u64) {
+        if all {
+            (self.sending, self.unaccepted) = Default::default();
+        }
         self.outcomes.reload(outcomes);
         self.cancel_requests += 1;
         self.unplaced.reload(waiting);
+    }
+
+    pub(crate) fn load_edge(&mut self, grant: GrantId, sending: Sending) {
+        if sending.accepted < sending.tip.seq {
+            self.unaccepted.insert(grant);
+        } else {
+            self.unaccepted.remove(&grant);
+        }
+        self.sending.load(grant, sending);
     }
 
     /// Its share of the edge's record.
@@ -67,13 +75,24 @@ impl Outbox {
         self.sending.take_changed()
     }
 
-    /// The directory or the time has moved on, which may decide a copy that waits.
+    /// The directory has moved on, with news of these edges.
+    pub(crate) fn look_at(&mut self, directory: &Directory, grants: &BTreeSet<GrantId>) {
+        if directory.is_revoked() {
+            self.unplaced.look_again();
+        } else if !directory.lags() {
+            self.unplaced.look_at_those_awaiting_checkpoint();
+        }
+        let names = grants.iter().filter_map(|grant| directory.recipient_of(*grant));
+        names.for_each(|name| self.unplaced.look_at(name));
+    }
+
+    /// The time has moved on, which may decide a copy that waits.
     pub(crate) fn look_again(&mut self) {
         self.unplaced.look_again();
     }
 
     pub(crate) fn needs_checkpoint(&self) -> bool {
-        self.unplaced.needs_checkpoint
+        self.unplaced.needs_checkpoint()
     }
 
     /// Of the copies that have no position.

@@ -33,9 +33,11 @@ impl Outbox {
         {
             return Ok(());
         }
-        self.unplaced.needs_checkpoint |= meant_for.is_none() || !tx.clock.can_date();
+        if meant_for.is_none() || !tx.clock.can_date() {
+            self.unplaced.await_checkpoint(name);
+        }
         self.unplaced.own.insert(sent.number);
-        let known_dead = self.grant_to.get(name).copied().filter(|_| meant_for.is_none());
+        let known_dead = self.grant_to(directory, name).filter(|_| meant_for.is_none());
         self.unplaced.wait(
             tx,
             sent,
@@ -53,7 +55,7 @@ impl Outbox {
                     Some(sent) => sent,
                     None if directory.is_revoked() => sent_bundle(tx, waiting.copy.bundle)?,
                     None => {
-                        self.unplaced.needs_checkpoint = true;
+                        self.unplaced.await_checkpoint(&name);
                         self.unplaced.keep(name.clone());
                         continue;
                     }
@@ -66,7 +68,7 @@ impl Outbox {
                     // No copy of this phone has sent it, if the recipient has still not joined.
                     Decision::AwaitJoin if has_expired && !is_own => {
                         if directory.checkpoint_time() < sent.expires_at || directory.lags() {
-                            self.unplaced.needs_checkpoint = true;
+                            self.unplaced.await_checkpoint(&name);
                             self.unplaced.keep(name.clone());
                             continue;
                         }
@@ -83,7 +85,9 @@ impl Outbox {
                         }
                     }
                     decision => {
-                        self.unplaced.needs_checkpoint |= matches!(decision, Decision::AwaitCheckpoint);
+                        if matches!(decision, Decision::AwaitCheckpoint) {
+                            self.unplaced.await_checkpoint(&name);
+                        }
                         self.unplaced.keep(name.clone());
                         self.unplaced.expect_expiry(sent.expires_at);
                         continue;
@@ -98,7 +102,7 @@ impl Outbox {
     fn decide(&self, directory: &Directory, sent: &SentBundle, waiting: &Waiting) -> Decision {
         let Some(grant) = self.live_grant_to(directory, &waiting.name) else {
             let is_current = directory.checkpoint_time() > sent.queued_by && !directory.lags();
-            let dead = waiting.meant_for.or_else(|| self.grant_to.get(&waiting.name).copied());
+            let dead = waiting.meant_for.or_else(|| self.grant_to(directory, &waiting.name));
             return match dead {
                 _ if !is_current && !directory.is_revoked() => Decision::AwaitCheckpoint,
                 Some(dead) => Decision::GiveUp(state_on_dead_edge(directory, dead)),

@@ -5,6 +5,7 @@ use postern_wire::limits::CHUNK_BYTES;
 
 use super::Outbox;
 use super::dating::note_counted_time;
+use super::names::recipients;
 use super::repeats::repeat;
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, SentBundle};
@@ -33,7 +34,7 @@ impl Outbox {
             return repeat(tx, bundle, outgoing);
         }
         let (key, body) = outgoing.seal(tx)?;
-        let names = self.recipients(outgoing.to);
+        let names = recipients(directory, outgoing.to);
         if tx.records.0.room()? < (body.len() + names.len() * COPY_BYTES) as u64 {
             return Err(Error::DiskFull);
         }

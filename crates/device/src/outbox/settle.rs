@@ -147,8 +147,7 @@ impl Outbox {
             }
         }
         self.unaccepted.remove(&grant);
-        self.unplaced.look_again();
-        self.index_names(tx, directory);
+        directory.recipient_of(grant).into_iter().for_each(|name| self.unplaced.look_at(name));
         tx.records.delete_between(&first, &all)
     }
 

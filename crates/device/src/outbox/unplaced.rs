@@ -15,10 +15,12 @@ pub(super) struct Unplaced {
     names: BTreeSet<String>,
     /// The numbers of the bundles among them that this process has queued.
     pub own: BTreeSet<u64>,
-    /// A copy lacks a grant, and only a newer checkpoint can tell whether the directory merely lags.
-    pub needs_checkpoint: bool,
+    /// Those that lack a grant or a date. Only a newer checkpoint can tell whether the directory merely lags.
+    awaiting_checkpoint: BTreeSet<String>,
+    /// Those to decide on, unless all are.
+    due: BTreeSet<String>,
     next_expiry: Option<Time>,
-    changed: bool,
+    are_all_due: bool,
 }
 
 impl Unplaced {
@@ -37,14 +39,34 @@ impl Unplaced {
     /// The names to decide on, if anything has happened that could decide a copy. Each counts as done
     /// unless it is [kept](Self::keep).
     pub(super) fn take_due(&mut self, passed: Time) -> BTreeSet<String> {
-        if !std::mem::take(&mut self.changed) && self.next_expiry.is_none_or(|at| at > passed) {
-            return BTreeSet::new();
-        }
-        (self.needs_checkpoint, self.next_expiry) = (false, None);
         if self.names.is_empty() {
             self.own.clear();
         }
-        std::mem::take(&mut self.names)
+        let mut due = std::mem::take(&mut self.due);
+        if std::mem::take(&mut self.are_all_due) || self.next_expiry.is_some_and(|at| at <= passed) {
+            (self.awaiting_checkpoint, self.next_expiry) = Default::default();
+            return std::mem::take(&mut self.names);
+        }
+        due.iter().for_each(|name| _ = self.awaiting_checkpoint.remove(name));
+        due.retain(|name| self.names.remove(name));
+        self.next_expiry.take_if(|_| self.names.is_empty());
+        due
+    }
+
+    pub(super) fn await_checkpoint(&mut self, name: &str) {
+        self.awaiting_checkpoint.insert(name_key(name).into_owned());
+    }
+
+    pub(super) fn needs_checkpoint(&self) -> bool {
+        !self.awaiting_checkpoint.is_empty()
+    }
+
+    pub(super) fn look_at(&mut self, name: &str) {
+        self.due.extend(self.names.get(&*name_key(name)).cloned());
+    }
+
+    pub(super) fn look_at_those_awaiting_checkpoint(&mut self) {
+        self.due.extend(self.awaiting_checkpoint.iter().cloned());
     }
 
     pub(super) fn keep(&mut self, name: String) {
@@ -56,7 +78,7 @@ impl Unplaced {
     }
 
     pub(super) fn look_again(&mut self) {
-        self.changed = true;
+        self.are_all_due = true;
     }
 
     pub(super) fn contains(&self, name: &str) -> bool {

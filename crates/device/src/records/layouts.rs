@@ -1,5 +1,6 @@
 //! Every stored record. Changing a layout here needs a new store version.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -84,6 +85,19 @@ pub(crate) struct Edge {
     /// The last grant before it to the same name, and a time by which that was revoked.
     pub follows: Option<(GrantId, Time)>,
     pub revoked: bool,
+}
+
+/// The edges and peers that one transaction wrote.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    pub edges: BTreeSet<GrantId>,
+    pub peers: BTreeSet<DeviceId>,
+}
+
+impl Changes {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.edges.is_empty() && self.peers.is_empty()
+    }
 }
 
 /// What an outgoing grant says besides.

@@ -10,8 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::layouts::{
-    Addressee, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork, Moment, Outcome,
-    Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Waiting,
+    Addressee, Changes, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork, Moment,
+    Outcome, Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Error, Result, Settings, Store};
@@ -61,6 +61,9 @@ tables! {
     peers = b"p": Peer;
     /// By grant. The directory, the outbox and the inbox each keep their share in memory.
     edges = b"e": (Edge, Sending, Receiving);
+    /// By slot, each with its number.
+    changes = b"L": (u64, Changes);
+    change_count = b"N": u64;
     /// By grant, until it ends.
     reach = b"M": Reach;
     /// By bundle.

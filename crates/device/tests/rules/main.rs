@@ -8,6 +8,7 @@ mod branches;
 mod contacts;
 mod failover;
 mod histories;
+mod hubs;
 mod receiving;
 #[allow(dead_code)]
 #[path = "../../../relay/tests/logic/rig.rs"]

@@ -1,0 +1,85 @@
+//! Finds edges by their other end and by its name, and notes those that a new card or grant concerns.
+
+use std::collections::BTreeSet;
+
+use postern_names::NameIndex;
+use postern_wire::{DeviceId, GrantId};
+use smallvec::SmallVec;
+
+use super::Directory;
+use crate::records::{Edge, Peer};
+
+#[derive(Default)]
+pub(super) struct EdgeIndex {
+    by_peer: BTreeSet<(DeviceId, GrantId)>,
+    /// The outgoing ones, whether or not they are in force.
+    by_name: NameIndex<SmallVec<[GrantId; 1]>>,
+}
+
+impl Directory {
+    /// Every grant that has ever led to the name.
+    pub(crate) fn grants_to(&self, name: &str) -> &[GrantId] {
+        self.index.by_name.get(name).map_or(&[], |grants| grants)
+    }
+
+    /// The same for each name, in their order.
+    pub(crate) fn grants_by_name(&self) -> impl Iterator<Item = &[GrantId]> {
+        self.index.by_name.values().map(|grants| &grants[..])
+    }
+
+    /// `None` unless the edge is outgoing, and its recipient's card has come.
+    pub(crate) fn recipient_of(&self, grant: GrantId) -> Option<&str> {
+        let edge = self.find_edge(grant).filter(|edge| edge.sender == self.own_id)?;
+        Some(&self.find_peer(edge.recipient)?.name)
+    }
+
+    /// The edges whose grant, or whose other end's card, has changed since the last call.
+    pub(crate) fn take_news(&mut self) -> BTreeSet<GrantId> {
+        std::mem::take(&mut self.news)
+    }
+
+    /// Returns the edges that it concerns.
+    pub(super) fn set_peer(&mut self, peer: Peer) -> Vec<GrantId> {
+        let (id, is_renamed) = (peer.id, self.find_peer(peer.id).is_some_and(|old| old.name != peer.name));
+        self.peers.insert(id, peer);
+        if is_renamed {
+            return self.index_all();
+        }
+        let edges = self.index.by_peer.range((id, GrantId([0; 16]))..=(id, GrantId([u8::MAX; 16])));
+        let grants = Vec::from_iter(edges.map(|(_, grant)| *grant));
+        grants.iter().for_each(|grant| self.index_edge(*grant));
+        grants
+    }
+
+    /// Returns the edges that it concerns.
+    pub(super) fn set_edge(&mut self, edge: Edge) -> Vec<GrantId> {
+        let (grant, ends) = (edge.grant, |edge: &Edge| (edge.sender, edge.recipient));
+        let has_moved = self.find_edge(grant).is_some_and(|old| ends(old) != ends(&edge));
+        self.edges.load(grant, edge);
+        if has_moved {
+            return self.index_all();
+        }
+        self.index_edge(grant);
+        vec![grant]
+    }
+
+    /// Names and ends change only where a genuine paper replaces one that was planted.
+    fn index_all(&mut self) -> Vec<GrantId> {
+        self.index = EdgeIndex::default();
+        let grants = Vec::from_iter(self.edges().map(|edge| edge.grant));
+        grants.iter().for_each(|grant| self.index_edge(*grant));
+        grants
+    }
+
+    fn index_edge(&mut self, grant: GrantId) {
+        let &Edge { sender, recipient, .. } = self.edge(grant);
+        let is_outgoing = sender == self.own_id;
+        self.index.by_peer.insert((if is_outgoing { recipient } else { sender }, grant));
+        let Some(peer) = is_outgoing.then(|| self.peers.get(&recipient)).flatten() else { return };
+        let mut grants = self.index.by_name.spelled(&peer.name).cloned().unwrap_or_default();
+        if !grants.contains(&grant) {
+            grants.push(grant);
+            self.index.by_name.insert(&peer.name, grants);
+        }
+    }
+}
