@@ -34,3 +34,9 @@ the same way, with its header alone.
   cancelled bundle reported as expired 5 s early (one seed in 1,292). Such a header now waits until it has surely expired.
 - It seemed enough that no custodian recalled a handover. But a custodian forgets handovers that are acknowledged, and drops the receipt after the expiry.
   So one that has the receipt makes no statement, and an expired bundle is always *maybe*.
+
+## Do the tests bite?
+
+Two faults were planted together: clearances ignored, and no notes in merges. Three of the four tests of the relay's logic failed, and so did 8 of 1,292
+simulator seeds that cancel, some for a handover before the answer and some for one after it. Without them, 2,694 such seeds made 4,165 requests, of which 280
+were answered *cancelled*, none falsely. That share is low, probably because simulated senders are often offline and their recipients soon back. Nobody has counted the causes.

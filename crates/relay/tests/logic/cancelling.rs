@@ -95,3 +95,14 @@ fn there_is_no_answer_without_every_custodian_and_no_fence_for_anyone_but_the_se
     rig.unreached = Some(2);
     assert_eq!(cancel(&mut rig, SENDER, &order), None);
 }
+
+#[test]
+fn whoever_has_a_suspended_phone_cannot_take_back_what_it_sent() {
+    let (mut rig, order) = with_order();
+    rig.authority.order(pb::MeasureKind::SuspendDevice, SENDER);
+    rig.run(100);
+    assert_eq!(cancel(&mut rig, SENDER, &order), None);
+    rig.authority.order(pb::MeasureKind::ResumeDevice, SENDER);
+    rig.run(100);
+    assert_eq!(fetch(&mut rig, 0), [false]);
+}
