@@ -4,8 +4,8 @@ use bytes::Bytes;
 use postern_wire::limits::{DEVICE_SILENCE_MAX, is_wake_token};
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::{
-    BootTime, BundleId, DeviceId, Entropy, Envelope, GrantId, LinkId, Message, Network, Node, PublicKey,
-    Service, SigningKey, pb,
+    BootTime, BundleId, DeviceId, Entropy, GrantId, LinkId, Message, Network, Node, PublicKey, Service,
+    SigningKey, pb,
 };
 
 use crate::identity::enrol;
@@ -404,7 +404,7 @@ impl Node for Device {
         let bytes = frame.len();
         self.traffic_bytes += bytes as u64;
         let input = match pb::ToDevice::decode(frame).map(|frame| frame.kind) {
-            Ok(Some(Frame::Parcel(parcel))) => match Envelope::parse(parcel.envelope) {
+            Ok(Some(Frame::Parcel(parcel))) => match self.links.restore(link, parcel.envelope) {
                 Ok(envelope) => {
                     let mut taken = Parcel::new(envelope, parcel.body, parcel.turn);
                     taken.is_cancelled = parcel.cancelled;

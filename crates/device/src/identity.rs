@@ -1,7 +1,7 @@
 //! A device's own keys, and how an invite becomes them.
 
 use bytes::Bytes;
-use postern_seal::{NamesKey, SealingKey};
+use postern_seal::{NamesKey, Opener, Sealer, SealingKey};
 use postern_wire::{DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, pb};
 
 use crate::records::{self, Identity, Records};
@@ -13,6 +13,8 @@ pub(crate) struct Me {
     pub network: NetworkId,
     pub signing: SigningKey,
     pub sealing: SealingKey,
+    pub sealer: Sealer,
+    pub opener: Opener,
     pub names: NamesKey,
     pub enrolment: Bytes,
     /// From the invite.
@@ -22,11 +24,15 @@ pub(crate) struct Me {
 
 impl Me {
     pub(crate) fn new(identity: Identity) -> Self {
+        let (network, signing) = (identity.root.network(), SigningKey::from_seed(identity.signing_seed));
+        let sealing = SealingKey::from_bytes(identity.sealing_key);
         Self {
             id: identity.id,
-            network: identity.root.network(),
-            signing: SigningKey::from_seed(identity.signing_seed),
-            sealing: SealingKey::from_bytes(identity.sealing_key),
+            network,
+            sealer: Sealer::new(network, signing.clone()),
+            opener: Opener::new(network, sealing.clone()),
+            signing,
+            sealing,
             names: NamesKey::from_bytes(identity.names_key),
             enrolment: identity.enrolment,
             addresses: identity.addresses,

@@ -253,8 +253,7 @@ fn envelope(grant: GrantId, body: &[u8]) -> Envelope {
         body_hash: Hash::of(&[body]),
         queued_after: Some(Time(0)),
     };
-    let key = SigningKey::from_seed([8; 32]);
-    Envelope::sign(header, &[0; 80], key.public().network(), &key)
+    Envelope::new(header, &[0; _], &[0; _], |_| [0; _])
 }
 
 fn parcel_under(stamp: Stamp, envelope: &Envelope) -> pb::Parcel {

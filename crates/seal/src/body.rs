@@ -1,10 +1,11 @@
 use aws_lc_rs::aead::{Aad, Nonce};
+use aws_lc_rs::hmac;
 use bytes::Bytes;
 use postern_wire::Entropy;
 use postern_wire::limits::{CHUNK_BYTES, CHUNK_PLAIN_BYTES, CHUNK_TAG_BYTES};
 use zeroize::Zeroizing;
 
-use crate::{SealError, aes_gcm};
+use crate::{SealError, aes_gcm, mac};
 
 /// The same in every bundle that carries one order, so that a recipient can drop the later ones. No key comes from it.
 pub type RepeatId = [u8; 16];
@@ -31,7 +32,9 @@ impl PayloadKey {
     }
 
     fn seal_as(form: Form, payload: &[u8], entropy: &mut Entropy) -> (Self, Bytes) {
-        let key = Self::from_bytes(entropy.bytes());
+        // Two copies of a machine may draw the same. They still share a key only if they encrypt the same.
+        let drawn = hmac::Key::new(hmac::HMAC_SHA256, &*Zeroizing::new(entropy.secret()));
+        let key = Self(mac(&drawn, &[&[form as u8], payload]));
         let cipher = aes_gcm(key.as_bytes());
         let count = payload.len().div_ceil(CHUNK_PLAIN_BYTES).max(1);
         let mut body = Vec::with_capacity(payload.len() + count * CHUNK_TAG_BYTES);

@@ -1,78 +1,13 @@
-use hpke::aead::AesGcm256;
-use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256 as Kem;
-use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
-use postern_seal::{NamesKey, PayloadKey, SealError, SealingKey, SealingPublicKey};
+use postern_seal::{NamesKey, PayloadKey, SealError};
 use postern_wire::limits::{CHUNK_BYTES, CHUNK_PLAIN_BYTES};
-use postern_wire::{DeviceId, Entropy, GrantId, Hash, Header, NetworkId, Place, SUITE, Time, chunk_count};
-
-const NETWORK: NetworkId = NetworkId([7; 16]);
-
-fn header(seq: u64) -> Header {
-    Header {
-        suite: SUITE,
-        sender_epoch: 0,
-        recipient_epoch: 0,
-        grant: GrantId([1; 16]),
-        place: Place { first: 1, run: 9, seq, parent: 0 },
-        expires_at: Time(5),
-        horizon: Time(5),
-        body_bytes: 16,
-        body_hash: Hash([2; 32]),
-        queued_after: Some(Time(1)),
-    }
-}
-
-fn documented_info() -> Vec<u8> {
-    [&b"postern/1/key\0"[..], &NETWORK.0, &header(1).encode()].concat()
-}
+use postern_wire::{DeviceId, Entropy, chunk_count};
 
 #[test]
-fn another_hpke_implementation_unwraps_our_key() {
-    let (private, public) = Kem::gen_keypair();
-    let public = SealingPublicKey::parse(&public.to_bytes()).unwrap();
-    let wrapped = public.wrap_key(&PayloadKey::from_bytes([3; 32]), NETWORK, &header(1)).unwrap();
-    let opened = hpke::single_shot_open::<AesGcm256, HkdfSha256, Kem>(
-        &OpModeR::Base,
-        &private,
-        &Deserializable::from_bytes(&wrapped[..32]).unwrap(),
-        &documented_info(),
-        &wrapped[32..],
-        &[],
-    );
-    assert_eq!(opened.unwrap(), [3; 32]);
-}
-
-#[test]
-fn we_unwrap_a_key_from_another_hpke_implementation() {
-    let key = SealingKey::generate(&mut Entropy::from_seed(1));
-    let (encapsulated, ciphertext) = hpke::single_shot_seal::<AesGcm256, HkdfSha256, Kem>(
-        &OpModeS::Base,
-        &Deserializable::from_bytes(&key.public().0).unwrap(),
-        &documented_info(),
-        &[4; 32],
-        &[],
-    )
-    .unwrap();
-    let wrapped = [&encapsulated.to_bytes()[..], &ciphertext].concat().try_into().unwrap();
-    assert_eq!(key.unwrap_key(&wrapped, NETWORK, &header(1)).unwrap().as_bytes(), &[4; 32]);
-}
-
-#[test]
-fn a_wrapped_key_is_bound_to_recipient_network_and_header() {
-    let mut entropy = Entropy::from_seed(2);
-    let (key, other) = (SealingKey::generate(&mut entropy), SealingKey::generate(&mut entropy));
-    let wrapped = key.public().wrap_key(&PayloadKey::from_bytes([3; 32]), NETWORK, &header(1)).unwrap();
-    assert!(key.unwrap_key(&wrapped, NETWORK, &header(1)).is_ok());
-    assert!(other.unwrap_key(&wrapped, NETWORK, &header(1)).is_err());
-    assert!(key.unwrap_key(&wrapped, NetworkId([8; 16]), &header(1)).is_err());
-    assert!(key.unwrap_key(&wrapped, NETWORK, &header(2)).is_err());
-}
-
-#[test]
-fn nothing_is_wrapped_for_a_key_of_small_order() {
-    let wrapped = SealingPublicKey([0; 32]).wrap_key(&PayloadKey::from_bytes([3; 32]), NETWORK, &header(1));
-    assert_eq!(wrapped.err(), Some(SealError::BadKey));
+fn two_copies_of_a_machine_encrypt_different_payloads_under_different_keys() {
+    let key = |payload: &[u8]| *PayloadKey::seal(payload, &mut Entropy::from_seed(1)).0.as_bytes();
+    assert_ne!(key(b"advance"), key(b"retreat"));
+    let (with_id, _) = PayloadKey::seal_with_id([0; 16], b"", &mut Entropy::from_seed(1));
+    assert_ne!(key(&[0; 16]), *with_id.as_bytes());
 }
 
 #[test]

@@ -1,9 +1,9 @@
-//! What a sender signs for each recipient: `header | signature | wrapped key`.
+//! What a sender seals for each recipient: `header | opening | tag | wrapped key`.
 //!
-//! The signature covers the wrapped key's hash, so an expired envelope shrinks to
-//! `header | signature | hash` and can still be verified.
+//! The tag covers the wrapped key's hash, so an expired envelope shrinks to
+//! `header | opening | tag | hash` and can still be verified.
 //!
-//! Only this file knows that there are two versions. Version 1 is read, for what 0.1.0 sealed.
+//! Version 1 is read, for what 0.1.0 sealed. It has a signature in place of the opening and the tag.
 
 use std::time::Duration;
 
@@ -11,17 +11,22 @@ use bytes::{Buf, BufMut, Bytes};
 
 use crate::limits::CHUNK_BYTES;
 use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array};
-use crate::signed::signing_input;
-use crate::{BundleId, GrantId, Hash, NetworkId, Place, PublicKey, SigningKey, Time, WireError, pb};
+use crate::{BundleId, GrantId, Hash, NetworkId, Place, SigningKey, Time, WireError, pb};
 
-/// Ed25519, SHA-256, AES-256-GCM, and HPKE with X25519, HKDF-SHA256 and AES-256-GCM.
+/// Ed25519, SHA-256, HMAC, AES-256-GCM, and HPKE with X25519 and HKDF-SHA256.
 pub const SUITE: u8 = 1;
 pub const ENVELOPE_VERSION: u8 = 2;
 const HEADER_BYTES_V1: usize = 4 + 16 + PLACE_BYTES + 2 * UINT48_BYTES + 4 + 32;
 pub const HEADER_BYTES_MAX: usize = HEADER_BYTES_V1 + UINT48_BYTES;
-pub const WRAPPED_KEY_BYTES: usize = 80;
+/// The header up to the end of its place.
+const SCOPE_BYTES: usize = 4 + 16 + PLACE_BYTES;
 const SIGNATURE_BYTES: usize = 64;
-const KEY_HASH_BYTES: usize = 32;
+/// HPKE's `enc`, and the sender's signature.
+pub const OPENING_BYTES: usize = 32 + SIGNATURE_BYTES;
+pub const TAG_BYTES: usize = 16;
+pub const WRAPPED_KEY_BYTES: usize = 32;
+/// The most positions of a run that share one opening.
+pub const STRETCH_BUNDLES: u64 = 256;
 /// A version 1 envelope may end in this unsigned byte, which makes its length odd.
 const MARK_V1: u8 = 1;
 /// A sender that can place the moment of queueing within this span knows it closely.
@@ -31,6 +36,21 @@ const CLOSE_SPAN: Duration = Duration::from_secs(2);
 pub fn chunk_count(body_bytes: u32) -> u32 {
     body_bytes.div_ceil(CHUNK_BYTES as u32)
 }
+
+/// Where an envelope's last part starts, and how long that is when whole and when shrunk.
+struct Layout {
+    tail_at: usize,
+    key_bytes: usize,
+    hash_bytes: usize,
+}
+
+const LAYOUT: Layout = Layout {
+    tail_at: HEADER_BYTES_MAX + OPENING_BYTES + TAG_BYTES,
+    key_bytes: WRAPPED_KEY_BYTES,
+    hash_bytes: 16,
+};
+const LAYOUT_V1: Layout =
+    Layout { tail_at: HEADER_BYTES_V1 + SIGNATURE_BYTES, key_bytes: 80, hash_bytes: 32 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Header {
@@ -70,8 +90,19 @@ impl Header {
         if self.queued_after.is_some() { ENVELOPE_VERSION } else { 1 }
     }
 
-    fn encoded_bytes(&self) -> usize {
-        if self.queued_after.is_some() { HEADER_BYTES_MAX } else { HEADER_BYTES_V1 }
+    /// How far it is into its stretch: the positions that share an opening.
+    pub fn step(&self) -> u64 {
+        (self.place.seq - self.place.first) % STRETCH_BUNDLES
+    }
+
+    /// What all headers of its stretch have in common: the start of the first one.
+    pub fn scope(&self) -> [u8; SCOPE_BYTES] {
+        let place = Place { seq: self.place.seq - self.step(), ..self.place };
+        read_array(&mut &Self { place, ..*self }.encode()[..])
+    }
+
+    fn layout(&self) -> Layout {
+        if self.queued_after.is_some() { LAYOUT } else { LAYOUT_V1 }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -123,24 +154,40 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    pub fn sign(
+    /// `tag` is given what it must cover: the header, and the wrapped key's hash.
+    pub fn new(
         header: Header,
+        opening: &[u8; OPENING_BYTES],
         wrapped_key: &[u8; WRAPPED_KEY_BYTES],
+        tag: impl FnOnce(&[u8]) -> [u8; TAG_BYTES],
+    ) -> Self {
+        assert_eq!(header.version(), ENVELOPE_VERSION);
+        let encoded = header.encode();
+        let tag = tag(&[&encoded, &Hash::of(&[wrapped_key]).0[..LAYOUT.hash_bytes]].concat());
+        Self { header, bytes: [&encoded[..], opening, &tag, wrapped_key].concat().into() }
+    }
+
+    /// As 0.1.0 made it, for tests of what is still read.
+    pub fn version_1(
+        header: Header,
+        wrapped_key: &[u8; 80],
         network: NetworkId,
         sender: &SigningKey,
     ) -> Self {
+        let header = Header { queued_after: None, ..header };
         let encoded = header.encode();
-        let input = signing_input("envelope", network, &[&encoded, &Hash::of(&[wrapped_key]).0]);
-        Self { header, bytes: [&encoded[..], &sender.sign(&input), wrapped_key].concat().into() }
+        let signature = sender.sign_as("envelope", network, &[&encoded, &Hash::of(&[wrapped_key]).0]);
+        Self { header, bytes: [&encoded[..], &signature, wrapped_key].concat().into() }
     }
 
-    /// Checks the form, not the signature.
+    /// Checks the form, not who made it.
     pub fn parse(bytes: Bytes) -> Result<Self, WireError> {
         let envelope = Self { header: Header::parse(&bytes)?, bytes };
-        match (envelope.bytes.len() > envelope.tail_at()).then(|| (envelope.tail().len(), envelope.mark())) {
-            Some((WRAPPED_KEY_BYTES | KEY_HASH_BYTES, [] | [MARK_V1])) => Ok(envelope),
-            _ => Err(WireError::Malformed("envelope")),
-        }
+        let Layout { tail_at, key_bytes, hash_bytes } = envelope.header.layout();
+        let is_sound = envelope.bytes.len() > tail_at
+            && [key_bytes, hash_bytes].contains(&envelope.tail().len())
+            && matches!(envelope.mark(), [] | [MARK_V1]);
+        if is_sound { Ok(envelope) } else { Err(WireError::Malformed("envelope")) }
     }
 
     pub fn header(&self) -> &Header {
@@ -152,16 +199,14 @@ impl Envelope {
     }
 
     /// `None` once shrunk.
-    pub fn wrapped_key(&self) -> Option<&[u8; WRAPPED_KEY_BYTES]> {
-        self.tail().try_into().ok()
+    pub fn wrapped_key(&self) -> Option<&[u8]> {
+        Some(self.tail()).filter(|tail| tail.len() == self.header.layout().key_bytes)
     }
 
     /// The form without the key, which stands for an expired bundle.
     pub fn shrunk(&self) -> Self {
-        Self {
-            header: self.header,
-            bytes: [&self.bytes[..self.tail_at()], &self.key_hash().0, self.mark()].concat().into(),
-        }
+        let start = &self.bytes[..self.header.layout().tail_at];
+        Self { header: self.header, bytes: [start, &self.key_hash(), self.mark()].concat().into() }
     }
 
     /// Whether a sender of release 0.1.0 had seen the predecessor accepted when it submitted this.
@@ -169,18 +214,23 @@ impl Envelope {
         !self.mark().is_empty()
     }
 
-    pub fn is_signed_by(&self, network: NetworkId, sender: &PublicKey) -> bool {
-        let (header, signature) = self.bytes[..self.tail_at()].split_at(self.header.encoded_bytes());
-        sender.verifies(&signing_input("envelope", network, &[header, &self.key_hash().0]), signature)
+    pub fn proof(&self) -> Proof<'_> {
+        let start = &self.bytes[..self.header.layout().tail_at];
+        if self.header.version() == 1 {
+            return Proof::Signature(&start[HEADER_BYTES_V1..]);
+        }
+        let (opening, tag) = start[HEADER_BYTES_MAX..].split_first_chunk().expect("it has been parsed");
+        Proof::Tag { opening, tag }
     }
 
-    fn tail_at(&self) -> usize {
-        self.header.encoded_bytes() + SIGNATURE_BYTES
+    /// What the proof covers.
+    pub fn covered(&self) -> Vec<u8> {
+        [self.header.encode(), self.key_hash()].concat()
     }
 
     /// The wrapped key, or its hash.
     fn tail(&self) -> &[u8] {
-        &self.bytes[self.tail_at()..self.bytes.len() - self.mark().len()]
+        &self.bytes[self.header.layout().tail_at..self.bytes.len() - self.mark().len()]
     }
 
     fn mark(&self) -> &[u8] {
@@ -188,15 +238,25 @@ impl Envelope {
         &self.bytes[self.bytes.len() - usize::from(is_marked)..]
     }
 
-    fn key_hash(&self) -> Hash {
-        let tail = self.tail();
-        Hash::parse(tail).unwrap_or_else(|_| Hash::of(&[tail]))
+    fn key_hash(&self) -> Vec<u8> {
+        let hash = |key| Hash::of(&[key]).0[..self.header.layout().hash_bytes].to_vec();
+        self.wrapped_key().map_or_else(|| self.tail().to_vec(), hash)
     }
+}
+
+/// What shows a recipient who made an envelope.
+pub enum Proof<'a> {
+    Tag {
+        opening: &'a [u8; OPENING_BYTES],
+        tag: &'a [u8],
+    },
+    /// Version 1.
+    Signature(&'a [u8]),
 }
 
 impl pb::Collect {
     /// From a device that reads every version, and has no part of any body.
     pub fn new(request: u64) -> Self {
-        Self { request, partials: Vec::new(), envelope_version: ENVELOPE_VERSION.into() }
+        Self { request, partials: Vec::new(), envelope_version: ENVELOPE_VERSION.into(), abridge: false }
     }
 }

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
 use crate::ids::byte_string;
+use crate::signed::signing_input;
 use crate::{Entropy, Hash, NetworkId};
 
 byte_string!(
@@ -13,6 +14,10 @@ byte_string!(
 impl PublicKey {
     pub fn verifies(&self, message: &[u8], signature: &[u8]) -> bool {
         crate::verify::verify(&self.0, message, signature)
+    }
+
+    pub fn verifies_as(&self, kind: &str, network: NetworkId, content: &[&[u8]], signature: &[u8]) -> bool {
+        self.verifies(&signing_input(kind, network, content), signature)
     }
 
     /// Anyone can sign for a key of small order, so none may be enrolled.
@@ -53,5 +58,10 @@ impl SigningKey {
 
     pub fn sign(&self, message: &[u8]) -> [u8; 64] {
         self.pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes")
+    }
+
+    /// No signature of one kind or network passes for another's.
+    pub fn sign_as(&self, kind: &str, network: NetworkId, content: &[&[u8]]) -> [u8; 64] {
+        self.sign(&signing_input(kind, network, content))
     }
 }

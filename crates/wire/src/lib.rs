@@ -3,6 +3,7 @@
 // The rules are in `clippy.toml`.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod abridge;
 mod entropy;
 mod envelope;
 mod error;
@@ -26,9 +27,11 @@ pub mod pb {
     include!(concat!(env!("OUT_DIR"), "/postern.rs"));
 }
 
+pub use abridge::Abridger;
 pub use entropy::Entropy;
 pub use envelope::{
-    ENVELOPE_VERSION, Envelope, HEADER_BYTES_MAX, Header, SUITE, WRAPPED_KEY_BYTES, chunk_count,
+    ENVELOPE_VERSION, Envelope, HEADER_BYTES_MAX, Header, OPENING_BYTES, Proof, STRETCH_BUNDLES, SUITE,
+    TAG_BYTES, WRAPPED_KEY_BYTES, chunk_count,
 };
 pub use error::WireError;
 pub use ids::{

@@ -1,9 +1,9 @@
 //! What is encoded decodes to the same, and proves only what it should. `tools/decoders` tries bad input.
 
-use postern_wire::limits::RECEIPT_SKIPS_MAX;
+use postern_wire::limits::{ABRIDGED_EDGES_MAX, RECEIPT_SKIPS_MAX};
 use postern_wire::{
-    BootId, Entropy, Envelope, GrantId, Hash, Header, KeyRing, NetworkId, Nonce, Place, PublicKey, Receipt,
-    SUITE, Signable, SigningKey, Skip, SkipReason, Time, merkle, pb,
+    Abridger, BootId, Entropy, Envelope, GrantId, Hash, Header, KeyRing, NetworkId, Nonce, Place, PublicKey,
+    Receipt, SUITE, Signable, SigningKey, Skip, SkipReason, Time, merkle, pb,
 };
 
 /// A number of up to six bytes, with every length as likely.
@@ -22,7 +22,7 @@ fn place(dice: &mut Entropy) -> Place {
 }
 
 #[test]
-fn an_envelope_verifies_whole_and_shrunk_for_its_sender_and_network_only() {
+fn an_envelope_of_either_version_reads_back_whole_shrunk_and_abridged() {
     for dice in &mut (0..300).map(Entropy::from_seed).collect::<Vec<_>>() {
         let (key, network) = (SigningKey::generate(dice), NetworkId(dice.bytes()));
         let (expires_at, horizon) = (dice.below(1 << 48), dice.below(1 << 48));
@@ -39,20 +39,57 @@ fn an_envelope_verifies_whole_and_shrunk_for_its_sender_and_network_only() {
             body_hash: Hash(dice.bytes()),
             queued_after: (dice.below(2) == 0).then(|| Time(uint48(dice))),
         };
-        let wrapped = dice.bytes();
-        let whole = Envelope::sign(header, &wrapped, network, &key);
+        let (old, new) = (dice.bytes(), dice.bytes());
+        let (whole, wrapped) = match header.version() {
+            1 => (Envelope::version_1(header, &old, network, &key), &old[..]),
+            _ => (Envelope::new(header, &dice.bytes(), &new, |_| dice.bytes()), &new[..]),
+        };
         assert!(Envelope::parse([&whole.bytes()[..], &[2]].concat().into()).is_err());
-        for (form, wrapped) in [(whole.shrunk(), None), (whole, Some(&wrapped))] {
+        let (mut relay, mut device) = (Abridger::default(), Abridger::default());
+        for (form, wrapped) in [(whole.shrunk(), None), (whole.clone(), Some(wrapped))] {
             let marked = Envelope::parse([&form.bytes()[..], &[1]].concat().into());
-            let is_sound = |it: Envelope| it.shrunk().is_marked() && it.is_signed_by(network, &key.public());
+            let is_sound = |it: Envelope| it.shrunk().is_marked() && it.covered() == whole.covered();
             assert_eq!(marked.is_ok_and(is_sound), header.version() == 1);
             assert!(!form.is_marked());
-            let parsed = Envelope::parse(form.bytes().clone()).unwrap();
+            let parsed = device.restore(relay.abridge(form.bytes().clone())).unwrap();
             assert_eq!((parsed.header(), parsed.wrapped_key()), (&header, wrapped));
-            assert!(parsed.is_signed_by(network, &key.public()));
-            assert!(!parsed.is_signed_by(NetworkId(dice.bytes()), &key.public()));
-            assert!(!parsed.is_signed_by(network, &SigningKey::generate(dice).public()));
+            assert_eq!((parsed.covered(), parsed), (whole.covered(), form));
         }
+    }
+}
+
+#[test]
+fn only_what_an_edges_last_envelope_shared_is_left_out() {
+    let envelope = |edge: usize, run, opening| {
+        let header = Header {
+            suite: SUITE,
+            sender_epoch: 0,
+            recipient_epoch: 0,
+            grant: GrantId((edge as u128).to_be_bytes()),
+            place: Place { first: 1, run, seq: 1, parent: 0 },
+            expires_at: Time(1),
+            horizon: Time(0),
+            body_bytes: 16,
+            body_hash: Hash::default(),
+            queued_after: Some(Time(0)),
+        };
+        Envelope::new(header, &[opening; _], &[0; _], |_| [0; _])
+    };
+    let (mut relay, mut device) = (Abridger::default(), Abridger::default());
+    let mut length = |envelope: Envelope| {
+        let sent = relay.abridge(envelope.bytes().clone());
+        assert_eq!(Abridger::default().restore(sent.clone()).is_ok(), sent == envelope.bytes());
+        assert_eq!(device.restore(sent.clone()), Ok(envelope));
+        sent.len()
+    };
+    let mixed = [(0, 1, 1), (1, 1, 1), (0, 1, 1), (0, 2, 1), (0, 2, 2), (1, 1, 1)];
+    assert_eq!(
+        mixed.map(|(edge, run, opening)| length(envelope(edge, run, opening))),
+        [246, 246, 125, 246, 246, 125]
+    );
+    for edge in 2..ABRIDGED_EDGES_MAX + 2 {
+        let lengths = [(); 2].map(|()| length(envelope(edge, 1, 1)));
+        assert_eq!(lengths, [246, if edge < ABRIDGED_EDGES_MAX { 125 } else { 246 }]);
     }
 }
 

@@ -25,6 +25,7 @@ macro_rules! decoders {
 
 decoders![
     wire::envelope,
+    wire::abridged,
     wire::receipt,
     wire::invite,
     wire::lease,

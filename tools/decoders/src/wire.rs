@@ -6,28 +6,38 @@ use postern_wire::{GrantId, Hash, Header, Message, NetworkId, Place, SUITE, Sign
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
 const NETWORK: NetworkId = NetworkId([2; 16]);
 const PLACE: Place = Place { first: 5, run: 77, seq: 9, parent: 66 };
+const HEADER: Header = Header {
+    suite: SUITE,
+    sender_epoch: 1,
+    recipient_epoch: 2,
+    grant: GrantId([3; 16]),
+    place: PLACE,
+    expires_at: Time(1_000),
+    horizon: Time(2_000),
+    body_bytes: 116,
+    body_hash: Hash([4; 32]),
+    queued_after: Some(Time(500)),
+};
 
 pub(crate) mod envelope {
+    use postern_seal::{Opener, PayloadKey, Sealer, SealingKey};
     use postern_wire::Envelope;
 
     use super::*;
 
-    pub(crate) fn samples() -> Vec<Vec<u8>> {
-        let header = Header {
-            suite: SUITE,
-            sender_epoch: 1,
-            recipient_epoch: 2,
-            grant: GrantId([3; 16]),
-            place: PLACE,
-            expires_at: Time(1_000),
-            horizon: Time(2_000),
-            body_bytes: 116,
-            body_hash: Hash([4; 32]),
-            queued_after: Some(Time(500)),
-        };
-        let versions = [header, Header { queued_after: None, ..header }];
-        let whole = versions.map(|header| Envelope::sign(header, &[5; _], NETWORK, &KEY));
+    const OPENING: std::ops::Range<usize> = 102..198;
+    const RECIPIENT: [u8; 32] = [6; 32];
+    /// Sealed once, since each opening is new.
+    static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+        let recipient = SealingKey::from_bytes(RECIPIENT).public();
+        let sealed =
+            Sealer::new(NETWORK, KEY.clone()).seal(HEADER, &PayloadKey::from_bytes([5; 32]), recipient);
+        let whole = [sealed.unwrap(), Envelope::version_1(HEADER, &[5; _], NETWORK, &KEY)];
         whole.iter().flat_map(|it| [it.bytes().to_vec(), it.shrunk().bytes().to_vec()]).collect()
+    });
+
+    pub(crate) fn samples() -> Vec<Vec<u8>> {
+        SAMPLES.clone()
     }
 
     pub(crate) fn check(data: &[u8]) -> bool {
@@ -36,9 +46,39 @@ pub(crate) mod envelope {
         assert!(data.starts_with(&header.encode()), "a header has one encoding");
         assert!(header.place.predecessor().is_none_or(|(run, seq)| run != 0 && seq < header.place.seq));
         assert_eq!(Envelope::parse(envelope.shrunk().bytes().clone()), Ok(envelope.shrunk()));
-        let signed = &data[..data.len() - usize::from(envelope.is_marked())];
-        let is_sample = samples().iter().any(|each| each == signed);
-        assert_eq!(envelope.is_signed_by(NETWORK, &KEY.public()), is_sample);
+        let opened = Opener::new(NETWORK, SealingKey::from_bytes(RECIPIENT)).open(&envelope, &KEY.public());
+        let proven = &data[..data.len() - usize::from(envelope.is_marked())];
+        let is_sample = SAMPLES.iter().any(|each| each == proven);
+        // A fuzzer's corpus has another process's opening.
+        let is_from_elsewhere = header.version() > 1 && SAMPLES[0][OPENING] != data[OPENING];
+        assert!(opened.is_ok() == is_sample || is_from_elsewhere && *header == HEADER);
+        assert!(!matches!(opened, Ok(Some(key)) if *key.as_bytes() != [5; 32]));
+        true
+    }
+}
+
+pub(crate) mod abridged {
+    use postern_wire::{Abridger, Envelope};
+
+    use super::*;
+
+    fn whole() -> Envelope {
+        Envelope::new(HEADER, &[7; _], &[8; _], |_| [9; _])
+    }
+
+    fn after_a_whole_one() -> Abridger {
+        let mut abridger = Abridger::default();
+        abridger.abridge(whole().bytes().clone());
+        abridger
+    }
+
+    pub(crate) fn samples() -> Vec<Vec<u8>> {
+        [whole(), whole().shrunk()].map(|it| after_a_whole_one().abridge(it.bytes().clone()).into()).into()
+    }
+
+    pub(crate) fn check(data: &[u8]) -> bool {
+        let Ok(envelope) = after_a_whole_one().restore(Bytes::copy_from_slice(data)) else { return false };
+        assert!(envelope.bytes() == data || after_a_whole_one().abridge(envelope.bytes().clone()) == data);
         true
     }
 }

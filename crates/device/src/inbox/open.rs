@@ -1,14 +1,16 @@
-//! The cryptography of receiving, which needs no store and so can run on several threads.
+//! The cryptography of receiving. Its public-key work needs no store, and so can run on several threads.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_seal::{RepeatId, SealingKey};
-use postern_wire::{Envelope, Hash, NetworkId, PublicKey, SUITE, chunk_count};
+use postern_seal::{RepeatId, Verified};
+use postern_wire::{Envelope, Hash, PublicKey, SUITE, chunk_count};
 
 use crate::directory::Directory;
 use crate::identity::Me;
 use crate::transaction::Transaction;
 
-/// Fewer parcels than this do not repay starting a thread.
+/// Fewer checks than this do not repay starting a thread.
 const SHARE_MIN: usize = 16;
 
 pub(crate) struct Parcel {
@@ -17,14 +19,14 @@ pub(crate) struct Parcel {
     /// The relay's rank for it among the branches of its edge, or 0 if there are none.
     pub turn: u64,
     pub is_cancelled: bool,
-    opened: Option<Opened>,
+    verified: Option<Box<Verified>>,
 }
 
 pub(super) enum Opened {
     Payload(Option<RepeatId>, Bytes),
-    /// Properly signed, and shrunk or with its body still to come.
+    /// Authentic, and shrunk or with its body still to come.
     HeaderOnly,
-    /// Properly signed, but the body is not the one that was signed for.
+    /// Authentic, but the body is not the one that it names.
     WrongBody,
     Unopenable,
     Forged,
@@ -32,33 +34,28 @@ pub(super) enum Opened {
 
 impl Parcel {
     pub(crate) fn new(envelope: Envelope, body: Bytes, turn: u64) -> Self {
-        Self { envelope, body, turn, is_cancelled: false, opened: None }
+        Self { envelope, body, turn, is_cancelled: false, verified: None }
     }
 
-    pub(super) fn open(&mut self, me: &Me, sender: &PublicKey) -> Opened {
-        self.opened.take().unwrap_or_else(|| self.decrypt(me.network, &me.sealing, sender))
-    }
-
-    fn decrypt(&self, network: NetworkId, key: &SealingKey, sender: &PublicKey) -> Opened {
+    pub(super) fn open(&mut self, me: &mut Me, sender: &PublicKey) -> Opened {
         let header = self.envelope.header();
-        if !self.envelope.is_signed_by(network, sender) {
-            return Opened::Forged;
-        }
+        let ahead = self.verified.take().map(|verified| *verified);
+        let Ok(key) = me.opener.open_with(ahead, &self.envelope, sender) else { return Opened::Forged };
         let body_follows = self.body.is_empty() && chunk_count(header.body_bytes) > 1;
-        let Some(wrapped) = self.envelope.wrapped_key().filter(|_| !body_follows) else {
+        if body_follows || self.envelope.wrapped_key().is_none() {
             return Opened::HeaderOnly;
-        };
+        }
         if Hash::of(&[&self.body]) != header.body_hash {
             return Opened::WrongBody;
         }
-        match key.unwrap_key(wrapped, network, header).and_then(|key| key.open_any(&self.body)) {
-            Ok((id, payload)) if header.suite == SUITE => Opened::Payload(id, payload),
+        match key.and_then(|key| key.open_any(&self.body).ok()) {
+            Some((id, payload)) if header.suite == SUITE => Opened::Payload(id, payload),
             _ => Opened::Unopenable,
         }
     }
 }
 
-/// Opens a long batch on several threads, if the device may use them. It changes nothing but the speed.
+/// Checks a batch's new openings on several threads, if the device may use them. It changes nothing but the speed.
 pub(crate) fn open_ahead<'a>(
     tx: &Transaction,
     directory: &Directory,
@@ -67,21 +64,27 @@ pub(crate) fn open_ahead<'a>(
     if tx.config.open_threads < 2 {
         return;
     }
+    let (opener, mut scopes) = (&tx.me.opener, BTreeMap::new());
+    let is_new = |parcel: &&mut Parcel| {
+        let header = parcel.envelope.header();
+        scopes.insert(header.grant, header.scope()) != Some(header.scope()) && !opener.has_scope(header)
+    };
     let mut jobs: Vec<_> = parcels
+        .filter(is_new)
         .filter_map(|parcel| Some((directory.sender_key(parcel.envelope.header().grant)?, parcel)))
         .collect();
     if jobs.len() < 2 * SHARE_MIN {
         return;
     }
-    let (network, key) = (tx.me.network, &tx.me.sealing);
     let share = jobs.len().div_ceil(tx.config.open_threads).max(SHARE_MIN);
     std::thread::scope(|scope| {
         for jobs in jobs.chunks_mut(share) {
             let work = move || {
-                jobs.iter_mut()
-                    .for_each(|(sender, parcel)| parcel.opened = Some(parcel.decrypt(network, key, sender)))
+                for (sender, parcel) in jobs {
+                    parcel.verified = opener.verify(&parcel.envelope, sender).ok().map(Box::new);
+                }
             };
-            // Whatever gets no thread is opened in its turn.
+            // Whatever gets no thread is checked in its turn.
             std::thread::Builder::new().spawn_scoped(scope, work).ok();
         }
     });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, LinkId, Message, PublicKey};
+use postern_wire::{Abridger, BootTime, LinkId, Message, PublicKey};
 
 use super::credit::Credit;
 use super::route::Target;
@@ -32,6 +32,7 @@ pub(super) struct Link {
     pub peer: Option<PublicKey>,
     pub uplink: Uplink,
     pub credit: Credit,
+    pub abridger: Abridger,
     /// Set once the relay has shown its lease.
     pub lease: Option<ShownLease>,
     /// Set once it has also said that it is a custodian.
@@ -70,6 +71,7 @@ impl Link {
             peer: None,
             uplink: Uplink::new(now),
             credit: Credit::default(),
+            abridger: Abridger::default(),
             lease: None,
             serving: false,
             synced: false,

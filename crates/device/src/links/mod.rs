@@ -10,9 +10,10 @@ mod route;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, GrantId, LinkId, Network, PublicKey, Service};
+use postern_wire::{BootTime, Envelope, GrantId, LinkId, Network, PublicKey, Service, WireError};
 
 use homing::Homing;
 use link::Link;
@@ -127,6 +128,22 @@ impl Links {
             Input::Parcel(..) | Input::Frame(..) | Input::Unknown(_) => {}
         }
         Ok(())
+    }
+
+    /// Every parcel's envelope passes here as it comes, before it is queued.
+    pub(crate) fn restore(
+        &mut self,
+        id: LinkId,
+        envelope: Bytes,
+    ) -> std::result::Result<Envelope, WireError> {
+        match self.find_mut(id) {
+            Some(link) => link.abridger.restore(envelope),
+            None => Envelope::parse(envelope),
+        }
+    }
+
+    fn find_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.serving.as_deref_mut().into_iter().chain(&mut self.dials).find(|link| link.id == id)
     }
 
     /// One relay is about to answer. On a slow link, the others' first flights would only crowd it out.

@@ -31,17 +31,23 @@ pub(super) fn chunk(tx: &mut Transaction, bundle: BundleId, index: u32) -> Resul
 
 /// `None` if the recipient has no usable key.
 pub(super) fn envelop(
-    tx: &Transaction,
+    tx: &mut Transaction,
     directory: &Directory,
     header: Header,
     sent: &SentBundle,
 ) -> Result<Option<Envelope>> {
     let key = sent.key.ok_or_else(|| Error::Damaged("a queued bundle has no key".into()))?;
-    let recipient = directory.peer(directory.edge(header.grant).recipient);
-    let wrapped = recipient.keys.and_then(|(_, sealing_key)| {
-        SealingPublicKey(sealing_key).wrap_key(&PayloadKey::from_bytes(key), tx.me.network, &header).ok()
-    });
-    Ok(wrapped.map(|wrapped| Envelope::sign(header, &wrapped, tx.me.network, &tx.me.signing)))
+    Ok(wrap(tx, directory, header, key))
+}
+
+pub(super) fn wrap(
+    tx: &mut Transaction,
+    directory: &Directory,
+    header: Header,
+    key: [u8; 32],
+) -> Option<Envelope> {
+    let (_, recipient) = directory.peer(directory.edge(header.grant).recipient).keys?;
+    tx.me.sealer.seal(header, &PayloadKey::from_bytes(key), SealingPublicKey(recipient)).ok()
 }
 
 pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) -> Result<()> {

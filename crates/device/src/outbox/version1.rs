@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use postern_wire::limits::{VALIDITY_CLOCK_SLACK, VALIDITY_MAX};
-use postern_wire::{Envelope, GrantId, Header, Time, WRAPPED_KEY_BYTES};
+use postern_wire::{Envelope, GrantId, Header, Time};
 
 use super::Outbox;
-use super::bundles::{entry_key, envelop, sent_bundle};
+use super::bundles::{entry_key, envelop, sent_bundle, wrap};
 use crate::directory::Directory;
 use crate::records::{self, Entry, SentBundle};
 use crate::transaction::Transaction;
@@ -52,10 +52,11 @@ fn sign_again(
     };
     if (header.expires_at, header.horizon) != (old.header().expires_at, old.header().horizon) {
         let whole = if old.wrapped_key().is_some() { envelop(tx, directory, header, &sent)? } else { None };
-        let shrunk =
-            || Envelope::sign(header, &[0; WRAPPED_KEY_BYTES], tx.me.network, &tx.me.signing).shrunk();
-        let envelope = whole.unwrap_or_else(shrunk).bytes().clone();
-        tx.records.put(&entry_key(grant, entry.seq), &Entry { envelope, ..entry })?;
+        // A recipient without a usable key could read neither form.
+        if let Some(envelope) = whole.or_else(|| Some(wrap(tx, directory, header, [0; 32])?.shrunk())) {
+            let envelope = envelope.bytes().clone();
+            tx.records.put(&entry_key(grant, entry.seq), &Entry { envelope, ..entry })?;
+        }
     }
     Ok(header.horizon.max(header.expires_at))
 }

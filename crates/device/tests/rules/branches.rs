@@ -458,8 +458,8 @@ fn with_a_dropped_receipt(
 /// As release 0.1.0 submitted it. It keeps only its header, since its key was wrapped for another.
 fn marked(sender: &Phone, parcel: &Down) -> Down {
     let Down::Parcel(parcel) = parcel else { panic!("not a parcel") };
-    let header = Header { queued_after: None, ..Header::parse(&parcel.envelope).unwrap() };
-    let old = Envelope::sign(header, &[0; 80], network(), sender.device.signing_key()).shrunk();
+    let header = Header::parse(&parcel.envelope).unwrap();
+    let old = Envelope::version_1(header, &[0; 80], network(), sender.device.signing_key()).shrunk();
     Down::Parcel(pb::Parcel { envelope: [&old.bytes()[..], &[1]].concat().into(), ..Default::default() })
 }
 

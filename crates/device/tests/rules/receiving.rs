@@ -1,5 +1,6 @@
 use postern_device::{Event, Mode, Reason, State};
-use postern_wire::{Envelope, pb};
+use postern_seal::{PayloadKey, Sealer, SealingPublicKey};
+use postern_wire::{Envelope, Message, pb};
 
 use crate::stage::*;
 
@@ -126,8 +127,11 @@ fn a_forgery_is_dropped_and_an_unopenable_bundle_becomes_a_notice() {
     let header = *Envelope::parse(first.envelope.clone()).unwrap().header();
     let network =
         postern_wire::PublicKey::parse(&Authority::default().invite("").root_key).unwrap().network();
+    let card = pb::DeviceCard::decode(bob.device.card().unwrap().payload.clone()).unwrap();
+    let recipient = SealingPublicKey::parse(&card.sealing_key).unwrap();
     let signed_by = |phone: &Phone| {
-        let envelope = Envelope::sign(header, &[7; 80], network, phone.device.signing_key());
+        let mut sealer = Sealer::new(network, phone.device.signing_key().clone());
+        let envelope = sealer.seal(header, &PayloadKey::from_bytes([7; 32]), recipient).unwrap();
         Down::Parcel(pb::Parcel {
             envelope: envelope.bytes().clone(),
             body: first.body.clone(),

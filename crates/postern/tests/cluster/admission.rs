@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::limits::{CHUNK_BYTES, CHUNKS_MAX};
 use postern_wire::pb::from_device::Kind as Request;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{Envelope, Header, SigningKey};
+use postern_wire::{Envelope, Header};
 
 use crate::support::*;
 
@@ -35,8 +35,7 @@ fn a_lapsed_grant_takes_no_header_and_no_chunk_and_leaves_no_gap() {
     }
     let lasting = Header { expires_at: header.expires_at + CENTURY, ..header };
     for (header, reason) in [(header, Reason::GrantLapsed), (lasting, Reason::ValidityTooLong)] {
-        let shrunk =
-            Envelope::sign(header, &[0; _], Default::default(), &SigningKey::from_seed([1; 32])).shrunk();
+        let shrunk = Envelope::new(header, &[0; _], &[0; _], |_| [0; _]).shrunk();
         let envelopes = vec![pb::Ticketed { ticket: 1, envelope: shrunk.bytes().clone() }];
         sender.send(Request::Submit(pb::Submit { envelopes, ..Default::default() }));
         assert_eq!(sender.answer().map(|refusal| refusal.reason()), Some(reason));

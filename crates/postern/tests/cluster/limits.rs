@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use postern_device::{Event, Skip};
 use postern_net::Client;
-use postern_seal::{PayloadKey, SealingKey};
+use postern_seal::PayloadKey;
 use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
 use postern_wire::pb::from_device::Kind as Request;
 use postern_wire::pb::{self, Reason};
@@ -47,7 +47,7 @@ fn relays_refuse_each_limit_by_name() {
     chain.header.horizon = chain.header.expires_at;
     assert_eq!(sender.seal_and_submit(&mut chain, b"late"), Err(Reason::ValidityTooLong));
 
-    let envelope = Envelope::sign(chain.header, &[0; _], Default::default(), &SigningKey::from_seed([1; 32]));
+    let envelope = Envelope::new(chain.header, &[0; _], &[0; _], |_| [0; _]);
     let envelopes = vec![pb::Ticketed { ticket: 1, envelope: envelope.bytes().clone() }; RECIPIENTS_MAX + 1];
     let mut crowded = Raw::connect(&site.a, &relays(&site.cluster)[1]);
     crowded.send(Request::Submit(pb::Submit { envelopes, ..Default::default() }));
@@ -95,10 +95,9 @@ fn oversized_longest_and_unopenable_bundles_block_nothing() {
         }
     }
 
-    let right_key = chain.recipient_key;
-    chain.recipient_key = SealingKey::from_bytes([1; 32]).public();
-    sender.seal_and_submit(&mut chain, b"for another key").unwrap();
-    chain.recipient_key = right_key;
+    let (_, body) = PayloadKey::seal(b"under another key", &mut Entropy::from_os());
+    (chain.header.body_bytes, chain.header.body_hash) = (body.len() as u32, Hash::of(&[&body]));
+    sender.submit(&mut chain, &PayloadKey::from_bytes([1; 32]), &body).unwrap();
     sender.seal_and_submit(&mut chain, b"after").unwrap();
     assert_eq!([next(), next()], [Err((Skip::Unopenable, 1)), Ok("after".into())]);
 }
@@ -156,6 +155,7 @@ fn garbage_on_any_port_costs_only_its_connection() {
                 0 => Request::Submit(pb::Submit { envelopes, body, repeat: false }),
                 1 => Request::Upload(pb::Upload { bundle, index, data: junk, grants: vec![grant] }),
                 2 => Request::Collect(pb::Collect {
+                    abridge: true,
                     envelope_version: 2,
                     request: u64::MAX,
                     partials: vec![pb::Partial { bundle, chunks: index }],

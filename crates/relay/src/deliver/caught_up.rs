@@ -86,6 +86,9 @@ impl Delivering<'_> {
         let stream = session.stream.get_or_insert_with(|| Stream::of(device, self.custody, self.view));
         stream.envelope_version = collect.envelope_version.max(1);
         stream.unblock();
+        if collect.abridge {
+            self.fence.abridge(link);
+        }
         let partials = collect
             .partials
             .iter()

@@ -50,6 +50,10 @@ impl Fence {
         self.outlets.entry(link).and_modify(|outlet| outlet.credit = bytes);
     }
 
+    pub(crate) fn abridge(&mut self, link: LinkId) {
+        self.outlets.entry(link).and_modify(|outlet| _ = outlet.abridger.get_or_insert_default());
+    }
+
     pub(crate) fn credit_left(&self, link: LinkId) -> u64 {
         self.outlets.get(&link).map_or(0, Outlet::credit_left)
     }

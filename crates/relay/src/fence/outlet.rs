@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_gate::{Gate, Permitted, Stamp, Verdict};
 use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{BootTime, GrantId, LinkId, Time, pb};
+use postern_wire::{Abridger, BootTime, GrantId, LinkId, Time, pb};
 
 use super::sockets::Sockets;
 use crate::custody::Directory;
@@ -30,6 +30,8 @@ pub(super) struct Outlet {
     written: u64,
     /// The device's own limit on `written`, which keeps the buffers of a slow link short.
     pub(super) credit: u64,
+    /// Set once the device has asked for that.
+    pub(super) abridger: Option<Abridger>,
     exposures: VecDeque<Exposure>,
     /// The earliest `until` among them.
     deadline: Option<Time>,
@@ -42,6 +44,7 @@ impl Outlet {
             link,
             written: 0,
             credit: u64::MAX,
+            abridger: None,
             exposures: VecDeque::new(),
             deadline: None,
             forget_at: BootTime::default(),
@@ -103,7 +106,10 @@ impl Outlet {
     }
 
     pub(super) fn hand_over(&mut self, net: &mut Sockets, now: BootTime, permitted: Permitted<'_>) {
-        let (permit, frame) = permitted.into_parts();
+        let (permit, mut frame) = permitted.into_parts();
+        if let (Some(abridger), ToDevice::Parcel(parcel)) = (&mut self.abridger, &mut frame) {
+            parcel.envelope = abridger.abridge(std::mem::take(&mut parcel.envelope));
+        }
         if self.exposures.is_empty() {
             self.forget_at = now + FORGET_INTERVAL;
         } else if self.exposures.len().is_multiple_of(REMEMBERED_WRITES_MAX) {

@@ -421,7 +421,10 @@ pub(crate) fn envelope(edge: u8, place: Place, body: &[u8], expires_at: Time) ->
 }
 
 pub(crate) fn signed(header: Header) -> Envelope {
-    Envelope::sign(header, &[0; 80], root().public().network(), &key(SENDER))
+    match header.version() {
+        1 => Envelope::version_1(header, &[0; _], root().public().network(), &key(SENDER)),
+        _ => Envelope::new(header, &[0; _], &[0; _], |_| [0; _]),
+    }
 }
 
 pub(crate) fn receipt(edge: u8, place: Place) -> Bytes {

@@ -1,5 +1,6 @@
 //! The shard's connections, and whose they are.
 
+use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::rc::Rc;
@@ -9,7 +10,7 @@ use anyhow::Result;
 use postern_net::{Dial, Identity, Reactor};
 use postern_proxy::{Exchange, Line, Speed};
 use postern_wire::limits::DEVICE_SILENCE_MAX;
-use postern_wire::{BootTime, IdMap, LinkId, Network, PublicKey, Service};
+use postern_wire::{Abridger, BootTime, IdMap, LinkId, Network, PublicKey, Service};
 
 use super::arrivals;
 use crate::clock::{self, Micros};
@@ -34,6 +35,8 @@ pub(super) struct Link {
     slot: Slot,
     pub relay: Rc<str>,
     pub asked_at: Micros,
+    /// The tap's own.
+    pub abridger: Rc<RefCell<Abridger>>,
 }
 
 /// One device's side of the network.
@@ -131,8 +134,12 @@ impl Network for Air<'_> {
             // No address fails the dial. The fast way would flatter the result.
             route.map(|route| route.to_string()).unwrap_or_default()
         });
-        let record =
-            Link { slot: self.radio.slot, relay: self.links.relay_name(address), asked_at: clock::now() };
+        let record = Link {
+            slot: self.radio.slot,
+            relay: self.links.relay_name(address),
+            asked_at: clock::now(),
+            abridger: Rc::default(),
+        };
         let dial = Dial::new(&self.radio.identity, service, detour.as_deref().unwrap_or(address), key);
         let link = self.links.reactor.dial_as(Dial {
             arrivals: Some(arrivals::begin),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use postern_history::Event;
 use postern_seal::NamesKey;
 use postern_wire::pb::to_device::Kind;
-use postern_wire::{BundleId, DeviceId, Envelope, GrantId, IdMap, Message, pb};
+use postern_wire::{BundleId, DeviceId, GrantId, IdMap, Message, pb};
 
 use super::links::Link;
 use super::observer::Observer;
@@ -42,7 +42,7 @@ impl Tap {
     ) {
         let (grant, bundle) = match frame {
             Kind::Directory(directory) => return self.learn(directory, observer),
-            Kind::Parcel(parcel) => match Envelope::parse(parcel.envelope.clone()) {
+            Kind::Parcel(parcel) => match link.abridger.borrow_mut().restore(parcel.envelope.clone()) {
                 // The header of an expired bundle has neither its key nor its body.
                 Ok(envelope) if envelope.wrapped_key().is_none() && parcel.body.is_empty() => return,
                 Ok(envelope) => (envelope.header().grant, Some(envelope.header().bundle())),

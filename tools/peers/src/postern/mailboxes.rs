@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use postern_net::{Event, Reactor, Routes};
+use postern_seal::Opener;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{BootTime, Envelope, Hash, Header, LinkId, Message, Network, Place, Receipt, Time, pb};
+use postern_wire::{Abridger, BootTime, Envelope, Hash, LinkId, Message, Network, Place, Receipt, Time, pb};
 use rayon::prelude::*;
 
 use super::enrol::{Fleet, Mailbox, frame};
@@ -22,6 +23,8 @@ struct Collector {
     /// For each sender: the last position taken, and whether a receipt for it is due.
     edges: [(Place, bool); SENDERS_PER_GROUP],
     receipt_serial: u64,
+    abridger: Abridger,
+    /// With their envelopes restored.
     parcels: Vec<pb::Parcel>,
     counted: usize,
     /// The latest expiry among its parcels.
@@ -31,19 +34,21 @@ struct Collector {
 impl Collector {
     fn dial(&mut self, fleet: &Fleet, reactor: &mut Reactor) -> LinkId {
         let link = fleet.mailboxes[self.mailbox].member.dial(reactor, self.zone, self.receipt_serial);
-        reactor.send(link, &frame(FromDevice::Collect(pb::Collect::new(0))));
+        reactor.send(link, &frame(FromDevice::Collect(pb::Collect { abridge: true, ..pb::Collect::new(0) })));
+        self.abridger = Abridger::default();
         self.zone += 1;
         link
     }
 
     fn take(&mut self, own: &Mailbox, parcel: pb::Parcel) -> Result<()> {
-        let header = Header::parse(&parcel.envelope)?;
+        let envelope = self.abridger.restore(parcel.envelope)?;
+        let header = envelope.header();
         let (last, is_due) = &mut self.edges
             [own.grants.iter().position(|grant| *grant == header.grant).context("a misdirected parcel")?];
         if header.place.seq == last.seq + 1 {
             *last = header.place;
             self.expires_at = self.expires_at.max(header.expires_at);
-            self.parcels.push(parcel);
+            self.parcels.push(pb::Parcel { envelope: envelope.bytes().clone(), ..parcel });
         }
         *is_due |= header.place.seq <= last.seq;
         Ok(())
@@ -87,6 +92,7 @@ pub(super) fn collect(
                 zone: mailbox,
                 edges: Default::default(),
                 receipt_serial: 0,
+                abridger: Abridger::default(),
                 parcels: Vec::new(),
                 counted: 0,
                 expires_at: Time(0),
@@ -132,25 +138,23 @@ pub(super) fn collect(
 /// Verifies and opens every parcel.
 pub(super) fn open(fleet: &Fleet, round: &Round, mailbox: usize, parcels: &[pb::Parcel]) -> Result<Tally> {
     let own = &fleet.mailboxes[mailbox];
-    let open_one = |parcel: &pb::Parcel| -> Result<Vec<u8>> {
+    let open_one = |opener: &mut Opener, parcel: &pb::Parcel| -> Result<Vec<u8>> {
         let envelope = Envelope::parse(parcel.envelope.clone())?;
         let header = envelope.header();
         let (sender, _) = senders_of(mailbox)
             .zip(own.grants)
             .find(|(_, grant)| *grant == header.grant)
             .context("a misdirected parcel")?;
-        ensure!(
-            envelope.is_signed_by(fleet.network, &fleet.senders[sender].member.key.public()),
-            "a bad signature"
-        );
+        let key = opener.open(&envelope, &fleet.senders[sender].member.key.public())?;
         ensure!(Hash::of(&[&parcel.body]) == header.body_hash, "an altered body");
-        Ok(own
-            .sealing_key
-            .unwrap_key(envelope.wrapped_key().context("an expired bundle")?, fleet.network, header)?
-            .open(&parcel.body)?)
+        Ok(key.context("an expired bundle")?.open(&parcel.body)?)
     };
     let mut tally = Tally::default();
-    for payload in parcels.par_iter().map(open_one).collect::<Result<Vec<_>>>()? {
+    for payload in parcels
+        .par_iter()
+        .map_init(|| Opener::new(fleet.network, own.sealing_key.clone()), open_one)
+        .collect::<Result<Vec<_>>>()?
+    {
         tally.take(round, mailbox, &payload)?;
     }
     Ok(tally)

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use postern_device::{Clocks, Config, Device, Outgoing, State};
 use postern_net::{Event, Reactor, Routes};
-use postern_seal::PayloadKey;
+use postern_seal::{PayloadKey, Sealer};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{BootTime, Entropy, Envelope, Hash, Header, Message, Network, Place, SUITE, pb};
+use postern_wire::{BootTime, Entropy, Hash, Header, Message, Network, Place, SUITE, pb};
 use rayon::prelude::*;
 
 use super::enrol::{Fleet, connect, frame, mailbox_name};
@@ -24,7 +24,7 @@ const IDLE: Duration = Duration::from_millis(1);
 pub(super) fn seal(fleet: &Fleet, round: &Round) -> Result<Vec<Vec<Vec<u8>>>> {
     let expires_at = Clocks::read().wall + VALIDITY;
     let sealing_keys: Vec<_> = fleet.mailboxes.iter().map(|mailbox| mailbox.sealing_key.public()).collect();
-    let seal_one = |entropy: &mut Entropy,
+    let seal_one = |(entropy, sealer): &mut (Entropy, Sealer),
                     sender: usize,
                     ticket: usize,
                     &Note { mailbox, seq, .. }: &Note|
@@ -42,10 +42,7 @@ pub(super) fn seal(fleet: &Fleet, round: &Round) -> Result<Vec<Vec<Vec<u8>>>> {
             body_hash: Hash::of(&[&body]),
             queued_after: Some(Default::default()),
         };
-        let wrapped = sealing_keys[mailbox as usize].wrap_key(&key, fleet.network, &header)?;
-        let envelope = Envelope::sign(header, &wrapped, fleet.network, &fleet.senders[sender].member.key)
-            .bytes()
-            .clone();
+        let envelope = sealer.seal(header, &key, sealing_keys[mailbox as usize])?.bytes().clone();
         Ok(frame(FromDevice::Submit(pb::Submit {
             envelopes: vec![pb::Ticketed { ticket: ticket as u64, envelope }],
             body,
@@ -53,13 +50,11 @@ pub(super) fn seal(fleet: &Fleet, round: &Round) -> Result<Vec<Vec<Vec<u8>>>> {
         })))
     };
     let seal_script = |(sender, script): (usize, &Vec<Note>)| {
-        script
-            .par_iter()
-            .enumerate()
-            .map_init(Entropy::from_os, |entropy, (ticket, note)| seal_one(entropy, sender, ticket, note))
-            .collect()
+        let mut own =
+            (Entropy::from_os(), Sealer::new(fleet.network, fleet.senders[sender].member.key.clone()));
+        script.iter().enumerate().map(|(ticket, note)| seal_one(&mut own, sender, ticket, note)).collect()
     };
-    round.scripts.iter().enumerate().map(seal_script).collect()
+    round.scripts.par_iter().enumerate().map(seal_script).collect()
 }
 
 /// Plays the senders from `first` on, one for each list of frames.

@@ -13,7 +13,7 @@ use postern_store::MemoryDisk;
 use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::pb::{from_device, lease_reply, lease_request, to_device};
 use postern_wire::{
-    BundleId, Envelope, GrantId, Header, IdMap, IdSet, LinkId, Message, Receipt, Service, pb,
+    Abridger, BundleId, GrantId, Header, IdMap, IdSet, LinkId, Message, Receipt, Service, pb,
 };
 
 use crate::clock::{MS, Micros, true_time, unix};
@@ -51,6 +51,7 @@ pub(crate) struct Observer {
     /// By link and ticket: what was submitted, and when.
     tickets: IdMap<(LinkId, u64), (Header, Micros)>,
     handed: IdSet<BundleId>,
+    abridgers: IdMap<LinkId, Abridger>,
     /// For each edge, the highest sequence number that its recipient has signed for.
     acknowledged: IdMap<GrantId, u64>,
     collects: IdMap<(LinkId, u64), Micros>,
@@ -158,7 +159,8 @@ impl World {
     fn observe_reply(&mut self, departure: &Departure) {
         match decode::<pb::ToDevice>(&departure.frame).kind {
             Some(to_device::Kind::Parcel(parcel)) => {
-                let envelope = Envelope::parse(parcel.envelope).expect("a relay hands sound envelopes");
+                let abridger = self.observer.abridgers.entry(departure.link).or_default();
+                let envelope = abridger.restore(parcel.envelope).expect("a relay hands sound envelopes");
                 // Its receipt frees it, as that of a bundle does.
                 self.observer.handed.extend(parcel.cancelled.then(|| envelope.header().bundle()));
                 if envelope.wrapped_key().is_some() || !parcel.body.is_empty() {

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use postern_cluster::Node;
 use postern_device::{Clocks, Device, SqliteStore};
 use postern_net::Client;
-use postern_seal::{PayloadKey, SealingPublicKey};
+use postern_seal::{PayloadKey, Sealer, SealingPublicKey};
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::from_device::Kind as Request;
 use postern_wire::pb::to_device::Kind as Reply;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, Entropy, Envelope, GrantId, Hash, Header, Message, NetworkId, Place, SUITE, Service, Signable,
+    BootTime, Entropy, GrantId, Hash, Header, Message, NetworkId, Place, SUITE, Service, Signable,
     SigningKey, Time,
 };
 
@@ -28,7 +28,7 @@ pub(crate) struct Raw {
 pub(crate) struct Chain {
     /// The next bundle's.
     pub header: Header,
-    pub recipient_key: SealingPublicKey,
+    recipient_key: SealingPublicKey,
     network: NetworkId,
 }
 
@@ -135,8 +135,8 @@ impl Raw {
     /// Submits the chain's header as it is, and moves the chain on if the bundle is stored.
     pub(crate) fn submit(&mut self, chain: &mut Chain, key: &PayloadKey, body: &Bytes) -> Result<(), Reason> {
         let Chain { header, recipient_key, network } = *chain;
-        let wrapped = recipient_key.wrap_key(key, network, &header).unwrap();
-        let envelope = Envelope::sign(header, &wrapped, network, &self.key).bytes().clone();
+        let envelope =
+            Sealer::new(network, self.key.clone()).seal(header, key, recipient_key).unwrap().bytes().clone();
         let submit = pb::Submit {
             envelopes: vec![pb::Ticketed { ticket: header.place.seq, envelope }],
             body: if body.len() <= CHUNK_BYTES { body.clone() } else { Bytes::new() },

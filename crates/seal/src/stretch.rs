@@ -1,0 +1,67 @@
+//! The public-key work for a stretch of a run: one HPKE context, and the sender's signature on it.
+
+use hpke::aead::ExportOnlyAead;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256 as Kem;
+use hpke::{Deserializable, HpkeError, OpModeR, OpModeS, Serializable};
+use postern_wire::{Header, NetworkId, OPENING_BYTES, PublicKey, SigningKey};
+use zeroize::Zeroizing;
+
+use crate::ratchet::Ratchet;
+use crate::{SealingKey, SealingPublicKey};
+
+const KIND: &str = "opening";
+
+pub(crate) type Opening = [u8; OPENING_BYTES];
+
+/// All that a stretch's secret is bound to.
+#[derive(PartialEq, Eq)]
+pub(crate) struct Stretch {
+    pub network: NetworkId,
+    pub scope: [u8; 48],
+    pub sender: PublicKey,
+    pub recipient: SealingPublicKey,
+}
+
+impl Stretch {
+    pub(crate) fn of(
+        header: &Header,
+        network: NetworkId,
+        sender: PublicKey,
+        recipient: SealingPublicKey,
+    ) -> Self {
+        Self { network, scope: header.scope(), sender, recipient }
+    }
+
+    /// HPKE draws its ephemeral key from the operating system, so these bytes differ between two runs
+    /// of one simulation. Nothing decides by them.
+    pub(crate) fn begin(&self, sender: &SigningKey) -> Result<(Opening, Ratchet), HpkeError> {
+        let recipient = Deserializable::from_bytes(&self.recipient.0)?;
+        let (enc, context) =
+            hpke::setup_sender::<ExportOnlyAead, HkdfSha256, Kem>(&OpModeS::Base, &recipient, &self.info())?;
+        let (enc, mut secret) = (enc.to_bytes(), Zeroizing::new([0; 32]));
+        context.export(&[], &mut *secret)?;
+        let signature = sender.sign_as(KIND, self.network, &[&self.scope, &self.recipient.0, &enc]);
+        let opening = [&enc[..], &signature].concat().try_into().expect("an opening is these two");
+        Ok((opening, Ratchet::new(secret)))
+    }
+
+    /// `None` unless the sender made the opening for this stretch.
+    pub(crate) fn join(&self, opening: &Opening, key: &SealingKey) -> Option<Ratchet> {
+        let (enc, signature) = opening.split_at(32);
+        if !self.sender.verifies_as(KIND, self.network, &[&self.scope, &self.recipient.0, enc], signature) {
+            return None;
+        }
+        let (key, enc) =
+            (Deserializable::from_bytes(key.as_bytes()).ok()?, Deserializable::from_bytes(enc).ok()?);
+        let context =
+            hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, Kem>(&OpModeR::Base, &key, &enc, &self.info());
+        let mut secret = Zeroizing::new([0; 32]);
+        context.ok()?.export(&[], &mut *secret).ok()?;
+        Some(Ratchet::new(secret))
+    }
+
+    fn info(&self) -> Vec<u8> {
+        [&b"postern/1/stretch\0"[..], &self.network.0, &self.scope, &self.sender.0].concat()
+    }
+}
