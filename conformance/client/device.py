@@ -41,6 +41,11 @@ class Device:
     def is_revoked(self) -> bool:
         return self.identity.is_revoked(self.identity.id)
 
+    @property
+    def abridged_parcels(self) -> int:
+        """On the present link."""
+        return self._link.abridged_parcels if self._link else 0
+
     def join(self) -> None:
         self.run_until(lambda: self.identity.through > 0)
 
@@ -108,7 +113,7 @@ class Device:
 
     def _ask(self, link: Link) -> None:
         self._request, self._asked_at = self._request + 1, now()
-        link.send(pb.FromDevice(collect=pb.Collect(request=self._request, envelope_version=2)))
+        link.send(pb.FromDevice(collect=pb.Collect(request=self._request, envelope_version=2, abridge=True)))
 
     def _take(self, link: Link, frame: pb.ToDevice) -> None:
         self.recorder.note_handed(self.identity, link, frame)
@@ -145,7 +150,10 @@ class Device:
                 self._take_verdict(link, frame.verdict)
 
     def _take_welcome(self, link: Link, welcome: pb.Welcome) -> None:
+        oldest_signer, had_card = self.identity.bulletin.oldest_signer, bool(self.identity.card)
         self._fresh = self.identity.take_welcome(welcome, link.server_key, (now() - link.opened_at) // 1000)
+        if had_card and self.identity.bulletin.oldest_signer > oldest_signer:
+            raise ConnectionError("the directory must come again from its start")
         hints = [contact.address for contact in welcome.custodians]
         leased = welcome.HasField("lease")
         if self.identity.card and leased:
@@ -171,11 +179,10 @@ class Device:
             self._weigh(verdict.delayed)
             return
         self._leave_at = None
-        unknown_grants = bool(self.inbox.ahead_of_directory)
         if not self._fresh:
             link.send(self.identity.hello_frame(self.inbox.serial))
             self._ask(link)
-        elif (gaps := self.inbox.take_gaps()) and (unknown_grants or not self._rewound):
+        elif gaps := self.inbox.take_gaps(self._rewound):
             self._rewound = True
             for grant in gaps:
                 link.send(pb.FromDevice(rewind=pb.Rewind(grant=grant)))

@@ -1,20 +1,18 @@
 """The byte layouts of bodies, envelopes and receipts."""
 
 import hashlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Self
 
 from cryptography.exceptions import InvalidSignature, InvalidTag
-from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 REPEAT_ID_BYTES = 16
 PIECE_BYTES, CHUNK_BYTES = 16384, 16400
 SKIPS_MAX = 64
 UNKNOWN, EXPIRED, UNOPENABLE = range(3)
-HPKE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+STRETCH_BUNDLES = 256
 
 
 class Invalid(Exception):
@@ -113,6 +111,18 @@ class Header:
         return b"\1\1" + common if self.queued_after is None else b"\2\1" + common + self.queued_after.to_bytes(6)
 
     @property
+    def is_version_1(self) -> bool:
+        return self.queued_after is None
+
+    @property
+    def step(self) -> int:
+        return (self.position.seq - self.position.first) % STRETCH_BUNDLES
+
+    @property
+    def scope(self) -> bytes:
+        return replace(self, position=self.position._replace(seq=self.position.seq - self.step)).encode()[:48]
+
+    @property
     def bundle(self) -> bytes:
         return self.body_hash[:16]
 
@@ -120,42 +130,60 @@ class Header:
 @dataclass(frozen=True)
 class Envelope:
     header: Header
-    signature: bytes
+    # In version 1 this is the signature, and there is no tag.
+    opening: bytes
+    tag: bytes
     # The wrapped key, or its hash once the envelope is shrunk.
     tail: bytes
-
-    @classmethod
-    def seal(cls, network: Network, sender: Ed25519PrivateKey, recipient: bytes, header: Header, key: bytes) -> Self:
-        info = network.context("key", header.encode())
-        wrapped = HPKE.encrypt(key, X25519PublicKey.from_public_bytes(recipient), info)
-        return cls(header, network.sign(sender, "envelope", header.encode() + sha256(wrapped)), wrapped)
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
         header = Header.decode(data)
         rest = data[len(header.encode()) :]
-        if header.queued_after is None and len(rest) % 2 and rest[-1] == 1:
+        if not header.is_version_1:
+            envelope = cls(header, rest[:96], rest[96:112], rest[112:])
+        elif len(rest) % 2 and rest[-1] == 1:
             # The mark of version 1 matters only to a recipient that can be restored.
-            rest = rest[:-1]
-        if len(rest) - 64 not in (32, 80):
+            envelope = cls(header, rest[:64], b"", rest[64:-1])
+        else:
+            envelope = cls(header, rest[:64], b"", rest[64:])
+        if len(envelope.tail) not in ((32, 80) if header.is_version_1 else (16, 32)):
             raise Invalid(f"an envelope of {len(data)} bytes")
-        return cls(header, rest[:64], rest[64:])
+        return envelope
 
     def encode(self) -> bytes:
-        return self.header.encode() + self.signature + self.tail
+        return self.header.encode() + self.opening + self.tag + self.tail
+
+    @property
+    def _hash_bytes(self) -> int:
+        return 32 if self.header.is_version_1 else 16
 
     @property
     def is_shrunk(self) -> bool:
-        return len(self.tail) == 32
+        return len(self.tail) == self._hash_bytes
 
     def shrunk(self) -> Self:
-        return self if self.is_shrunk else replace(self, tail=sha256(self.tail))
+        return self if self.is_shrunk else replace(self, tail=sha256(self.tail)[: self._hash_bytes])
 
-    def verify(self, network: Network, sender: bytes) -> None:
-        network.verify(sender, "envelope", self.header.encode() + self.shrunk().tail, self.signature)
+    @property
+    def covered(self) -> bytes:
+        return self.header.encode() + self.shrunk().tail
 
-    def unwrap(self, network: Network, recipient: X25519PrivateKey) -> bytes:
-        return HPKE.decrypt(self.tail, recipient, network.context("key", self.header.encode()))
+
+@dataclass
+class Restorer:
+    """Undoes a relay's abridging on one link."""
+
+    _last: dict[bytes, bytes] = field(default_factory=dict)
+
+    def restore(self, data: bytes) -> bytes:
+        if data[:1] == b"\2":
+            self._last[data[4:20]] = data
+        if data[:1] != b"\x82":
+            return data
+        if not (last := self._last.get(data[1:17])):
+            raise Invalid("an abridged envelope that follows none")
+        return last[:28] + data[17:23] + last[34:48] + data[23:77] + last[102:198] + data[77:]
 
 
 class Skip(NamedTuple):

@@ -53,10 +53,14 @@ class Identity:
         self.sealing_key = X25519PrivateKey.generate()
         self.card: signed.Signed | None = None
         self.signers: dict[int, set[bytes]] = {}
+        self._signer_cards: dict[tuple[int, bytes], signed.Signed] = {}
         self.bulletin = signed.Bulletin()
         self.cards: dict[bytes, signed.DeviceCard] = {}
         self.grants: dict[bytes, signed.Grant] = {}
         self.through = 0
+        self.retirement: pb.Retirement | None = None
+        # Cards and grants that were taken before a key was retired. They may be forged.
+        self._doubted: set[bytes] = set()
         self.clock = Clock()
 
     def join_frame(self) -> pb.FromDevice:
@@ -79,6 +83,7 @@ class Identity:
             signer=signer,
             bulletin=self.bulletin.number,
             receipt_serial=receipt_serial,
+            retirement=self.retirement,
         )
         return pb.FromDevice(hello=hello)
 
@@ -105,11 +110,16 @@ class Identity:
         for item in welcome.signers:
             self.network.verify(self.network.root_key, "signer", item.payload, item.signature)
             signer = signed.SignerCard.FromString(item.payload)
+            self._signer_cards[signer.epoch, signer.key] = item
             self.signers.setdefault(signer.epoch, set()).add(signer.key)
         if welcome.HasField("bulletin"):
             bulletin = signed.Bulletin.FromString(self.verified("bulletin", welcome.bulletin))
             if bulletin.oldest_signer > welcome.bulletin.signer:
                 raise Invalid("a bulletin that retires its own signer")
+            if bulletin.oldest_signer > self.bulletin.oldest_signer:
+                cards = [card for (epoch, _), card in self._signer_cards.items() if epoch == welcome.bulletin.signer]
+                self.retirement = pb.Retirement(signers=cards, bulletin=welcome.bulletin)
+                self.through, self._doubted = 0, {*self.cards, *self.grants}
             self.bulletin = max(self.bulletin, bulletin, key=lambda each: (each.oldest_signer, each.number))
         if not welcome.HasField("lease"):
             return False
@@ -130,8 +140,9 @@ class Identity:
 
     def take_card(self, item: signed.Signed) -> signed.DeviceCard:
         card = signed.DeviceCard.FromString(self.verified("device", item))
-        if card.number >= self.cards.get(card.device, card).number:
+        if card.device in self._doubted or card.number >= self.cards.get(card.device, card).number:
             self.cards[card.device] = card
+            self._doubted.discard(card.device)
         return card
 
     def take_directory(self, directory: signed.Directory) -> None:
@@ -139,8 +150,9 @@ class Identity:
             self.take_card(item)
         for item in directory.grants:
             grant = signed.Grant.FromString(self.verified("grant", item))
-            if grant.number >= self.grants.get(grant.grant, grant).number:
+            if grant.grant in self._doubted or grant.number >= self.grants.get(grant.grant, grant).number:
                 self.grants[grant.grant] = grant
+                self._doubted.discard(grant.grant)
         self.through = max(self.through, directory.through)
 
     def name_of(self, device: bytes) -> str:
@@ -158,6 +170,8 @@ class Identity:
     def grant_to(self, name: str) -> signed.Grant | None:
         """The live grant to that name, if its holder has joined."""
         for grant in self.grants.values():
+            if not self._doubted.isdisjoint((grant.grant, grant.recipient)):
+                continue
             if grant.sender == self.id and self.is_alive(grant) and self.name_of(grant.recipient) == name:
                 return grant if self.cards[grant.recipient].sealing_key else None
         return None

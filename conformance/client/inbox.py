@@ -24,6 +24,7 @@ from .formats import (
 )
 from .identity import Identity
 from .recorder import Recorder
+from .sealing import unwrap
 
 RECEIPT_VALIDITY_MAX_MS = (30 * 24 + 25) * 3_600_000
 
@@ -34,6 +35,19 @@ class Bundle(NamedTuple):
     payload: bytes
 
 
+class Arrival(NamedTuple):
+    """An authentic parcel."""
+
+    header: Header
+    key: bytes | None
+    turn: int
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        position = self.header.position
+        return self.turn, position.first, position.run, position.seq
+
+
 @dataclass
 class Edge:
     sender: str
@@ -41,8 +55,12 @@ class Edge:
     skips: dict[int, list[Skip]] = field(default_factory=dict)
     # The latest parcel of each run that awaits a receipt.
     to_acknowledge: dict[int, Header] = field(default_factory=dict)
-    # The furthest parcel that was dropped for want of its predecessor.
-    gap: Position | None = None
+    # The first parcel of each run that was dropped since the last Rewind.
+    dropped: dict[int, Arrival] = field(default_factory=dict)
+    # Runs among them that only wait for another branch, that had a gap before that Rewind, and whose gap outlasted one.
+    held: set[int] = field(default_factory=set)
+    rewound: set[int] = field(default_factory=set)
+    outlasted: set[int] = field(default_factory=set)
     # How far the expired prefixes go that the application has heard of. Their runs may be unknown.
     prefix_seq: int = 0
     prefix_horizon: int = 0
@@ -50,7 +68,7 @@ class Edge:
     told: int = 0
     # Runs that are known only as the parent of another, and how far they went.
     parents: dict[int, int] = field(default_factory=dict)
-    download: tuple[Envelope, list[bytes]] | None = None
+    download: tuple[Arrival, list[bytes]] | None = None
 
     def reached(self, run: int) -> int:
         return max(self.tips[run].seq if run in self.tips else 0, self.parents.get(run, 0))
@@ -86,8 +104,25 @@ class Edge:
     def take(self, position: Position) -> None:
         self.skips_of(position)
         self.tips[position.run] = position
-        if self.gap and self.reached(self.gap.run) >= self.gap.seq:
-            self.gap = None
+        if (dropped := self.dropped.get(position.run)) and dropped.header.position.seq <= position.seq:
+            del self.dropped[position.run]
+            for runs in (self.held, self.rewound, self.outlasted):
+                runs.discard(position.run)
+
+    def drop(self, arrival: Arrival) -> None:
+        self.dropped.setdefault(arrival.header.position.run, arrival)
+
+    def holds_up(self, arrival: Arrival) -> bool:
+        others = self.dropped.keys() - self.outlasted - {arrival.header.position.run}
+        return bool(arrival.turn) and any(self.dropped[run].rank < arrival.rank for run in others)
+
+    def needs_rewind(self, has_rewound: bool) -> bool:
+        """Asked at each caught-up verdict."""
+        gaps = self.dropped.keys() - self.held
+        needed = bool(self.held or (gaps and not has_rewound))
+        self.outlasted = gaps & self.rewound if has_rewound else set()
+        self.rewound, self.dropped, self.held = gaps, {}, set()
+        return needed
 
 
 class Inbox:
@@ -97,7 +132,8 @@ class Inbox:
         self.serial = 0
         self.edges: dict[bytes, Edge] = {}
         self.ahead_of_directory: set[bytes] = set()
-        self._had: set[tuple[str, bytes]] = set()
+        # By sender and id: whether a notice named it as expired.
+        self._had: dict[tuple[str, bytes], bool] = {}
 
     def take_parcel(self, parcel: pb.Parcel) -> None:
         me, envelope = self.identity, Envelope.decode(parcel.envelope)
@@ -109,55 +145,63 @@ class Inbox:
         if grant.standing != STANDING_GOOD or grant.recipient != me.id:
             return
         try:
-            envelope.verify(me.network, me.cards[grant.sender].signing_key)
+            key = unwrap(me.network, me.cards[grant.sender].signing_key, me.sealing_key, envelope)
         except Invalid:
             return
         edge = self.edges.setdefault(header.grant, Edge(me.name_of(grant.sender)))
-        edge.download = None
+        arrival, edge.download = Arrival(header, key, parcel.turn), None
         if edge.reached(position.run) >= position.seq:
             edge.to_acknowledge[position.run] = header
             return
-        if edge.reached(position.previous_run) < position.seq - 1:
-            if header.horizon >= me.clock.for_expiry():
-                edge.gap = position
-                return
+        lacks_predecessor = edge.reached(position.previous_run) < position.seq - 1
+        if lacks_predecessor and header.horizon >= me.clock.for_expiry():
+            edge.drop(arrival)
+            return
+        if edge.holds_up(arrival):
+            edge.drop(arrival)
+            edge.held.add(position.run)
+            return
+        if lacks_predecessor:
             self._skip_ancestors(edge, header)
         if envelope.is_shrunk:
             self._skip(edge, header, EXPIRED)
         elif header.body_length > CHUNK_BYTES:
-            edge.download = envelope, []
+            edge.download = arrival, []
         else:
-            self._open(edge, envelope, parcel.body)
+            self._open(edge, arrival, parcel.body)
 
     def take_download(self, download: pb.Download) -> None:
         edge = self.edges.get(download.grant)
         if not edge or not edge.download:
             return
-        envelope, chunks = edge.download
-        if (download.bundle, download.index) != (envelope.header.bundle, len(chunks)):
+        arrival, chunks = edge.download
+        if (download.bundle, download.index) != (arrival.header.bundle, len(chunks)):
             return
         chunks.append(download.data)
-        if len(chunks) * CHUNK_BYTES >= envelope.header.body_length:
+        if len(chunks) * CHUNK_BYTES >= arrival.header.body_length:
             edge.download = None
-            self._open(edge, envelope, b"".join(chunks))
+            self._open(edge, arrival, b"".join(chunks))
 
-    def _open(self, edge: Edge, envelope: Envelope, body: bytes) -> None:
-        me, header = self.identity, envelope.header
+    def _open(self, edge: Edge, arrival: Arrival, body: bytes) -> None:
+        me, header = self.identity, arrival.header
         if header.expires_at < me.clock.for_expiry():
             self._skip(edge, header, EXPIRED)
             return
         if sha256(body) != header.body_hash:
-            edge.gap = header.position
+            edge.drop(arrival)
             return
         try:
-            payload = open_body(envelope.unwrap(me.network, me.sealing_key), body)
+            payload = open_body(arrival.key or b"", body)
         except (InvalidTag, ValueError):
             self._skip(edge, header, UNOPENABLE)
+            return
+        if self._had.get((edge.sender, header.bundle)):
+            self._skip(edge, header, EXPIRED)
             return
         edge.take(header.position)
         edge.to_acknowledge[header.position.run] = header
         if (edge.sender, header.bundle) not in self._had:
-            self._had.add((edge.sender, header.bundle))
+            self._had[edge.sender, header.bundle] = False
             edge.told += 1
             self.bundles.append(Bundle(header.bundle.hex(), edge.sender, payload))
             self._tell("delivered", edge, id=header.bundle.hex(), digest=sha256(payload).hex())
@@ -193,18 +237,18 @@ class Inbox:
             return
         count, latest = edge.count(position.seq, 1), max(header.horizon, header.expires_at)
         if count["count"] or reason != EXPIRED or not edge.had_notice(position.seq, latest):
+            if reason == EXPIRED:
+                self._had[edge.sender, header.bundle] = True
             why = "expired" if reason == EXPIRED else "unopenable"
             self._tell("skipped", edge, reason=why, ids=[header.bundle.hex()], **count)
 
     def _tell(self, ev: str, edge: Edge, **fields: object) -> None:
         self.recorder.note(ev, {"from": edge.sender, **fields}, device=self.identity.name_of(self.identity.id))
 
-    def take_gaps(self) -> list[bytes]:
+    def take_gaps(self, has_rewound: bool) -> list[bytes]:
         """The edges that need a Rewind."""
-        grants = self.ahead_of_directory | {grant for grant, edge in self.edges.items() if edge.gap}
+        grants = self.ahead_of_directory | {key for key, edge in self.edges.items() if edge.needs_rewind(has_rewound)}
         self.ahead_of_directory = set()
-        for edge in self.edges.values():
-            edge.gap = None
         return sorted(grants)
 
     def sign_receipts(self) -> list[bytes]:

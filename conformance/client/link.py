@@ -11,6 +11,7 @@ from collections import deque
 import device_pb2 as pb
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .formats import Restorer
 from .tls import Session
 
 FRAME_BYTES_MAX = 512 * 1024
@@ -32,6 +33,8 @@ class Link:
         self._looks: deque[tuple[int, int]] = deque()
         self._taken = 0
         self._plaintext = bytearray()
+        self.abridged_parcels = 0
+        self._restorer = Restorer()
         self._socket = socket.socket()
         try:
             if window:
@@ -92,7 +95,11 @@ class Link:
             return None
         message = bytes(self._plaintext[4:end])
         del self._plaintext[:end]
-        return pb.ToDevice.FromString(message)
+        frame = pb.ToDevice.FromString(message)
+        if frame.HasField("parcel"):
+            self.abridged_parcels += frame.parcel.envelope[:1] == b"\x82"
+            frame.parcel.envelope = self._restorer.restore(frame.parcel.envelope)
+        return frame
 
     def _pull(self, size: int) -> bytes | None:
         self.look()

@@ -1,5 +1,6 @@
 """Sending: positions, submission, acceptance in order, and the recipients' receipts."""
 
+import hmac
 import secrets
 import time
 from collections import deque
@@ -11,6 +12,7 @@ from .formats import CHUNK_BYTES, Envelope, Header, Position, Receipt, cut, seal
 from .identity import Identity
 from .link import Link, now
 from .recorder import Recorder
+from .sealing import Sealer
 
 TICKETS_MAX = 8192
 RETRY_S, WATCH_S = 0.5, 3.0
@@ -31,6 +33,7 @@ class Copy:
 
 @dataclass
 class Edge:
+    sealer: Sealer
     # This client forgets everything when it ends, so each edge has a single run.
     run: int = field(default_factory=lambda: secrets.randbits(64) or 1)
     seq: int = 0
@@ -58,18 +61,19 @@ class Outbox:
         grants = {name: grant for name in to if (grant := me.grant_to(name))}
         if missing := set(to) - set(grants):
             raise LookupError(f"no grant leads to {sorted(missing)}")
-        key = secrets.token_bytes(32)
+        key = hmac.digest(secrets.token_bytes(32), b"\0" + payload, "sha256")
         body = seal_body(key, payload)
         body_hash, expires_at = sha256(body), me.clock.for_dating() + round(valid_s * 1000)
         queued_after = me.clock.earliest()
         for name, grant in grants.items():
-            edge, card = self.edges.setdefault(grant.grant, Edge()), me.cards[grant.recipient]
+            card = me.cards[grant.recipient]
+            edge = self.edges.setdefault(grant.grant, Edge(Sealer(me.network, me.signing_key, card.sealing_key)))
             edge.seq += 1
             epochs = bytes([me.cards[me.id].key_epoch & 0xFF, card.key_epoch & 0xFF])
             position = Position(edge.run, edge.seq, first=1, parent=0)
             header = Header(epochs, grant.grant, position, expires_at, edge.horizon, len(body), body_hash, queued_after)
             edge.horizon = max(edge.horizon, expires_at)
-            copy = Copy(name, Envelope.seal(me.network, me.signing_key, card.sealing_key, header, key), body)
+            copy = Copy(name, edge.sealer.seal(header, key), body)
             edge.unaccepted.append(copy)
             edge.unsettled.append(copy)
         self.payload_keys.append(key)

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from client.device import Device
+from soak.cluster import dev_cluster
 
 # Around the boundaries of a chunk, and many chunks.
 SIZES = [0, 1, 16383, 16384, 16385, 32768, 1_000_000]
@@ -75,3 +76,33 @@ def test_an_invite_takes_no_second_key(cluster):
     Device(invite, cluster.recorder).join()
     with pytest.raises(ValueError, match="refused"):
         Device(invite, cluster.recorder).join()
+
+
+def test_a_long_run_crosses_a_stretch_and_comes_abridged(add):
+    python, rust = add("python"), add("rust")
+    sender = add("python", sends_to=[python, rust])
+    sender.run_until(lambda: sender.identity.grant_to(rust.name) and sender.identity.grant_to(python.name))
+    payloads = [b"%d" % number for number in range(300)]
+    for payload in payloads:
+        sender.outbox.queue([python.name, rust.name], payload, 600)
+    sender.run_until(lambda: sender.outbox.is_answered)
+
+    assert [each.get("payload") for each in rust.receive()] == [*payloads, None]
+    python.catch_up()
+    assert [bundle.payload for bundle in python.inbox.bundles] == payloads
+    assert python.abridged_parcels > len(payloads) / 2
+
+
+def test_a_retirement_makes_the_client_fetch_its_directory_again(tmp_path):
+    with dev_cluster(tmp_path) as cluster:
+        python, rust = cluster.python_device("python"), cluster.rust_device("rust")
+        cluster.grant(python.name, rust.name)
+        python.send([rust.name], b"before")
+        # As if forged: no true card would replace it by its number.
+        card = python.identity.cards[python.identity.grant_to(rust.name).recipient]
+        true_number, card.number = card.number, 1 << 60
+        cluster.run("authority", "rotate-key", "--root-key", cluster.folder / "dev/root.key", "--retire-older")
+        python.run_until(lambda: python.identity.hello_frame().hello.HasField("retirement"))
+        python.send([rust.name], b"after")
+        assert true_number <= python.identity.cards[card.device].number < card.number
+        assert [each.get("payload") for each in rust.receive()] == [b"before", b"after", None]

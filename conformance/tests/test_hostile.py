@@ -7,9 +7,10 @@ import device_pb2 as pb
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from client.formats import Envelope, Header, Invalid, Position, Receipt, seal_body, sha256
+from client.formats import Header, Invalid, Position, Receipt, seal_body, sha256
 from client.hostile import Thief, await_frame
 from client.link import Link, now
+from client.sealing import Sealer
 from soak.cluster import wait_for
 
 
@@ -29,7 +30,7 @@ def first_bundle(sender, recipient, key=None):
     body, expires_at, card = seal_body(payload_key, b"x"), me.clock.for_dating() + 600_000, me.cards[grant.recipient]
     epochs = bytes([me.cards[me.id].key_epoch, card.key_epoch])
     header = Header(epochs, grant.grant, Position(7, 1, 1, 0), expires_at, expires_at, len(body), sha256(body))
-    return Envelope.seal(me.network, me.signing_key, card.sealing_key, header, key or payload_key), body
+    return Sealer(me.network, me.signing_key, card.sealing_key).seal(header, key or payload_key), body
 
 
 def submit(cluster, device, envelope, body):
@@ -168,11 +169,13 @@ def test_bad_envelopes_are_not_stored_and_the_edge_carries_on(cluster, add):
     assert [each.get("payload") for each in recipient.receive()] == [b"good", None]
 
 
-def test_the_rust_library_drops_a_forgery_and_reports_what_does_not_open(cluster, add):
+@pytest.mark.parametrize("part", ["signature", "tag"])
+def test_the_rust_library_drops_a_forgery_and_reports_what_does_not_open(cluster, add, part):
     recipient = add("rust")
     forger, bungler = add("python", sends_to=[recipient]), add("python", sends_to=[recipient])
     envelope, body = first_bundle(forger, recipient)
-    submit(cluster, forger, replace(envelope, signature=bytes(64)).encode(), body)
+    changes = {"signature": {"opening": envelope.opening[:32] + bytes(64)}, "tag": {"tag": bytes(16)}}
+    submit(cluster, forger, replace(envelope, **changes[part]).encode(), body)
     envelope, body = first_bundle(bungler, recipient, key=os.urandom(32))
     assert submit(cluster, bungler, envelope.encode(), body) == "stored"
     assert recipient.receive() == [
@@ -191,7 +194,7 @@ def test_a_header_that_comes_after_its_expired_prefix_is_not_told_again(cluster,
     for seq in (3, 1, 2):
         position = Position(run=seq, seq=seq, first=seq, parent=seq - 1)
         header = replace(envelope.header, position=position, expires_at=past, horizon=past)
-        shrunk = Envelope.seal(me.network, me.signing_key, key, header, os.urandom(32)).shrunk()
+        shrunk = Sealer(me.network, me.signing_key, key).seal(header, os.urandom(32)).shrunk()
         assert submit(cluster, sender, shrunk.encode(), b"") == "stored"
         if kind == "rust":
             counts += [each["count"] for each in recipient.receive()[:-1]]
