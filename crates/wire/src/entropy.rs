@@ -23,6 +23,7 @@ impl Entropy {
     }
 
     /// For a key that is to be forgotten. Whoever reads the stream's state can work out all that it has given.
+    #[expect(clippy::disallowed_methods, reason = "a simulation is seeded")]
     pub fn secret(&mut self) -> [u8; 32] {
         if self.is_seeded {
             return self.bytes();
