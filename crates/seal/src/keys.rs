@@ -25,9 +25,7 @@ impl SealingKey {
     }
 
     pub fn public(&self) -> SealingPublicKey {
-        let key = PrivateKey::from_private_key(&X25519, self.as_bytes()).expect("any 32 bytes are a key");
-        let public = key.compute_public_key().expect("every X25519 key has a public half");
-        SealingPublicKey::parse(public.as_ref()).expect("an X25519 key has 32 bytes")
+        SealingPublicKey(crate::kem::pair(self.as_bytes()).1)
     }
 }
 

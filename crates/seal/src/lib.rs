@@ -5,6 +5,7 @@
 //! No type that holds a key has `Debug`.
 
 mod body;
+mod kem;
 mod keys;
 mod names;
 mod opener;

@@ -2,11 +2,11 @@
 
 use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, HpkeError, OpModeR, OpModeS, Serializable};
 use postern_wire::{Header, NetworkId, OPENING_BYTES, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
+use crate::kem::Kem;
 use crate::ratchet::Ratchet;
 use crate::{SealingKey, SealingPublicKey};
 
