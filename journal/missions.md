@@ -60,6 +60,7 @@ the preview now points out. One ordinary form is refused on purpose: no last lin
 - We expected `recipient_replaced` for just the uncollected bundles. The week's test also got it for two that had been read, whose receipts the sender had not fetched
   before the purge. That errs towards sending twice, and the docs say so.
 - The model failed on 2 of its first 2,500 seeds with memberships. The test had looked between a relay's new placement and its first feed, and now waits for that.
+  Then 20,000 seeds passed.
 
 ## Figures
 

@@ -7,18 +7,18 @@ use std::sync::{Arc, Mutex};
 use crate::support::{Desk, eventually};
 
 const RELAYS: [&str; 3] = ["relay-north-0", "relay-south-0", "relay-west-0"];
-const CREATED: &str = "HTTP/1.1 201 Created\r\nContent-Length: 0\r\n\r\n";
+pub(crate) const CREATED: &str = "HTTP/1.1 201 Created\r\nContent-Length: 0\r\n\r\n";
 
 /// Keeps the head of each request. It gives them all one answer, or none.
 #[derive(Clone)]
-struct Endpoint {
+pub(crate) struct Endpoint {
     address: String,
     requests: Arc<Mutex<Vec<Vec<String>>>>,
     answer: Arc<Mutex<Option<String>>>,
 }
 
 impl Endpoint {
-    fn start(answer: Option<&str>) -> Self {
+    pub(crate) fn start(answer: Option<&str>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let endpoint =
@@ -52,8 +52,15 @@ impl Endpoint {
         self.requests.lock().unwrap().iter().filter(|head| head[0] == line).count()
     }
 
-    fn await_calls(&self, token: &str, count: usize) {
+    pub(crate) fn await_calls(&self, token: &str, count: usize) {
         eventually(&format!("{token} has had {count} calls"), || self.calls(token) >= count);
+    }
+
+    /// It counts from the relay's next start.
+    pub(crate) fn configure(&self, desk: &Desk, relay: &str) {
+        let (url, node) =
+            (format!("http://{}/wake/{{token}}", self.address), desk.cluster().node(relay).unwrap());
+        node.edit_config(|config| _ = config.insert("wake_url".into(), url.into())).unwrap();
     }
 }
 
@@ -66,12 +73,7 @@ fn desk_calling(endpoint: &Endpoint, phones: &[&str]) -> Desk {
     desk.collect(phones[0]);
     for relay in RELAYS {
         desk.cluster().kill(relay).unwrap();
-        let url = format!("http://{}/wake/{{token}}", endpoint.address);
-        desk.cluster()
-            .node(relay)
-            .unwrap()
-            .edit_config(|config| _ = config.insert("wake_url".into(), url.into()))
-            .unwrap();
+        endpoint.configure(&desk, relay);
     }
     desk.cluster().start_all().unwrap();
     desk

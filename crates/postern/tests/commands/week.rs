@@ -1,9 +1,10 @@
-//! An ordinary week, with the commands of docs/missions.md and docs/dispatch.md.
+//! An ordinary week, with the commands of docs/missions.md, dispatch.md and phones.md.
 
 use postern_cluster::{ZONES, files_under};
 use serde_json::{Value, json};
 
-use crate::support::{Desk, column, eventually, text};
+use crate::support::{Desk, column, eventually, payload, text};
+use crate::waking::{CREATED, Endpoint};
 
 const MONDAY: &str = "device,mission,lead\nhq,ridgeline,yes\nhq,harbourside,yes\n\
     ana,ridgeline,\nben,ridgeline,\ncem,harbourside,\ndee,harbourside,\n";
@@ -13,11 +14,11 @@ const THURSDAY: &str = "device,mission,lead\nhq,ridgeline,yes\nhq,harbourside,ye
 
 #[test]
 fn a_coalition_runs_a_week() {
-    let desk = Desk::with_devices(&[]);
-    monday_sets_up(&desk);
+    let (desk, push_service) = (Desk::with_devices(&[]), Endpoint::start(Some(CREATED)));
+    monday_sets_up(&desk, &push_service);
     tuesday_lends_ben_and_breaks_a_phone(&desk);
-    wednesday_fails_over(&desk);
-    thursday_syncs_the_roster(&desk);
+    wednesday_cancels_an_order_and_fails_over(&desk);
+    thursday_syncs_the_roster(&desk, &push_service);
     friday_restores_the_authority_and_loses_a_phone(&desk);
     the_weekend_tidies_up(&desk);
 }
@@ -46,7 +47,7 @@ fn contacts(desk: &Desk, home: &str) -> Vec<String> {
     desk.list(&format!("--home {home} contacts")).iter().map(describe).collect()
 }
 
-fn monday_sets_up(desk: &Desk) {
+fn monday_sets_up(desk: &Desk, push_service: &Endpoint) {
     assert_eq!(sync(desk, MONDAY, &["hq", "ana", "ben", "cem", "dee"])["added"], 5);
     assert_eq!(contacts(desk, "hq"), [""; 0]);
     desk.json("mission set ridgeline --talk all");
@@ -62,6 +63,7 @@ fn monday_sets_up(desk: &Desk) {
     relays.iter().for_each(|relay| desk.cluster().kill(relay).unwrap());
     desk.run("--home hq --timeout 1 send --mission Ridgeline climb").exits(3).says("queued");
     desk.run("--home hq --timeout 1 contacts").exits(0).says("harbourside");
+    relays.iter().for_each(|relay| push_service.configure(desk, relay));
     relays.iter().for_each(|relay| desk.cluster().start(relay).unwrap());
     assert_eq!(order(desk, "hq", "harbourside", "moor"), ["cem", "dee"]);
     assert_eq!(desk.collect("ana"), ["climb"]);
@@ -88,14 +90,20 @@ fn tuesday_lends_ben_and_breaks_a_phone(desk: &Desk) {
         .says("send them again");
     desk.join("ben-2", &desk.json("--admin rita.toml device replace ben --broken --yes"));
     let events = desk.list("--home hq recv");
-    assert_eq!(events.iter().filter_map(crate::support::payload).collect::<Vec<_>>(), [b"sighting"]);
+    assert_eq!(events.iter().filter_map(payload).collect::<Vec<_>>(), [b"sighting"]);
     let to_repeat: Vec<_> = events.iter().filter(|event| event["state"] == "recipient_replaced").collect();
     assert_eq!(to_repeat.iter().map(|event| &event["id"]).collect::<Vec<_>>(), [&lost]);
     desk.send("hq", "ben", "descend");
     assert_eq!(desk.collect("ben-2"), ["descend"]);
 }
 
-fn wednesday_fails_over(desk: &Desk) {
+fn wednesday_cancels_an_order_and_fails_over(desk: &Desk) {
+    let mistake = desk.json("--home hq send --to cem sail");
+    assert_eq!(desk.json(&format!("--home hq cancel {}", text(&mistake["id"])))["state"], "cancelled");
+    let events = desk.list("--home cem recv");
+    assert_eq!(events.iter().filter_map(payload).collect::<Vec<_>>(), [b"unload"]);
+    assert!(events.iter().any(|event| event["reason"] == "cancelled"));
+
     desk.json("--home hq settings --failover on");
     desk.copy("hq", "standby");
     order(desk, "hq", "ridgeline", "--idempotency-key wed-1 hold");
@@ -107,7 +115,7 @@ fn wednesday_fails_over(desk: &Desk) {
     assert_eq!(desk.collect("ben-2"), ["hold"]);
 }
 
-fn thursday_syncs_the_roster(desk: &Desk) {
+fn thursday_syncs_the_roster(desk: &Desk, push_service: &Endpoint) {
     desk.send("ben-2", "ana", "ridge-secret");
     desk.write("cut.csv", &THURSDAY[..THURSDAY.find("ana").unwrap()]);
     desk.run("device sync cut.csv --yes").exits(1).says("cut short");
@@ -121,7 +129,9 @@ fn thursday_syncs_the_roster(desk: &Desk) {
     assert_eq!(desk.collect("ana"), [""; 0]);
     assert_eq!(desk.collect("dee"), [""; 0], "two orders waited for her");
     assert_eq!(contacts(desk, "dee"), [""; 0]);
+    desk.json("--home Zoë settings --wake-token asleep");
     assert_eq!(order(desk, "standby", "ridgeline", "welcome"), ["ben", "Zoë"]);
+    push_service.await_calls("asleep", 1);
     desk.send("ben-2", "ZOE\u{308}", "hello");
     let mut mail = desk.collect("Zoë");
     mail.sort();
