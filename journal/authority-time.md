@@ -76,3 +76,7 @@ carries the operator's own clock, and the two must agree. That still let clocks 
 one over 30 hours ahead. The mended clocks were then outside the bounds and ignored, but too near the early bound for a warning. No
 operator was called, and devices stayed *delayed* to the end. The warning now goes by the farther bound.
 A later seed had two readable clocks that were as far apart as the bounds, 13 hours, and `status` called that healthy. Half the bounds' own width counts too.
+
+**"A log that has a time got it from somewhere sound."** A wiped authority that hears nobody takes the network for a new one, and a new
+network's time is its nodes' wall clocks. When relays then turned up, the hearing was reopened, but that time had been logged and kept, and won
+over the relays' wall clocks. A seed ended 13 hours ahead. Now a log's time counts only once some relay has had a lease under it.
