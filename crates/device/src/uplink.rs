@@ -24,6 +24,7 @@ pub(crate) const PATIENCE_MAX: Duration = Duration::from_secs(60);
 pub(crate) struct Uplink {
     pub(crate) frames: Vec<Vec<u8>>,
     pub(crate) now: BootTime,
+    dialled_at: BootTime,
     pub(crate) handshake: Duration,
     pub(crate) heard_at: BootTime,
     /// The count of sent bytes at which the application's budget runs out.
@@ -42,6 +43,7 @@ impl Uplink {
         Self {
             frames: Vec::new(),
             now,
+            dialled_at: now,
             handshake: Duration::ZERO,
             heard_at: now,
             budget_end: u64::MAX,
@@ -87,7 +89,8 @@ impl Uplink {
     pub(crate) fn take_pong(&mut self, token: u64) -> u64 {
         let (before, was_full) = (self.arrived_bytes, 2 * self.in_flight() >= self.window);
         while let Some((bytes, sent_at)) = self.pings.pop_front_if(|(bytes, _)| *bytes <= token) {
-            let round_trip = self.now - sent_at;
+            // The first ping has waited for the handshake, and so would hide a pause in it.
+            let round_trip = self.now - sent_at.max(self.dialled_at + self.handshake);
             self.round_trip = self.round_trip.min(round_trip);
             let arrived = bytes - std::mem::replace(&mut self.arrived_bytes, bytes);
             if round_trip > self.round_trip.min(self.handshake) + QUEUE_DELAY_MAX {

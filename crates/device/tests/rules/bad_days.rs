@@ -321,3 +321,15 @@ fn what_the_recipient_has_passed_in_forgotten_runs_is_not_listed_as_waiting() {
     assert_eq!(alice.state(sent), State::Unknown);
     assert!(alice.device.outbox().unwrap().is_empty());
 }
+
+#[test]
+fn a_handshake_that_was_held_up_does_not_keep_a_phone_on_a_link_that_dies_later() {
+    let (authority, _, mut bob, _) = pair();
+    bob.set_mode(Mode::SendOnly);
+    bob.now = bob.now + millis(3_000);
+    bob.welcome(&authority, bob.link);
+    let dials = bob.wires.dialled.len();
+    bob.set_mode(Mode::Collect);
+    bob.wait(millis(10_000));
+    assert!(bob.wires.dialled.len() > dials);
+}

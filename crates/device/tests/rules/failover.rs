@@ -76,14 +76,23 @@ fn a_silent_home_is_soon_raced_by_both_other_custodians_and_the_nearer_wins() {
     assert_eq!((bob.open_addresses().len(), bob.story()), (1, vec!["CaughtUp".into()]));
 }
 
+/// The greeting has about a quarter of the handshake's bytes.
+fn welcome_slowly(phone: &mut Phone, authority: &Authority, handshake_ms: u64) {
+    phone.wait(millis(handshake_ms));
+    phone.shake_hands();
+    phone.wait(millis(handshake_ms / 4));
+    phone.hear(Down::Welcome(authority.welcome("north", phone.time())));
+    phone.hear(authority.directory());
+    phone.hear(Down::Pong(pb::Ping { token: u64::MAX }));
+}
+
 #[test]
 fn a_slow_link_is_given_time() {
     let (authority, _, mut bob, _) = pair();
     for _ in 0..2 {
         bob.set_mode(Mode::Offline);
         bob.set_mode(Mode::Collect);
-        bob.wait(millis(1800));
-        bob.welcome(&authority, bob.link);
+        welcome_slowly(&mut bob, &authority, 1800);
     }
     let dials = bob.wires.dialled.len();
     bob.wait(millis(8000));
@@ -114,8 +123,7 @@ fn only_a_slow_link_limits_what_the_relay_sends() {
     let mut credits = |handshake_ms| {
         bob.set_mode(Mode::Offline);
         bob.set_mode(Mode::Collect);
-        bob.wait(millis(handshake_ms));
-        bob.welcome(&authority, bob.link);
+        welcome_slowly(&mut bob, &authority, handshake_ms);
         let credit = |frame| if let Up::Credit(bytes) = frame { Some(bytes) } else { None };
         bob.drain().into_iter().filter_map(credit).collect::<Vec<_>>()
     };
