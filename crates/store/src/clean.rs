@@ -25,6 +25,7 @@ const DEAD_ONE_IN: u64 = 4;
 const FULL_DEAD_ONE_IN: u64 = 20;
 /// A small store need not take its time.
 const SWEEPS_A_PATIENCE_MIN: u32 = 36;
+const LIVE_TRAFFIC_AGE: Duration = Duration::from_secs(20);
 /// For a segment that its sweep did not empty.
 const SWEPT_REST: Duration = Duration::from_secs(60);
 
@@ -105,10 +106,16 @@ impl Store {
         for segment in self.segments.values_mut().filter(|segment| is_worth_patience(segment)) {
             segment.worthwhile_since.get_or_insert(now);
         }
+        // Live traffic leaves nearly empty segments as fast as it comes, so their sweeps cannot wait.
+        let is_giving_way = self.is_giving_way() && !full;
+        let can_wait = |each: &Segment| {
+            !(each.damaged || each.is_condemned) && now - each.first_append > LIVE_TRAFFIC_AGE
+        };
         let candidates = self.segments.values().filter(|segment| {
             segment.phase == Phase::Sealed
                 && segment.live_bytes > 0
                 && now >= segment.rests_until
+                && !(is_giving_way && can_wait(segment))
                 && (has_spare || segment.live_bytes <= active_free)
         });
         let makes_room = |segment: &Segment| segment.dead_bytes * FULL_DEAD_ONE_IN >= segment.file_bytes;
@@ -133,8 +140,9 @@ impl Store {
     }
 
     fn choose_scrub(&mut self) -> Option<SegmentId> {
+        let is_giving_way = self.is_giving_way();
         let cleaner = &mut self.cleaner;
-        if self.now < cleaner.next_scrub {
+        if self.now < cleaner.next_scrub || is_giving_way {
             return None;
         }
         let from = cleaner.scrubbed.map_or(0, |id| id.0 + 1);

@@ -25,6 +25,8 @@ const INDEX_DELAY: Duration = Duration::from_millis(800);
 /// What nobody waits for, such as a receipt, rides along with the next commit unless it gets this old or this large.
 const LAZY_TIME_MAX: Duration = Duration::from_millis(100);
 const LAZY_BYTES_MAX: usize = 128 << 10;
+/// A commit costs a disk two or three operations. While drains wait for the disk, commits are this far apart.
+const SPARING_INTERVAL: Duration = Duration::from_millis(4);
 const PAGE_BYTES: u64 = 4096;
 static ZERO_PAGE: [u8; PAGE_BYTES as usize] = [0; _];
 
@@ -42,6 +44,8 @@ pub(crate) struct Writer {
     committing: bool,
     retry_at: BootTime,
     stamp_at: Option<BootTime>,
+    started_at: BootTime,
+    pub put_off_until: Option<BootTime>,
 }
 
 impl Writer {
@@ -57,6 +61,8 @@ impl Writer {
             committing: false,
             retry_at: BootTime::default(),
             stamp_at: None,
+            started_at: BootTime::default(),
+            put_off_until: None,
         }
     }
 
@@ -115,13 +121,18 @@ impl Store {
     /// Starts to make all appends durable, unless a commit is under way or they can wait. Call it after every turn.
     pub fn commit(&mut self) {
         self.submit_reads();
+        let spares_drains = self.reads.are_drains_waiting();
         let writer = &mut self.writer;
+        writer.put_off_until = None;
         if self.failed || writer.committing || self.now < writer.retry_at {
             return;
         }
         let segment = writer.tail.waiting().map_or(writer.tail.segment(), |batch| batch.segment);
         if writer.tail.waiting().is_none() && !writer.is_due(self.now) {
             return;
+        }
+        if spares_drains && self.now < writer.started_at + SPARING_INTERVAL {
+            return writer.put_off_until = Some(writer.started_at + SPARING_INTERVAL);
         }
         let Segment { phase: Phase::Open, file, stem, .. } = &self.segments[&segment] else {
             return self.bind_segments();
@@ -140,7 +151,7 @@ impl Store {
             write(batch.offset.into(), batch.data.clone()),
             Op::Sync { file: file.clone() },
         ];
-        (writer.committing, writer.lazy_until) = (true, None);
+        (writer.committing, writer.lazy_until, writer.started_at) = (true, None, self.now);
         self.submit(Lane::Commit, Job::Commit, ops);
     }
 

@@ -12,10 +12,16 @@ pub struct Config {
     pub unsynced_bytes_max: usize,
     /// How much of the newest durable data stays in memory.
     pub recent_bytes: usize,
-    /// The highest pace of cleaning, on top of what appending calls for.
+    /// The highest pace of gathering, and of cleaning on top of what appending calls for.
     pub clean_bytes_per_second: u64,
     /// How long a segment that is still mostly live may keep its dead records.
     pub clean_patience: Duration,
+    /// A record that has lived this long is likely to stay, and is gathered with its group.
+    pub youth: Duration,
+    /// The most that gathering holds in memory.
+    pub gather_bytes: u64,
+    /// Records that lie together in this much are not gathered further.
+    pub extent_bytes: u64,
     pub scrub_bytes_per_second: u64,
     /// The pause between two scrubs of the whole store.
     pub scrub_rest: Duration,
@@ -31,6 +37,9 @@ impl Default for Config {
             recent_bytes: 4 << 20,
             clean_bytes_per_second: 64 << 20,
             clean_patience: Duration::from_secs(180),
+            youth: Duration::from_secs(3),
+            gather_bytes: 48 << 20,
+            extent_bytes: 256 << 10,
             scrub_bytes_per_second: 1 << 20,
             scrub_rest: Duration::from_secs(3600),
         }
@@ -38,13 +47,16 @@ impl Default for Config {
 }
 
 impl Config {
-    /// Sizes and times at which a few seconds of simulation roll, clean, recycle and scrub segments.
+    /// Sizes and times at which a few seconds of simulation roll, gather, clean, recycle and scrub segments.
     pub fn tiny() -> Self {
         Self {
             segment_bytes: 32 << 10,
             unsynced_bytes_max: 256 << 10,
             recent_bytes: 4 << 10,
             clean_patience: Duration::from_secs(10),
+            youth: Duration::from_millis(200),
+            gather_bytes: 64 << 10,
+            extent_bytes: 8 << 10,
             scrub_bytes_per_second: 64 << 10,
             scrub_rest: Duration::from_secs(5),
             ..Self::default()

@@ -9,7 +9,9 @@ mod commit;
 mod config;
 mod disk;
 mod erase;
+mod extent;
 mod format;
+mod gather;
 mod location;
 mod read;
 mod recover;
@@ -24,7 +26,8 @@ pub use disk::{
     Completion, Disk, FileDisk, FileName, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume,
 };
 pub use erase::Subject;
+pub use gather::{GroupId, Groups};
 pub use location::{Location, SegmentId, SyncPoint};
-pub use read::{ReadLoad, Urgency};
+pub use read::{Prefetch, ReadLoad, Urgency};
 pub use recover::{OpenError, Recovery};
 pub use store::{Event, Room, Store};

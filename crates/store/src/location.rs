@@ -21,6 +21,10 @@ impl Location {
         self.segment
     }
 
+    pub(crate) fn place(self) -> (SegmentId, u64) {
+        (self.segment, self.offset.into())
+    }
+
     pub(crate) fn framed_bytes(self) -> u64 {
         HEADER_BYTES as u64 + u64::from(self.bytes)
     }

@@ -135,14 +135,15 @@ impl Store {
     fn retire_and_index(&mut self) {
         let (sync_point, durable) = (self.writer.appended, self.durable());
         let (now, may_index) = (self.now, self.now >= self.space.index_retry_at);
-        let (mut dead, mut unindexed) = (Vec::new(), Vec::new());
+        let (mut dead, mut unindexed, mut leaving) = (Vec::new(), Vec::new(), 0);
         for (&id, segment) in &mut self.segments {
             if segment.phase == Phase::Sealed && segment.live_bytes == 0 {
                 segment.phase = Phase::Dead(sync_point);
             }
             match segment.phase {
                 _ if segment.pins > 0 => {}
-                Phase::Dead(since) if since <= durable => dead.push(id),
+                Phase::Dead(since) if since <= durable => dead.push((id, segment.is_dangerous())),
+                Phase::Leaving => leaving += 1,
                 // Under live traffic most records die at once, and their segment is soon swept.
                 Phase::Sealed if segment.live_bytes * 4 < segment.dead_bytes => {
                     segment.unwritten_index = None
@@ -152,7 +153,15 @@ impl Store {
                 _ => {}
             }
         }
-        dead.into_iter().for_each(|id| self.retire(id));
+        // A file that is not recycled is wiped, which takes the disk from others. Meanwhile it may yet be needed.
+        let may_wait = self.room() != Room::Full;
+        for (id, is_dangerous) in dead {
+            let is_wanted = self.surplus() < self.surplus_max();
+            if is_wanted || leaving == 0 && (is_dangerous || !(may_wait && self.is_giving_way())) {
+                self.retire(id);
+                leaving += 1;
+            }
+        }
         unindexed.into_iter().for_each(|id| self.write_index(id));
     }
 

@@ -10,6 +10,8 @@ use crate::clean::Cleaner;
 use crate::commit::Writer;
 use crate::disk::{Completion, Disk, JobError, Lane, Op};
 use crate::erase::Eraser;
+use crate::extent::Extent;
+use crate::gather::Gatherer;
 use crate::read::{Reads, Running};
 use crate::segment::Segment;
 use crate::space::{Space, Spare};
@@ -33,8 +35,8 @@ pub enum Room {
 pub enum Event {
     /// `record` is `None` if it is damaged or unreadable.
     Read { token: u64, record: Option<Bytes> },
-    /// The next intact records, live or not, of a segment that is being emptied. Append what is still
-    /// needed, and free its old location. The records share one large buffer: copy what you keep.
+    /// Intact records, live or not, that are being cleaned or gathered. Append what is still needed, in
+    /// this order, and free its old location. The records may share one large buffer: copy what you keep.
     Sweep(Vec<(Location, Bytes)>),
     /// Follows the segment's last sweep. What is still located there is lost: free it.
     Damaged(SegmentId),
@@ -50,6 +52,7 @@ pub(crate) enum Job {
         spare: Option<Spare>,
     },
     Read(Running),
+    Gather(Extent),
     WriteIndex {
         segment: SegmentId,
         draft: u64,
@@ -76,6 +79,7 @@ pub struct Store {
     pub(crate) space: Space,
     pub(crate) cleaner: Cleaner,
     pub(crate) eraser: Eraser,
+    pub(crate) gatherer: Gatherer,
     pub(crate) reads: Reads,
     pub(crate) events: VecDeque<Event>,
     /// The time of the latest poll.
@@ -102,6 +106,7 @@ impl Store {
             space,
             cleaner: Cleaner::default(),
             eraser: Eraser::default(),
+            gatherer: Gatherer::default(),
             reads: Reads::default(),
             events: VecDeque::new(),
             now: BootTime::default(),
@@ -148,6 +153,11 @@ impl Store {
         }
     }
 
+    /// When it wants a turn although no wake comes, if that may be sooner than usual. Ask after [`Self::commit`].
+    pub fn due(&self) -> Option<BootTime> {
+        self.gatherer.due().into_iter().chain(self.writer.put_off_until).min()
+    }
+
     /// Whether a wake will follow.
     pub fn is_waiting_for_disk(&self) -> bool {
         !self.jobs.is_empty()
@@ -169,13 +179,14 @@ impl Store {
 
     pub(crate) fn complete(&mut self, Completion { job, outcome }: Completion) {
         let job = self.jobs.remove(&job).expect("a job completes once");
-        if !matches!(job, Job::Commit | Job::Read(_)) {
+        if !matches!(job, Job::Commit | Job::Read(_) | Job::Gather(_)) {
             self.hasten_chores();
         }
         match job {
             Job::Commit => self.committed(outcome),
             Job::Bind { segment, spare } => self.bound(segment, spare, outcome),
             Job::Read(running) => self.answer_reads(running, outcome),
+            Job::Gather(span) => self.read_for_gathering(span, outcome),
             Job::WriteIndex { segment, draft } => self.index_written(segment, draft, outcome),
             Job::MakeSpare(spare) => self.spare_made(spare, outcome),
             Job::Retire { segment, spare } => self.retired(segment, spare, outcome),

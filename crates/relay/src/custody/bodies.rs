@@ -1,13 +1,14 @@
 //! Bodies that are kept apart from their envelopes: those with several chunks or several recipients.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use postern_store::{Location, Store};
 use postern_wire::limits::{
     BODY_BYTES_MAX, CHUNK_BYTES, CHUNKS_MAX, LOOSE_UPLOAD_BYTES_MAX, LOOSE_UPLOAD_TIME_MAX,
 };
-use postern_wire::{BootTime, DeviceId, IdMap};
+use postern_wire::{BootTime, BundleId, DeviceId, IdMap};
 use slab::Slab;
 
 use super::Free;
@@ -54,6 +55,21 @@ impl Bodies {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (usize, &Body)> {
         self.all.iter()
+    }
+
+    pub(super) fn senders(&self) -> impl Iterator<Item = DeviceId> {
+        let next = |sender: &DeviceId| {
+            let later = self.by_key.range((Excluded((*sender, BundleId([u8::MAX; _]))), Unbounded));
+            later.map(|((sender, _), _)| *sender).next()
+        };
+        std::iter::successors(self.by_key.keys().next().map(|(sender, _)| *sender), next)
+    }
+
+    /// The records of a sender's bodies that have one chunk and are not loose.
+    pub(super) fn small_of(&self, sender: DeviceId) -> impl Iterator<Item = Location> {
+        let own = self.by_key.range((sender, BundleId([0; _]))..=(sender, BundleId([u8::MAX; _])));
+        let bodies = own.map(|(_, index)| &self.all[*index]);
+        bodies.filter(|body| body.envelopes > 0 && body.chunks.len() == 1).map(|body| body.chunks[0])
     }
 
     pub(crate) fn chunk_mut(&mut self, key: &BodyKey, chunk: u32) -> Option<&mut Location> {

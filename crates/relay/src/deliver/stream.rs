@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_gate::{Stamp, Verdict};
+use postern_store::Prefetch;
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::Reason;
 use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, LinkId, Place, Time};
@@ -81,6 +82,7 @@ pub(super) struct Stream {
     blocked: Vec<GrantId>,
     retry_at: BootTime,
     reading: ReadAhead<Piece>,
+    prefetch: Prefetch,
     window: usize,
     filled_at: Option<BootTime>,
     /// For some bodies, how many chunks the device has.
@@ -119,11 +121,14 @@ impl Stream {
                 Verdict::Wait(reason) | Verdict::Refuse(reason) => !reason.concerns_relay(),
                 Verdict::Release(_) | Verdict::Notice(_) => false,
             };
-        let due = custody.directory.waiting_for(device).filter(|(grant, _)| !is_held(*grant));
+        let due = || custody.directory.waiting_for(device).filter(|(grant, _)| !is_held(*grant));
         let (bundles, bytes) =
-            due.fold((0, 0), |sum, (_, queue)| (sum.0 + queue.bundles, sum.1 + queue.bytes));
+            due().fold((0, 0), |sum, (_, queue)| (sum.0 + queue.bundles, sum.1 + queue.bytes));
         let is_short = bundles <= SHORT_MAILBOX_BUNDLES && bytes <= SHORT_MAILBOX_BYTES;
         let mut stream = Self::new(bundles);
+        if !is_short {
+            stream.prefetch = custody.plan_drain(due().map(|(_, queue)| queue));
+        }
         for (grant, queue) in custody.directory.waiting_for(device) {
             stream.flows.entry(grant).or_default().prompt_reads = if is_short { PROMPT_READS_MAX } else { 0 };
             stream.start(grant, queue);
@@ -141,6 +146,7 @@ impl Stream {
             blocked: Vec::new(),
             retry_at: BootTime::default(),
             reading: ReadAhead::default(),
+            prefetch: Prefetch::default(),
             window: WINDOW_BYTES_FIRST,
             filled_at: None,
             partials: BTreeMap::new(),
@@ -309,6 +315,12 @@ impl Stream {
             if is_last { (turn.next(), None) } else { (turn, Some(next_chunk)) };
         let reader =
             if flow.prompt_reads > 0 { Reader::Session(context.link) } else { Reader::Drain(context.link) };
+        if flow.prompt_reads == 0 {
+            [Some(at), second]
+                .into_iter()
+                .flatten()
+                .for_each(|at| context.custody.store.prefetch(&mut self.prefetch, at));
+        }
         if self.reading.push(context.custody, reader, piece, at, second) {
             context.drained += u32::from(flow.prompt_reads == 0);
             flow.prompt_reads = flow.prompt_reads.saturating_sub(1);

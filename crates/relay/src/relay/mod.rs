@@ -272,6 +272,7 @@ impl Node for Relay {
         self.now = now;
         self.apply().fencing().fence_if_stale(net);
         self.pass_on_effects(net);
+        self.custody.gather(now);
         while self.failure.is_none()
             && let Some(event) = self.custody.store.poll(now)
         {
@@ -298,6 +299,6 @@ impl Node for Relay {
         self.pass_on_effects(net);
         self.fence.set_dead_man(now, self.ledger.view(now).gate);
         self.custody.store.commit();
-        self.next_tick
+        self.custody.store.due().map_or(self.next_tick, |due| due.min(self.next_tick))
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::io::ReadWriteFlags;
 
+use super::file::open_to_read;
 use super::{FileName, Op};
 
 const OPEN_FILES_MAX: usize = 512;
@@ -41,7 +42,7 @@ impl CachedReads {
         self.close_old();
         if let [Op::Read { file, .. }] = ops
             && !self.files.contains_key(file)
-            && let Ok(handle) = File::open(folder.join(&**file))
+            && let Ok(handle) = open_to_read(&folder.join(&**file))
         {
             self.since.get_or_insert_with(Instant::now);
             self.files.insert(file.clone(), handle);

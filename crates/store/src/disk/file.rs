@@ -1,7 +1,7 @@
 //! A real folder, served by threads that share no file descriptor: each opens its own.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -250,7 +250,9 @@ impl Runner<'_> {
             Op::Write { file, offset, data } => self.writable(file)?.write_all_at(data, *offset)?,
             Op::Sync { file } => self.writable(file)?.sync_data()?,
             Op::Uncache { file } => rustix::fs::fadvise(self.writable(file)?, 0, None, Advice::DontNeed)?,
-            Op::Read { file, offset, bytes } => return read(&File::open(self.path(file))?, *offset, *bytes),
+            Op::Read { file, offset, bytes } => {
+                return read(&open_to_read(&self.path(file))?, *offset, *bytes);
+            }
             Op::Rename { file, to } => fs::rename(self.path(file), self.path(to))?,
             Op::Remove { file } => match fs::remove_file(self.path(file)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
@@ -301,17 +303,28 @@ fn wipe(file: &File, from: u64) -> io::Result<()> {
     Ok(())
 }
 
-fn read(mut file: &File, offset: u64, bytes: u64) -> io::Result<Bytes> {
-    let mut data = Vec::with_capacity(bytes as usize);
-    file.seek(SeekFrom::Start(offset))?;
-    while let Err(error) = file.take(bytes - data.len() as u64).read_to_end(&mut data) {
-        if Errno::from_io_error(&error) != Some(Errno::IO) {
-            return Err(error);
-        }
-        // A bad block costs only the records in it.
-        let next_block = (offset + data.len() as u64 + 1).next_multiple_of(BLOCK_BYTES as u64);
-        data.resize((next_block - offset).min(bytes) as usize, 0);
-        file.seek(SeekFrom::Start(next_block))?;
+/// The store reads just what it needs. Whatever the kernel read ahead would be another mailbox's.
+pub(super) fn open_to_read(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+    Ok(file)
+}
+
+fn read(file: &File, offset: u64, bytes: u64) -> io::Result<Bytes> {
+    let (mut data, mut filled) = (vec![0; bytes as usize], 0);
+    while filled < data.len() {
+        let position = offset + filled as u64;
+        filled += match file.read_at(&mut data[filled..], position) {
+            Ok(0) => break,
+            Ok(count) => count,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
+            // A bad block costs only the records in it.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                BLOCK_BYTES - position as usize % BLOCK_BYTES
+            }
+            Err(error) => return Err(error),
+        };
     }
+    data.truncate(filled);
     Ok(data.into())
 }

@@ -1,12 +1,15 @@
 //! Reading records back. Neighbours that are wanted together share one read, which then waits in the queue of
 //! its urgency.
 
+mod prefetch;
 mod queue;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_wire::BootTime;
 
+pub use self::prefetch::Prefetch;
 use self::queue::Queue;
 use crate::disk::{Lane, Outcome};
 use crate::format::record;
@@ -15,7 +18,9 @@ use crate::{Event, Location, Store};
 
 /// Reading this much more costs less than reading once more.
 const GAP_BYTES_MAX: u64 = 8 << 10;
-const SPAN_BYTES_MAX: u64 = 256 << 10;
+const SPAN_BYTES_MAX: u64 = 512 << 10;
+/// Background work waits until no drain has read for this long, but for half the cleaner's patience at most.
+const LULL: Duration = Duration::from_secs(2);
 
 /// Each has a queue and a share of the disk, so none can starve another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,7 +51,8 @@ pub struct ReadLoad {
 
 struct Wanted {
     at: Location,
-    token: u64,
+    /// `None` for an extent that is only fetched.
+    token: Option<u64>,
 }
 
 /// Records of one segment, in its order, that one read brings. Never empty.
@@ -58,7 +64,7 @@ impl Span {
     }
 
     fn bytes(&self) -> u64 {
-        self.0[self.0.len() - 1].at.end() - u64::from(self.first().offset)
+        self.0.iter().map(|wanted| wanted.at.end()).max().unwrap_or(0) - u64::from(self.first().offset)
     }
 }
 
@@ -75,6 +81,14 @@ pub(crate) struct Reads {
     wanted: [Vec<Wanted>; URGENCIES.len()],
     queues: [Queue; URGENCIES.len()],
     cancelled: u64,
+    /// When drains began to read with no lull, and when they last did.
+    draining: Option<(BootTime, BootTime)>,
+}
+
+impl Reads {
+    pub(crate) fn are_drains_waiting(&self) -> bool {
+        self.queues[Urgency::Drain as usize].waiting() > 0
+    }
 }
 
 /// In the order of their lowest tokens, which is the order that owners need them in.
@@ -90,7 +104,7 @@ fn join_neighbours(wanted: &mut Vec<Wanted>) -> Vec<Span> {
                 && u64::from(at.offset) <= end + GAP_BYTES_MAX
                 && at.end() <= start + SPAN_BYTES_MAX
         }) {
-            end = next.at.end();
+            end = end.max(next.at.end());
             span.push(next);
         }
         spans.push(Span(span));
@@ -107,7 +121,7 @@ impl Store {
             return Some(Bytes::copy_from_slice(record));
         }
         self.segment(at.segment).pins += 1;
-        self.reads.wanted[urgency as usize].push(Wanted { at, token });
+        self.reads.wanted[urgency as usize].push(Wanted { at, token: Some(token) });
         None
     }
 
@@ -115,7 +129,7 @@ impl Store {
     pub fn cancel_reads(&mut self, is_cancelled: impl Fn(u64) -> bool) {
         let mut cancelled = Vec::new();
         let mut sift = |wanted: &mut Vec<Wanted>| {
-            cancelled.extend(wanted.extract_if(.., |wanted| is_cancelled(wanted.token)));
+            cancelled.extend(wanted.extract_if(.., |wanted| wanted.token.is_some_and(&is_cancelled)));
             !wanted.is_empty()
         };
         self.reads.wanted.iter_mut().for_each(|wanted| _ = sift(wanted));
@@ -127,7 +141,7 @@ impl Store {
     /// Whether the disk has been given every read of a drain so far. If not, a wake follows.
     pub fn has_room_to_drain(&mut self) -> bool {
         self.submit_queue(Urgency::Drain);
-        self.reads.queues[Urgency::Drain as usize].waiting() == 0
+        !self.reads.are_drains_waiting()
     }
 
     pub fn read_load(&self) -> ReadLoad {
@@ -139,6 +153,12 @@ impl Store {
             started: queues.map(Queue::started).sum(),
             cancelled: self.reads.cancelled,
         }
+    }
+
+    /// Whether work that can wait should leave the disk to drains.
+    pub(crate) fn is_giving_way(&self) -> bool {
+        let longest = self.config.clean_patience / 2;
+        self.reads.draining.is_some_and(|(since, last)| self.now - last < LULL && self.now - since < longest)
     }
 
     pub(crate) fn submit_reads(&mut self) {
@@ -153,6 +173,10 @@ impl Store {
 
     fn submit_queue(&mut self, urgency: Urgency) {
         let index = urgency as usize;
+        if urgency == Urgency::Drain && !self.reads.wanted[index].is_empty() {
+            let going_on = self.reads.draining.filter(|(_, last)| self.now - *last < LULL);
+            self.reads.draining = Some((going_on.map_or(self.now, |(since, _)| since), self.now));
+        }
         for span in join_neighbours(&mut self.reads.wanted[index]) {
             self.reads.queues[index].push(span);
         }
@@ -169,6 +193,7 @@ impl Store {
         for &Wanted { at, token } in &span.0 {
             let segment = self.segment(at.segment);
             segment.pins -= 1;
+            let Some(token) = token else { continue };
             let frame = data.get((at.offset - span.first().offset) as usize..).unwrap_or_default();
             // A record that is kept for long must not hold on to its neighbours' bytes.
             let own =

@@ -1,0 +1,57 @@
+//! Which records a drain reads together, for the store to keep side by side.
+
+use std::collections::VecDeque;
+
+use postern_store::{GroupId, Groups, Location, Prefetch};
+use postern_wire::{BootTime, DeviceId};
+
+use super::{Bodies, Custody, Directory, Queue};
+
+/// A recipient's envelopes.
+const MAILBOX: u8 = 0;
+/// A sender's small shared bodies, which are mostly one mission's orders.
+const ORDERS: u8 = 1;
+/// Planning more would hold up the relay. By then the stream reads a large window at a time.
+const PLANNED_RECORDS_MAX: usize = 1 << 16;
+
+struct Index<'a> {
+    directory: &'a Directory,
+    bodies: &'a Bodies,
+}
+
+impl Groups for Index<'_> {
+    fn all(&self) -> Vec<GroupId> {
+        let recipients = self.directory.devices.iter().filter(|(_, device)| !device.incoming.is_empty());
+        let mailboxes = recipients.map(|(device, _)| GroupId(MAILBOX, device.0));
+        mailboxes.chain(self.bodies.senders().map(|sender| GroupId(ORDERS, sender.0))).collect()
+    }
+
+    fn records(&self, GroupId(kind, device): GroupId) -> impl Iterator<Item = Location> {
+        let of_kind = |wanted| (kind == wanted).then_some(DeviceId(device)).into_iter();
+        let queues = of_kind(MAILBOX).flat_map(|device| self.directory.waiting_for(device));
+        let envelopes = queues.flat_map(|(_, queue)| queue.iter()).map(|(_, entry)| entry.at);
+        envelopes.chain(of_kind(ORDERS).flat_map(|sender| self.bodies.small_of(sender)))
+    }
+}
+
+impl Custody {
+    pub(crate) fn gather(&mut self, now: BootTime) {
+        self.store.gather(now, &Index { directory: &self.directory, bodies: &self.bodies });
+    }
+
+    /// For a stream that takes these edges in turn.
+    pub(crate) fn plan_drain<'a>(&self, edges: impl Iterator<Item = &'a Queue>) -> Prefetch {
+        let mut edges: VecDeque<_> = edges.map(Queue::iter).collect();
+        let in_turn = std::iter::from_fn(|| {
+            loop {
+                let mut edge = edges.pop_front()?;
+                if let Some((_, entry)) = edge.next() {
+                    edges.push_back(edge);
+                    return Some(entry);
+                }
+            }
+        });
+        let records = in_turn.flat_map(|entry| [Some(entry.at), self.small_body(&entry)]).flatten();
+        Prefetch::of(records.take(PLANNED_RECORDS_MAX))
+    }
+}

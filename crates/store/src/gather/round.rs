@@ -1,0 +1,163 @@
+//! Chooses which records to move. It goes by where they lie and by nothing else, so there is no state to save,
+//! and a store that was never gathered is only one with much to do.
+//!
+//! A round first finds the segments in which groups are thoroughly mixed. Going group by group would read those
+//! a record at a time, so it sorts a few of them at once. Then each group merges its small extents.
+
+use std::collections::BTreeMap;
+
+use super::{GroupId, Groups};
+use crate::extent::{Extent, Reach, covers, extents};
+use crate::{Config, Location, SegmentId};
+
+/// A group's records count as one extent across gaps of this size.
+const GAP_BYTES_MAX: u64 = 512;
+/// A segment is mixed if it has a lone record in every so many bytes.
+const MIXED_BYTES: u32 = 8 << 10;
+/// In records looked at: about a millisecond.
+const STEP_COST: u64 = 100_000;
+const EXTENT_COST: u64 = 10;
+const GROUP_COST: u64 = 100;
+
+/// When a group's small extents are merged.
+#[derive(Clone, Copy)]
+struct Rule {
+    /// It may have this many.
+    extents_max: usize,
+    /// What is moved must land in an extent this many times as large, which bounds how often it moves.
+    growth: u64,
+}
+
+const SORTING: Rule = Rule { extents_max: 1, growth: 2 };
+const MERGING: Rule = Rule { extents_max: 7, growth: 4 };
+/// While records pour in, a later merge does the work of several.
+const MERGING_LATE: Rule = Rule { extents_max: 15, ..MERGING };
+
+enum Pass {
+    /// Counts each segment's lone records.
+    Survey(BTreeMap<SegmentId, u32>),
+    /// Of the last set of mixed segments. The others follow.
+    Sort(Vec<Vec<SegmentId>>),
+    Merge,
+}
+
+pub(super) enum Step {
+    Thinking,
+    /// Records to write again, group by group.
+    Move(Vec<Vec<Location>>),
+    Done,
+}
+
+pub(super) struct Round {
+    /// Always in one order, so that neighbours in one old extent are neighbours in the next.
+    groups: Vec<GroupId>,
+    seen: usize,
+    pass: Pass,
+    /// Later records may yet die young.
+    ripe_before: (SegmentId, u64),
+    picked: Vec<Vec<Location>>,
+    picked_bytes: u64,
+    sorted_bytes: u64,
+}
+
+impl Round {
+    pub(super) fn new(index: &impl Groups, ripe_before: (SegmentId, u64)) -> Self {
+        let mut groups = index.all();
+        groups.sort_unstable();
+        let pass = Pass::Survey(BTreeMap::new());
+        Self { groups, seen: 0, pass, ripe_before, picked: Vec::new(), picked_bytes: 0, sorted_bytes: 0 }
+    }
+
+    pub(super) fn step(&mut self, index: &impl Groups, config: &Config) -> Step {
+        let mut cost = 0;
+        while let Some(&group) = self.groups.get(self.seen) {
+            if matches!(self.pass, Pass::Merge) && self.picked_bytes >= config.gather_bytes / 4 {
+                return self.take_picked();
+            } else if cost >= STEP_COST {
+                return Step::Thinking;
+            }
+            cost += self.visit(index, group, config);
+            self.seen += 1;
+        }
+        match &mut self.pass {
+            Pass::Survey(lone) => self.pass = Pass::Sort(mixed_sets(lone, config)),
+            Pass::Sort(sets) => {
+                sets.pop();
+                self.sorted_bytes += self.picked_bytes;
+            }
+            Pass::Merge if self.picked.is_empty() => return Step::Done,
+            Pass::Merge => return self.take_picked(),
+        }
+        if matches!(&self.pass, Pass::Sort(sets) if sets.is_empty()) {
+            self.pass = Pass::Merge;
+        }
+        self.seen = 0;
+        self.take_picked()
+    }
+
+    fn take_picked(&mut self) -> Step {
+        self.picked_bytes = 0;
+        if self.picked.is_empty() { Step::Thinking } else { Step::Move(std::mem::take(&mut self.picked)) }
+    }
+
+    /// Returns the cost.
+    fn visit(&mut self, index: &impl Groups, group: GroupId, config: &Config) -> u64 {
+        let (rule, only) = match &self.pass {
+            Pass::Sort(sets) => (SORTING, sets.last()),
+            _ if self.sorted_bytes > config.gather_bytes / 8 => (MERGING_LATE, None),
+            _ => (MERGING, None),
+        };
+        let mut records = 0;
+        let eligible = index.records(group).inspect(|_| records += 1).filter(|at| {
+            at.place() < self.ripe_before && only.is_none_or(|set| set.binary_search(&at.segment).is_ok())
+        });
+        let found = extents(eligible, Reach { gap_bytes: GAP_BYTES_MAX, bytes: u64::from(u32::MAX) });
+        let cost = GROUP_COST + records + EXTENT_COST * found.len() as u64;
+        if let Pass::Survey(lone) = &mut self.pass {
+            found
+                .iter()
+                .filter(|it| it.records == 1)
+                .for_each(|it| *lone.entry(it.segment).or_default() += 1);
+            return cost;
+        }
+        let chosen = rule.choose(found, config);
+        if chosen.is_empty() {
+            return cost;
+        }
+        self.picked_bytes += chosen.iter().map(Extent::bytes).sum::<u64>();
+        self.picked.push(index.records(group).filter(|at| covers(&chosen, *at)).collect());
+        2 * cost
+    }
+}
+
+impl Rule {
+    /// As many of the smallest as the rule allows, in the order of the log.
+    fn choose(self, mut extents: Vec<Extent>, config: &Config) -> Vec<Extent> {
+        extents.retain(|extent| extent.bytes() < config.extent_bytes);
+        if extents.len() <= self.extents_max {
+            return Vec::new();
+        }
+        extents.sort_by_key(Extent::bytes);
+        let (mut sum, mut count) = (0, 0);
+        for (index, extent) in extents.iter().enumerate() {
+            sum += extent.bytes();
+            if sum > config.gather_bytes {
+                break;
+            } else if sum >= extent.bytes() * self.growth {
+                count = index + 1;
+            }
+        }
+        extents.truncate(count);
+        extents.sort_unstable_by_key(Extent::place);
+        extents
+    }
+}
+
+/// Sets of about one size that each fit in memory, the oldest last.
+fn mixed_sets(lone: &BTreeMap<SegmentId, u32>, config: &Config) -> Vec<Vec<SegmentId>> {
+    let mixed = lone.iter().filter(|(_, count)| **count > config.segment_bytes / MIXED_BYTES);
+    let mixed: Vec<_> = mixed.map(|(segment, _)| *segment).collect();
+    let most = (config.gather_bytes / u64::from(config.segment_bytes)).max(1) as usize;
+    let size = mixed.len().div_ceil(mixed.len().div_ceil(most).max(1));
+    mixed.chunks(size.max(1)).rev().map(<[_]>::to_vec).collect()
+}
