@@ -18,7 +18,7 @@ pub struct Config {
     pub clean_patience: Duration,
     /// A record that has lived this long is likely to stay, and is gathered with its group.
     pub youth: Duration,
-    /// The most that gathering holds in memory.
+    /// What gathering holds in memory, give or take a segment.
     pub gather_bytes: u64,
     /// Records that lie together in this much are not gathered further.
     pub extent_bytes: u64,
@@ -38,7 +38,7 @@ impl Default for Config {
             clean_bytes_per_second: 64 << 20,
             clean_patience: Duration::from_secs(180),
             youth: Duration::from_secs(3),
-            gather_bytes: 48 << 20,
+            gather_bytes: 40 << 20,
             extent_bytes: 256 << 10,
             scrub_bytes_per_second: 1 << 20,
             scrub_rest: Duration::from_secs(3600),
@@ -56,7 +56,7 @@ impl Config {
             clean_patience: Duration::from_secs(10),
             youth: Duration::from_millis(200),
             gather_bytes: 64 << 10,
-            extent_bytes: 8 << 10,
+            extent_bytes: 16 << 10,
             scrub_bytes_per_second: 64 << 10,
             scrub_rest: Duration::from_secs(5),
             ..Self::default()

@@ -154,10 +154,10 @@ impl Store {
             }
         }
         // A file that is not recycled is wiped, which takes the disk from others. Meanwhile it may yet be needed.
-        let may_wait = self.room() != Room::Full;
+        let waits = self.room() != Room::Full && (self.is_giving_way() || self.gatherer.is_at_work());
         for (id, is_dangerous) in dead {
             let is_wanted = self.surplus() < self.surplus_max();
-            if is_wanted || leaving == 0 && (is_dangerous || !(may_wait && self.is_giving_way())) {
+            if is_wanted || leaving == 0 && (is_dangerous || !waits) {
                 self.retire(id);
                 leaving += 1;
             }

@@ -52,6 +52,10 @@ pub(crate) struct Gatherer {
 }
 
 impl Gatherer {
+    pub(crate) fn is_at_work(&self) -> bool {
+        self.batch.is_some()
+    }
+
     pub(crate) fn due(&self) -> Option<BootTime> {
         self.is_paced.then_some(self.next_step)
     }
@@ -63,7 +67,12 @@ impl Store {
         self.now = now;
         self.mark_end();
         self.gatherer.is_paced = false;
-        if self.gatherer.round.is_none() && now < self.gatherer.next_round || !self.may_gather() {
+        if self.gatherer.round.is_none() && now < self.gatherer.next_round {
+            return;
+        } else if !self.has_space_to_gather() && self.gatherer.reads == 0 {
+            return (self.gatherer.round, self.gatherer.batch, self.gatherer.next_round) =
+                (None, None, now + self.config.youth);
+        } else if self.is_giving_way() || self.room() != Room::Plenty {
             return;
         }
         if now < self.gatherer.next_step {
@@ -89,10 +98,8 @@ impl Store {
     }
 
     /// Old copies go only some time after the new ones are written, and must not fill the disk meanwhile.
-    fn may_gather(&self) -> bool {
-        !self.is_giving_way()
-            && self.room() == Room::Plenty
-            && self.capacity().1 >= self.disk_bytes() + 4 * self.config.gather_bytes
+    fn has_space_to_gather(&self) -> bool {
+        self.room() != Room::Full && self.capacity().1 >= self.disk_bytes() + 4 * self.config.gather_bytes
     }
 
     fn advance_round(&mut self, index: &impl Groups) {

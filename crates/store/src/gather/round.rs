@@ -1,10 +1,11 @@
 //! Chooses which records to move. It goes by where they lie and by nothing else, so there is no state to save,
 //! and a store that was never gathered is only one with much to do.
 //!
-//! A round first finds the segments in which groups are thoroughly mixed. Going group by group would read those
-//! a record at a time, so it sorts a few of them at once. Then each group merges its small extents.
+//! In a round, each group that has too many small extents merges them. Where much has arrived, that would read
+//! a record at a time. So the crumbs are sorted first, as many segments' at once as memory holds.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use super::{GroupId, Groups};
 use crate::extent::{Extent, Reach, covers, extents};
@@ -12,8 +13,10 @@ use crate::{Config, Location, SegmentId};
 
 /// A group's records count as one extent across gaps of this size.
 const GAP_BYTES_MAX: u64 = 512;
-/// A segment is mixed if it has a lone record in every so many bytes.
-const MIXED_BYTES: u32 = 8 << 10;
+/// A crumb is an extent of which this many make a full one.
+const CRUMBS_AN_EXTENT: u64 = 32;
+/// Sorting pays once merging would read a lone record for every so many bytes of its memory.
+const BYTES_A_LONE_RECORD: u64 = 16 << 10;
 /// In records looked at: about a millisecond.
 const STEP_COST: u64 = 100_000;
 const EXTENT_COST: u64 = 10;
@@ -31,13 +34,16 @@ struct Rule {
 const SORTING: Rule = Rule { extents_max: 1, growth: 2 };
 const MERGING: Rule = Rule { extents_max: 7, growth: 4 };
 /// While records pour in, a later merge does the work of several.
-const MERGING_LATE: Rule = Rule { extents_max: 15, ..MERGING };
+const MERGING_LATE: Rule = Rule { extents_max: 23, ..MERGING };
 
 enum Pass {
-    /// Counts each segment's lone records.
-    Survey(BTreeMap<SegmentId, u32>),
-    /// Of the last set of mixed segments. The others follow.
-    Sort(Vec<Vec<SegmentId>>),
+    /// Counts the bytes of each segment's crumbs, and the lone records that are due to be merged.
+    Survey {
+        crumbs: BTreeMap<SegmentId, u64>,
+        lone: u64,
+    },
+    /// Of the last range of segments. The others follow.
+    Sort(Vec<RangeInclusive<SegmentId>>),
     Merge,
 }
 
@@ -64,7 +70,7 @@ impl Round {
     pub(super) fn new(index: &impl Groups, ripe_before: (SegmentId, u64)) -> Self {
         let mut groups = index.all();
         groups.sort_unstable();
-        let pass = Pass::Survey(BTreeMap::new());
+        let pass = Pass::Survey { crumbs: BTreeMap::new(), lone: 0 };
         Self { groups, seen: 0, pass, ripe_before, picked: Vec::new(), picked_bytes: 0, sorted_bytes: 0 }
     }
 
@@ -80,15 +86,18 @@ impl Round {
             self.seen += 1;
         }
         match &mut self.pass {
-            Pass::Survey(lone) => self.pass = Pass::Sort(mixed_sets(lone, config)),
-            Pass::Sort(sets) => {
-                sets.pop();
+            Pass::Survey { lone, .. } if *lone * BYTES_A_LONE_RECORD < config.gather_bytes => {
+                self.pass = Pass::Merge
+            }
+            Pass::Survey { crumbs, .. } => self.pass = Pass::Sort(ranges(crumbs, config)),
+            Pass::Sort(ranges) => {
+                ranges.pop();
                 self.sorted_bytes += self.picked_bytes;
             }
             Pass::Merge if self.picked.is_empty() => return Step::Done,
             Pass::Merge => return self.take_picked(),
         }
-        if matches!(&self.pass, Pass::Sort(sets) if sets.is_empty()) {
+        if matches!(&self.pass, Pass::Sort(ranges) if ranges.is_empty()) {
             self.pass = Pass::Merge;
         }
         self.seen = 0;
@@ -103,23 +112,26 @@ impl Round {
     /// Returns the cost.
     fn visit(&mut self, index: &impl Groups, group: GroupId, config: &Config) -> u64 {
         let (rule, only) = match &self.pass {
-            Pass::Sort(sets) => (SORTING, sets.last()),
+            Pass::Sort(ranges) => (SORTING, ranges.last().cloned()),
             _ if self.sorted_bytes > config.gather_bytes / 8 => (MERGING_LATE, None),
             _ => (MERGING, None),
         };
         let mut records = 0;
-        let eligible = index.records(group).inspect(|_| records += 1).filter(|at| {
-            at.place() < self.ripe_before && only.is_none_or(|set| set.binary_search(&at.segment).is_ok())
+        let eligible = (index.records(group).inspect(|_| records += 1)).filter(|at| {
+            at.place() < self.ripe_before && only.as_ref().is_none_or(|range| range.contains(&at.segment))
         });
-        let found = extents(eligible, Reach { gap_bytes: GAP_BYTES_MAX, bytes: u64::from(u32::MAX) });
+        let mut found = extents(eligible, Reach { gap_bytes: GAP_BYTES_MAX, bytes: u64::from(u32::MAX) });
         let cost = GROUP_COST + records + EXTENT_COST * found.len() as u64;
-        if let Pass::Survey(lone) = &mut self.pass {
+        let is_crumb = |extent: &Extent| extent.bytes() * CRUMBS_AN_EXTENT < config.extent_bytes;
+        if let Pass::Survey { crumbs, lone } = &mut self.pass {
             found
                 .iter()
-                .filter(|it| it.records == 1)
-                .for_each(|it| *lone.entry(it.segment).or_default() += 1);
+                .filter(|it| is_crumb(it))
+                .for_each(|it| *crumbs.entry(it.segment).or_default() += it.bytes());
+            *lone += rule.choose(found, config).iter().filter(|extent| extent.records == 1).count() as u64;
             return cost;
         }
+        found.retain(|extent| only.is_none() || is_crumb(extent));
         let chosen = rule.choose(found, config);
         if chosen.is_empty() {
             return cost;
@@ -153,11 +165,19 @@ impl Rule {
     }
 }
 
-/// Sets of about one size that each fit in memory, the oldest last.
-fn mixed_sets(lone: &BTreeMap<SegmentId, u32>, config: &Config) -> Vec<Vec<SegmentId>> {
-    let mixed = lone.iter().filter(|(_, count)| **count > config.segment_bytes / MIXED_BYTES);
-    let mixed: Vec<_> = mixed.map(|(segment, _)| *segment).collect();
-    let most = (config.gather_bytes / u64::from(config.segment_bytes)).max(1) as usize;
-    let size = mixed.len().div_ceil(mixed.len().div_ceil(most).max(1));
-    mixed.chunks(size.max(1)).rev().map(<[_]>::to_vec).collect()
+/// Ranges whose crumbs fit in memory and are about as many, the oldest last.
+fn ranges(crumbs: &BTreeMap<SegmentId, u64>, config: &Config) -> Vec<RangeInclusive<SegmentId>> {
+    let total: u64 = crumbs.values().sum();
+    let share = total / total.div_ceil(config.gather_bytes).max(1);
+    let (mut ranges, mut bytes) = (Vec::<RangeInclusive<_>>::new(), share);
+    for (&segment, more) in crumbs.iter().rev() {
+        match ranges.last_mut().filter(|_| bytes < share) {
+            Some(range) => (*range, bytes) = (segment..=*range.end(), bytes + more),
+            None => {
+                ranges.push(segment..=segment);
+                bytes = *more;
+            }
+        }
+    }
+    ranges
 }
