@@ -4,5 +4,6 @@ mod crashes;
 mod damage;
 mod erasure;
 mod files;
+mod gathering;
 mod owner;
 mod space;

@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_store::{Config, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, SyncPoint, Urgency};
+use postern_store::{
+    Config, Disk, Event, GroupId, Groups, Location, MemoryDisk, Recovery, Room, Store, SyncPoint, Urgency,
+};
 use postern_wire::BootTime;
 
 pub(crate) const LABEL_BYTES: usize = 8;
+/// Keys take turns among so many groups.
+pub(crate) const GROUPS: u64 = 20;
 const TICK: Duration = Duration::from_millis(50);
 
 /// A record's contents follow from its key and its length.
@@ -19,7 +23,20 @@ fn key_of(record: &[u8]) -> u64 {
     u64::from_le_bytes(*record.first_chunk().unwrap())
 }
 
+struct Index<'a>(&'a BTreeMap<u64, Location>);
+
+impl Groups for Index<'_> {
+    fn all(&self) -> Vec<GroupId> {
+        (0..GROUPS as u8).map(|group| GroupId(group, [0; _])).collect()
+    }
+
+    fn records(&self, GroupId(group, _): GroupId) -> impl Iterator<Item = Location> {
+        self.0.iter().filter(move |(key, _)| *key % GROUPS == u64::from(group)).map(|(_, at)| *at)
+    }
+}
+
 pub(crate) struct Owner {
+    pub gathers: bool,
     pub store: Store,
     pub recovery: Recovery,
     pub held: BTreeMap<u64, Location>,
@@ -44,8 +61,18 @@ impl Owner {
         superseded.into_iter().for_each(|at| store.free(at));
         let (lost, reads) = Default::default();
         let now = BootTime(Duration::from_secs(1000));
-        let mut owner =
-            Self { store, recovery, held, lost, damage_events: 0, moved_bytes: 0, failure: None, reads, now };
+        let mut owner = Self {
+            gathers: false,
+            store,
+            recovery,
+            held,
+            lost,
+            damage_events: 0,
+            moved_bytes: 0,
+            failure: None,
+            reads,
+            now,
+        };
         owner.turn();
         owner
     }
@@ -106,6 +133,9 @@ impl Owner {
     }
 
     pub(crate) fn turn(&mut self) {
+        if self.gathers {
+            self.store.gather(self.now, &Index(&self.held));
+        }
         while let Some(event) = self.store.poll(self.now) {
             match event {
                 Event::Read { token, record } => {
