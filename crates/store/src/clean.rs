@@ -64,8 +64,9 @@ impl Cleaner {
     }
 }
 
+/// What gathering has left behind does not count: it will soon take more, and a sweep costs three moves for one.
 fn is_worth_patience(segment: &Segment) -> bool {
-    segment.dead_bytes * DEAD_ONE_IN > segment.file_bytes
+    segment.dead_bytes.saturating_sub(segment.gathered_bytes) * DEAD_ONE_IN > segment.file_bytes
 }
 
 fn live_thousandths(segment: &Segment) -> u64 {

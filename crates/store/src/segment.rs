@@ -34,6 +34,8 @@ pub(crate) struct Segment {
     pub records: u64,
     pub live_bytes: u64,
     pub dead_bytes: u64,
+    /// About so many of `dead_bytes` were gathered into other segments.
+    pub gathered_bytes: u64,
     /// Whose secrets are among the dead.
     pub buried: Vec<Subject>,
     pub holds_purged: bool,
@@ -65,6 +67,7 @@ impl Segment {
             records: 0,
             live_bytes: 0,
             dead_bytes: 0,
+            gathered_bytes: 0,
             buried: Vec::new(),
             holds_purged: false,
             is_condemned: false,

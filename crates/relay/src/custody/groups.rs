@@ -7,13 +7,10 @@ use postern_wire::{BootTime, DeviceId};
 
 use super::{Bodies, Custody, Directory, Queue};
 
-/// A recipient's envelopes.
-const MAILBOX: u8 = 0;
-/// A sender's small shared bodies, which are mostly one mission's orders.
-const ORDERS: u8 = 1;
 /// Planning more would hold up the relay. By then the stream reads a large window at a time.
 const PLANNED_RECORDS_MAX: usize = 1 << 16;
 
+/// A recipient's envelopes are one group. A sender's small shared bodies, mostly one mission's orders, are another.
 struct Index<'a> {
     directory: &'a Directory,
     bodies: &'a Bodies,
@@ -22,15 +19,18 @@ struct Index<'a> {
 impl Groups for Index<'_> {
     fn all(&self) -> Vec<GroupId> {
         let recipients = self.directory.devices.iter().filter(|(_, device)| !device.incoming.is_empty());
-        let mailboxes = recipients.map(|(device, _)| GroupId(MAILBOX, device.0));
-        mailboxes.chain(self.bodies.senders().map(|sender| GroupId(ORDERS, sender.0))).collect()
+        let mailboxes = recipients.map(|(device, _)| GroupId { is_shared: false, name: device.0 });
+        mailboxes
+            .chain(self.bodies.senders().map(|sender| GroupId { is_shared: true, name: sender.0 }))
+            .collect()
     }
 
-    fn records(&self, GroupId(kind, device): GroupId) -> impl Iterator<Item = Location> {
-        let of_kind = |wanted| (kind == wanted).then_some(DeviceId(device)).into_iter();
-        let queues = of_kind(MAILBOX).flat_map(|device| self.directory.waiting_for(device));
+    fn records(&self, GroupId { is_shared, name }: GroupId) -> impl Iterator<Item = Location> {
+        let (recipient, sender) =
+            ((!is_shared).then_some(DeviceId(name)), is_shared.then_some(DeviceId(name)));
+        let queues = recipient.into_iter().flat_map(|device| self.directory.waiting_for(device));
         let envelopes = queues.flat_map(|(_, queue)| queue.iter()).map(|(_, entry)| entry.at);
-        envelopes.chain(of_kind(ORDERS).flat_map(|sender| self.bodies.small_of(sender)))
+        envelopes.chain(sender.into_iter().flat_map(|sender| self.bodies.small_of(sender)))
     }
 }
 

@@ -24,9 +24,12 @@ const STEP_PAUSE: Duration = Duration::from_millis(2);
 const BURST: Duration = Duration::from_millis(5);
 const YOUTHS_A_ROUND: u32 = 3;
 
-/// The owner's name for a group, and for what kind of group it is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct GroupId(pub u8, pub [u8; 16]);
+pub struct GroupId {
+    /// It is read along with many others, and so is worth more moves.
+    pub is_shared: bool,
+    pub name: [u8; 16],
+}
 
 /// The owner's index of records that are read together, such as a mailbox's.
 pub trait Groups {
@@ -113,6 +116,7 @@ impl Store {
             Step::Thinking => {}
             Step::Move(groups) => {
                 let in_memory = |at| self.writer.tail.get(at).map(Bytes::copy_from_slice);
+                tracing::debug!("gathering");
                 gatherer.batch = Some(Batch::new(groups, in_memory));
             }
             Step::Done => return gatherer.round = None,
@@ -132,6 +136,9 @@ impl Store {
                 return;
             } else if let Some(records) = batch.next_records(self.config.extent_bytes) {
                 let bytes = records.iter().map(|(at, _)| at.framed_bytes()).sum();
+                for (at, _) in &records {
+                    self.segments.entry(at.segment).and_modify(|it| it.gathered_bytes += at.framed_bytes());
+                }
                 self.events.push_back(Event::Sweep(records));
                 self.gatherer.moved_bytes += bytes;
                 self.cleaner.keep_up_with(bytes);

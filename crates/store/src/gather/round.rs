@@ -33,6 +33,7 @@ struct Rule {
 
 const SORTING: Rule = Rule { extents_max: 1, growth: 2 };
 const MERGING: Rule = Rule { extents_max: 7, growth: 4 };
+const MERGING_SHARED: Rule = Rule { extents_max: 2, growth: 2 };
 /// While records pour in, a later merge does the work of several.
 const MERGING_LATE: Rule = Rule { extents_max: 23, ..MERGING };
 
@@ -114,6 +115,7 @@ impl Round {
         let (rule, only) = match &self.pass {
             Pass::Sort(ranges) => (SORTING, ranges.last().cloned()),
             _ if self.sorted_bytes > config.gather_bytes / 8 => (MERGING_LATE, None),
+            _ if group.is_shared => (MERGING_SHARED, None),
             _ => (MERGING, None),
         };
         let mut records = 0;

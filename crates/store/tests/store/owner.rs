@@ -27,10 +27,10 @@ struct Index<'a>(&'a BTreeMap<u64, Location>);
 
 impl Groups for Index<'_> {
     fn all(&self) -> Vec<GroupId> {
-        (0..GROUPS as u8).map(|group| GroupId(group, [0; _])).collect()
+        (0..GROUPS as u8).map(|group| GroupId { is_shared: false, name: [group; _] }).collect()
     }
 
-    fn records(&self, GroupId(group, _): GroupId) -> impl Iterator<Item = Location> {
+    fn records(&self, GroupId { name: [group, ..], .. }: GroupId) -> impl Iterator<Item = Location> {
         self.0.iter().filter(move |(key, _)| *key % GROUPS == u64::from(group)).map(|(_, at)| *at)
     }
 }
