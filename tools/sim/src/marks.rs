@@ -42,6 +42,7 @@ const QUICK: &[&str] = &[
     "sim: sender told that a bundle is cancelled",
     "sim: stored answer checked against the disks",
     "sim: whole authority wiped",
+    "store: gathering",
     "store: the disk is full",
 ];
 const LONG: &[&str] = &[

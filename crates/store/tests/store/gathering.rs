@@ -58,7 +58,7 @@ fn a_trickle_stays_gathered_and_is_seldom_moved() {
         owner.pass(Duration::from_millis(200));
     }
     owner.pass(Duration::from_secs(3));
-    assert!(reads_a_group(&mut owner) <= 8);
+    assert!(reads_a_group(&mut owner) <= 7 + 2, "the small extents that a group may keep, and two full ones");
     assert!(owner.store.gathered_bytes() <= 5 * RECORDS * RECORD_BYTES as u64);
     assert_whole(&mut owner);
 }
