@@ -59,6 +59,11 @@ impl Space {
         harmless.map(|index| self.spares.remove(index)).or_else(|| self.spares.pop())
     }
 
+    /// Files come and go in bursts. Each that is given back is wiped, and the next new one filled with zeros.
+    pub(crate) fn note_gathering(&mut self, now: BootTime, for_time: Duration) {
+        self.hoarding_until = self.hoarding_until.max(now + for_time);
+    }
+
     pub(crate) fn note_roll(&mut self, started: BootTime, now: BootTime) {
         if now - started < HURRY {
             self.hurried_until = now + HURRY;
