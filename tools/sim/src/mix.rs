@@ -15,6 +15,8 @@ pub(crate) struct Mix {
     pub(crate) phones: usize,
     pub(crate) edges: usize,
     pub(crate) drifts: bool,
+    /// Whether relays bring each mailbox's records together.
+    pub(crate) gathers: bool,
     /// The longest that one disk operation takes, and that a process waits for a core.
     pub(crate) disk_delay: Micros,
     pub(crate) scheduling_delay: Micros,
@@ -48,6 +50,7 @@ impl Mix {
             phones,
             edges: dice.within(2..2 * phones as u64 + 1) as usize,
             drifts: dice.percent(60),
+            gathers: true,
             disk_delay: dice.spread(100..30 * MS),
             scheduling_delay: dice.spread(20..10 * MS),
             length,
