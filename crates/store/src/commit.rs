@@ -205,7 +205,7 @@ impl Store {
         let active = self.active();
         active.unwritten_index = Some(index.finish(active.stem, active.end.max(active.stem.capacity.into())));
         let started = active.first_append;
-        self.space.note_roll(started, self.now);
+        self.space.note_roll(started, self.now, self.config.youth);
         let next = self.upcoming();
         if !self.segments.contains_key(&next) {
             self.add_segment(next);

@@ -20,6 +20,8 @@ const HURRY_SPARES: i64 = 3;
 const HURRY_RECYCLED: i64 = 12;
 /// For this long after the disk was full, emptied files are kept: whoever filled it would take their space.
 const HOARDING: Duration = Duration::from_secs(20);
+/// So are they after a segment has filled, since the next is likely to fill too.
+const YOUTHS_OF_HOARDING: u32 = 6;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Spare {
@@ -59,12 +61,9 @@ impl Space {
         harmless.map(|index| self.spares.remove(index)).or_else(|| self.spares.pop())
     }
 
-    /// Files come and go in bursts. Each that is given back is wiped, and the next new one filled with zeros.
-    pub(crate) fn note_gathering(&mut self, now: BootTime, for_time: Duration) {
-        self.hoarding_until = self.hoarding_until.max(now + for_time);
-    }
-
-    pub(crate) fn note_roll(&mut self, started: BootTime, now: BootTime) {
+    pub(crate) fn note_roll(&mut self, started: BootTime, now: BootTime, youth: Duration) {
+        // To wipe and remove one file, and fill another with zeros, would triple the bytes written.
+        self.hoarding_until = self.hoarding_until.max(now + YOUTHS_OF_HOARDING * youth);
         if now - started < HURRY {
             self.hurried_until = now + HURRY;
         }
@@ -235,8 +234,8 @@ impl Store {
 
     fn balance_spares(&mut self) {
         while self.has_spare_too_many() && self.give_up_spare() {}
-        let wanted = if self.is_hurried() { HURRY_SPARES } else { 0 };
         let segment_bytes = u64::from(self.config.segment_bytes);
+        let wanted = if self.is_hurried() { HURRY_SPARES } else { 0 };
         loop {
             self.space.at_budget = self.disk_bytes() + segment_bytes > self.config.disk_bytes_max;
             let blocked = self.space.at_budget || self.writer.starved || self.now < self.space.retry_at;

@@ -142,7 +142,6 @@ impl Store {
                 self.events.push_back(Event::Sweep(records));
                 self.gatherer.moved_bytes += bytes;
                 self.cleaner.keep_up_with(bytes);
-                self.space.note_gathering(self.now, 2 * YOUTHS_A_ROUND * self.config.youth);
                 return self.spend(bytes);
             } else {
                 self.gatherer.batch = None;
