@@ -325,6 +325,11 @@ impl Device {
         self.delay_or(if inbox == Some(Delay::DiskFull) { outbox().or(inbox) } else { inbox.or_else(outbox) })
     }
 
+    /// Whether frames wait behind a long directory, of which each poll verifies a part.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.links.has_backlog()
+    }
+
     /// Why the last poll could not use the store.
     pub fn store_failure(&self) -> Option<&Error> {
         self.store_failure.as_ref().map(|(error, _)| error)
@@ -361,6 +366,7 @@ impl Device {
             for (link, at, input) in std::mem::take(inputs) {
                 links.take(parts, link, at, input)?;
             }
+            links.take_backlog(parts, budget_bytes == 0)?;
             let Parts { tx, directory, outbox, inbox, .. } = parts;
             outbox.place_waiting(tx, directory)?;
             if tx.clock.can_date() {

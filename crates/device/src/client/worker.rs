@@ -10,6 +10,8 @@ use crate::{Device, Error, Mode};
 
 /// What one store transaction takes, if it is there without waiting.
 const BATCH_BYTES_MAX: u64 = 512 << 10;
+/// Frames behind a long directory are only queued, and an answer that may pass them can be far down the socket.
+const BACKLOG_BATCH_BYTES_MAX: u64 = 16 << 20;
 const UNREAD_EVENTS_MAX: usize = 200_000;
 /// How long an ending thread lets its goodbye leave.
 const LINGER_MAX: Duration = Duration::from_millis(50);
@@ -74,7 +76,9 @@ impl Shared {
             let mut state = self.lock();
             events.into_iter().for_each(|event| event.give_to(&mut state.device, reactor));
             due = reactor.settle(&mut state.device);
-            batch_bytes = state.device.budget_left().min(BATCH_BYTES_MAX);
+            let bytes_max =
+                if state.device.has_backlog() { BACKLOG_BATCH_BYTES_MAX } else { BATCH_BYTES_MAX };
+            batch_bytes = state.device.budget_left().min(bytes_max);
             state.device.keep_latest_events(UNREAD_EVENTS_MAX);
             state.failure = state.device.store_failure().filter(|error| !error.is_retryable()).cloned();
             if state.stop {

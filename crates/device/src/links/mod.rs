@@ -3,6 +3,7 @@
 //! At most one link serves. While it is silent, stalled or in trouble, others are dialled beside it and
 //! the first to be welcomed takes over. So a slow link that works is never given up for nothing.
 
+mod backlog;
 mod credit;
 mod homing;
 mod link;
@@ -15,6 +16,7 @@ use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, Envelope, GrantId, LinkId, Network, PublicKey, Service, WireError};
 
+use backlog::Backlog;
 use homing::Homing;
 use link::Link;
 use route::{Fault, Router};
@@ -34,6 +36,8 @@ const SILENCE_MIN: Duration = Duration::from_secs(10);
 /// How long the time that a large frame took is remembered.
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(60);
 const SLOWNESS_MAX: Duration = Duration::from_secs(10);
+/// Between two turns at the backlog, so that the application and other processes get theirs.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 const LARGE_FRAME_BYTES: usize = 4 << 10;
 
 pub(crate) enum Input {
@@ -49,6 +53,7 @@ pub(crate) enum Input {
 #[derive(Default)]
 pub(crate) struct Links {
     serving: Option<Box<Link>>,
+    backlog: Backlog,
     dials: Vec<Link>,
     ended: Vec<LinkId>,
     router: Router,
@@ -119,11 +124,9 @@ impl Links {
                 self.dismissal = Some(reason);
                 self.end(parts, id, Fault::Failed);
             }
-            Input::Parcel(parcel, _) if link.serving => link.take_parcel(parts, parcel)?,
-            Input::Frame(frame, _) if link.serving => {
-                if link.skips_papers(parts) || !link.take_frame(parts, frame)? {
-                    self.end(parts, id, Fault::Failed);
-                }
+            Input::Parcel(..) | Input::Frame(..) if link.serving => {
+                self.backlog.push(input);
+                self.take_backlog(parts, false)?;
             }
             Input::Parcel(..) | Input::Frame(..) | Input::Unknown(_) => {}
         }
@@ -144,6 +147,28 @@ impl Links {
 
     fn find_mut(&mut self, id: LinkId) -> Option<&mut Link> {
         self.serving.as_deref_mut().into_iter().chain(&mut self.dials).find(|link| link.id == id)
+    }
+
+    /// Takes what the serving relay has sent: `all`, or this transaction's share.
+    pub(crate) fn take_backlog(&mut self, parts: &mut Parts, all: bool) -> Result<()> {
+        while let Some(link) = &mut self.serving
+            && let Some(input) = self.backlog.pop(all)
+        {
+            let id = link.id;
+            let is_of_use = match input {
+                Input::Parcel(parcel, _) => link.take_parcel(parts, parcel).map(|()| true)?,
+                Input::Frame(frame, _) => !link.skips_papers(parts) && link.take_frame(parts, frame)?,
+                _ => true,
+            };
+            if !is_of_use {
+                self.end(parts, id, Fault::Failed);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
     }
 
     /// One relay is about to answer. On a slow link, the others' first flights would only crowd it out.
@@ -229,9 +254,10 @@ impl Links {
         collect: bool,
         budget_bytes: u64,
     ) -> Result<Option<BootTime>> {
-        let mut due = None;
+        self.backlog.end_turn();
+        let mut due = self.has_backlog().then(|| parts.tx.now + BACKLOG_PAUSE);
         if let Some(link) = &mut self.serving {
-            due = self.homing.pump(parts, link);
+            due = earliest(due, self.homing.pump(parts, link));
             due = earliest(due, link.pump(parts, collect, budget_bytes)?);
         }
         let (wants_another, review_at) = self.review_serving(parts);
@@ -351,6 +377,9 @@ impl Links {
 
     fn end(&mut self, parts: &mut Parts, id: LinkId, fault: Fault) {
         let serving = self.serving.take_if(|link| link.id == id).map(|link| *link);
+        if serving.is_some() {
+            self.backlog = Backlog::default();
+        }
         for link in serving.into_iter().chain(self.dials.extract_if(.., |link| link.id == id)) {
             self.router.penalize(&mut parts.tx, &link.target.address, fault);
             self.ended.push(id);
@@ -395,7 +424,7 @@ impl Links {
     }
 
     pub(crate) fn is_synced(&self) -> bool {
-        self.serving.as_ref().is_some_and(|link| link.synced)
+        self.serving.as_ref().is_some_and(|link| link.synced) && !self.has_backlog()
     }
 
     /// Whether it is still too early to call the custodians unreachable.
@@ -414,7 +443,7 @@ impl Links {
     pub(crate) fn outbox_delay(&self, parts: &Parts) -> Option<Delay> {
         let Some(link) = &self.serving else { return self.delay() };
         let is_done =
-            link.synced && link.submitter.is_done(&parts.outbox) && !parts.outbox.needs_checkpoint();
+            self.is_synced() && link.submitter.is_done(&parts.outbox) && !parts.outbox.needs_checkpoint();
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use postern_device::{Config, Device, Error, MemoryStore, Mode, Outgoing, Result, Store};
+use postern_device::{Config, Device, Error, MemoryStore, Mode, Outgoing, Result, State, Store};
 use postern_seal::{NamesKey, SealingKey};
 use postern_wire::{DeviceId, Entropy, GrantId, pb};
 
@@ -187,4 +187,27 @@ fn a_grant_is_revoked_also_under_a_lower_number() {
     hub.number = 50;
     hub.hear(1..2, true, pb::Standing::Revoked);
     assert!(hub.phone.device.can_reach("unit-0") && !hub.phone.device.can_reach("unit-1"));
+}
+
+#[test]
+fn an_order_is_accepted_ahead_of_a_long_directory() {
+    assert_same_work_at_any_size(|size| {
+        let (mut hub, frames) = (Hub::new(1, true), size / 10);
+        let sent = order(&mut hub.phone.device, 0, None).unwrap();
+        hub.phone.poll();
+        let stored = vec![hub.phone.submits()[0].envelopes[0].ticket];
+        let papers =
+            (0..frames).map(|frame| hub.papers(20 * frame..20 * frame + 20, true, pb::Standing::Good));
+        let mut all = Vec::from_iter(papers);
+        all.push(Down::Answers(pb::Answers { stored, refused: Vec::new() }));
+        hub.store.take_count();
+        hub.phone.hear_all(all);
+        let work = hub.store.take_count();
+        assert_eq!(hub.phone.state(sent), State::Accepted);
+        assert!(hub.phone.device.unfinished().is_some());
+        hub.phone.wait(millis(100));
+        assert!(hub.phone.device.can_reach(&format!("unit-{}", 20 * frames - 1)));
+        assert_eq!(hub.phone.device.unfinished(), None);
+        work
+    });
 }
