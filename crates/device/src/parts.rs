@@ -97,6 +97,7 @@ impl Parts {
             (self.tx.counters, self.tx.needs_scrub) = (counters, true);
             self.outbox.outcomes.roll_back(outcomes);
             self.inbox.drop_unsaved_chunks();
+            self.inbox.forget_read_ahead();
             if !self.take_changes().is_empty() || self.change_log.count() != logged {
                 self.change_log.lose_track();
             }
@@ -117,6 +118,7 @@ impl Parts {
         records.0.scrub();
         *records = Records(Box::new(MemoryStore::default()));
         self.tx.events.keep_earliest(0);
+        self.inbox.forget_read_ahead();
         self.is_wiped = true;
         Ok(())
     }

@@ -14,7 +14,7 @@ mod seen;
 mod tally;
 mod version1;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use postern_wire::{BootTime, GrantId};
 
@@ -31,12 +31,17 @@ use crate::records::{self, InboxItem, Receiving};
 use crate::transaction::Transaction;
 use crate::{Event, Result, Skip};
 
+/// Each read outside a transaction takes the file's locks, which costs more than a short item.
+const READ_AHEAD_BYTES: usize = 64 << 10;
+
 #[derive(Default)]
 pub(crate) struct Inbox {
     receiving: PerEdge<Receiving>,
     downloads: Downloads,
     /// The number of the last item that the application has been shown.
     shown: u64,
+    /// The stored items that follow it, up to the next event at the most.
+    read_ahead: VecDeque<InboxItem>,
     /// No item up to this number is left. `None` until it is needed.
     confirmed: Option<u64>,
 }
@@ -44,7 +49,7 @@ pub(crate) struct Inbox {
 impl Inbox {
     /// The edges follow, `all` or those that have changed.
     pub(crate) fn reload(&mut self, all: bool) {
-        self.confirmed = None;
+        (self.confirmed, self.read_ahead) = Default::default();
         if all {
             self.receiving = PerEdge::default();
         }
@@ -69,14 +74,21 @@ impl Inbox {
         if self.shown >= through {
             return Ok(None);
         }
-        let (first, last) = (records::inbox().number(self.shown + 1), records::inbox().number(through));
-        let (number, event) = match tx.records.between(&first, &last, 1)?.pop() {
+        if self.read_ahead.is_empty() {
+            let (first, last) = (records::inbox().number(self.shown + 1), records::inbox().number(through));
+            self.read_ahead = tx.records.within(&first, &last, READ_AHEAD_BYTES)?.into();
+        }
+        let (number, event) = match self.read_ahead.pop_front() {
             Some(InboxItem::Bundle(bundle)) => (bundle.number, Some(Event::Bundle(bundle))),
             Some(InboxItem::Skipped(skipped)) => (skipped.number, Some(Event::Skipped(skipped))),
             None => (through, None),
         };
         self.shown = number;
         Ok(event)
+    }
+
+    pub(crate) fn forget_read_ahead(&mut self) {
+        self.read_ahead.clear();
     }
 
     /// Erases no item that has not been shown.

@@ -139,6 +139,16 @@ impl Records {
         self.0.range(&first.0, &last.end(), limit)?.into_iter().map(decode).collect()
     }
 
+    /// Like [`Self::between`], but stops once it has read `bytes`, or sooner.
+    pub(crate) fn within<T: DeserializeOwned>(
+        &mut self,
+        first: &Key<T>,
+        last: &Key<T>,
+        bytes: usize,
+    ) -> Result<Vec<T>> {
+        self.0.range_within(&first.0, &last.end(), bytes)?.into_iter().map(decode).collect()
+    }
+
     pub(crate) fn put<T: Serialize>(&mut self, key: &Key<T>, record: &T) -> Result<()> {
         self.0.put(&key.0, encode(record))
     }

@@ -30,6 +30,11 @@ pub trait Store: Send {
     /// The first `limit` values whose keys are in `from..to`, in order.
     fn range(&mut self, from: &[u8], to: &[u8], limit: usize) -> Result<Vec<Bytes>>;
 
+    /// The first values in `from..to`: one if there is any, and no more once they have `bytes` together.
+    fn range_within(&mut self, from: &[u8], to: &[u8], _bytes: usize) -> Result<Vec<Bytes>> {
+        self.range(from, to, 1)
+    }
+
     fn put(&mut self, key: &[u8], value: Vec<u8>) -> Result<()>;
 
     /// Deletes the keys in `from..to`.

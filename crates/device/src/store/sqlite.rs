@@ -18,6 +18,10 @@ const PAGE_BYTES: u64 = 4_096;
 const SHRINK_PAGES: std::ops::RangeInclusive<u64> = 8..=4_096;
 /// Making a file able to shrink copies it through memory.
 const REWRITE_BYTES_MAX: u64 = 64 << 20;
+/// With this much room, no estimate is close enough to matter.
+const AMPLE_BYTES: u64 = 1 << 30;
+/// A store that has taken this much since the last scrub is about to use its free pages again.
+const INFLOW_BYTES: u64 = 1 << 20;
 const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
 /// An empty value under this key shows whether the store is encrypted, and with which key.
@@ -32,6 +36,10 @@ pub struct SqliteStore {
     /// Zeroing a page takes a page of log, which the disk may not have. Then shrinking erases it instead.
     is_tight: bool,
     has_deleted: bool,
+    /// What was last measured in this transaction, less a generous allowance for each value since.
+    room_left: u64,
+    bytes_since_scrub: u64,
+    owes_shrinking: bool,
 }
 
 impl SqliteStore {
@@ -47,7 +55,7 @@ impl SqliteStore {
         enter_wal_mode(&connection)?;
         connection.execute_batch(
             "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
-             PRAGMA temp_store = MEMORY; PRAGMA cache_size = -8192",
+             PRAGMA temp_store = MEMORY; PRAGMA cache_size = -32768",
         )?;
         // A process that died before its sync leaves a commit that SQLite recovers but does not sync. A receipt
         // must not rest on it, and a checkpoint syncs the log first.
@@ -56,8 +64,17 @@ impl SqliteStore {
             Err(error) => return Err(error),
         }
         let cipher = key.map(|key| RandomizedNonceKey::new(&AES_256_GCM, key).expect("the key has 32 bytes"));
-        let mut store =
-            Self { connection, cipher, data_version: -1, disk, is_tight: false, has_deleted: false };
+        let mut store = Self {
+            connection,
+            cipher,
+            data_version: -1,
+            disk,
+            is_tight: false,
+            has_deleted: false,
+            room_left: 0,
+            bytes_since_scrub: 0,
+            owes_shrinking: false,
+        };
         store.prepare()?;
         Ok(store)
     }
@@ -124,6 +141,22 @@ impl SqliteStore {
         Ok(())
     }
 
+    fn select(&self, from: &[u8], to: &[u8], count_max: usize, bytes_max: usize) -> Result<Vec<Bytes>> {
+        let mut select = self
+            .connection
+            .prepare_cached("SELECT key, value FROM records WHERE key >= ? AND key < ? ORDER BY key")?;
+        let (mut rows, mut values, mut bytes) = (select.query([from, to])?, Vec::new(), 0);
+        while values.len() < count_max
+            && bytes < bytes_max
+            && let Some(row) = rows.next()?
+        {
+            let value = self.decrypt(row.get_ref(0)?.as_blob().map_err(Error::damaged)?, row.get(1)?)?;
+            bytes += value.len();
+            values.push(value);
+        }
+        Ok(values)
+    }
+
     fn decrypt(&self, key: &[u8], mut value: Vec<u8>) -> Result<Bytes> {
         let Some(cipher) = &self.cipher else { return Ok(value.into()) };
         let damaged = || Error::Damaged("a record does not decrypt".into());
@@ -147,7 +180,7 @@ impl Store for SqliteStore {
         if is_tight != self.is_tight {
             self.connection.pragma_update(None, "secure_delete", if is_tight { "FAST" } else { "ON" })?;
         }
-        (self.is_tight, self.has_deleted) = (is_tight, false);
+        (self.is_tight, self.has_deleted, self.room_left) = (is_tight, false, 0);
         let version =
             self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
         Ok(std::mem::replace(&mut self.data_version, version) != version)
@@ -174,11 +207,11 @@ impl Store for SqliteStore {
     }
 
     fn range(&mut self, from: &[u8], to: &[u8], limit: usize) -> Result<Vec<Bytes>> {
-        let mut select = self
-            .connection
-            .prepare_cached("SELECT key, value FROM records WHERE key >= ? AND key < ? ORDER BY key")?;
-        let rows = select.query_map([from, to], |row| Ok((row.get::<_, Vec<u8>>(0)?, row.get(1)?)))?;
-        rows.take(limit).map(|row| row.map(|(key, value)| self.decrypt(&key, value))?).collect()
+        self.select(from, to, limit, usize::MAX)
+    }
+
+    fn range_within(&mut self, from: &[u8], to: &[u8], bytes: usize) -> Result<Vec<Bytes>> {
+        self.select(from, to, usize::MAX, bytes)
     }
 
     fn put(&mut self, key: &[u8], mut value: Vec<u8>) -> Result<()> {
@@ -188,6 +221,8 @@ impl Store for SqliteStore {
                 nonce.map_err(|_| Error::Io("no random nonce was to be had".into()))?.as_ref(),
             );
         }
+        self.room_left = self.room_left.saturating_sub(2 * (value.len() as u64 + PAGE_BYTES));
+        self.bytes_since_scrub += value.len() as u64;
         self.run(
             "INSERT INTO records VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value",
             [key, &value],
@@ -201,10 +236,14 @@ impl Store for SqliteStore {
 
     /// A value is in the log and in the file for a while. So is all that the file has yet to grow by.
     fn room(&mut self) -> Result<u64> {
+        if self.room_left >= AMPLE_BYTES {
+            return Ok(self.room_left);
+        }
         let growth = self.total_bytes()?.saturating_sub(self.disk.store_bytes()?);
         let free = self.disk.free_bytes()?.saturating_sub(MARGIN_BYTES + 2 * growth);
         let pages = free.min(free.midpoint(self.unused_bytes()?));
-        Ok(pages - pages / 16)
+        self.room_left = pages - pages / 16;
+        Ok(self.room_left)
     }
 
     /// `secure_delete` zeroes the pages, but their earlier versions stay in the log until it is emptied.
@@ -212,8 +251,21 @@ impl Store for SqliteStore {
         if self.is_tight {
             self.empty_log().ok();
         }
-        let is_clean = self.shrink().is_ok() & (self.empty_log() == Ok(true));
+        // Free pages are zeros already, unless the disk is tight, and shrinking would move what has just come.
+        self.owes_shrinking = std::mem::take(&mut self.bytes_since_scrub) >= INFLOW_BYTES
+            && !self.is_tight
+            && self.disk.free_bytes().is_ok_and(|bytes| bytes >= AMPLE_BYTES);
+        let is_clean = (!self.owes_shrinking && self.shrink().is_ok()) & (self.empty_log() == Ok(true));
         is_clean && self.disk.renew_reserve().is_ok()
+    }
+}
+
+impl Drop for SqliteStore {
+    fn drop(&mut self) {
+        if self.owes_shrinking {
+            self.bytes_since_scrub = 0;
+            self.scrub();
+        }
     }
 }
 

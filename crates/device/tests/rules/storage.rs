@@ -155,3 +155,27 @@ fn a_link_in_the_place_of_a_log_is_removed_and_its_target_left_alone() {
         assert_eq!(std::fs::read_to_string(other).unwrap(), SECRET);
     }
 }
+
+#[test]
+fn a_busy_store_erases_at_once_and_shrinks_when_it_rests_or_closes() {
+    for closes in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("db");
+        let mut store = SqliteStore::open(&path, None).unwrap();
+        assert!(store.scrub());
+        store.begin().unwrap();
+        store.put(b"a", SECRET.repeat(100_000).into()).unwrap();
+        store.commit().unwrap();
+        store.begin().unwrap();
+        store.delete(b"a", b"b").unwrap();
+        store.commit().unwrap();
+        let is_done = store.scrub();
+        assert!(!holds(folder.path(), SECRET));
+        if closes {
+            drop(store)
+        } else {
+            assert!(is_done || store.scrub())
+        }
+        assert!(path.metadata().unwrap().len() < 100_000);
+    }
+}
