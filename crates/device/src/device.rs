@@ -429,6 +429,10 @@ impl Node for Device {
         self.inputs.push((link, now, Input::Closed));
     }
 
+    fn garbled(&mut self, _: &mut dyn Network, now: BootTime, link: LinkId) {
+        self.inputs.push((link, now, Input::Garbage));
+    }
+
     fn poll(&mut self, net: &mut dyn Network, now: BootTime) -> BootTime {
         if std::mem::take(&mut self.must_hang_up) {
             self.links.hang_up(net);

@@ -6,6 +6,7 @@
 mod client;
 mod descriptors;
 mod dial;
+mod door;
 mod failures;
 mod link;
 mod listener;
@@ -19,6 +20,6 @@ mod tls;
 pub use client::Client;
 pub use descriptors::grow_descriptor_table;
 pub use dial::{Arrivals, Dial, Routes};
-pub use reactor::{Event, Reactor, Waker};
+pub use reactor::{Callers, Event, Reactor, Waker};
 pub use secret::{create_folder, read_key, write_key, write_secret};
 pub use tls::Identity;

@@ -13,6 +13,8 @@ use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
 use crate::dial::{Arrivals, Attempts, BeginArrivals, Dial};
+use crate::door::Lane;
+use crate::schedule::Class;
 use crate::tls;
 
 /// The most that one link may read in a turn, and write.
@@ -37,6 +39,15 @@ pub(crate) enum Ending {
     AwaitingPeer,
 }
 
+/// How far a caller has come towards its handshake.
+#[derive(Clone, Copy)]
+pub(crate) enum Entry {
+    Unsorted,
+    Waiting,
+    /// It stays in this class until it is trusted.
+    LetIn(Class),
+}
+
 pub(crate) struct Link {
     /// Absent until TCP has connected.
     pub(crate) socket: Option<TcpStream>,
@@ -45,6 +56,9 @@ pub(crate) struct Link {
     pub(crate) awaited_node: Option<Box<str>>,
     /// Accepted, and not trusted yet.
     pub(crate) is_stranger: bool,
+    pub(crate) entry: Entry,
+    /// The one that pays for its handshake, until that is refunded.
+    pub(crate) lane: Option<Lane>,
     tls: Connection,
     /// Of an accepted link, unknown until the handshake ends.
     pub(crate) service: Option<Service>,
@@ -80,7 +94,13 @@ pub(crate) struct Link {
 
 impl Link {
     pub(crate) fn accepted(socket: TcpStream, tls: Connection) -> Self {
-        Self { socket: Some(socket), writable: true, is_stranger: true, ..Self::new(tls) }
+        Self {
+            socket: Some(socket),
+            writable: true,
+            is_stranger: true,
+            entry: Entry::Unsorted,
+            ..Self::new(tls)
+        }
     }
 
     pub(crate) fn dialled(dial: &Dial<'_>) -> io::Result<Self> {
@@ -92,7 +112,7 @@ impl Link {
             expected_key: dial.key,
             begin_arrivals: dial.arrivals,
             read_bytes_max: dial.read_bytes_max.clamp(1, READ_BYTES_MAX),
-            ..Self::new(dial.identity.client(dial.service)?)
+            ..Self::new(dial.identity.knocking_client(dial.service, dial.knock)?)
         })
     }
 
@@ -103,6 +123,8 @@ impl Link {
             attempts: None,
             awaited_node: None,
             is_stranger: false,
+            entry: Entry::LetIn(Class::Stranger),
+            lane: None,
             tls,
             service: None,
             expected_key: None,
@@ -148,7 +170,22 @@ impl Link {
 
     pub(crate) fn wants_read(&self) -> bool {
         let throttled = self.is_one_of_many() && self.backlog() > DEVICE_BACKLOG_BYTES_MAX;
-        self.readable && !self.paused && !throttled
+        let waits = matches!(self.entry, Entry::Waiting) && !self.hung_up;
+        self.readable && !self.paused && !throttled && !waits
+    }
+
+    pub(crate) fn class(&self) -> Class {
+        match self.entry {
+            _ if !self.is_stranger => Class::of(self.service),
+            Entry::Unsorted | Entry::Waiting => Class::Door,
+            Entry::LetIn(class) => class,
+        }
+    }
+
+    /// An error shows as a hang-up, in an event of its own.
+    pub(crate) fn peek<'a>(&self, scratch: &'a mut [u8]) -> &'a [u8] {
+        let count = self.socket.as_ref().and_then(|socket| socket.peek(scratch).ok());
+        &scratch[..count.unwrap_or(0)]
     }
 
     /// Reads once and decrypts. Returns the outcome of a handshake that this finishes.

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use mio::net::TcpListener;
 use postern_wire::limits::HANDSHAKES_MAX;
-use postern_wire::{BootTime, LinkId};
+use postern_wire::{BootTime, LinkId, Service};
 use rustix::io::Errno;
 use rustls::ServerConfig;
 use socket2::{Domain, Socket, Type};
 
 use crate::descriptors::grow_to_limit;
+use crate::door::Door;
 use crate::strangers::Strangers;
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -27,7 +28,10 @@ const STRANGER_GRACE: Duration = Duration::from_secs(2);
 pub(crate) struct Listener {
     pub(crate) socket: TcpListener,
     pub(crate) tls: Arc<ServerConfig>,
-    /// When each caller that has yet to finish its handshake was accepted. Ids rise, so the oldest is first.
+    pub(crate) services: Vec<Service>,
+    pub(crate) door: Door,
+    /// When each caller that has yet to finish its handshake was accepted, but for those that wait at the door.
+    /// Ids rise, so the oldest is first.
     pub(crate) handshakes: BTreeMap<LinkId, BootTime>,
     links_max: usize,
 }
@@ -39,7 +43,11 @@ pub(crate) enum Room {
 }
 
 impl Listener {
-    pub(crate) fn bind(address: SocketAddr, tls: Arc<ServerConfig>) -> io::Result<Self> {
+    pub(crate) fn bind(
+        address: SocketAddr,
+        tls: Arc<ServerConfig>,
+        services: &[Service],
+    ) -> io::Result<Self> {
         let (socket, address) = socket_for(address)?;
         socket.set_nonblocking(true)?;
         socket.set_reuse_address(true)?;
@@ -53,6 +61,8 @@ impl Listener {
         Ok(Self {
             socket: TcpListener::from_std(socket.into()),
             tls,
+            services: services.into(),
+            door: Door::default(),
             handshakes: BTreeMap::new(),
             links_max: links_max.try_into().unwrap_or(usize::MAX),
         })
@@ -63,6 +73,9 @@ impl Listener {
         let oldest = if self.handshakes.len() >= HANDSHAKES_MAX {
             self.handshakes.first_key_value().map(|(link, since)| (*link, *since))
         } else if links >= self.links_max {
+            if let Some(waiting) = self.door.first_to_go() {
+                return Room::InPlaceOf(waiting);
+            }
             strangers.oldest()
         } else {
             return Room::Free;

@@ -15,11 +15,15 @@ pub(crate) enum Class {
     Node,
     /// Devices and operators.
     Public,
-    /// Strangers, whatever service they ask for, and the listener itself. A storm of them must not stall those who are in.
-    Newcomer,
+    /// The rest are not trusted yet, and a storm of them must not stall those who are in. These have knocked
+    /// well, or ask for one of the authority's own services.
+    Known,
+    /// The listener, and callers whose ClientHello is yet to be looked at. Neither takes public-key work.
+    Door,
+    Stranger,
 }
 
-const CLASSES: usize = Class::Newcomer as usize + 1;
+const CLASSES: usize = Class::Stranger as usize + 1;
 
 impl Class {
     pub(crate) fn of(service: Option<Service>) -> Self {
@@ -27,7 +31,7 @@ impl Class {
             Some(Service::Lease) => Self::Lease,
             Some(Service::Peer | Service::Feed | Service::Raft) => Self::Node,
             Some(Service::Device | Service::Admin) => Self::Public,
-            None => Self::Newcomer,
+            None => Self::Stranger,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::sync::{Arc, LazyLock};
 use std::{fmt, io};
 
-use postern_wire::{PublicKey, Service, SigningKey};
+use postern_wire::{Knock, PublicKey, Service, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::CryptoProvider;
@@ -48,9 +48,13 @@ impl Identity {
 
     /// A TLS client for callers that drive their own socket. It accepts any server key.
     pub fn client(&self, service: Service) -> io::Result<Connection> {
+        self.knocking_client(service, None)
+    }
+
+    pub fn knocking_client(&self, service: Service, knock: Option<Knock>) -> io::Result<Connection> {
         // rustls wants a name. With an address it sends none.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        let alpn = vec![service.alpn().to_vec()];
+        let alpn = [service.alpn().to_vec()].into_iter().chain(knock.as_ref().map(Knock::to_alpn)).collect();
         Ok(ClientConnection::new_with_alpn(self.client.clone(), name, alpn).map_err(explain)?.into())
     }
 

@@ -310,3 +310,31 @@ fn a_key_file_is_private_and_damage_is_reported() {
     std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
     assert_eq!(failure(), ErrorKind::PermissionDenied);
 }
+
+#[test]
+fn a_captive_portal_is_told_from_a_broken_link() {
+    struct Watcher(Option<&'static str>);
+    impl Node for Watcher {
+        fn opened(&mut self, _: &mut dyn Network, _: BootTime, _: LinkId, _: Service, _: PublicKey) {}
+        fn frame(&mut self, _: &mut dyn Network, _: BootTime, _: LinkId, _: Bytes) {}
+        fn closed(&mut self, _: &mut dyn Network, _: BootTime, _: LinkId) {
+            self.0 = Some("closed");
+        }
+        fn garbled(&mut self, _: &mut dyn Network, _: BootTime, _: LinkId) {
+            self.0 = Some("garbled");
+        }
+        fn poll(&mut self, _: &mut dyn Network, now: BootTime) -> BootTime {
+            now + Duration::from_millis(10)
+        }
+    }
+    for (answer, verdict) in [("HTTP/1.1 302 Found\r\n\r\n", "garbled"), ("", "closed")] {
+        let (portal, mut watcher) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), Watcher(None));
+        let mut reactor = Reactor::new(&key(2), Default::default()).unwrap();
+        reactor.dial(Service::Device, &portal.local_addr().unwrap().to_string(), None);
+        portal.accept().unwrap().0.write_all(answer.as_bytes()).unwrap();
+        while watcher.0.is_none() {
+            reactor.turn(&mut watcher, BootTime::now() + Duration::from_millis(10)).unwrap();
+        }
+        assert_eq!(watcher.0, Some(verdict));
+    }
+}

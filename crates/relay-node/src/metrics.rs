@@ -1,10 +1,12 @@
 //! What a relay shows on its metrics port. `docs/monitoring.md` lists the same.
 
 use postern_monitor::Snapshot;
+use postern_net::Reactor;
 use postern_relay::Relay;
 use postern_wire::{BootTime, pb};
 
-pub(crate) fn snapshot(relay: &Relay, links: usize, started: BootTime, now: BootTime) -> Snapshot {
+pub(crate) fn snapshot(relay: &Relay, reactor: &Reactor, started: BootTime, now: BootTime) -> Snapshot {
+    let (links, callers) = (reactor.link_count(), reactor.callers());
     let report = relay.report(now);
     let checkpoint_age = report.checkpoint_age_ms.map_or(f64::INFINITY, |age| age as f64 / 1e3);
     let partitions = |counts: fn(&pb::PartitionReport) -> bool| {
@@ -31,6 +33,13 @@ pub(crate) fn snapshot(relay: &Relay, links: usize, started: BootTime, now: Boot
         .gauge("disk_full", "Whether new bundles are refused for lack of space", report.disk_full.into())
         .gauge("devices_connected", "Devices that are connected", report.devices_connected as f64)
         .gauge("connections", "Connections of every kind", links as f64)
+        .gauge(
+            "callers_waiting",
+            "Callers without a good pass that wait for a handshake",
+            callers.waiting as f64,
+        )
+        .counter("known_handshakes", "Handshakes begun for callers with a good pass", callers.known)
+        .counter("unknown_handshakes", "Handshakes begun for other callers", callers.unknown)
         .gauge("peers_unreachable", "Fellow custodians out of reach", report.unreachable.len() as f64)
         .gauge("partitions", "Partitions that the relay has in custody", partitions(|_| true))
         .gauge("partitions_not_whole", "Partitions still to be merged from peers", partitions(|p| !p.whole))

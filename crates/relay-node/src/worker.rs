@@ -80,7 +80,7 @@ fn serve(
         let now = BootTime::now();
         webhook.iter_mut().for_each(|webhook| webhook.serve(relay, now));
         if now >= metrics_due {
-            monitor.publish(metrics::snapshot(relay, reactor.link_count(), started, now));
+            monitor.publish(metrics::snapshot(relay, &reactor, started, now));
             metrics_due = now + METRICS_INTERVAL;
             return_memory();
         }

@@ -9,6 +9,7 @@
 //! | `repair` | Merges between custodians, and the hand-off of a partition |
 //! | `evidence` | What makes a revocation's report true, and a sender's *cancelled* |
 //! | `wake` | When to tell a sleeping phone that mail waits |
+//! | `knocks` | Whose handshake goes ahead of strangers' |
 //! | `ledger` | What the authority has signed |
 //! | `links` | Connections to peers and to the authority |
 //! | `fence` | The only outlet to devices, and the dead-man timer |
@@ -27,6 +28,7 @@ mod effect;
 mod evidence;
 mod fence;
 mod identity;
+mod knocks;
 mod layout;
 mod ledger;
 mod links;

@@ -3,7 +3,7 @@
 use postern_gate::Gate;
 use postern_store::Room;
 use postern_wire::pb::Reason;
-use postern_wire::{BootId, BootTime, KeyRing, Partition, RelayId};
+use postern_wire::{BootId, BootTime, KeyRing, Partition, PassKey, RelayId};
 
 use crate::custody::Custody;
 use crate::layout::Layout;
@@ -20,6 +20,7 @@ pub(crate) struct View<'a> {
     pub(crate) keys: &'a KeyRing,
     /// The newest bulletin's number.
     pub(crate) bulletin: u64,
+    pub(crate) pass_key: Option<&'a PassKey>,
 }
 
 impl View<'_> {

@@ -13,6 +13,8 @@ mod keys;
 pub mod limits;
 mod link;
 pub mod merkle;
+mod pace;
+mod pass;
 mod place;
 mod placement_patch;
 mod reason;
@@ -39,7 +41,9 @@ pub use ids::{
     RelayId, RequestId,
 };
 pub use keys::{PublicKey, SigningKey};
-pub use link::{LinkId, Network, Node, Service};
+pub use link::{LinkId, Network, Node, Precedence, Service};
+pub use pace::Pace;
+pub use pass::{Knock, Pass, PassKey};
 pub use place::Place;
 pub use prost::Message;
 pub use receipt::{Receipt, Skip, SkipReason};

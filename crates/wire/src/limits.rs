@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Pace;
+
 pub const PAYLOAD_BYTES_MAX: usize = 16 << 20;
 pub const RECIPIENTS_MAX: usize = 1_000;
 pub const VALIDITY_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -28,6 +30,18 @@ pub const ENROLMENT_BYTES_MAX: usize = 1_024;
 pub const UNFINISHED_FRAME_BYTES_MAX: usize = 128 << 20;
 /// Handshakes under way at one listener. The oldest gives way.
 pub const HANDSHAKES_MAX: usize = 2_048;
+/// Callers that wait for a handshake at one listener. The oldest of the longest lane gives way.
+pub const CALLERS_WAITING_MAX: usize = 4_096;
+/// Handshakes of callers without a good knock, but for those that turn out to be welcome.
+pub const STRANGER_HANDSHAKES: Pace = Pace { interval: Duration::from_millis(10), burst: 1_024 };
+/// Handshakes of all revoked devices together, beyond their own knocks.
+pub const LAST_HANDSHAKES: Pace = Pace { interval: Duration::from_millis(200), burst: 16 };
+/// How often one holder of a pass goes ahead of strangers at one relay.
+pub const KNOCKS: Pace = Pace { interval: Duration::from_secs(2), burst: 16 };
+/// Enough to fetch a dismissal at once, even if the first link breaks.
+pub const REVOKED_KNOCKS: Pace = Pace { interval: Duration::from_secs(60), burst: 2 };
+/// A relay knows at least this many of the latest knocks for replays.
+pub const KNOCKS_REMEMBERED: usize = 50_000;
 /// For a dialled link's handshake, and for a caller from when it is accepted until it is trusted.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
 /// A device link that is silent for this long is closed.

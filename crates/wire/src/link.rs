@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{BootTime, PublicKey};
+use crate::{BootTime, Knock, PublicKey};
 
 /// What a link is for. Its ALPN name also negotiates the protocol's version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -34,6 +34,14 @@ impl Service {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct LinkId(pub u64);
 
+/// When a caller gets its handshake.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Precedence {
+    Known,
+    Stranger,
+    Last,
+}
+
 /// What logic can do to its links. No call blocks, and a call on a link that is gone does nothing.
 ///
 /// On the wire a frame is its length in four bytes, big-endian, and then its bytes.
@@ -41,6 +49,14 @@ pub trait Network {
     /// Ends in [`Node::opened`] or [`Node::closed`]. With a `key`, any other server is refused.
     /// Frames may be sent at once: they follow the handshake.
     fn dial(&mut self, service: Service, address: &str, key: Option<PublicKey>) -> LinkId;
+
+    /// Dials, and shows the knock if this network has queues of handshakes.
+    fn dial_knocking(&mut self, service: Service, address: &str, key: PublicKey, _knock: Knock) -> LinkId {
+        self.dial(service, address, Some(key))
+    }
+
+    /// Says that a stranger's handshake was worth its cost, so that it does not count against other strangers.
+    fn excuse(&mut self, _link: LinkId) {}
 
     /// Queues one frame. Frames leave together after the next [`Node::poll`].
     fn send(&mut self, link: LinkId, frame: &[u8]);
@@ -68,6 +84,11 @@ pub trait Network {
 /// The shell delivers a bounded batch of events, calls `poll`, and then writes what was sent.
 /// `now` is never earlier than the arrival of the event.
 pub trait Node {
+    /// Judges a caller's knock, before any public-key work.
+    fn knocked(&mut self, _now: BootTime, _knock: &Knock) -> Precedence {
+        Precedence::Stranger
+    }
+
     /// A handshake has finished, on a dialled or an accepted link.
     fn opened(
         &mut self,
@@ -85,6 +106,11 @@ pub trait Node {
 
     /// The link has ended, or could not be made.
     fn closed(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId);
+
+    /// In place of [`Self::closed`], if what came was not Postern's TLS: a captive portal's page, say.
+    fn garbled(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId) {
+        self.closed(net, now, link);
+    }
 
     /// Does what is due, and returns when to be polled next if nothing else happens.
     fn poll(&mut self, net: &mut dyn Network, now: BootTime) -> BootTime;

@@ -57,6 +57,8 @@ pub(super) struct LeaseLink {
     sent_revocation: u64,
     placement: Held,
     sent_bulletin: u64,
+    /// The bulletin and the invite key that the pass key was last sent for.
+    sent_pass_key: Option<(u64, u32)>,
 }
 
 impl LeaseLink {
@@ -81,6 +83,7 @@ impl LeaseLink {
             sent_revocation: if has_forked { 0 } else { hello.revocation },
             placement: Held::from_hello(hello),
             sent_bulletin: 0,
+            sent_pass_key: None,
         }
     }
 
@@ -118,6 +121,11 @@ impl LeaseLink {
         if self.sent_bulletin != state.roster.bulletin_number {
             send(net, link, Kind::Bulletin(bulletin.clone()));
             self.sent_bulletin = state.roster.bulletin_number;
+        }
+        let version = (state.roster.bulletin_number, state.keys.invite_epoch);
+        if self.sent_pass_key.replace(version) != Some(version) {
+            let key = state.keys.pass_key(state.roster.bulletin().revoked_relay_keys.len());
+            send(net, link, Kind::PassKey(key.to_bytes()));
         }
     }
 }

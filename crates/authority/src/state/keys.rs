@@ -2,7 +2,7 @@
 
 use postern_admin::{Attestable, Attested, NewSigner};
 use postern_seal::NamesKey;
-use postern_wire::{Hash, KeyRing, PublicKey, Signable, SigningKey, Time, WireError, pb};
+use postern_wire::{Hash, KeyRing, PassKey, PublicKey, Signable, SigningKey, Time, WireError, pb};
 use serde::{Deserialize, Serialize};
 
 use crate::Genesis;
@@ -114,6 +114,11 @@ impl Keys {
     /// Derived, so that a repeated request gets the same invite, and a new expiry voids the old one.
     pub(crate) fn invite_secret(&self, subject: [u8; 16], expires_at: Time) -> [u8; 32] {
         Hash::of(&[b"postern/1/invite", &self.records.invite_key, &subject, &expires_at.0.to_be_bytes()]).0
+    }
+
+    /// A seized relay knows it, so each relay's revocation changes it.
+    pub(crate) fn pass_key(&self, revoked_relays: usize) -> PassKey {
+        PassKey::derive(&self.records.invite_key, revoked_relays as u64)
     }
 
     /// What is common to devices' and relays' invites.

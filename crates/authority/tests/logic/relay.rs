@@ -305,6 +305,7 @@ impl Relay {
                     (self.bulletin, self.signed_bulletin) = (bulletin, Some(signed));
                 }
             }
+            lease_reply::Kind::PassKey(_) => {}
             lease_reply::Kind::Recall(recall) => self.recall(recall),
             lease_reply::Kind::Elsewhere(elsewhere) => self.refusal = elsewhere.refusal,
         }

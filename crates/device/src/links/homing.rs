@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use postern_wire::{BootTime, LinkId, Network, Service};
+use postern_wire::{BootTime, LinkId, Network};
 
 use super::link::Link;
 use super::route::Target;
@@ -67,14 +67,14 @@ impl Homing {
     }
 
     /// Waits for a backlog or an upload to end, since a change of links repeats what is under way.
-    pub(super) fn dial(&mut self, parts: &Parts, net: &mut dyn Network, serving: &Link) -> Option<Link> {
+    pub(super) fn dial(&mut self, parts: &mut Parts, net: &mut dyn Network, serving: &Link) -> Option<Link> {
         let is_collecting = serving.collector.is_some() && serving.delay() == Some(Delay::Collecting);
         if self.step != Step::Ready || is_collecting || !serving.uplink.has_room() {
             return None;
         }
         let home = nearer_custodian(&parts.directory, serving)?;
         let target = Target { address: home.address.clone(), key: Some(home.key) };
-        let id = net.dial(Service::Device, &target.address, target.key);
+        let id = super::pass::dial(&mut parts.tx, net, &target);
         (self.step, self.dialled) = (Step::Idle, Some(id));
         Some(Link::new(id, target, parts.tx.now))
     }

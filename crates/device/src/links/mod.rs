@@ -7,6 +7,7 @@ mod backlog;
 mod credit;
 mod homing;
 mod link;
+mod pass;
 mod route;
 
 use std::time::Duration;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, Envelope, GrantId, LinkId, Network, PublicKey, Service, WireError};
+use postern_wire::{BootTime, Envelope, GrantId, LinkId, Network, PublicKey, WireError};
 
 use backlog::Backlog;
 use homing::Homing;
@@ -100,10 +101,14 @@ impl Links {
                     self.end(parts, id, Fault::Failed);
                 }
             }
+            Input::Garbage if link.peer.is_none() => self.end(parts, id, Fault::Intercepted),
             Input::Closed | Input::Garbage => self.end(parts, id, Fault::Failed),
             Input::Frame(Frame::Welcome(welcome), _) => {
                 parts.directory.take_bulletin(&mut parts.tx.records, &welcome)?;
-                self.take_welcome(parts, id, &welcome)
+                self.take_welcome(parts, id, &welcome);
+                if self.serving.as_ref().is_some_and(|link| link.id == id && !link.is_stale()) {
+                    pass::keep(&mut parts.tx, &welcome)?;
+                }
             }
             Input::Frame(Frame::Joined(joined), _) => {
                 parts.take_own_card(&joined.card.unwrap_or_default())?;
@@ -333,8 +338,7 @@ impl Links {
             let custodians_only = self.serving.is_some() || is_race;
             match self.router.pick(&parts.tx, &parts.directory, custodians_only, is_out) {
                 Ok(target) => {
-                    let mut link =
-                        Link::new(net.dial(Service::Device, &target.address, target.key), target, now);
+                    let mut link = Link::new(pass::dial(&mut parts.tx, net, &target), target, now);
                     if !parts.directory.has_joined() {
                         link.join(&parts.tx.me);
                     }
@@ -359,7 +363,7 @@ impl Links {
     }
 
     /// Beside a link that works, only a dial to the device's own zone is kept.
-    fn dial_home(&mut self, parts: &Parts, net: &mut dyn Network) -> Option<BootTime> {
+    fn dial_home(&mut self, parts: &mut Parts, net: &mut dyn Network) -> Option<BootTime> {
         let is_kept =
             |link: &Link| self.homing.has_dialled(link.id) && parts.tx.now < link.dialled_at + DIAL_TIME_MIN;
         self.ended.extend(self.dials.extract_if(.., |link| !is_kept(link)).map(|link| link.id));

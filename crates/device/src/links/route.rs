@@ -17,6 +17,8 @@ const FAILED_MAX: Duration = Duration::from_secs(2);
 const OUT_OF_COVERAGE_STRIKES: u32 = 40;
 const UNHELPFUL_MIN: Duration = Duration::from_secs(1);
 const UNHELPFUL_MAX: Duration = Duration::from_secs(12);
+const INTERCEPTED_MIN: Duration = Duration::from_secs(2);
+const INTERCEPTED_MAX: Duration = Duration::from_secs(30);
 /// Takes the penalties that hold for all addresses but the custodians'.
 const FALLBACKS: &str = "";
 
@@ -32,6 +34,8 @@ pub(super) enum Fault {
     Failed,
     /// The relay answered, and could not help.
     Unhelpful,
+    /// Something else answered in the relay's place, such as a captive portal.
+    Intercepted,
 }
 
 #[derive(Default)]
@@ -82,6 +86,7 @@ impl Router {
         let (min, max) = match fault {
             Fault::Failed if *strikes < OUT_OF_COVERAGE_STRIKES => (FAILED_MIN, FAILED_MAX),
             Fault::Failed | Fault::Unhelpful => (UNHELPFUL_MIN, UNHELPFUL_MAX),
+            Fault::Intercepted => (INTERCEPTED_MIN, INTERCEPTED_MAX),
         };
         *until = tx.now + backoff(&mut tx.entropy, min, max, *strikes);
         *strikes = strikes.saturating_add(1);

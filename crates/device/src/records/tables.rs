@@ -55,6 +55,7 @@ tables! {
     known = b"k": KnownNetwork;
     /// The latest, encoded, as relays are told of it.
     retirement = b"g": Bytes;
+    pass = b"K": Bytes;
     counters = b"c": Counters;
     settings = b"S": Settings;
     /// By device.

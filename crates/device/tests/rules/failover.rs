@@ -17,6 +17,22 @@ fn the_first_flight_holds_everything_for_a_verified_key_only() {
 }
 
 #[test]
+fn behind_a_captive_portal_dials_are_rare_and_go_on() {
+    let (_, _, mut bob, _) = pair();
+    let before = bob.wires.dialled.len();
+    bob.set_mode(Mode::Collect);
+    for _ in 0..1_200 {
+        for link in std::mem::take(&mut bob.wires.open).into_keys() {
+            postern_wire::Node::garbled(&mut bob.device, &mut bob.wires, bob.now, link);
+        }
+        bob.poll();
+        bob.wait(millis(100));
+    }
+    let to_north = bob.wires.dialled[before..].iter().filter(|address| *address == "north").count();
+    assert!((7..=12).contains(&to_north), "{to_north} dials of one relay in two minutes");
+}
+
+#[test]
 fn a_frozen_relay_is_left_and_its_submissions_repeated() {
     let (authority, mut alice, _, _) = pair();
     alice.connect(&authority, Mode::SendOnly);

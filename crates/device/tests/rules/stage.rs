@@ -154,6 +154,7 @@ impl Authority {
             bulletin: None,
             custodians: ZONES.map(contact).into(),
             serving: true,
+            pass: Default::default(),
             time_early: time.0,
             time_late: time.0,
         }

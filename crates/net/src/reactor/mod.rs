@@ -3,6 +3,7 @@
 mod dialling;
 mod network;
 mod opening;
+mod sorting;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -12,11 +13,13 @@ use std::{io, mem};
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use postern_wire::limits::UNFINISHED_FRAME_BYTES_MAX;
-use postern_wire::{BootTime, IdMap, LinkId, PublicKey, Service, SigningKey};
+use postern_wire::{BootTime, IdMap, LinkId, Precedence, PublicKey, Service, SigningKey};
 
+pub use self::sorting::Callers;
+use self::sorting::Judge;
 use crate::descriptors::raise_descriptor_limit;
 use crate::failures::DialFailures;
-use crate::link::{Ending, Link, READ_BYTES_MAX};
+use crate::link::{Ending, Entry, Link, READ_BYTES_MAX};
 use crate::listener::Listener;
 use crate::resolver::Resolver;
 use crate::schedule::{Class, SLICE, Schedule};
@@ -78,6 +81,7 @@ pub struct Reactor {
     resolver: Resolver,
     listener: Option<Listener>,
     listener_scheduled: bool,
+    callers: Callers,
     links: IdMap<LinkId, Box<Link>>,
     deadlines: BTreeSet<(BootTime, LinkId)>,
     /// When a link that is connecting tries its next address.
@@ -115,6 +119,7 @@ impl Reactor {
             routes,
             listener: None,
             listener_scheduled: false,
+            callers: Callers::default(),
             links: IdMap::default(),
             deadlines: BTreeSet::new(),
             attempts_due: BTreeSet::new(),
@@ -145,6 +150,7 @@ impl Reactor {
     pub fn wait(&mut self, until: BootTime) -> io::Result<()> {
         self.drop_excess_strangers();
         self.flush();
+        self.let_callers_in(BootTime::now());
         let idle = self.schedule.is_empty()
             && self.visiting.is_none()
             && self.dirty.is_empty()
@@ -153,6 +159,7 @@ impl Reactor {
             && self.failed.is_empty();
         let timers = self.deadlines.first().into_iter().chain(self.attempts_due.first());
         let until = timers.fold(until, |until, &(at, _)| until.min(at));
+        let until = self.listener.as_ref().and_then(|it| it.door.next_at()).map_or(until, |at| until.min(at));
         let timeout = if idle { (until - BootTime::now()).min(WAIT_MAX) } else { Duration::ZERO };
         let mut readiness =
             self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_EVENTS_MAX));
@@ -170,6 +177,10 @@ impl Reactor {
 
     /// The next event of this turn. Links are read as their events are asked for.
     pub fn next_event(&mut self) -> Option<Event> {
+        self.next_event_judging(&mut |_| Precedence::Stranger)
+    }
+
+    fn next_event_judging(&mut self, judge: Judge<'_>) -> Option<Event> {
         loop {
             if let Some(event) = self.continue_visit() {
                 return Some(event);
@@ -181,7 +192,7 @@ impl Reactor {
             let Some(id) = self.schedule.next(BootTime::now()) else { return self.next_drained() };
             if id == LISTENER {
                 self.accept();
-            } else if let Some(opened) = self.begin_visit(id) {
+            } else if let Some(opened) = self.begin_visit(id, judge) {
                 return Some(opened);
             }
         }
@@ -266,7 +277,7 @@ impl Reactor {
         let Some(link) = self.links.get_mut(&id) else { return };
         if !link.scheduled && link.wants_read() {
             link.scheduled = true;
-            self.schedule.push(Class::of(link.service.filter(|_| !link.is_stranger)), id);
+            self.schedule.push(link.class(), id);
         }
         if !link.dirty && link.wants_write() {
             link.dirty = true;
@@ -274,10 +285,14 @@ impl Reactor {
         }
     }
 
-    fn begin_visit(&mut self, id: LinkId) -> Option<Event> {
+    fn begin_visit(&mut self, id: LinkId, judge: Judge<'_>) -> Option<Event> {
         let link = self.links.get_mut(&id)?;
         link.scheduled = false;
         if !link.wants_read() {
+            return None;
+        }
+        if !matches!(link.entry, Entry::LetIn(_)) {
+            self.sort(id, judge);
             return None;
         }
         let read_before = link.bytes_read;
@@ -341,7 +356,7 @@ impl Reactor {
         while let Some(&(deadline, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
             self.deadlines.remove(&(deadline, id));
             match id {
-                LISTENER => self.schedule.push(Class::Newcomer, LISTENER),
+                LISTENER => self.schedule.push(Class::Door, LISTENER),
                 _ => self.fail(id, io::Error::new(io::ErrorKind::TimedOut, "the other side did not answer")),
             }
         }
@@ -365,6 +380,7 @@ impl Reactor {
         self.strangers.remove(id);
         if let Some(listener) = &mut self.listener {
             listener.handshakes.remove(&id);
+            listener.door.remove(id);
         }
         self.links.remove(&id).inspect(|link| self.unfinished_bytes -= link.unfinished_bytes)
     }

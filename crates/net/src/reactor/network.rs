@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use postern_wire::{BootTime, LinkId, Network, Node, PublicKey, Service};
+use postern_wire::{BootTime, Knock, LinkId, Network, Node, PublicKey, Service};
 
 use super::{Event, Reactor};
 use crate::Dial;
@@ -23,7 +23,7 @@ impl Reactor {
     /// Waits, no longer than until `due`, and gives the node one batch of events.
     pub fn deliver(&mut self, node: &mut (impl Node + ?Sized), due: BootTime) -> io::Result<()> {
         self.wait(due)?;
-        while let Some(event) = self.next_event() {
+        while let Some(event) = self.next_event_judging(&mut |knock| node.knocked(BootTime::now(), knock)) {
             event.give_to(node, self);
         }
         Ok(())
@@ -53,6 +53,9 @@ impl Event {
             Self::Opened { link, service, peer } => node.opened(net, now, link, service, peer),
             Self::Frame { link, frame, .. } => node.frame(net, now, link, frame),
             Self::Drained { link } => node.drained(net, now, link),
+            Self::Closed { link, error } if error.kind() == io::ErrorKind::InvalidData => {
+                node.garbled(net, now, link)
+            }
             Self::Closed { link, .. } => node.closed(net, now, link),
         }
     }
@@ -61,6 +64,17 @@ impl Event {
 impl Network for Reactor {
     fn dial(&mut self, service: Service, address: &str, key: Option<PublicKey>) -> LinkId {
         self.dial_as(Dial::new(&self.identity.clone(), service, address, key))
+    }
+
+    fn dial_knocking(&mut self, service: Service, address: &str, key: PublicKey, knock: Knock) -> LinkId {
+        self.dial_as(Dial {
+            knock: Some(knock),
+            ..Dial::new(&self.identity.clone(), service, address, Some(key))
+        })
+    }
+
+    fn excuse(&mut self, id: LinkId) {
+        self.refund_handshake(id);
     }
 
     fn send(&mut self, id: LinkId, frame: &[u8]) {

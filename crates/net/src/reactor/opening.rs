@@ -23,16 +23,16 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 impl Reactor {
     /// Accepts links for these services, and returns the address that was bound.
     pub fn listen(&mut self, address: SocketAddr, services: &[Service]) -> io::Result<SocketAddr> {
-        let mut listener = Listener::bind(address, self.identity.server(services))
+        let mut listener = Listener::bind(address, self.identity.server(services), services)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
         self.poll.registry().register(&mut listener.socket, token(LISTENER), Interest::READABLE)?;
         self.listener.insert(listener).socket.local_addr()
     }
 
-    /// The listener queues behind the callers that it let in, so it cannot outrun their handshakes.
+    /// The listener queues behind the callers that it let in, so it cannot outrun their sorting.
     pub(super) fn schedule_listener(&mut self) {
         if !std::mem::replace(&mut self.listener_scheduled, true) {
-            self.schedule.push(Class::Newcomer, LISTENER);
+            self.schedule.push(Class::Door, LISTENER);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The start and the end of a session: who the device is, where it belongs, and enrolment.
 
-use postern_wire::limits::{DEVICE_LINKS_MAX, ENROLMENT_BYTES_MAX};
+use postern_wire::limits::{DEVICE_LINKS_MAX, ENROLMENT_BYTES_MAX, KNOCKS};
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, LinkId, Partition, PublicKey, Signable, WireError};
@@ -53,8 +53,11 @@ impl Delivering<'_> {
             Ok(identity) => identity,
             Err(reason) => return self.dismiss_for(net, link, reason),
         };
+        if served.is_none() {
+            self.excuse(net, link, device);
+        }
         let is_custodian = self.replicas.get(partition).is_some();
-        self.welcome(net, link, Some(partition));
+        self.welcome(net, link, Some((device, partition)));
         if !is_custodian {
             return self.set_stage(link, Stage::Redirected);
         }
@@ -105,14 +108,29 @@ impl Delivering<'_> {
         }
     }
 
+    /// An honest phone without a pass takes nothing from other strangers, unless it keeps dialling.
+    fn excuse(&mut self, net: &mut Sockets, link: LinkId, device: DeviceId) {
+        if !self.view.gate.revocations.is_device_revoked(device)
+            && self.sessions.excuses.spend(device, KNOCKS, self.view.now)
+        {
+            net.excuse(link);
+        }
+    }
+
     fn set_stage(&mut self, link: LinkId, stage: Stage) {
         if let Some(session) = self.sessions.all.get_mut(&link) {
             session.stage = stage;
         }
     }
 
-    /// Without a partition, it names the custodians of one at random.
-    fn welcome(&mut self, net: &mut Sockets, link: LinkId, partition: Option<Partition>) {
+    /// Without a device, it names the custodians of a partition at random.
+    fn welcome(&mut self, net: &mut Sockets, link: LinkId, device: Option<(DeviceId, Partition)>) {
+        let partition = device.map(|(_, partition)| partition);
+        let served = device.filter(|(_, partition)| self.replicas.get(*partition).is_some());
+        let pass = served
+            .filter(|(device, _)| !self.view.gate.revocations.is_device_revoked(*device))
+            .zip(self.view.pass_key)
+            .map(|((device, _), key)| key.pass(device.0).to_bytes());
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         let time = self.view.gate.time(self.view.now).unwrap_or_default();
         let (signer, bulletin) =
@@ -125,7 +143,8 @@ impl Delivering<'_> {
                 .then(|| self.custody.signed_records.newest(SignedKind::Bulletin))
                 .flatten(),
             custodians: self.view.layout.contacts(partition.unwrap_or_else(any_partition)),
-            serving: partition.is_some_and(|partition| self.replicas.get(partition).is_some()),
+            serving: served.is_some(),
+            pass: pass.unwrap_or_default(),
             time_early: time.early.0,
             time_late: time.late.0,
         };
@@ -134,10 +153,11 @@ impl Delivering<'_> {
 
     /// Tells the devices of the `changed` partitions what has changed, and sends away those that have moved.
     pub(crate) fn welcome_again(&mut self, net: &mut Sockets, changed: &dyn Fn(Partition) -> bool) {
-        let served =
-            self.sessions.all.iter().filter_map(|(link, session)| Some((*link, session.served()?.1)));
-        for (link, partition) in served.filter(|(_, partition)| changed(*partition)).collect::<Vec<_>>() {
-            self.welcome(net, link, Some(partition));
+        let served = self.sessions.all.iter().filter_map(|(link, session)| Some((*link, session.served()?)));
+        for (link, (device, partition)) in
+            served.filter(|(_, (_, partition))| changed(*partition)).collect::<Vec<_>>()
+        {
+            self.welcome(net, link, Some((device, partition)));
             if self.replicas.get(partition).is_none() {
                 self.dismiss_for(net, link, Reason::NotCustodian);
             }
@@ -204,7 +224,12 @@ impl Delivering<'_> {
         if self.sessions.all.get(&link).is_none_or(|session| session.stage != Stage::Enrolling) {
             return;
         }
-        if enrolled.card.is_some() {
+        if let Some(card) = &enrolled.card {
+            if let Ok(device) =
+                pb::DeviceCard::unverified(card).and_then(|card| DeviceId::parse(&card.device))
+            {
+                self.excuse(net, link, device);
+            }
             self.fence.tell(net, link, ToDevice::Joined(pb::Joined { card: enrolled.card }));
             self.set_stage(link, Stage::New);
         } else {

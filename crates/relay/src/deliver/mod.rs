@@ -35,6 +35,7 @@ use crate::custody::Custody;
 use crate::effect::Effects;
 use crate::evidence::Evidence;
 use crate::fence::{Fence, Sockets};
+use crate::knocks::Allowances;
 use crate::links::Peers;
 use crate::repair::Replicas;
 use crate::view::View;
@@ -52,6 +53,8 @@ pub(crate) struct Sessions {
     receipt_copies: BTreeMap<(RelayId, bool), Vec<ReceiptCopy>>,
     rounds: u64,
     forgetful: Forgetful,
+    /// Handshakes that are not counted against strangers.
+    excuses: Allowances,
     /// Bundles, since the boot.
     handed: u64,
 }

@@ -1,6 +1,6 @@
 //! The network as the relay's parts see it. Outside this folder it can write only to a [`ServerLink`].
 
-use postern_wire::{LinkId, Message, Network, PublicKey, Service};
+use postern_wire::{Knock, LinkId, Message, Network, PublicKey, Service};
 
 /// A link to a relay or an authority node. A device's link never becomes one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,6 +26,17 @@ impl<'a> Sockets<'a> {
 
     pub(crate) fn dial(&mut self, service: Service, address: &str, key: Option<PublicKey>) -> ServerLink {
         ServerLink(self.0.dial(service, address, key))
+    }
+
+    pub(crate) fn dial_peer(&mut self, address: &str, key: PublicKey, knock: Option<Knock>) -> ServerLink {
+        match knock {
+            Some(knock) => ServerLink(self.0.dial_knocking(Service::Peer, address, key, knock)),
+            None => self.dial(Service::Peer, address, Some(key)),
+        }
+    }
+
+    pub(crate) fn excuse(&mut self, link: LinkId) {
+        self.0.excuse(link);
     }
 
     pub(crate) fn send(&mut self, link: ServerLink, message: &impl Message) {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use postern_gate::Gate;
 use postern_store::SyncPoint;
-use postern_wire::{BootId, BootTime, GrantId, KeyRing, RelayId, Time, pb};
+use postern_wire::{BootId, BootTime, GrantId, KeyRing, PassKey, RelayId, Time, pb};
 
 use crate::custody::{Custody, SignedKind};
 use crate::identity::Identity;
@@ -22,6 +22,8 @@ pub(crate) struct Ledger {
     gate: Gate,
     layout: Layout,
     bulletin: pb::Bulletin,
+    /// It is not saved: a boot serves nobody before its first lease, and this comes first.
+    pass_key: Option<PassKey>,
     /// The newest checkpoint that this relay has seen, in any boot, after its number.
     checkpoint: Option<(u64, pb::Signed)>,
     save_checkpoint_at: BootTime,
@@ -59,6 +61,7 @@ impl Ledger {
             gate: Gate::default(),
             layout: Layout::default(),
             bulletin: pb::Bulletin::default(),
+            pass_key: None,
             checkpoint: None,
             save_checkpoint_at: BootTime::default(),
             saved: Progress::default(),
@@ -71,7 +74,20 @@ impl Ledger {
 
     pub(crate) fn view(&self, now: BootTime) -> View<'_> {
         let Self { own, boot, ref gate, ref layout, ref keys, .. } = *self;
-        View { now, own, boot, gate, layout, keys, bulletin: self.bulletin.number }
+        View {
+            now,
+            own,
+            boot,
+            gate,
+            layout,
+            keys,
+            bulletin: self.bulletin.number,
+            pass_key: self.pass_key.as_ref(),
+        }
+    }
+
+    pub(crate) fn take_pass_key(&mut self, key: &[u8]) {
+        self.pass_key = PassKey::parse(key);
     }
 
     pub(crate) fn checkpoint(&self) -> Option<&pb::Signed> {

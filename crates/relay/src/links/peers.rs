@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Service};
+use postern_wire::{BootTime, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId};
 
 use crate::custody::{Custody, SignedKind};
 use crate::effect::{Effect, Effects};
@@ -227,7 +227,10 @@ impl Peers {
         let peer = self.all.entry(relay).or_default();
         if peer.link.is_none() && may_dial && view.now >= peer.dial_at {
             let member = &view.layout.members[&relay];
-            let socket = net.dial(Service::Peer, &member.address, Some(member.key));
+            let nonce = Hash::of(&[&view.boot.0, &relay.0, &view.now.0.as_nanos().to_be_bytes()]).0;
+            let nonce = std::array::from_fn(|index| nonce[index]);
+            let knock = view.pass_key.map(|key| key.pass(view.own.0).knock(view.own.0, member.key, nonce));
+            let socket = net.dial_peer(&member.address, member.key, knock);
             self.dialled.insert(socket.id(), relay);
             peer.silent_since.get_or_insert(view.now);
             let link = peer.link.insert(Outbound {
@@ -266,6 +269,7 @@ impl Peers {
             self.reset(net, view.now, earlier, effects);
         }
         net.trust(link.id());
+        net.excuse(link.id());
         self.inbound.insert(link.id(), Inbound { caller: Caller { link, relay }, oldest_signer: 1 });
         if let Some(peer) = self.all.get_mut(&relay) {
             peer.dial_at = view.now;

@@ -124,6 +124,7 @@ impl Relay {
                     self.leaders_placement(signed?)?;
                 }
             }
+            LeaseReply::PassKey(key) => self.ledger.take_pass_key(&key),
             LeaseReply::Recall(asked) => {
                 self.uplink.send_recalled(net, self.now, self.ledger.recall(&self.custody, &asked))
             }

@@ -11,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_store::{Config, Disk, Event, Location, OpenError};
 use postern_wire::pb::Reason;
-use postern_wire::{BootId, BootTime, DeviceId, Entropy, LinkId, Network, Node, PublicKey, Service, Time};
+use postern_wire::{
+    BootId, BootTime, DeviceId, Entropy, Knock, LinkId, Network, Node, Precedence, PublicKey, Service, Time,
+};
 
 use crate::accept::Accepts;
 use crate::custody::{Custody, Expiry, Reader};
@@ -20,6 +22,7 @@ use crate::effect::Effects;
 use crate::evidence::Evidence;
 use crate::fence::{DeadMan, Fence, ServerLink, Sockets};
 use crate::identity::Identity;
+use crate::knocks::Knocks;
 use crate::ledger::Ledger;
 use crate::links::{Peers, Uplink};
 use crate::repair::{Merges, Replicas};
@@ -40,6 +43,7 @@ pub struct Relay {
     effects: Effects,
 
     accepts: Accepts,
+    knocks: Knocks,
     sessions: Sessions,
     merges: Merges,
     replicas: Replicas,
@@ -82,6 +86,7 @@ impl Relay {
             uplink: Uplink::default(),
             custody: recovered.custody,
             expiry: Expiry::default(),
+            knocks: Knocks::default(),
             sessions: Sessions::default(),
             peers: Peers::default(),
             replicas: Replicas::default(),
@@ -215,6 +220,10 @@ impl Relay {
 }
 
 impl Node for Relay {
+    fn knocked(&mut self, now: BootTime, knock: &Knock) -> Precedence {
+        self.knocks.judge(self.ledger.view(now), self.identity.key, knock)
+    }
+
     fn opened(
         &mut self,
         net: &mut dyn Network,

@@ -10,7 +10,7 @@ use anyhow::Result;
 use postern_net::{Dial, Identity, Reactor};
 use postern_proxy::{Exchange, Line, Speed};
 use postern_wire::limits::DEVICE_SILENCE_MAX;
-use postern_wire::{Abridger, BootTime, IdMap, LinkId, Network, PublicKey, Service};
+use postern_wire::{Abridger, BootTime, IdMap, Knock, LinkId, Network, PublicKey, Service};
 
 use super::arrivals;
 use crate::clock::{self, Micros};
@@ -26,6 +26,8 @@ pub(super) struct Links {
     /// Each relay's address, and its name in the history.
     relays: HashMap<String, Rc<str>>,
     open: IdMap<LinkId, Link>,
+    /// By address: the relay's key, and the last knock that went there, as an eavesdropper would have them.
+    overheard: HashMap<String, (PublicKey, Knock)>,
     ghosts: VecDeque<(BootTime, TcpStream)>,
     exchange: Option<Exchange>,
 }
@@ -56,7 +58,14 @@ pub(super) struct Air<'a> {
 impl Links {
     pub(super) fn new(reactor: Reactor, relays: Vec<(String, String)>) -> Self {
         let relays = relays.into_iter().map(|(address, name)| (address, name.into())).collect();
-        Self { reactor, relays, open: IdMap::default(), ghosts: VecDeque::new(), exchange: None }
+        Self {
+            reactor,
+            relays,
+            open: IdMap::default(),
+            overheard: HashMap::new(),
+            ghosts: VecDeque::new(),
+            exchange: None,
+        }
     }
 
     pub(super) fn owner(&self, link: LinkId) -> Option<Slot> {
@@ -69,6 +78,10 @@ impl Links {
 
     pub(super) fn relay_addresses(&self) -> impl Iterator<Item = &String> {
         self.relays.keys()
+    }
+
+    pub(super) fn overheard(&self, address: &str) -> Option<(PublicKey, Knock)> {
+        self.overheard.get(address).copied()
     }
 
     /// A relay that joined after the run began goes by its address.
@@ -125,10 +138,14 @@ impl Air<'_> {
         self.links.open.remove(&link);
         self.radio.links.retain(|own| *own != link);
     }
-}
 
-impl Network for Air<'_> {
-    fn dial(&mut self, service: Service, address: &str, key: Option<PublicKey>) -> LinkId {
+    pub(super) fn dial_with(
+        &mut self,
+        service: Service,
+        address: &str,
+        key: Option<PublicKey>,
+        knock: Option<Knock>,
+    ) -> LinkId {
         let detour = self.radio.line.as_ref().map(|line| {
             let route = address.to_socket_addrs().ok().and_then(|mut found| line.route(found.next()?).ok());
             // No address fails the dial. The fast way would flatter the result.
@@ -142,6 +159,7 @@ impl Network for Air<'_> {
         };
         let dial = Dial::new(&self.radio.identity, service, detour.as_deref().unwrap_or(address), key);
         let link = self.links.reactor.dial_as(Dial {
+            knock,
             arrivals: Some(arrivals::begin),
             read_bytes_max: READ_BYTES_MAX,
             ..dial
@@ -149,6 +167,17 @@ impl Network for Air<'_> {
         self.links.open.insert(link, record);
         self.radio.links.push(link);
         link
+    }
+}
+
+impl Network for Air<'_> {
+    fn dial(&mut self, service: Service, address: &str, key: Option<PublicKey>) -> LinkId {
+        self.dial_with(service, address, key, None)
+    }
+
+    fn dial_knocking(&mut self, service: Service, address: &str, key: PublicKey, knock: Knock) -> LinkId {
+        self.links.overheard.insert(address.into(), (key, knock));
+        self.dial_with(service, address, Some(key), Some(knock))
     }
 
     fn send(&mut self, link: LinkId, frame: &[u8]) {

@@ -1,12 +1,15 @@
 //! A hostile device. It speaks the protocol itself, checks nothing, acknowledges nothing, and takes
 //! no refusal for an answer.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_net::Reactor;
 use postern_wire::pb::{from_device, to_device};
-use postern_wire::{BootTime, IdMap, IdSet, LinkId, Message, Network, Service, pb};
+use postern_wire::{
+    BootTime, DeviceId, Entropy, IdMap, IdSet, Knock, LinkId, Message, Network, Pass, Service, Signable, pb,
+};
 
 use super::links::Air;
 
@@ -17,6 +20,11 @@ const ROUNDS_PER_SWEEP: u32 = 8;
 
 pub(super) struct Thief {
     card: pb::Signed,
+    id: DeviceId,
+    pass: Option<Pass>,
+    /// Its first for each address.
+    knocks: HashMap<String, Knock>,
+    entropy: Entropy,
     stalling: bool,
     approaches: IdMap<LinkId, Approach>,
     custodians: Vec<String>,
@@ -39,9 +47,25 @@ enum Unread {
 }
 
 impl Thief {
-    pub(super) fn new(card: pb::Signed, stalling: bool, custodians: Vec<String>) -> Self {
-        let (approaches, grants) = Default::default();
-        Self { card, stalling, approaches, custodians, grants, round: 0, round_at: BootTime::now() }
+    pub(super) fn new(card: pb::Signed, pass: &[u8], stalling: bool, custodians: Vec<String>) -> Self {
+        let (approaches, grants, knocks) = Default::default();
+        let id = pb::DeviceCard::unverified(&card)
+            .and_then(|card| DeviceId::parse(&card.device))
+            .unwrap_or_default();
+        let (pass, entropy) = (Pass::parse(pass), Entropy::from_os());
+        Self {
+            card,
+            id,
+            pass,
+            knocks,
+            entropy,
+            stalling,
+            approaches,
+            custodians,
+            grants,
+            round: 0,
+            round_at: BootTime::now(),
+        }
     }
 
     /// From then on it is greedy.
@@ -109,9 +133,23 @@ impl Thief {
         }
     }
 
+    /// A third of all thieves knock as they should, and a third never do. The rest replay their own knock or
+    /// the last honest phone's.
+    fn knock(&mut self, air: &Air<'_>, address: &str) -> Option<Knock> {
+        let (relay, anothers) = air.links.overheard(address)?;
+        let fresh = self.pass.as_ref().map(|pass| pass.knock(self.id.0, relay, self.entropy.bytes()));
+        match self.id.0[0] % 3 {
+            0 => fresh,
+            1 => None,
+            _ if self.entropy.below(2) == 0 => Some(anothers),
+            _ => Some(*self.knocks.entry(address.into()).or_insert(fresh?)),
+        }
+    }
+
     fn ask_around(&mut self, air: &mut Air<'_>) {
         let sweep = self.round.is_multiple_of(ROUNDS_PER_SWEEP);
-        let collect = || from_device::Kind::Collect(pb::Collect::new(u64::from(self.round) + 1));
+        let request = u64::from(self.round) + 1;
+        let collect = || from_device::Kind::Collect(pb::Collect::new(request));
         let mut addresses = self.custodians.clone();
         if sweep {
             addresses.extend(air.links.relay_addresses().cloned());
@@ -134,7 +172,8 @@ impl Thief {
         }
         for address in addresses {
             if self.approaches.values().all(|approach| approach.address != address) {
-                let link = air.dial(Service::Device, &address, None);
+                let knock = self.knock(air, &address);
+                let link = air.dial_with(Service::Device, &address, None, knock);
                 let hello = pb::Hello { card: Some(self.card.clone()), ..pb::Hello::default() };
                 say(air, link, from_device::Kind::Hello(hello));
                 say(air, link, collect());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use postern_cluster::{Cluster, Plan};
 use postern_device::{Client, Options};
+use postern_wire::{SigningKey, pb};
 use serde_json::Value;
 
 use super::{PATIENCE_S, PROGRAM, Scratch};
@@ -116,6 +117,11 @@ impl Phone {
             _ => None,
         };
         self.run("recv").succeeded().into_iter().filter_map(item).collect()
+    }
+
+    pub(crate) fn key_and_card(&self) -> (SigningKey, pb::Signed) {
+        let core = self.core();
+        (core.signing_key().clone(), core.card().unwrap().clone())
     }
 
     pub(crate) fn open(&self) -> Client {

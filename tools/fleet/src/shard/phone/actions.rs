@@ -107,7 +107,7 @@ impl Phone {
     fn arm_thief(&mut self) {
         if let (Some(_), Some(mode), Some(card)) = (&self.session, self.hostile, &self.card) {
             let stalling = mode == HostileMode::Stall && !self.revocation_committed;
-            self.thief = Some(Thief::new(card.clone(), stalling, self.custodians.clone()));
+            self.thief = Some(Thief::new(card.clone(), &self.pass, stalling, self.custodians.clone()));
         }
     }
 

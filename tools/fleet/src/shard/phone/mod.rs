@@ -42,6 +42,8 @@ pub(super) struct Phone {
     card: Option<pb::Signed>,
     /// Addresses, as a relay last gave them.
     custodians: Vec<String>,
+    /// The last that a relay gave it.
+    pass: Vec<u8>,
     hostile: Option<HostileMode>,
     thief: Option<Thief>,
     condemned: bool,
@@ -105,6 +107,7 @@ impl Phone {
             session: None,
             card: None,
             custodians: vec![],
+            pass: vec![],
             hostile: None,
             thief: None,
             condemned: false,
@@ -216,6 +219,9 @@ impl Phone {
                 self.grants_heard = self.grants_heard.saturating_add(directory.grants.len() as u32)
             }
             Kind::Welcome(welcome) if welcome.serving => {
+                if !welcome.pass.is_empty() {
+                    self.pass = welcome.pass.into();
+                }
                 self.custodians = welcome.custodians.into_iter().map(|contact| contact.address).collect();
                 self.session.iter_mut().for_each(|session| session.note_custodians(&self.custodians));
             }
