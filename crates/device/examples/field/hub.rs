@@ -24,8 +24,13 @@ pub(crate) fn orders(site: &Site) -> Result<()> {
     println!("hub, joining and the whole directory: {:.1?}", start.elapsed());
     let from_new_process = |when| -> Result<()> {
         let start = Instant::now();
-        order(&Client::open(&site.home(own), &Options::default())?)?;
-        println!("hub, an order from a new process, {when}: {:.0?}", start.elapsed());
+        let client = Client::open(&site.home(own), &Options::default())?;
+        let (opened, ordered) = (start.elapsed(), order(&client)?);
+        drop(client);
+        let all = start.elapsed();
+        println!(
+            "hub, an order from a new process, {when}: {all:.2?} (open {opened:.2?}, order {ordered:.2?})"
+        );
         Ok(())
     };
 

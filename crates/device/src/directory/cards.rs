@@ -50,35 +50,59 @@ impl Directory {
         Some(id)
     }
 
-    /// Returns false if it fails to verify.
+    /// Returns false if it is news and fails to verify.
     pub(crate) fn take_grant(&mut self, tx: &mut Transaction, signed: &pb::Signed) -> Result<bool> {
-        let Ok((id, sender, recipient, grant)) = self.keys.open(signed).and_then(read_grant) else {
+        let Ok(grant) = pb::Grant::unverified(signed) else { return Ok(false) };
+        let Some(edge) = self.read_grant(&grant).ok().filter(|_| !self.is_retired_signer(signed.signer))
+        else {
             return Ok(false);
         };
-        let known = self.find_edge(id);
-        // Also under a known number, which release 0.1.0 may have taken without the missions.
-        if sender == self.own_id && known.is_none_or(|edge| edge.number <= grant.number) {
-            keep_reach(tx, id, recipient, &grant)?;
+        let (id, is_outgoing) = (edge.grant, edge.sender == self.own_id);
+        let is_news = match self.find_edge(id) {
+            None => true,
+            // After a restore of the authority, a revocation's number may be below one from the log that was lost.
+            Some(known) if edge.revoked && !known.revoked => true,
+            // Release 0.1.0 took it without the missions.
+            Some(known) if known.number == edge.number => {
+                is_outgoing && !edge.revoked && tx.records.find(&records::reach().id(&id.0))?.is_none()
+            }
+            Some(known) if known.number > edge.number => false,
+            // A recipient keeps nothing that a renewal changes.
+            Some(known) => {
+                is_outgoing || known.number == 0 || *known != Edge { number: known.number, ..edge }
+            }
+        };
+        if !is_news {
+            return Ok(true);
+        } else if self.keys.open::<pb::Grant>(signed).is_err() {
+            return Ok(false);
         }
-        let is_mine = [sender, recipient].contains(&self.own_id);
-        let is_revoked = grant.standing != pb::Standing::Good as i32;
-        // After a restore of the authority, a revocation's number may be below one from the log that was lost.
-        if is_mine && known.is_none_or(|edge| edge.number < grant.number || (is_revoked && !edge.revoked)) {
-            let follows = GrantId::parse(&grant.follows).ok().map(|id| (id, Time(grant.follows_at)));
-            let concerned = self.set_edge(Edge {
-                grant: id,
-                number: grant.number,
-                sender,
-                recipient,
-                recipient_partition: grant.recipient_partition,
-                not_before: Time(grant.not_before),
-                follows: follows.or(known.and_then(|edge| edge.follows)),
-                revoked: is_revoked || known.is_some_and(|edge| edge.revoked),
-            });
+        if is_outgoing {
+            keep_reach(tx, id, edge.recipient, &grant)?;
+        }
+        if is_outgoing || edge.recipient == self.own_id {
+            let concerned = self.set_edge(edge);
             self.news.extend(concerned);
             self.edges.mark_changed(id);
         }
         Ok(true)
+    }
+
+    /// The edge as it would be with this edition of its grant.
+    fn read_grant(&self, grant: &pb::Grant) -> std::result::Result<Edge, WireError> {
+        let id = GrantId::parse(&grant.grant)?;
+        let follows = GrantId::parse(&grant.follows).ok().map(|id| (id, Time(grant.follows_at)));
+        let known = self.find_edge(id);
+        Ok(Edge {
+            grant: id,
+            number: grant.number,
+            sender: DeviceId::parse(&grant.sender)?,
+            recipient: DeviceId::parse(&grant.recipient)?,
+            recipient_partition: grant.recipient_partition,
+            not_before: Time(grant.not_before),
+            follows: follows.or(known.and_then(|edge| edge.follows)),
+            revoked: grant.standing != pb::Standing::Good as i32 || known.is_some_and(|edge| edge.revoked),
+        })
     }
 
     /// Asks for every card and grant again.
@@ -93,15 +117,6 @@ impl Directory {
             self.known_mut().directory = number;
         }
     }
-}
-
-fn read_grant(grant: pb::Grant) -> std::result::Result<(GrantId, DeviceId, DeviceId, pb::Grant), WireError> {
-    Ok((
-        GrantId::parse(&grant.grant)?,
-        DeviceId::parse(&grant.sender)?,
-        DeviceId::parse(&grant.recipient)?,
-        grant,
-    ))
 }
 
 fn keep_reach(tx: &mut Transaction, id: GrantId, recipient: DeviceId, grant: &pb::Grant) -> Result<()> {

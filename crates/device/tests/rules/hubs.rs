@@ -182,6 +182,23 @@ fn papers_that_were_rolled_back_are_forgotten() {
 }
 
 #[test]
+fn papers_that_change_nothing_are_not_written_and_forged_news_is_not_taken() {
+    let mut hub = Hub::new(2, true);
+    let Down::Directory(mut renewal) = hub.papers(0..2, true, pb::Standing::Good) else { unreachable!() };
+    renewal.cards.clear();
+    renewal.grants = renewal.grants.into_iter().skip(1).step_by(2).collect();
+    hub.store.take_count();
+    hub.phone.hear(Down::Directory(pb::Directory { through: 0, ..renewal }));
+    assert_eq!(hub.store.take_count(), 0);
+
+    let Down::Directory(mut forged) = hub.papers(0..1, true, pb::Standing::Revoked) else { unreachable!() };
+    forged.cards.iter_mut().chain(&mut forged.grants).for_each(|paper| paper.signature = vec![1; 64].into());
+    let link = hub.phone.link;
+    hub.phone.hear(Down::Directory(forged));
+    assert!(hub.phone.device.can_reach("unit-0") && !hub.phone.wires.open.contains_key(&link));
+}
+
+#[test]
 fn a_grant_is_revoked_also_under_a_lower_number() {
     let mut hub = Hub::new(2, true);
     hub.number = 50;
