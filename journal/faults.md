@@ -15,6 +15,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | A6 | An issuer could undo a revocation | `only_an_admin_grants_a_revoked_edge_again`; the model | A regrant takes an admin |
 | A7 | A lapsed grant took headers of any validity and chunks, and let notices out | `a_lapsed_grant_takes_no_header_and_no_chunk_and_leaves_no_gap`, `admission::` | One admission check for every write, and notices need the grant. Sibling: a suspended edge took bundles. See [disk-shares.md](disk-shares.md) |
 | A8 | Confirmed plaintext stayed in freed blocks, and no command took a store key | `confirmed_plaintext_is_nowhere_on_the_disk` (needs root), `a_key_file_encrypts_the_store` | SQLite [zeroes what it frees](a-phones-bad-days.md#erasing); `--store-key-file` |
+| A9 | A relay's disk and a revoked phone's key opened delivered bundles, and those never handed | `a_revoked_devices_envelopes_leave_every_disk`, and `erasure::` in the store and the relay | Segments that hold an ended edge's envelopes are swept and wiped, spares and segments' ends are wiped, and no file is removed unwiped. Sibling: a relay with no lease never purged ([mailbox-layout.md](mailbox-layout.md#erasure)) |
 
 ## B. One party takes everybody's share
 
@@ -55,6 +56,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 
 | row | fault | test | fix |
 | --- | --- | --- | --- |
+| D1 | A cold drain cost a read for each bundle | The store's `gathering::`; `bench/cold` | Waiting records are gathered by mailbox, and a drain reads whole extents ([mailbox-layout.md](mailbox-layout.md)) |
 | D2 | On a cold, slow disk no phone finished, and relays grew to 900 MB while they said that all was well | `a_storm_on_slow_disks_costs_time_and_no_progress` (needs root), `an_overloaded_relay_finishes_one_drain_after_another`, `a_phone_that_keeps_starting_again_adds_no_reads` | Drains wait in one line and are told to stay; dead sessions' reads are cancelled; saturation shows. See [overload](overload.md) |
 | D3 | With a zone down, a restart elsewhere left phones *delayed* until the zone returned | `with_a_zone_down_the_survivors_lose_their_disks_in_turn`; the simulator's drills | The dead zone is left vacant, and the survivors merge ([two-survivors.md](two-survivors.md)) |
 | D4 | A death during a drain left phones *delayed* until the dead relay returned | `a_death_during_a_move_needs_no_write_off`; the simulator's drills | A newcomer becomes whole from the custodian that it replaces |

@@ -1,5 +1,7 @@
 # When the log cleans
 
+Since this was written, records are grouped by mailbox and any purged record has its segment swept: see [mailbox-layout.md](mailbox-layout.md).
+
 A mass revocation kills about a tenth of the records, scattered over every segment, and their space must be back in ten minutes. Getting it means rewriting the other nine tenths.
 The usual rule, to clean segments under half live, never gets it back. Cleaning at once gets it back just when 10,000 devices reconnect.
 
