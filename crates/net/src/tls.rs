@@ -9,6 +9,7 @@ use postern_wire::{Knock, PublicKey, Service, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::kx_group::{X25519, X25519MLKEM768};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -24,6 +25,11 @@ const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x6
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+/// A client also makes a key for its first classical group. X25519's is part of the hybrid's, and so is free.
+/// The default would be P-384, which no server of ours picks.
+static CLIENT_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider { kx_groups: vec![X25519MLKEM768, X25519], ..CryptoProvider::clone(&PROVIDER) })
+});
 
 /// A key, made ready for dialling. Cheap to clone.
 #[derive(Clone)]
@@ -36,7 +42,7 @@ impl Identity {
     pub fn new(key: &SigningKey) -> Self {
         let key_info = [&KEY_INFO_PREFIX[..], &key.public().0].concat();
         let key = Arc::new(CertifiedKey::new(vec![key_info.into()], Arc::new(OwnKey(key.clone()))));
-        let mut client = ClientConfig::builder_with_provider(PROVIDER.clone())
+        let mut client = ClientConfig::builder_with_provider(CLIENT_PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()
@@ -201,4 +207,22 @@ impl ClientCertVerifier for AnyStrongKey {
     }
 
     verify_ed25519_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::NamedGroup;
+
+    use super::*;
+
+    #[test]
+    fn a_client_offers_only_groups_that_share_one_curve_key() {
+        let (mut hello, mut acceptor) = (Vec::new(), rustls::server::Acceptor::default());
+        let mut client = Identity::new(&SigningKey::from_seed([1; 32])).client(Service::Device).unwrap();
+        client.write_tls(&mut hello).unwrap();
+        acceptor.read_tls(&mut &hello[..]).unwrap();
+        let accepted = acceptor.accept().ok().flatten().unwrap();
+        let offered = [NamedGroup::X25519MLKEM768, NamedGroup::X25519];
+        assert_eq!(accepted.client_hello().named_groups(), Some(&offered[..]));
+    }
 }
