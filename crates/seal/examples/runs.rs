@@ -6,8 +6,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use postern_seal::{Opener, PayloadKey, Sealer, SealingKey};
 use postern_wire::{
-    Abridger, Entropy, Envelope, GrantId, Hash, Header, Message, NetworkId, Place, SUITE, SigningKey, Time,
-    pb,
+    Abridger, Entropy, Envelope, GrantId, Hash, Header, Message, NetworkId, Place, Receipt, STRETCH_BUNDLES,
+    SUITE, SigningKey, Time, pb,
 };
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_256 as HPKE;
 use rustls::crypto::hpke::{Hpke, HpkePublicKey};
@@ -29,6 +29,30 @@ fn main() {
     for length in [1, 2, 3, 10, 256] {
         measure(2, length, &sender, &recipient, |header, key| sealer.seal(header, key, to).unwrap());
     }
+
+    let (key, body) = PayloadKey::seal(&PAYLOAD, &mut Entropy::from_os());
+    let last = Place { first: 1, run: 1, seq: STRETCH_BUNDLES, parent: 0 };
+    let envelope = sealer.seal(header(last, &body), &key, to).unwrap();
+    let alone =
+        least(|| _ = Opener::new(NETWORK, recipient.clone()).open(&envelope, &sender.public()).unwrap());
+    println!("a stretch's last envelope, in a new process: {alone:.1} µs");
+    let receipt = Receipt {
+        grant: GrantId([1; 16]),
+        place: last,
+        serial: 1,
+        expires_at: Some(Time(2)),
+        skips: Vec::new(),
+    };
+    println!("a receipt: {:.1} µs", least(|| _ = receipt.sign(NETWORK, &sender)));
+}
+
+fn least(work: impl Fn()) -> f64 {
+    let sample = |_| {
+        let start = Instant::now();
+        work();
+        start.elapsed().as_secs_f64() * 1e6
+    };
+    (0..SAMPLES).map(sample).fold(f64::MAX, f64::min)
 }
 
 fn measure(

@@ -42,3 +42,14 @@ impl Entropy {
         self.stream.random_range(0..bound.max(1))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_does_not_follow_from_the_stream() {
+        let secret = || Entropy { is_seeded: false, ..Entropy::from_seed(1) }.secret();
+        assert_ne!(secret(), secret());
+    }
+}

@@ -1,6 +1,6 @@
-use postern_device::{Event, Mode, Reason, State};
+use postern_device::{Config, Device, Event, Mode, Reason, State};
 use postern_seal::{PayloadKey, Sealer, SealingPublicKey};
-use postern_wire::{Envelope, Message, pb};
+use postern_wire::{Entropy, Envelope, Message, pb};
 
 use crate::stage::*;
 
@@ -238,4 +238,28 @@ fn a_revocation_counts_although_a_restored_authority_has_numbered_it_lower() {
         detail: String::new(),
     }));
     assert!(bob.device.is_revoked());
+}
+
+#[test]
+fn many_short_runs_open_on_several_threads_and_a_forgery_among_them_does_not() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let (texts, mut parcels) = (Vec::from_iter((0..120).map(|number| number.to_string())), Vec::new());
+    for run in texts.chunks(3) {
+        alice.restart();
+        alice.connect(&authority, Mode::SendOnly);
+        run.iter().for_each(|text| _ = alice.send(text));
+        parcels.extend(alice.post(&authority));
+    }
+    let Down::Parcel(last_opening) = &mut parcels[117] else { panic!("not a parcel") };
+    let mut forged = last_opening.envelope.to_vec();
+    forged[150] ^= 1;
+    last_opening.envelope = forged.into();
+
+    let config = Config { open_threads: 4, ..Config::default() };
+    bob.restart();
+    bob.device =
+        Device::open(Box::new(bob.store.clone()), config, Entropy::from_seed(1), clocks(bob.now)).unwrap();
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    assert_eq!(bob.story(), texts[..117]);
 }
