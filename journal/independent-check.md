@@ -12,7 +12,7 @@ names were listed for `docs/promises.md`, and none of their bodies read.
 | question | choice | why |
 | --- | --- | --- |
 | TLS with raw keys | GnuTLS through `ctypes` | Python's `ssl` cannot, and Debian 12's OpenSSL 3.0 is too old. Nothing else was tried |
-| HPKE | `cryptography`'s own | It is needed for Ed25519 and AES-GCM anyway. `pyhpke` was installed and never needed |
+| HPKE | `cryptography`'s own | It is needed for Ed25519 and AES-GCM anyway. `pyhpke` came later, for the exporter of [run keys](run-keys.md) |
 | When did a frame arrive? | Sample `FIONREAD`; a frame came after the last sample that did not cover it | A lower bound cannot accuse a relay wrongly. Just after a commit it is exact, as the thief takes a sample then. Kernel timestamps go wrong: see below |
 | Random faults or stories? | Stories with random details, and one random storm | An accepted bundle's only copy being away takes four faults in order, which a short random run seldom draws |
 | Whose devices? | Both | Workloads go through the Rust library. They cannot state a suspension, a quarantine or a report, so the Python client plays those |

@@ -31,3 +31,25 @@ The fault "authority restored behind a revocation" now stages that, in both form
 In that round the missing timer showed in 4 seeds of 600, as a release with too old a lease.
 
 These rows are the simulator's alone. [fence.md](fence.md) has the same exercise for the fence and the timer on real sockets.
+
+## Run keys
+
+Each was taken out of `crates/seal` or `crates/wire` in turn, and `postern-seal`'s tests were run. All 19 were caught. Where both ends lose a binding
+alike, only the published vectors and the test that follows the protocol page notice.
+
+| taken out | caught by |
+| --- | --- |
+| The check of the opening's signature | `only_the_senders_signature_makes_an_opening`, `no_bit_of_an_envelope_can_be_changed` |
+| The check of the tag; of a version 1 signature | `no_bit_of_an_envelope_can_be_changed` |
+| From the tag: the header; the wrapped key | The same, and the vectors |
+| From the signature: `enc`; the recipient's key; the scope | `only_the_senders_signature_makes_an_opening`, and the vectors |
+| From `info`: the sender's key. From the mask: the header | The same two |
+| The ratchet's step | `a_used_secret_is_not_kept`, and the vectors |
+| The recipient's comparison of a remembered opening | `no_bit_of_an_envelope_can_be_changed` |
+| … of a remembered stretch | `an_envelope_is_bound_to_its_sender_recipient_and_network` |
+| The recipient's return to step 0 | `any_envelope_of_a_run_opens_alone_or_in_any_order_whole_or_shrunk` |
+| The sender's new opening for a step that has passed; for another stretch | `a_position_that_is_sealed_again_or_for_another_key_gets_a_new_opening` |
+| From the payload key: the payload; its form | `two_copies_of_a_machine_encrypt_different_payloads_under_different_keys` |
+| Abridging only what is the same | The vectors |
+
+No test shows that a secret's bytes are overwritten in memory.
