@@ -180,7 +180,9 @@ pub(crate) fn await_cluster(world: &mut World) -> Option<()> {
             world.ask(Request::ConfirmClocks { now: true_time(world.now()) }, |_, _| {});
         }
         let codes: Vec<_> = status.problems.iter().map(|problem| &problem.message).collect();
-        (in_doubt || !status.ready).then(|| format!("{:?} {codes:?}", status.copies))
+        // A leader that was deposed a moment ago cannot know what has come up since.
+        let is_outdated = status.term != world.consensus.term;
+        (in_doubt || is_outdated || !status.ready).then(|| format!("{:?} {codes:?}", status.copies))
     })
 }
 

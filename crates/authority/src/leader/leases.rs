@@ -132,6 +132,7 @@ impl LeaseLink {
 
 /// The nonces under one proposed checkpoint.
 struct Round {
+    proposed_at: BootTime,
     tree: Tree,
     waiting: Vec<(LinkId, Nonce, BootTime)>,
 }
@@ -143,6 +144,8 @@ pub(super) struct Leases {
     leased: BTreeSet<RelayId>,
     proposed: VecDeque<Round>,
     logged: Vec<(Round, pb::Checkpoint)>,
+    /// When the latest logged checkpoint was proposed: this node still led then.
+    pub led_at: BootTime,
     next_regular: BootTime,
     next_extra: BootTime,
     /// Whether some link may be waiting for an extra checkpoint.
@@ -226,7 +229,9 @@ impl Leases {
 
     /// Called straight after this leader's next checkpoint was applied, while the state is still its own.
     pub(super) fn note_logged(&mut self, state: &State) {
-        self.logged.extend(self.proposed.pop_front().map(|round| (round, state.checkpoint())));
+        let Some(round) = self.proposed.pop_front() else { return };
+        self.led_at = round.proposed_at;
+        self.logged.push((round, state.checkpoint()));
     }
 
     /// Sends the checkpoints that are logged, and whatever else is new.
@@ -287,7 +292,7 @@ impl Leases {
             if is_regular || !waiting.is_empty() {
                 let (tree, has_holders) = (Tree::new(leaves), !waiting.is_empty());
                 log.propose(now, vec![Change::Checkpoint { time, nonce_root: tree.root(), has_holders }]);
-                self.proposed.push_back(Round { tree, waiting });
+                self.proposed.push_back(Round { proposed_at: now, tree, waiting });
             }
             if is_regular {
                 self.next_regular = now + CHECKPOINT_INTERVAL;

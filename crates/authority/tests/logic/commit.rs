@@ -332,3 +332,17 @@ fn a_restored_log_does_not_wait_for_witnesses_that_left_in_placements_that_it_ha
     let number = rig.revoke(device("a"));
     rig.await_commit(number);
 }
+
+/// Reports that have waited in its sockets look fresh, and another node may have taken over.
+#[test]
+fn a_leader_that_wakes_from_a_pause_calls_nothing_ready_until_it_has_logged_again() {
+    let mut rig = network(1);
+    rig.run(seconds(3));
+    assert!(rig.status().ready);
+    (rig.now, rig.stuck) = (rig.now + seconds(5), true);
+    rig.step();
+    assert!(!rig.status().ready);
+    rig.stuck = false;
+    rig.run(seconds(3));
+    assert!(rig.status().ready);
+}

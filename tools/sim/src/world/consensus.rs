@@ -30,7 +30,7 @@ pub(crate) struct Consensus {
     pub(crate) noted_retirement: u32,
     pub(crate) genesis: Option<Genesis>,
     pub(crate) leader: Option<HostId>,
-    term: u64,
+    pub(crate) term: u64,
     /// Each entry with the term that committed it.
     log: Vec<(u64, Command)>,
     /// The leader's proposals, each with the time at which a follower has it.

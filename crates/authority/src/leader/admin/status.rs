@@ -1,6 +1,7 @@
 //! The state of the network on one screen.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use postern_admin::{Condition, RelayInfo, RelayState, Status};
 use postern_wire::RelayId;
@@ -10,6 +11,9 @@ use super::diagnosis::{Findings, diagnose};
 use super::disks::{largest_queues, largest_senders};
 use super::survey::is_fresh;
 use crate::state::{Duty, Relay};
+
+/// A node that has logged no checkpoint for this long may have been paused and deposed.
+const LEAD_DOUBT: Duration = Duration::from_secs(4);
 
 pub(super) fn status(call: &Call) -> Status {
     let (state, reign, now) = (call.state(), &*call.reign, call.turn.now);
@@ -26,7 +30,10 @@ pub(super) fn status(call: &Call) -> Status {
         leader: own.map(|node| node.address.clone()).unwrap_or_default(),
         leader_zone: own.map(|node| node.zone.clone()).unwrap_or_default(),
         term: reign.term,
-        ready: reign.is_open && survey.copies.short_of_copies == 0 && all_fresh,
+        ready: reign.is_open
+            && now - reign.leases.led_at < LEAD_DOUBT
+            && survey.copies.short_of_copies == 0
+            && all_fresh,
         checkpoint: state.lead.checkpoint,
         time: call.time(),
         signer: state.keys.ring().complete_through(),
