@@ -110,3 +110,5 @@ A model that had written none of these changes compared each with its form in th
 | The two tests of `--retire-older` | Follows | Each expects exactly one epoch more |
 | The simulator's progress check | **Weaker; restored** | The outbox stopped listing ended bundles, so nobody missed their receipts. A sender that was never restored, and whose edges are all open, must now await none |
 | Cancellations in the checker and in the audit of copies | Follows | A bundle is excused only once its sender has asked, or its notice has been handed over |
+| The storm, with gathering off | Follows | It needs a saturated disk, and its demands are the same. No simulated storm has gathering on |
+| The delay check's excuse for wide bounds | Follows, but **broad** | A bundle that ends between the bounds may neither go nor be given up. But it excuses the phone even if that bundle has long been collected |

@@ -123,6 +123,11 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | `777f1ca` | **300,000, from 47000000** | **1** | 47. No rare path was missed. 3,877 simulated hours |
 | `3b2b330`, before its last rebase | 1,000, from 0 | 0 | |
 | The same | **300,000, from 48000000** | **9** | The checker five times; 54 twice, 55, 56 |
+| Before the fixes for 54 to 58 | 3,000, from 50000000 | 0 | |
+| A draft of them | 4,000, from 51000000 | 1 | The audit of copies did not know of cancellations |
+| `8232e92` | 20,000, from 52000000 and 55000000; 4,351 with restores and rotations; 2,659 with restored phones | 1 | 59 |
+| `ad7394e` | 12,000, from 56000000; 3,177 with restores and rotations; 3,238 with restored phones | 1 | 60 |
+| The fix for 60 | 4,000, from 59000000 | 1 | 62 |
 
 | # | where | what | remedy |
 | --- | --- | --- | --- |
@@ -149,6 +154,10 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | 56 | relay | **A loss** (48215652). Relays had saved everything under key 2. A restore went back to key 1, whose papers, with new numbers, replaced those. The relays still reported key 2, so a repeated `--retire-older` retired key 1 within 70 ms. The next wipe could take no device back. The distrusted logs that we first suspected played no part | A relay withdraws its report when it follows another key. The leader believes no report beyond the key under which the link was opened |
 | 57 | relay | By reading, the rest of 48: a boot's first lease that was read late had no earlier one to correct it | It is asked for again, up to three times in a row |
 | 58 | relay, device | By reading, the rest of 39: a phone or relay with a number from an unseen lost reign missed news with lower ones, and the phone could conclude that it had no grant | The leader tells relays which numbers it gave. Any other starts from 0. A phone's saved number proves nothing |
+| 59 | device | 52003747. A link's first ping had waited for a slow handshake, so that pause passed for the link's speed. When the link later died in silence, the phone waited over 15 s | The ping counts from the handshake's end |
+| 60 | authority | 57012756. A deposed leader woke from a pause, took the reports in its sockets for fresh, and said *ready* while its successor's time was in doubt | It must have logged a checkpoint within 4 s. The simulator also waits for the present leader's word |
+| 61 | relay | **Delay, not fixed** (16611, on an earlier build). Bundles that expire a second apart are each in doubt for a moment, and each holds up the next, for over 15 s in all. Deliveries go on, but *caught up* waits | It needs a notice for a bundle that has not surely expired |
+| 62 | device | **Delay, not fixed** (59002915). A phone stayed 15 s with a stale relay while two fit custodians were in reach | |
 
 For 36, epochs taken from the clock were considered and not built. They change what operators see, and a second restore can still bring
 back a key that a phone has never had.
