@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_seal::{RepeatId, Verified};
+use postern_seal::{Forged, PayloadKey, RepeatId, Verified};
 use postern_wire::{Envelope, Hash, PublicKey, SUITE, chunk_count};
 
 use crate::directory::Directory;
@@ -37,10 +37,17 @@ impl Parcel {
         Self { envelope, body, turn, is_cancelled: false, verified: None }
     }
 
+    pub(super) fn is_authentic(&mut self, me: &mut Me, sender: &PublicKey) -> bool {
+        self.unwrap_key(me, sender).is_ok()
+    }
+
+    fn unwrap_key(&mut self, me: &mut Me, sender: &PublicKey) -> Result<Option<PayloadKey>, Forged> {
+        me.opener.open_with(self.verified.take().map(|verified| *verified), &self.envelope, sender)
+    }
+
     pub(super) fn open(&mut self, me: &mut Me, sender: &PublicKey) -> Opened {
+        let Ok(key) = self.unwrap_key(me, sender) else { return Opened::Forged };
         let header = self.envelope.header();
-        let ahead = self.verified.take().map(|verified| *verified);
-        let Ok(key) = me.opener.open_with(ahead, &self.envelope, sender) else { return Opened::Forged };
         let body_follows = self.body.is_empty() && chunk_count(header.body_bytes) > 1;
         if body_follows || self.envelope.wrapped_key().is_none() {
             return Opened::HeaderOnly;

@@ -1,7 +1,7 @@
 //! Edges on which the sender, the recipient or both are restored from a backup.
 
 use postern_device::{Mode, Sent, State, Store};
-use postern_wire::{Envelope, Header, NetworkId, PublicKey, Receipt, pb};
+use postern_wire::{Envelope, Header, NetworkId, Place, PublicKey, Receipt, Time, pb};
 
 use crate::stage::*;
 
@@ -507,5 +507,28 @@ fn a_sender_from_the_first_release_submits_no_run_ahead_of_its_predecessor() {
         send_in_new_run(&mut alice, "2");
         alice.connect(&authority, Mode::SendOnly);
         assert_eq!(alice.submits().len(), at_once);
+    }
+}
+
+/// A receipt repeats its header's `first`, `parent` and expiry, and so speaks for whatever branch they name.
+#[test]
+fn a_relay_gets_no_receipt_for_a_duplicate_that_it_has_altered() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("1");
+    alice.send("2");
+    let parcels = alice.post(&authority);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels.clone());
+    assert_eq!(bob.receipts().receipts.len(), 1);
+    let Down::Parcel(genuine) = &parcels[1] else { panic!("not a parcel") };
+    let header = Header::parse(&genuine.envelope).unwrap();
+    let grafted = Place { first: 2, parent: 7, ..header.place };
+    let past = Time(1);
+    for altered in [Header { place: grafted, ..header }, Header { expires_at: past, horizon: past, ..header }]
+    {
+        let start = altered.encode();
+        let envelope = [&start, &genuine.envelope[start.len()..]].concat().into();
+        bob.hear(Down::Parcel(pb::Parcel { envelope, ..genuine.clone() }));
+        assert!(bob.receipts().receipts.is_empty());
     }
 }
