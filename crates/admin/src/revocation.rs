@@ -34,6 +34,7 @@ pub struct Restrict {
 pub struct Selection {
     pub targets: Vec<Target>,
     /// Every device that this operator invited, and every edge that it granted or renewed last.
+    /// A revocation also takes back its memberships and rules.
     pub issued_by: Option<String>,
     /// Narrows `issued_by` to what was issued from then on.
     pub since: Option<Time>,
@@ -63,6 +64,11 @@ pub struct Restricted {
     /// The first [`crate::limits::LISTED_MAX`] of each.
     pub device_names: Vec<String>,
     pub edge_names: Vec<(String, String)>,
+    /// The memberships and rules that a revocation by `issued_by` takes back, and the first of them in words.
+    #[serde(default)]
+    pub undone: usize,
+    #[serde(default)]
+    pub undone_names: Vec<String>,
     /// Names that are unknown or, in a release, have nothing to free.
     pub skipped: Vec<crate::RowError>,
     pub skipped_count: usize,

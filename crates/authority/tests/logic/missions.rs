@@ -253,3 +253,64 @@ fn a_phone_that_is_reported_stolen_while_it_is_replaced_as_broken_stays_quaranti
     links.into_iter().for_each(|link| _ = rig.answer(link, seconds(10)));
     assert_eq!(rig.revocation(2, seconds(1)).summary, "revoke 1 device");
 }
+
+fn stolen_key(rig: &mut Rig) -> PublicKey {
+    let (name, key) = ("laptop".into(), rig.new_key());
+    let add = AddOperator { name, key, role: Role::Admin, valid_ms: DAY_MS, missions: Vec::new() };
+    ask!(rig, Request::AddOperator(add) => Operator).key
+}
+
+fn undo_the_stolen_key(rig: &mut Rig) -> Restricted {
+    let selection = Selection { issued_by: Some("laptop".into()), ..Selection::default() };
+    let restrict = Restrict { selection, ..rig.restriction(Action::Revoke, Vec::new()) };
+    let preview = ask!(rig, Request::Restrict(Restrict { preview: true, ..restrict.clone() }) => Restricted);
+    let restrict = Restrict { shown: Some(preview.fingerprint), ..restrict };
+    let hit = ask!(rig, Request::Restrict(restrict.clone()) => Restricted);
+    let number = hit.revocation.as_ref().unwrap().number;
+    rig.await_commit(number);
+    assert_eq!(ask!(rig, Request::Restrict(restrict) => Restricted).revocation.unwrap().number, number);
+    hit
+}
+
+fn may_send(rig: &mut Rig, from: &str, to: &str) -> bool {
+    let grant = ask!(rig, Request::Why { from: from.into(), to: to.into() } => Explanation).grant;
+    grant.is_some_and(|grant| grant.state == GrantState::Active)
+}
+
+#[test]
+fn a_phone_that_a_stolen_key_put_in_a_mission_gets_nothing_from_later_members() {
+    let mut rig = talking_pair();
+    rig.add_devices("blue", &["spy"]);
+    let thief = stolen_key(&mut rig);
+    rig.ask_as(thief, join("red", "spy")).unwrap();
+    undo_the_stolen_key(&mut rig);
+    rig.add_devices("red", &["later"]);
+    assert_eq!([may_send(&mut rig, "later", "a"), may_send(&mut rig, "later", "spy")], [true, false]);
+}
+
+/// `send --mission` would reach it over the honest grant.
+#[test]
+fn a_stolen_keys_membership_goes_though_it_opened_no_edge() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("blue", &["hq", "spy"]);
+    rig.grant(&[("hq", "spy")]);
+    let thief = stolen_key(&mut rig);
+    rig.ask_as(thief, join("red", "spy")).unwrap();
+    undo_the_stolen_key(&mut rig);
+    let missions = rig.show("spy").device.missions;
+    assert_eq!(Vec::from_iter(missions.iter().map(|it| &*it.mission)), ["blue"]);
+    assert!(may_send(&mut rig, "hq", "spy"));
+}
+
+#[test]
+fn a_stolen_keys_rule_permits_nothing_once_it_is_undone() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("red", &["hq", "spy"]);
+    ask!(rig, Request::SetMissions(rule("red", Talk::All)) => MissionsSet);
+    let thief = stolen_key(&mut rig);
+    rig.ask_as(thief, Request::SetMissions(rule("red", Talk::All))).unwrap();
+    let number = undo_the_stolen_key(&mut rig).revocation.unwrap().number;
+    rig.add_devices("red", &["later"]);
+    assert_eq!([may_send(&mut rig, "hq", "spy"), may_send(&mut rig, "later", "spy")], [false; 2]);
+    assert_eq!(rig.status().revocation, number, "one commit must cover all");
+}

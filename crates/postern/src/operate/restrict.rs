@@ -106,7 +106,8 @@ pub(super) fn carry_out(
     let status = revocation::follow(&mut admin, logged, context)?;
     let outcome = json!({
         "number": status.number, "state": status.state, "devices": hit.devices, "edges": hit.edges,
-        "already": hit.already, "revoked": hit.revoked, "skipped": hit.skipped_count, "waiting_for": status.waiting_for
+        "already": hit.already, "revoked": hit.revoked, "skipped": hit.skipped_count, "undone": hit.undone,
+        "waiting_for": status.waiting_for
     });
     out.result(&outcome, revocation::verdict(&status))?;
     revocation::require_committed(&status)
@@ -142,6 +143,11 @@ fn describe(hit: &Restricted) -> String {
         if total > 0 {
             text += &format!("\n  {}", human::some_of(names, total));
         }
+    }
+    if hit.undone > 0 {
+        let (total, names) = (count(hit.undone, "change"), human::some_of(&hit.undone_names, hit.undone));
+        text +=
+            &format!("\nAlso {total} to missions, ending the edges that nothing else permits:\n  {names}");
     }
     if hit.already > 0 {
         text += &format!("\nIn that state already: {}.", human::number(hit.already as u64));

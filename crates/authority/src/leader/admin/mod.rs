@@ -35,6 +35,7 @@ mod search;
 mod selection;
 mod status;
 mod survey;
+mod undo;
 mod upkeep;
 mod write_off;
 

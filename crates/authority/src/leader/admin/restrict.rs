@@ -1,18 +1,20 @@
 //! Revoking, suspending and resuming devices and edges.
 
+use postern_admin::limits::LISTED_MAX;
 use postern_admin::{Action, Response, Restrict, Restricted, Target};
-use postern_wire::pb::MeasureKind;
+use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{Hash, RequestId};
 
 use super::call::{Call, Outcome, done, when};
 use super::revocations::{describe, describe_request};
 use super::selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count};
+use super::undo::Undoing;
 use super::{check, rules};
 use crate::state::{State, measure};
 
 /// For the audit trail.
 pub(super) fn subject(summary: &Restricted) -> String {
-    match (&summary.device_names[..], &summary.edge_names[..]) {
+    let hit = match (&summary.device_names[..], &summary.edge_names[..]) {
         ([device], []) => device.clone(),
         ([], [(from, to)]) => format!("{from} to {to}"),
         (_, []) => check::count(summary.devices, "device"),
@@ -20,6 +22,10 @@ pub(super) fn subject(summary: &Restricted) -> String {
         _ => {
             format!("{} and {}", check::count(summary.devices, "device"), check::count(summary.edges, "edge"))
         }
+    };
+    match summary.undone {
+        0 => hit,
+        undone => format!("{hit}, and {} to missions", check::count(undone, "change")),
     }
 }
 
@@ -49,10 +55,15 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let (mut selected, unknown) = Selected::by(state, &selection)?;
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
+    let (issue, is_revoking) = (call.issue(), action == Action::Revoke);
+    let undoing = if is_revoking { Undoing::of(state, &selection, issue) } else { Undoing::default() };
+    let undone = undoing.describe(state);
     let mut summary = Restricted {
+        undone: undone.len(),
+        undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         already: selected.count_as_wanted(state, action),
         revoked,
-        fingerprint: fingerprint(action, devices.iter().chain(&grants)),
+        fingerprint: fingerprint(action, devices.iter().chain(&grants), &undone),
         ..selected.summary(state)
     };
     if skip_unknown {
@@ -60,7 +71,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     } else {
         unknown.into_result()?;
     }
-    let request = effective_request(state, request);
+    let request = if action == Action::Resume { effective_request(state, request) } else { request };
     if !preview && state.revocations.number_of(request).is_some() {
         return answer(call, request, summary);
     }
@@ -79,10 +90,10 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     }
     check_as_shown(shown, summary.fingerprint)?;
     let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
-    let Some(last_revoked) = restrictions().map(|restriction| restriction.revoked).max() else {
-        return Err(check::refused("the selection matches no device and no edge"));
-    };
-    if restrictions().all(|restriction| restriction.is_revoked()) {
+    if undoing.is_empty() && restrictions().all(|restriction| restriction.is_revoked()) {
+        let Some(last_revoked) = restrictions().map(|restriction| restriction.revoked).max() else {
+            return Err(check::refused("the selection matches no device and no edge"));
+        };
         // Commits go in order, so the last of them speaks for all.
         summary.revocation = Some(describe(call, last_revoked)?);
         return done(Response::Restricted(summary));
@@ -98,7 +109,23 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         measure(kind, subjects.iter().filter(|(_, restriction)| !restriction.is_revoked()).map(|(id, _)| *id))
     });
     check::request_id(request)?;
-    let changes = call.order(request, measures.into(), name, subject(&summary), reason);
+    // In the same revocation, so that one commit and one report cover all.
+    let mut ended = undoing.ended_grants(state, issue, call.time().early);
+    grants.iter().for_each(|(id, _)| _ = ended.remove(id));
+    check_subject_count(devices.len() + grants.len() + ended.len())?;
+    let ending =
+        pb::Measure { is_without_cause: true, ..measure(MeasureKind::RevokeGrant, ended.into_iter()) };
+    let measures = measures.into_iter().chain([ending]).collect();
+    let mut changes = call.order(request, measures, name, subject(&summary), reason);
+    if !undoing.is_empty() {
+        let (partitions, rows) = (undoing.partitions(state), summary.undone);
+        changes.extend(undoing.into_changes(state, issue));
+        return call.log(changes, move |call| {
+            call.spread(partitions, rows, move |call| {
+                call.confirm(move |call| answer(call, request, summary))
+            })
+        });
+    }
     let (partitions, edges) = (selected.held_partitions(state), summary.edges);
     let makes_grants = action == Action::Resume && !partitions.is_empty();
     let senders = if action == Action::Resume { selected.senders(state) } else { Vec::new() };
@@ -111,14 +138,14 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
 }
 
 /// A suspension that is made after the preview must not be lifted unseen either.
-fn fingerprint<'a>(action: Action, subjects: impl Iterator<Item = &'a Subject>) -> Hash {
+fn fingerprint<'a>(action: Action, subjects: impl Iterator<Item = &'a Subject>, undone: &[String]) -> Hash {
     let mut bytes = Vec::new();
     for (id, restriction) in subjects {
         bytes.extend(id);
         bytes
             .extend((action == Action::Resume).then(|| restriction.suspended.to_be_bytes()).iter().flatten());
     }
-    Hash::of(&[&bytes])
+    Hash::of(&[&bytes, undone.join("\n").as_bytes()])
 }
 
 /// A resumption that a restore has renumbered lifts nothing. Its repeat is therefore logged anew, under an

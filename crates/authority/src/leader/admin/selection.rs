@@ -138,8 +138,7 @@ impl Selected {
         if keys.is_empty() {
             return Err(check::not_found("operator", name));
         }
-        let is_hit =
-            |issue: &Issue| keys.contains(&issue.by) && selection.since.is_none_or(|since| issue.at >= since);
+        let is_hit = was_issued(state, selection);
         let had_open_invite = |device: &Device| {
             let was_open =
                 |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
@@ -153,6 +152,12 @@ impl Selected {
         self.edges.append(&mut edges.map(|(index, _)| index).collect());
         Ok(())
     }
+}
+
+/// Tells the acts that `issued_by` and `since` mean.
+pub(super) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
+    let keys = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
+    move |issue| keys.contains(&issue.by) && selection.since.is_none_or(|since| issue.at >= since)
 }
 
 /// Fails if any target that is named by itself is revoked.

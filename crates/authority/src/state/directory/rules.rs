@@ -75,6 +75,10 @@ impl Outlook {
         Self { memberships: BTreeMap::new(), rules }
     }
 
+    pub(crate) fn with_rules(self, rules: BTreeMap<MissionIndex, Rule>) -> Self {
+        Self { rules, ..self }
+    }
+
     /// Whether any rule speaks for the grant's edge, though its mission may be over.
     pub(crate) fn permits(&self, directory: &Directory, grant: &Grant) -> bool {
         self.permits_between(directory, grant.sender, grant.recipient).next().is_some()

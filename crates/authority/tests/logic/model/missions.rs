@@ -36,6 +36,14 @@ impl Missions {
         self.members.retain(|(name, mission), _| is_kept(name, mission));
     }
 
+    /// Returns whether that changes anything.
+    pub(super) fn undo(&mut self, is_hit: impl Fn(Issue) -> bool, is_spared: impl Fn(Name) -> bool) -> bool {
+        let left =
+            self.members.extract_if(.., |(name, _), (_, issue)| is_hit(*issue) && !is_spared(name)).count();
+        let rules = self.rules.values_mut().filter(|(talk, _, issue)| *talk != Talk::None && is_hit(*issue));
+        left + rules.map(|rule| rule.0 = Talk::None).count() > 0
+    }
+
     /// `None` if there is no such mission.
     pub(super) fn members(&self, mission: Name) -> Option<Vec<Name>> {
         let names: Vec<_> = self.members.keys().filter(|it| it.1 == mission).map(|it| it.0).collect();

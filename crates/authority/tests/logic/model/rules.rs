@@ -341,7 +341,8 @@ impl Model {
     }
 
     fn restrict(&mut self, action: Action, selectors: &[Selector], step: Step) -> Result<(), Refusal> {
-        let (mut phones, mut edges) = (BTreeSet::new(), BTreeSet::new());
+        let (mut phones, mut edges, mut has_undone) = (BTreeSet::new(), BTreeSet::new(), false);
+        let mut missions = self.missions.clone();
         for selector in selectors {
             match *selector {
                 Selector::Device(name) => {
@@ -361,12 +362,16 @@ impl Model {
                     edges.extend(
                         self.edges.iter().filter(|(_, edge)| is_hit(edge.issue)).map(|(ends, _)| ends),
                     );
+                    let was_added =
+                        |name| matches!(&self.people[name].phones[..], [only] if is_hit(only.issue));
+                    has_undone |= action == Action::Revoke && missions.undo(is_hit, was_added);
                 }
             }
         }
         let statuses = phones.iter().map(|phone| self.status(*phone));
         let mut statuses = statuses.chain(edges.iter().map(|ends| self.edges[ends].status));
-        require(statuses.any(|status| action == Action::Revoke || !status.is_revoked()))?;
+        require(has_undone || statuses.any(|status| action == Action::Revoke || !status.is_revoked()))?;
+        self.missions = missions;
         phones.into_iter().for_each(|phone| self.phone_mut(phone).status.take(action, step));
         edges.into_iter().for_each(|ends| self.restrict_edge(ends, action, step));
         Ok(())
