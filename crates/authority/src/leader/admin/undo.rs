@@ -24,11 +24,12 @@ impl Undoing {
         }
         let is_hit = was_issued(state, selection);
         for (device, phone) in directory.devices().indexed().filter(|(_, phone)| phone.holds_name) {
-            // A name that the key added is revoked whole, and keeps its missions for its next phone.
-            if phone.line == device && is_hit(&phone.issue) {
+            let memberships = directory.memberships(device);
+            // A name that has all from this key is revoked whole, and keeps its missions for its next phone.
+            if is_hit(&phone.issue) && memberships.iter().all(|it| is_hit(&it.issue)) {
                 continue;
             }
-            let joined = directory.memberships(device).iter().filter(|it| is_hit(&it.issue));
+            let joined = memberships.iter().filter(|it| is_hit(&it.issue));
             let names = joined.map(|it| directory.mission(it.mission).name.clone());
             this.leavings.extend(names.map(|mission| Move { device, mission, part: Part::Outsider }));
         }

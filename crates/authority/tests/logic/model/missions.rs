@@ -37,9 +37,12 @@ impl Missions {
     }
 
     /// Returns whether that changes anything.
-    pub(super) fn undo(&mut self, is_hit: impl Fn(Issue) -> bool, is_spared: impl Fn(Name) -> bool) -> bool {
+    pub(super) fn undo(&mut self, is_hit: impl Fn(Issue) -> bool, is_invited: impl Fn(Name) -> bool) -> bool {
+        let honest = self.members.iter().filter(|(_, (_, issue))| !is_hit(*issue));
+        let honest = Vec::from_iter(honest.map(|((name, _), _)| *name));
+        let is_spared = |name| is_invited(name) && !honest.contains(&name);
         let left =
-            self.members.extract_if(.., |(name, _), (_, issue)| is_hit(*issue) && !is_spared(name)).count();
+            self.members.extract_if(.., |(name, _), (_, issue)| is_hit(*issue) && !is_spared(*name)).count();
         let rules = self.rules.values_mut().filter(|(talk, _, issue)| *talk != Talk::None && is_hit(*issue));
         left + rules.map(|rule| rule.0 = Talk::None).count() > 0
     }

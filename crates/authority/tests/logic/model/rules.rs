@@ -362,9 +362,9 @@ impl Model {
                     edges.extend(
                         self.edges.iter().filter(|(_, edge)| is_hit(edge.issue)).map(|(ends, _)| ends),
                     );
-                    let was_added =
-                        |name| matches!(&self.people[name].phones[..], [only] if is_hit(only.issue));
-                    has_undone |= action == Action::Revoke && missions.undo(is_hit, was_added);
+                    let is_invited =
+                        |name| self.people[name].phones.last().is_some_and(|it| is_hit(it.issue));
+                    has_undone |= action == Action::Revoke && missions.undo(is_hit, is_invited);
                 }
             }
         }
