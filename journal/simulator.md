@@ -157,7 +157,7 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | 59 | device | 52003747. A link's first ping had waited for a slow handshake, so that pause passed for the link's speed. When the link later died in silence, the phone waited over 15 s | The ping counts from the handshake's end |
 | 60 | authority | 57012756. A deposed leader woke from a pause, took the reports in its sockets for fresh, and said *ready* while its successor's time was in doubt | It must have logged a checkpoint within 4 s. The simulator also waits for the present leader's word |
 | 61 | relay | **Delay, not fixed** (16611, on an earlier build). Bundles that expire a second apart are each in doubt for a moment, and each holds up the next, for over 15 s in all. Deliveries go on, but *caught up* waits | It needs a notice for a bundle that has not surely expired |
-| 62 | device | **Delay, not fixed** (59002915). A phone stayed 15 s with a stale relay while two fit custodians were in reach | |
+| 62 | not known | **Delay, not fixed or traced to its end** (59002915). The authority was being restored. A phone left a stale relay for two with leases and no fed directory, got no verdict from them within 1 and 2 s, and went back | |
 
 For 36, epochs taken from the clock were considered and not built. They change what operators see, and a second restore can still bring
 back a key that a phone has never had.
