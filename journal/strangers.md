@@ -45,3 +45,4 @@ answers AAAA queries still delays a dial by its own timeout.
 ## Not covered
 
 Strangers are not told apart by address. A flood of new connections shares the newcomers' slice of each turn with honest newcomers.
+[Passes](tickets.md) have since put known devices ahead of it.
