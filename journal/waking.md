@@ -28,3 +28,17 @@ and moves like the fence of a [cancelled bundle](cancelling.md), and outlasts re
 - `TTL` is constant. The bundle's real validity would tell the endpoint something about it.
 
 Nothing was measured: 16 threads and a 100 ms endpoint would allow 160 calls a second from each relay.
+
+## Mail that needs a call though nothing arrives
+
+The first design called only when a bundle or a receipt was kept. So a restart of all three custodians lost a call that was owed. And once a phone had had
+its call, nothing told it that a resume, a renewal or a release had freed what the gate had held back. Five tests in `waking::` failed for these.
+
+| option | verdict |
+| --- | --- |
+| Call for all waiting mail at each start | Every rolling upgrade would wake every phone with mail, three times |
+| Call on each resume, release and renewal | Most renewals free nothing, and a mission's rule makes them daily |
+| **A round of the mailboxes every 5 s, and a note of what the last call told of** | Chosen. An edge that was held in one round and is releasable in the next draws a call, whatever freed it. A boot's first look compares a digest of the mail with the note |
+
+The round takes 64 mailboxes a step, and runs only with a `wake_url`. Its cost was not measured. The digest has each releasable edge's last position, so mail that
+has partly expired may draw one needless call after a restart.

@@ -2,17 +2,21 @@
 //!
 //! Every custodian sees each bundle. They take turns in the order of the placement, and the first whose call goes
 //! through tells the others. So a burst draws one call, and a custodian that cannot call is made up for.
+//!
+//! Mail can also need a call with no bundle arriving: after a restart, and when the gate stops holding it back. A
+//! round of all mailboxes finds both.
 
 use std::time::Duration;
 
 use postern_gate::{Stamp, Verdict};
 use postern_wire::limits::is_wake_token;
 use postern_wire::pb::peer_request::Kind as ToPeer;
-use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, Time, WireError, pb};
+use postern_wire::{BootTime, DeviceId, GrantId, Hash, IdMap, Partition, WireError, pb};
 
 use crate::custody::Custody;
 use crate::fence::Sockets;
 use crate::links::Peers;
+use crate::repair::Replicas;
 use crate::view::View;
 
 /// A call that takes longer is given up, since the next custodian's turn comes.
@@ -28,6 +32,9 @@ const RETRY_MAX: Duration = Duration::from_secs(900);
 /// For mail that the gate holds back.
 const LOOK_AGAIN: Duration = Duration::from_secs(2);
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
+const ROUND_INTERVAL: Duration = Duration::from_secs(5);
+/// So that a round holds up no delivery.
+const REVIEWS_A_STEP: usize = 64;
 /// Longer than any bundle is valid. A connection renews it once a day.
 const TOKEN_LIFE: Duration = Duration::from_secs(365 * 24 * 3600);
 const TOKEN_RENEWAL: Duration = Duration::from_secs(24 * 3600);
@@ -57,19 +64,38 @@ pub(crate) struct Wakes {
     scan_at: BootTime,
     /// Calls that went through, of which the other custodians have not heard.
     untold: Vec<(DeviceId, Partition)>,
+    /// For each mailbox that this boot has reviewed, the edges whose mail the gate then held back, in order.
+    held: IdMap<DeviceId, Vec<GrantId>>,
+    /// What is left of the round.
+    unreviewed: Vec<DeviceId>,
+    round_at: BootTime,
 }
 
 pub(crate) struct Waking<'a> {
     pub(crate) wakes: &'a mut Wakes,
     pub(crate) view: View<'a>,
+    pub(crate) replicas: &'a Replicas,
     pub(crate) custody: &'a mut Custody,
     pub(crate) peers: &'a mut Peers,
 }
 
-enum Mail {
-    None,
-    Held,
-    Releasable,
+/// The edges on which valid bundles wait.
+#[derive(Default)]
+struct Mail {
+    held: Vec<GrantId>,
+    /// Each with the run and the number of its last bundle.
+    releasable: Vec<(GrantId, u64, u64)>,
+}
+
+impl Mail {
+    /// The same on every custodian, whatever the order of the edges.
+    fn digest(&self) -> u64 {
+        let of_edge = |(grant, run, seq): &(GrantId, u64, u64)| {
+            u128::from_be_bytes(Hash::of(&[&grant.0, &run.to_be_bytes(), &seq.to_be_bytes()]).first_half())
+                as u64
+        };
+        self.releasable.iter().map(of_edge).fold(0, u64::wrapping_add).max(1)
+    }
 }
 
 impl Sleeper {
@@ -117,10 +143,56 @@ impl Waking<'_> {
             && let Some(edge) = self.custody.directory.edges.get(&grant)
             && token(self.custody, edge.terms.recipient).is_some()
         {
-            let blank = || Sleeper { partition: edge.partition, ..Sleeper::default() };
-            let sleeper = self.wakes.sleepers.entry(edge.terms.recipient).or_insert_with(blank);
-            sleeper.mail_since.get_or_insert(self.view.now);
+            self.note_mail(edge.terms.recipient, edge.partition);
         }
+    }
+
+    fn note_mail(&mut self, device: DeviceId, partition: Partition) -> &mut Sleeper {
+        let blank = || Sleeper { partition, ..Sleeper::default() };
+        let sleeper = self.wakes.sleepers.entry(device).or_insert_with(blank);
+        sleeper.mail_since.get_or_insert(self.view.now);
+        sleeper
+    }
+
+    fn continue_round(&mut self) {
+        let (notes, Wakes { held, unreviewed, round_at, .. }) = (&self.custody.notes, &mut *self.wakes);
+        if unreviewed.is_empty() && self.view.now >= *round_at {
+            *round_at = self.view.now + ROUND_INTERVAL;
+            held.retain(|device, _| notes.wake_token(*device).is_some());
+            unreviewed.extend(notes.devices());
+        }
+        for device in unreviewed.split_off(unreviewed.len().saturating_sub(REVIEWS_A_STEP)) {
+            self.review(device);
+        }
+    }
+
+    /// `None` if the mailbox needs no review, or this relay cannot judge it at present.
+    fn review(&mut self, device: DeviceId) -> Option<()> {
+        token(self.custody, device)?;
+        let (now, time) = (self.view.now, self.view.gate.open(self.view.now).ok()?);
+        let partition = self.custody.directory.card(device)?.partition;
+        self.replicas.get(partition).filter(|replica| replica.is_whole())?;
+        let mut mail = self.mail_for(device);
+        mail.held.sort_unstable();
+        match self.wakes.held.insert(device, std::mem::take(&mut mail.held)) {
+            _ if mail.releasable.is_empty() => {}
+            Some(held) if mail.releasable.iter().any(|(grant, ..)| held.binary_search(grant).is_ok()) => {
+                self.note_mail(device, partition);
+            }
+            Some(_) => {}
+            // An earlier boot, or another custodian, may have called.
+            None => {
+                let (told_of, until) = self.custody.notes.last_wake_call(device).unwrap_or_default();
+                if told_of != mail.digest() {
+                    let quiet = (until + QUIET) - (time.late + TOKEN_LIFE);
+                    let sleeper = self.note_mail(device, partition);
+                    if sleeper.woken_at.is_none() && !quiet.is_zero() {
+                        (sleeper.woken_at, sleeper.not_before) = (Some(now), now + quiet.min(QUIET));
+                    }
+                }
+            }
+        }
+        Some(())
     }
 
     /// The device is awake. Whatever it leaves behind calls for another wake.
@@ -135,6 +207,7 @@ impl Waking<'_> {
 
     pub(crate) fn next_call(&mut self) -> Option<WakeCall> {
         let now = self.view.now;
+        self.continue_round();
         if self.wakes.due.is_empty() && now >= self.wakes.scan_at {
             self.scan();
         }
@@ -146,15 +219,15 @@ impl Waking<'_> {
             else {
                 continue;
             };
-            match (mail, token(self.custody, device)) {
-                (Mail::None, _) | (_, None) => sleeper.mail_since = None,
-                (Mail::Held, _) => sleeper.not_before = now + LOOK_AGAIN,
-                (Mail::Releasable, Some(token)) => {
+            match token(self.custody, device) {
+                Some(token) if !mail.releasable.is_empty() => {
                     // Until it is known to have gone through, a call counts as failed.
                     sleeper.not_before = now + (RETRY_MIN * (1 << sleeper.failures.min(6))).min(RETRY_MAX);
                     sleeper.failures += 1;
                     return Some(WakeCall { device, token: token.into() });
                 }
+                Some(_) if !mail.held.is_empty() => sleeper.not_before = now + LOOK_AGAIN,
+                _ => sleeper.mail_since = None,
             }
         }
         None
@@ -172,16 +245,16 @@ impl Waking<'_> {
     }
 
     fn mail_for(&self, device: DeviceId) -> Mail {
-        let (directory, mut mail) = (&self.custody.directory, Mail::None);
+        let (directory, mut mail) = (&self.custody.directory, Mail::default());
         let late = self.view.gate.time(self.view.now).unwrap_or_default().late;
         for (grant, queue) in directory.waiting_for(device) {
             let valid = queue.iter().find(|(_, entry)| !entry.is_shrunk() && entry.expires_by() > late);
-            let Some((_, entry)) = valid else { continue };
-            // The time of arrival is not in memory, so what a revoked sender has left wakes nobody.
-            let stamp = Stamp { expires_at: entry.expires_by(), received_at: Time(u64::MAX) };
+            let Some(((_, entry), last)) = valid.zip(queue.last()) else { continue };
+            // The time of arrival is not in memory. This one may be earlier, which costs a needless call at most.
+            let stamp = Stamp { expires_at: entry.expires_by(), received_at: entry.sent_at() };
             match self.view.gate.check(self.view.now, &directory.edges[&grant].terms, stamp) {
-                Verdict::Release(_) => return Mail::Releasable,
-                Verdict::Wait(_) => mail = Mail::Held,
+                Verdict::Release(_) => mail.releasable.push((grant, last.run, last.seq)),
+                Verdict::Wait(_) => mail.held.push(grant),
                 Verdict::Notice(_) | Verdict::Refuse(_) => {}
             }
         }
@@ -196,6 +269,9 @@ impl Waking<'_> {
     /// By this custodian, or by another.
     pub(crate) fn woken(&mut self, device: DeviceId) {
         let now = self.view.now;
+        // The call has also told of what the next round would have found.
+        self.review(device);
+        self.record_call(device);
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
             *sleeper = Sleeper {
                 mail_since: None,
@@ -205,6 +281,18 @@ impl Waking<'_> {
                 ..*sleeper
             };
         }
+    }
+
+    fn record_call(&mut self, device: DeviceId) -> Option<()> {
+        token(self.custody, device)?;
+        let note = pb::Note {
+            device: device.to_bytes(),
+            partition: self.custody.directory.card(device)?.partition,
+            until: (self.view.gate.open(self.view.now).ok()?.late + TOKEN_LIFE).0,
+            told_of: self.mail_for(device).digest(),
+            ..Default::default()
+        };
+        self.custody.notes.keep(&mut self.custody.store, &note).ok().map(drop)
     }
 
     pub(crate) fn tell_co_custodians(&mut self, net: &mut Sockets) {

@@ -236,6 +236,11 @@ impl Logbooks {
         self.books.get(&device).map_or(&[], |book| &book.clearances)
     }
 
+    /// The id of the newest page that had to make room.
+    pub(crate) fn dropped_through(&self, device: DeviceId) -> u64 {
+        self.books.get(&device).map_or(0, |book| book.dropped_through)
+    }
+
     /// The newest first.
     pub(crate) fn handovers(&self, device: DeviceId) -> impl Iterator<Item = Handover> {
         let pages = self.books.get(&device).into_iter().flat_map(|book| book.pages.iter().rev());

@@ -1,4 +1,4 @@
-//! What a mailbox's custodians are told about it: which bundles are cancelled, and how its device is woken.
+//! What a mailbox's custodians are told about it: which bundles are cancelled, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
 use std::collections::BTreeMap;
@@ -16,12 +16,14 @@ const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     WakeToken,
+    WakeCall,
     Cancelled(GrantId, BundleId),
 }
 
 struct Note {
     until: Time,
     wake_token: Box<str>,
+    told_of: u64,
     /// `None` if the disk was full.
     at: Option<Location>,
 }
@@ -39,6 +41,7 @@ pub(crate) struct Notes {
 
 fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
     let subject = match note.grant.is_empty() {
+        true if note.told_of != 0 => Subject::WakeCall,
         true => Subject::WakeToken,
         false => Subject::Cancelled(GrantId::parse(&note.grant)?, BundleId::parse(&note.bundle)?),
     };
@@ -48,11 +51,19 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
 impl Note {
     fn to_wire(&self, device: DeviceId, partition: Partition, subject: Subject) -> pb::Note {
         let (grant, bundle) = match subject {
-            Subject::WakeToken => (Bytes::new(), Bytes::new()),
+            Subject::WakeToken | Subject::WakeCall => (Bytes::new(), Bytes::new()),
             Subject::Cancelled(grant, bundle) => (grant.to_bytes(), bundle.to_bytes()),
         };
         let wake_token = self.wake_token.to_string();
-        pb::Note { device: device.to_bytes(), partition, until: self.until.0, grant, bundle, wake_token }
+        pb::Note {
+            device: device.to_bytes(),
+            partition,
+            until: self.until.0,
+            grant,
+            bundle,
+            wake_token,
+            told_of: self.told_of,
+        }
     }
 
     fn free(&self, store: &mut Store) {
@@ -90,7 +101,8 @@ impl Notes {
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
         let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new() };
-        let note = Note { until: Time(new.until), wake_token: new.wake_token[..].into(), at };
+        let note =
+            Note { until: Time(new.until), wake_token: new.wake_token[..].into(), told_of: new.told_of, at };
         let old = self.mailboxes.entry(device).or_insert_with(blank).notes.insert(subject, note);
         old.iter().for_each(|old| old.free(store));
         Ok(())
@@ -116,6 +128,15 @@ impl Notes {
     /// The token, which is empty once it is taken back, and how long it lasts.
     pub(crate) fn wake_token(&self, device: DeviceId) -> Option<(&str, Time)> {
         self.get(device, Subject::WakeToken).map(|note| (&*note.wake_token, note.until))
+    }
+
+    /// The digest of the mail that the last call told of, and how long the note lasts.
+    pub(crate) fn last_wake_call(&self, device: DeviceId) -> Option<(u64, Time)> {
+        self.get(device, Subject::WakeCall).map(|note| (note.told_of, note.until))
+    }
+
+    pub(crate) fn devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.mailboxes.keys().copied()
     }
 
     /// A device waits for this, so it leaves out what has no bearing on releases.

@@ -16,6 +16,7 @@ use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, Partition, RelayId, Time, WireError, pb};
 
 use super::Recording;
+use super::handed::page_time;
 use crate::custody::Queue;
 use crate::effect::Effect;
 use crate::fence::{ServerLink, Sockets};
@@ -54,7 +55,8 @@ impl Inquiry {
             .flat_map(|it| &it.clearances)
             .chain(logged)
             .filter(|it| self.queued_after.0 < it.until);
-        !statements().any(|it| it.handed)
+        // A sender's backup may have put the bundle at another position, which only the log would show.
+        !statements().any(|it| it.handed || self.queued_after.0 < it.forgotten_through)
             && covering.all(|clearance| statements().any(|it| it.tenure == clearance.tenure))
     }
 }
@@ -123,7 +125,7 @@ impl Recording<'_> {
             until: fence.until,
             grant: cancel.grant.clone(),
             bundle: cancel.bundle.clone(),
-            wake_token: String::new(),
+            ..Default::default()
         };
         let is_saved = self.custody.notes.keep(&mut self.custody.store, &note).ok()?;
         if let Some(statement) = self.statement(fence, cancel).filter(|_| is_saved) {
@@ -150,12 +152,14 @@ impl Recording<'_> {
             .on(device, grant)
             .any(|(from, last)| last.run == cancel.run && (from..=last.seq).contains(&cancel.seq))
             || logged.any(|it| (it.grant, it.bundle) == (grant, bundle));
+        let dropped_through = self.custody.logbooks.dropped_through(device);
         Some(pb::Statement {
             inquiry: fence.inquiry,
             tenure: super::tenure(self.view, partition)?,
             // After the expiry a receipt may be gone, and with it the memory of the handover.
             handed: was_handed || Time(cancel.expires_at) <= time.late,
             clearances: self.custody.logbooks.clearances(device).to_vec(),
+            forgotten_through: handed.omitted_through(device).max(page_time(dropped_through)).0,
         })
     }
 

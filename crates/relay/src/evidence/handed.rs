@@ -21,6 +21,8 @@ const PAGE_COUNT_BITS: u32 = 20;
 struct Stretches {
     stretches: BTreeMap<(GrantId, u64, u64), Place>,
     prune_at: usize,
+    /// When handovers were last too many to go into pages.
+    omitted_through: Time,
 }
 
 struct Unlogged {
@@ -34,6 +36,11 @@ pub(super) struct Handed {
     by_device: IdMap<DeviceId, Stretches>,
     unlogged: IdMap<DeviceId, Unlogged>,
     pages: u64,
+}
+
+/// All its handovers were made before this.
+pub(super) fn page_time(id: u64) -> Time {
+    Time(id >> PAGE_COUNT_BITS)
 }
 
 impl Stretches {
@@ -91,6 +98,10 @@ impl Handed {
         stretches.map(|((.., from), last)| (*from, *last))
     }
 
+    pub(super) fn omitted_through(&self, device: DeviceId) -> Time {
+        self.by_device.get(&device).map_or(Time(0), |it| it.omitted_through)
+    }
+
     /// The newest first.
     pub(super) fn unlogged(&self, device: DeviceId) -> impl Iterator<Item = Handover> {
         self.unlogged.get(&device).into_iter().flat_map(|it| Handover::read_all(&it.handovers).rev())
@@ -110,6 +121,9 @@ impl Handed {
         {
             self.by_device.entry(device).and_modify(|it| it.prune(directory));
             let newest = handovers.len().saturating_sub(REPORT_BUNDLES_A_DEVICE_MAX * HANDOVER_BYTES);
+            if newest > 0 {
+                self.by_device.entry(device).and_modify(|it| it.omitted_through = time);
+            }
             let page = |handovers: &[u8]| {
                 self.pages += 1;
                 let id = time.0 << PAGE_COUNT_BITS | (self.pages % (1 << PAGE_COUNT_BITS));

@@ -80,6 +80,7 @@ impl Relay {
     pub(super) fn wake(&mut self) -> Waking<'_> {
         Waking {
             wakes: &mut self.wakes,
+            replicas: &self.replicas,
             view: self.ledger.view(self.now),
             custody: &mut self.custody,
             peers: &mut self.peers,

@@ -98,8 +98,12 @@ impl Authority {
     }
 
     pub(crate) fn order(&mut self, kind: pb::MeasureKind, subject: u8) {
-        let measure =
-            pb::Measure { kind: kind.into(), subjects: vec![subject; 16].into(), ..Default::default() };
+        self.order_before(kind, subject, 0);
+    }
+
+    pub(crate) fn order_before(&mut self, kind: pb::MeasureKind, subject: u8, before: u64) {
+        let subjects = vec![subject; 16].into();
+        let measure = pb::Measure { kind: kind.into(), subjects, before, ..Default::default() };
         self.revocations.push(sign(pb::Revocation {
             number: self.revocations.len() as u64 + 1,
             previous_hash: self.revocation_hash().to_bytes(),

@@ -1,22 +1,32 @@
 //! What it takes for a sender to hear that a bundle was never handed over.
 
+use postern_wire::limits::REPORT_BUNDLES_A_DEVICE_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{Header, Time, pb};
+use postern_wire::{Hash, Header, Place, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place, signed};
+use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed};
 
 const EDGE: u8 = RECIPIENTS[0];
+const BRANCH: u64 = REPORT_BUNDLES_A_DEVICE_MAX as u64 + 200;
+
+fn new_order(rig: &Rig) -> Header {
+    let queued_after = Some(rig.start + rig.now().0);
+    Header { queued_after, ..*envelope(EDGE, place(1), b"orders", NEXT_DAY).header() }
+}
+
+fn submit(rig: &mut Rig, order: Header) {
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[signed(order)], b"orders");
+    rig.run(100);
+}
 
 fn with_order() -> (Rig, Header) {
     let mut rig = Rig::new();
-    let queued_after = Some(rig.start + rig.now().0);
-    let header = Header { queued_after, ..*envelope(EDGE, place(1), b"orders", NEXT_DAY).header() };
-    let sender = rig.connect(0, SENDER);
-    rig.submit(sender, &[signed(header)], b"orders");
-    rig.run(100);
-    (rig, header)
+    let order = new_order(&rig);
+    submit(&mut rig, order);
+    (rig, order)
 }
 
 /// Whether it was never handed over, if there is an answer.
@@ -44,6 +54,29 @@ fn fetch(rig: &mut Rig, relay: usize) -> Vec<bool> {
         _ => None,
     };
     told.into_iter().filter_map(is_notice).collect()
+}
+
+/// Another restore of the sender sends `order` at the head of a run of its own, and then more than a log holds.
+/// The recipient collects all that, in one sitting or in many, and leaves.
+fn collect_branch(rig: &mut Rig, order: Header, sitting: u64) {
+    let sender = rig.connect(0, SENDER);
+    for seq in 1..=BRANCH {
+        let body = if seq == 1 { b"orders".into() } else { seq.to_be_bytes().to_vec() };
+        let header = *envelope(EDGE, Place { run: 8, ..place(seq) }, &body, NEXT_DAY).header();
+        rig.submit(sender, &[signed(Header { queued_after: order.queued_after, ..header })], &body);
+        if seq % 100 == 0 {
+            rig.run(20);
+        }
+        if seq % sitting == 0 {
+            let recipient = rig.connect(2, EDGE);
+            rig.send(recipient, collect(1));
+            rig.run(200);
+            assert!(is_caught_up(&rig.told(recipient), 1));
+            rig.send(recipient, acknowledge(EDGE, Place { run: 8, ..place(seq) }));
+            rig.hang_up(recipient);
+        }
+    }
+    rig.run(600);
 }
 
 fn restart(rig: &mut Rig, relay: usize) {
@@ -105,4 +138,27 @@ fn whoever_has_a_suspended_phone_cannot_take_back_what_it_sent() {
     rig.authority.order(pb::MeasureKind::ResumeDevice, SENDER);
     rig.run(100);
     assert_eq!(fetch(&mut rig, 0), [false]);
+}
+
+#[test]
+fn a_handover_at_another_position_is_not_denied_once_the_log_has_dropped_it() {
+    for sitting in [BRANCH, 100] {
+        let mut rig = Rig::new();
+        let order = new_order(&rig);
+        collect_branch(&mut rig, order, sitting);
+        submit(&mut rig, order);
+        assert_eq!(cancel(&mut rig, SENDER, &order), Some(false), "{sitting}");
+    }
+}
+
+#[test]
+fn what_the_log_dropped_before_a_bundle_was_queued_casts_no_doubt_on_it() {
+    let mut rig = Rig::new();
+    let earlier = new_order(&rig);
+    collect_branch(&mut rig, earlier, BRANCH);
+    let order = Header { body_hash: Hash::of(&[b"ORDERS"]), ..new_order(&rig) };
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[signed(order)], b"ORDERS");
+    rig.run(100);
+    assert_eq!(cancel(&mut rig, SENDER, &order), Some(true));
 }

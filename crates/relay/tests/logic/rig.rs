@@ -260,6 +260,13 @@ impl Rig {
         self.members[relay].deliver(now, link, &pb::FromDevice { kind: Some(kind) });
     }
 
+    pub(crate) fn hang_up(&mut self, Device(relay, link): Device) {
+        let now = self.now();
+        let Member { relay, links, ends, .. } = &mut self.members[relay];
+        ends.remove(&link);
+        relay.closed(links, now, link);
+    }
+
     pub(crate) fn submit(&mut self, device: Device, envelopes: &[Envelope], body: &[u8]) {
         let ticketed = |envelope: &Envelope| pb::Ticketed {
             ticket: envelope.header().place.seq,

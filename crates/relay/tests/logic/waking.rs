@@ -1,11 +1,13 @@
 //! When relays want a phone woken.
 
+use postern_wire::pb::MeasureKind;
 use postern_wire::pb::from_device::Kind as FromDevice;
 
-use crate::authority::{RECIPIENTS, SENDER};
+use crate::authority::{RECIPIENTS, SENDER, grant};
 use crate::rig::{NEXT_DAY, Rig, envelope, place};
 
 const EDGE: u8 = RECIPIENTS[0];
+const ALL: [usize; 3] = [0, 1, 2];
 
 fn with_token(token: &str) -> Rig {
     let mut rig = Rig::new();
@@ -65,4 +67,76 @@ fn a_token_that_could_steer_the_call_is_not_kept() {
         send(&mut rig, 0, 1);
         assert!(callers(&mut rig, 3, &[0]).is_empty(), "{token}");
     }
+}
+
+#[test]
+fn mail_that_waits_through_a_restart_of_every_custodian_is_told_of_once() {
+    let mut rig = with_token("token");
+    send(&mut rig, 0, 1);
+    assert!(!callers(&mut rig, 3, &[]).is_empty());
+    for calls in [1, 0] {
+        ALL.into_iter().for_each(|relay| rig.restart(relay));
+        assert_eq!(callers(&mut rig, 330, &ALL).len(), calls);
+    }
+}
+
+#[test]
+fn a_restart_neither_loses_nor_hastens_a_call_that_is_put_off() {
+    let mut rig = with_token("token");
+    send(&mut rig, 0, 1);
+    assert_eq!(callers(&mut rig, 20, &ALL), [0]);
+    send(&mut rig, 0, 2);
+    rig.run(100);
+    ALL.into_iter().for_each(|relay| rig.restart(relay));
+    assert!(callers(&mut rig, 260, &ALL).is_empty());
+    assert_eq!(callers(&mut rig, 60, &ALL), [0]);
+}
+
+/// The phone has had its call, and may have come while the gate held its mail back.
+fn is_told_once_more(hold: impl Fn(&mut Rig), free: impl Fn(&mut Rig)) {
+    let mut rig = with_token("token");
+    send(&mut rig, 0, 1);
+    assert_eq!(callers(&mut rig, 5, &ALL), [0]);
+    hold(&mut rig);
+    assert!(callers(&mut rig, 310, &ALL).is_empty());
+    free(&mut rig);
+    assert_eq!(callers(&mut rig, 20, &ALL).len(), 1);
+    assert!(callers(&mut rig, 330, &ALL).is_empty());
+}
+
+#[test]
+fn a_resume_draws_one_call() {
+    is_told_once_more(
+        |rig| rig.authority.order(MeasureKind::SuspendGrant, EDGE),
+        |rig| rig.authority.order(MeasureKind::ResumeGrant, EDGE),
+    );
+}
+
+#[test]
+fn a_release_from_quarantine_draws_one_call() {
+    is_told_once_more(
+        |rig| rig.authority.order(MeasureKind::RevokeDevice, SENDER),
+        |rig| rig.authority.order_before(MeasureKind::ReleaseQuarantine, EDGE, (rig.start + rig.now().0).0),
+    );
+}
+
+#[test]
+fn the_renewal_of_a_lapsed_grant_draws_one_call() {
+    let renew = |rig: &mut Rig, number, not_after| {
+        rig.directory.grants[0] = grant(EDGE, (SENDER, EDGE), number, not_after);
+        rig.directory.through = number;
+        ALL.into_iter().for_each(|relay| rig.feed(relay));
+    };
+    is_told_once_more(|rig| renew(rig, 15, (rig.start + rig.now().0).0), |rig| renew(rig, 16, u64::MAX));
+}
+
+#[test]
+fn mail_that_came_during_a_suspension_draws_one_call_at_its_end() {
+    let mut rig = with_token("token");
+    rig.authority.order(MeasureKind::SuspendDevice, EDGE);
+    rig.run(100);
+    send(&mut rig, 0, 1);
+    assert!(callers(&mut rig, 20, &ALL).is_empty());
+    rig.authority.order(MeasureKind::ResumeDevice, EDGE);
+    assert_eq!(callers(&mut rig, 330, &ALL).len(), 1);
 }
