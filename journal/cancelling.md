@@ -39,4 +39,17 @@ the same way, with its header alone.
 
 Two faults were planted together: clearances ignored, and no notes in merges. Three of the four tests of the relay's logic failed, and so did 8 of 1,292
 simulator seeds that cancel, some for a handover before the answer and some for one after it. Without them, 2,694 such seeds made 4,165 requests, of which 280
-were answered *cancelled*, none falsely. That share is low, probably because simulated senders are often offline and their recipients soon back. Nobody has counted the causes.
+were answered *cancelled*, none falsely.
+
+That share raised the doubt whether an ordinary cancel works. A drill now asks it directly: nothing fails, the recipient left a second before the send, and the
+request comes 1 ms to 10 s after it. All 352 requests of 88 such drills were answered *cancelled*. The low share comes from the other seeds' faults and returning recipients; those causes were not counted one by one.
+
+## A false *cancelled*, and a lax checker
+
+A sender that is restored from two backups in turn can put one bundle in two positions. Only the log of handovers names bundles, and it is bounded, so a handover at
+the other position could drop out of it. That was first written down as a limit. Now each custodian says up to when its log has dropped anything, and if that is after the
+bundle was queued the answer is *maybe*. An absent phone drops nothing, so the ordinary case keeps its answer. Remembering every id was the alternative, and has no bound.
+
+The checker used to excuse a bundle from P1, P5 and P7 from the request on, so a "caught up" with neither the bundle nor its notice passed. Now only the notice excuses it.
+Demanding that the notice name the bundle failed 11 of 1,016 seeds. In the ten that were read there was a notice without an id, which is what a recipient gives when a restored
+sender may be repeating itself. It cannot always rule that out, so an unnamed notice counts too, and P5 still wants one for each gap.

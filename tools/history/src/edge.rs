@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use crate::Micros;
 use crate::checks::Context;
 use crate::names::Id;
-use crate::records::{Delivery, Ends, Handover, Notice, Sent, Word};
+use crate::records::{Delivery, Ends, Handover, Notice, NoticeKind, Sent, Word};
 use crate::timeline::{Change, Device, NEVER, Permission, Suspension};
 
 /// The oldest that a checkpoint may be when a relay releases.
@@ -21,6 +21,8 @@ pub(crate) struct Parcel<'a> {
     pub(crate) doubted_at: Micros,
     pub(crate) cancel_asked_at: Micros,
     pub(crate) cancelled_at: Micros,
+    /// When its recipient was told that it was cancelled.
+    pub(crate) withdrawn_at: Micros,
     pub(crate) handed_at: Micros,
     pub(crate) delivered_at: Micros,
     /// The last that its sender heard of its end.
@@ -67,6 +69,19 @@ impl<'a> Edge<'a> {
         for delivery in edge.deliveries.iter().rev() {
             if let Some(index) = edge.index(delivery.id) {
                 edge.parcels[index].delivered_at = delivery.at;
+            }
+        }
+        for notice in edge.notices.iter().rev().filter(|notice| notice.kind == NoticeKind::Cancelled) {
+            for index in notice.ids.iter().filter_map(|id| edge.by_id.get(id)) {
+                edge.parcels[*index].withdrawn_at = notice.at;
+            }
+            // A notice need not name its bundle. The check of P5 gives each gap a notice of its own.
+            if notice.ids.is_empty() {
+                let by = notice.at + context.clock_error;
+                let asked = edge.parcels.iter_mut().filter(|parcel| parcel.cancel_asked_at <= by);
+                let missing =
+                    asked.filter(|parcel| !parcel.is_delivered() || !edge.sender.restores.is_empty());
+                missing.for_each(|parcel| parcel.withdrawn_at = notice.at);
             }
         }
         edge
@@ -164,7 +179,7 @@ impl<'a> Edge<'a> {
         self.lasts(parcel.sent.expires_at, to)
             && self.is_open(from, to)
             && !self.may_be_purged(parcel, to)
-            && !self.may_be_cancelled(parcel, to)
+            && !self.is_withdrawn(parcel, to)
     }
 
     pub(crate) fn may_be_cancelled(&self, parcel: &Parcel, by: Micros) -> bool {
@@ -172,9 +187,16 @@ impl<'a> Edge<'a> {
             && parcel.cancel_asked_at <= by.saturating_add(self.context.clock_error)
     }
 
+    /// Asking to cancel excuses nothing until the recipient has had the notice in the bundle's place.
+    fn is_withdrawn(&self, parcel: &Parcel, by: Micros) -> bool {
+        parcel.withdrawn_at != NEVER
+            && parcel.withdrawn_at <= by
+            && self.may_be_cancelled(parcel, parcel.withdrawn_at)
+    }
+
     /// Whether a notice at that time may stand for the parcel.
     pub(crate) fn may_be_skipped(&self, parcel: &Parcel, by: Micros) -> bool {
-        self.may_be_over(parcel.sent.expires_at, by) || self.may_be_cancelled(parcel, by)
+        self.may_be_over(parcel.sent.expires_at, by) || self.is_withdrawn(parcel, by)
     }
 
     pub(crate) fn describe(&self, parcel: &Parcel) -> String {
@@ -206,6 +228,7 @@ impl<'a> Parcel<'a> {
             doubted_at: NEVER,
             cancel_asked_at: NEVER,
             cancelled_at: NEVER,
+            withdrawn_at: NEVER,
             handed_at: NEVER,
             delivered_at: NEVER,
             told: None,

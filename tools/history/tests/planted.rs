@@ -136,9 +136,20 @@ fn cancellations() {
     let cancelled = || asked().told(7.0, "x", "cancelled");
     cancelled().line("skipped", 8.0, notice.clone()).reconnect(9.0).passes();
     asked().got(8.0, "x").passes();
-    cancelled().reconnect(9.0).breaks(&["P5"]);
+    cancelled().reconnect(9.0).breaks(&["P1", "P5", "P7"]);
+    asked().breaks(&["P1"]);
+    asked().reconnect(7.0).got(9.0, "x").breaks(&["P7"]);
+    asked().reconnect(7.0).line("skipped", 9.0, notice.clone()).breaks(&["P7"]);
+    let of_another = json!({"device": "b", "from": "a", "count": 1, "reason": "unknown", "ids": []});
+    asked().sent(6.5, "y", FAR).line("skipped", 7.0, of_another).got(8.0, "y").breaks(&["P1", "P5"]);
+    let unnamed = json!({"device": "b", "from": "a", "count": 1, "reason": "cancelled", "ids": []});
+    asked().line("skipped", 7.0, unnamed.clone()).reconnect(9.0).passes();
+    let both = asked().sent(6.2, "y", FAR).line("cancel_asked", 6.5, json!({"id": "y", "to": "b"}));
+    both.line("skipped", 7.0, unnamed).reconnect(9.0).breaks(&["P5"]);
+    let too_late = || asked().got(7.0, "x").told(7.5, "x", "delivered");
+    too_late().line("skipped", 8.0, notice.clone()).breaks(&["cancellations"]);
     cancelled().got(8.0, "x").breaks(&["cancellations"]);
-    cancelled().handed(5.5, "x").breaks(&["cancellations"]);
+    cancelled().handed(5.5, "x").breaks(&["P1", "cancellations"]);
     waiting().line("skipped", 8.0, notice).breaks(&["P1", "cancellations"]);
 }
 

@@ -1,5 +1,5 @@
 //! The exception to P1: what its sender hears is *cancelled* never leaves a relay, before or after, and nothing is
-//! skipped as cancelled unless its sender has asked.
+//! skipped as cancelled unless its sender has asked in time.
 
 use super::Check;
 use crate::Finding;
@@ -13,6 +13,13 @@ pub(super) const CHECK: Check =
 fn each_edge(edge: &Edge, finding: &mut Finding) {
     for parcel in &edge.parcels {
         finding.examined += u64::from(parcel.cancel_asked_at != NEVER);
+        // Only a restore can bring a bundle to its recipient twice.
+        let is_single = edge.sender.restores.is_empty() && edge.recipient.restores.is_empty();
+        if is_single && parcel.is_delivered() && parcel.withdrawn_at != NEVER {
+            finding.violation(|| {
+                format!("{} was both delivered and skipped as cancelled", edge.describe(parcel))
+            });
+        }
         let had_at = parcel.handed_at.min(parcel.delivered_at);
         if parcel.cancelled_at != NEVER && had_at != NEVER {
             let [told, had] = [parcel.cancelled_at, had_at].map(|at| edge.context.time(at));

@@ -124,8 +124,8 @@ fn last_gaps_have_notices(
     };
     for (parcel, _) in edge.parcels.iter().zip(passed).filter(|(_, passed)| passed.is_none()) {
         let due = parcel.accepted_at + edge.context.clock_error < last.asked_at;
-        let expired = edge.may_be_skipped(parcel, last.at);
-        let missing = due && expired && !parcel.is_delivered() && !edge.may_be_purged(parcel, last.at);
+        let is_over = edge.may_be_skipped(parcel, last.at) || edge.may_be_cancelled(parcel, last.at);
+        let missing = due && is_over && !parcel.is_delivered() && !edge.may_be_purged(parcel, last.at);
         if missing && !notices.account_for(parcel, NEVER) {
             finding.violation(|| format!("no notice is left for {}", edge.describe(parcel)));
         }

@@ -33,7 +33,7 @@ pub(super) fn cancel(world: &mut World) -> bool {
     true
 }
 
-fn take_back(world: &mut World, sender: HostId, recipient: HostId, id: BundleId) {
+pub(super) fn take_back(world: &mut World, sender: HostId, recipient: HostId, id: BundleId) {
     let (at, to, is_running) = (world.phone_time(), world.name(recipient), world.is_running(sender));
     let Some(device) = world.device(sender).filter(|_| is_running) else { return };
     match device.cancel(id, std::slice::from_ref(&to)) {

@@ -1,8 +1,9 @@
 //! Second failures on a network that is otherwise well, so that each must heal within its own bound.
 
-use postern_device::Mode;
+use postern_device::{Mode, State};
 use postern_store::MemoryDisk;
 
+use super::cancelling::take_back;
 use super::disks::lose_anyway;
 use super::placement::drain_relay;
 use crate::clock::{MS, Micros, SECOND};
@@ -17,6 +18,7 @@ const FIRST_RESTART_AFTER: Micros = 12 * SECOND;
 const AFTER_A_RESTART: Micros = 2 * SECOND;
 const AFTER_A_DEATH: Micros = 5 * SECOND;
 const AFTER_A_REBOOT: Micros = 10 * SECOND;
+const AFTER_A_CANCEL: Micros = 5 * SECOND;
 const PATIENCE: Micros = 15 * SECOND;
 
 /// Returns whether this seed has one, or `None` if the run has failed.
@@ -25,10 +27,11 @@ pub(crate) fn drill(world: &mut World) -> Option<bool> {
         return Some(false);
     }
     world.record_trouble("cut");
-    let drills: [(_, fn(&mut World) -> _); 3] = [
+    let drills: [(_, fn(&mut World) -> _); 4] = [
         ("drill: survivors restart in turn", restart_in_turn),
         ("drill: a death during a move", die_during_a_move),
         ("drill: every machine reboots", reboot),
+        ("drill: ordinary cancels", cancel_for_the_absent),
     ];
     let (name, play) = world.dice.one_of(drills);
     tracing::info!("FAULT {name}");
@@ -111,6 +114,24 @@ fn reboot(world: &mut World) -> Option<()> {
         gap = world.dice.spread(MS..2 * SECOND);
     }
     demand_service(world, AFTER_A_REBOOT)
+}
+
+/// Nothing fails, and the recipient has left just before the send. So there is no reason to say *maybe*.
+fn cancel_for_the_absent(world: &mut World) -> Option<()> {
+    let edge = world.roster.edges[0];
+    for _ in 0..4 {
+        demand_service(world, PATIENCE)?;
+        world.set_mode(edge.to, Mode::Offline);
+        world.run_for(SECOND).then_some(())?;
+        let id = world.send_with_id(edge.from, &[edge.to], LONG).expect("the sender is well");
+        let (delay, copy) = (world.dice.spread(MS..10 * SECOND), (id, world.name(edge.to)));
+        world.run_for(delay).then_some(())?;
+        take_back(world, edge.from, edge.to, id);
+        within(world, AFTER_A_CANCEL, "a bundle is not cancelled", |world| {
+            world.observer.states.get(&copy) == Some(&State::Cancelled)
+        })?;
+    }
+    demand_service(world, PATIENCE)
 }
 
 fn joined_phones(world: &mut World) -> Vec<HostId> {
