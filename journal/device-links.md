@@ -52,3 +52,9 @@ chunk each time, and another interval would give somewhat different figures.
 The handshake takes 3.2 KB and the greeting 0.9 KB. Watching 500 edges would take 10 KB more, and their stored
 receipts 60 KB. So `Watch` says which receipts the device has, and the first flight names only 16 edges, from a
 random start. The rest follow if the link lasts a second or a receipt brings news.
+
+## A handshake that spans a suspension
+
+In seed 1406 on `27ab510` a phone was paused for 10 s in mid-dial, took the handshake for one of 12.9 s, and dialled nobody else for 26 s after that link had died.
+The first guess, two overlapping stalls, was wrong. Capping the wait for a rival dial at 10 s makes that seed pass. The dial's own timeout had the same flaw: after an hour's
+suspension it barred that custodian for four hours. It now counts 10 s of a handshake at most.

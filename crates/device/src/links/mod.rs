@@ -304,7 +304,8 @@ impl Links {
         let handshake =
             parts.directory.relays().iter().filter_map(|relay| relay.handshake).min().unwrap_or_default();
         let time_out_at = |router: &Router, link: &Link| {
-            let allowed = (DIAL_TIME_MIN + 4 * handshake.max(link.uplink.handshake))
+            // A longer one has spanned a suspension, and must not bar its relay for four more.
+            let allowed = (DIAL_TIME_MIN + 4 * handshake.max(link.uplink.handshake).min(SLOWNESS_MAX))
                 * (1 + router.strikes(&link.target.address).min(5));
             link.uplink.heard_at + allowed
         };

@@ -57,6 +57,17 @@ fn a_handshake_that_spans_a_suspension_holds_up_no_other_dial_for_long() {
 }
 
 #[test]
+fn a_custodian_whose_handshake_spanned_a_suspension_is_dialled_again_within_a_minute() {
+    let (_, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    bob.now = bob.now + millis(3_600_000);
+    bob.shake_hands();
+    let (address, dials) = (bob.wires.dialled[bob.link.0 as usize].clone(), bob.wires.dialled.len());
+    bob.wait(millis(60_000));
+    assert!(bob.wires.dialled[dials..].contains(&address));
+}
+
+#[test]
 fn a_relay_that_speaks_again_keeps_the_device() {
     let (authority, mut alice, _, _) = pair();
     alice.connect(&authority, Mode::SendOnly);
