@@ -107,4 +107,4 @@ The price is time: draining from 30 took 194 s in place of 158. After that run w
 
 Under a load average of 36 to 170, a repair took 14.9 and 12.1 s, with an accept p99 of 139 ms during it, and the longest accept in an outage
 11.1 and 11.0 s. With moves paced, on `tmpfs` and at raised priority, accept p99 was 6.8 ms quiet, 11.9 growing to 30 relays and 7.6 draining.
-[The manual](../docs/placement.md#figures) has the later runs on a disk.
+[Past figures](past-figures-operations.md#from-placementmd) has the later runs on a disk.
