@@ -6,8 +6,8 @@ use postern_wire::pb::to_device::Kind as Frame;
 
 use super::Input;
 
-/// The cards and grants that one transaction takes: some 20 ms of work at the most.
-const PAPERS_A_TURN: usize = 512;
+/// The cards and grants that one transaction takes: some 10 ms of work.
+const PAPERS_A_TURN: usize = 256;
 /// Past this, nothing is put off. It has room for the directory of 100,000 peers.
 const BYTES_MAX: usize = 64 << 20;
 
