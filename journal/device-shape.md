@@ -35,6 +35,4 @@ Speed was not measured.
 ## What is left
 
 - `Outbox` and `Inbox` still have 30 methods each, in their own folders.
-- These still walk every edge or every waiting name, which a hub with 80,000 grants will feel: `Parts::load` (after each
-  write by another process), and `index_names` and both `close_ended_edges` (after each directory frame).
-  `Parts::take_directory` is the place to collect the grants that changed, and pass only those.
+- The walks over every edge are gone, and the index of names has moved to the directory: see [hubs](hubs.md).

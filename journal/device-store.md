@@ -21,7 +21,7 @@ processes at once: `postern send` is run while `postern recv --follow` has the s
 
 ## Collecting speed
 
-Method: `bench/device loopback`, 100,000 bundles of 256 bytes, on a 32-core machine shared with other work.
+Method: `bench/device collect`, 100,000 bundles of 256 bytes, on a 32-core machine shared with other work.
 
 | | load average 190 | load average 65 |
 | --- | --- | --- |
@@ -33,7 +33,42 @@ On this machine it did not, and the threads stayed. They change nothing but spee
 
 Long bodies first went to the store chunk by chunk. With `secure_delete` and a write-ahead log, each byte was
 then written about eight times, and 16 MiB bundles came at 22 to 34 MB/s under load. Chunks now wait up to a
-second in memory, so a fast download is written once and a slow one still resumes. [The figure now](../docs/device-library.md#figures).
+second in memory, so a fast download is written once and a slow one still resumes.
+
+## With public-key work gone, the store is what is left
+
+The targets are 50,000 collected and 25,000 sent bundles of 256 bytes a second, and 200 MB/s for 16 MiB bundles.
+**None is met.** `bench/device collect send largest`, without link-time optimization, at a load average of 30 to 90, so only
+a guide. The device and three relays share one disk, which gave synced writes 188 MB/s at the time. Sending counts until the last accept.
+
+| | on that disk, two runs | in memory (tmpfs), one run |
+| --- | --- | --- |
+| Collect, Rust, one thread | 17,900 and 27,100/s | 44,100/s |
+| Collect, Python | 14,300 and 21,100/s | 33,300/s |
+| Send in batches of 5,000, Rust | 4,200 and 4,700/s | 14,900/s |
+| The same, Python | 4,800 and 7,900/s | 14,100/s |
+| 16 MiB, send | 17 and 16 MB/s | 75 MB/s |
+| 16 MiB, collect | 20 and 26 MB/s | 82 MB/s |
+
+0.1.0 collected 16 MiB bundles at 50 MB/s on another day. It was not run beside these, so a loss since then is not ruled out.
+
+Four changes went in together, and were not measured apart: the inbox is read 64 KiB at a time, as each read outside a
+transaction takes the file's locks; room is measured once a transaction while over 1 GiB is left; the page cache may grow
+to 32 MiB; and a roomy store that is still filling zeroes what was deleted each second as before, but shrinks only when it rests or closes.
+
+What holds them back, by `perf`:
+
+- **Collecting** takes 22 to 28 µs of CPU a bundle on the device's thread: 60% in the library and SQLite, 27% in the kernel.
+  The top item is the descent of the index, for five looks at the record of seen bundles, whose keys are random. Python adds 14 µs on its own thread.
+- **Sending** takes 39 µs to queue and 56 µs to submit and note the accept, both under one lock. A bundle has four rows, three under its
+  random id, and about 18 statements. `sqlite3BtreeIndexMoveto` and `pcache1Fetch` alone take 19 µs, and each commit rewrites
+  index pages all over the file. Python's generated code adds 31 µs.
+- **16 MiB bundles** spend three quarters of the device's CPU in the kernel. A byte is written to the log and the file, zeroed in both, and zeroed again
+  as each is cut, in pages of 4 KiB with two calls for each in the log.
+
+Designs that could close the gap, none of them built: rows keyed by the bundle's number, with one row for a small bundle; and long bodies in files of
+their own, each under a key in the store, so that erasing is deleting the key. Both need a migration that fits a small disk. Larger pages would
+break the reserve's arithmetic. Gathering the log's writes in the VFS risks writing a rolled-back buffer over another process's frames.
 
 ## Time
 

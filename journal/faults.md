@@ -64,6 +64,7 @@ Each row was seen on a running cluster of release 0.1.0, or by reading it. The t
 | D6 | The first relay of a zone to return took all its partitions | `a_zone_that_returns_one_relay_at_a_time_keeps_its_partitions`, on the model and on processes | The others' minute counts from that return ([placement.md](placement.md#a-zone-that-returns)) |
 | D7 | One slow disk or link slowed everybody's accepts | `no_accept_waits_for_one_slow_disk…`, `nothing_is_forwarded_through_a_relay_with_a_slow_link` | Copies go by measured time to fsync, with a hedge, and forwards by ping. The target of 150 ms is not yet shown ([slow-relays.md](slow-relays.md)) |
 | D8 | Phones stayed in a far zone after outages | `a_device_returns_to_a_home_that_was_slow_once_but_not_while_it_is` | Only a new handshake with home counts |
+| D9 | An order took 346 s while a hub's 80,000 grants were renewed | Those in `device/tests/rules/hubs.rs`, which count rows; `bench/device hub` | Only changed edges are looked at or read again, and answers pass a long directory: [hubs](hubs.md) |
 
 ## E. What the operator is shown
 
