@@ -17,4 +17,4 @@ bench/harrowgate --threads 48 --history /dev/shm --programs ../baseline/target/r
 ../driver/target/release/postern-peers --sides postern --trials large,reconnect --supply 2200000 --program ../baseline/target/release/postern
 ```
 
-`docs/performance.md` and `docs/performance-incident.md` have its figures beside the present ones.
+[The figures of 0.1.0](figures-of-0.1.0.md) have its figures beside that release's.

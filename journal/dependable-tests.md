@@ -46,7 +46,7 @@ of those busy cores, which took 26 minutes.
 | --- | --- | --- |
 | A revoked recipient returns with its TLS ticket | It counted that relays issue none | It offers a ticket that a stand-in with the relay's key has honoured. The relay makes a full handshake and resends nothing |
 | Two zones' disks fill | A byte budget | Also two ext4 file systems filled to the last block. The third copy is destroyed, and one relay restarts while full |
-| Stalled readers and a flood | The flood ended before the others sent | It runs meanwhile. The waits are [measured](../docs/performance.md#when-others-misbehave-or-the-authority-is-out) |
+| Stalled readers and a flood | The flood ended before the others sent | It runs meanwhile. The waits are [measured](figures-of-0.1.0.md#when-others-misbehave-or-the-authority-is-out) |
 | The authority is out at peak load | 500 bundles/s | Also measured at 5,000 |
 
 The first outage at 5,000 failed: only about 1,900 a second were accepted, and the rest once the sends had ended. The devices had two

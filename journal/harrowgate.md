@@ -1,6 +1,6 @@
 # Getting the full incident under a second
 
-`docs/performance-incident.md` has the present figures. The run numbers on this page are those of the first four runs.
+The figures of release 0.1.0 are on [their own page](figures-of-0.1.0.md#the-harrowgate-incident-on-one-machine). The run numbers on this page are those of the first four runs.
 
 ## The first four runs
 

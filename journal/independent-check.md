@@ -138,4 +138,4 @@ timer for expiries, which leaves 0.5 s to fence, and not to the lease's. They we
 together needed about two cores. A wider margin would spare them, and would make short validities useless.
 
 The second run of 30 minutes, on `cd2de6a` with a new seed, passed both checkers at the first attempt, and the timer killed only paused
-workers. [fleet.md](../docs/fleet.md#results) has its figures.
+workers. Its figures are [with those of release 0.1.0](figures-of-0.1.0.md#thirty-minutes-of-chaos).

@@ -53,6 +53,9 @@ and 3,000 phones in a minute beside live traffic. Every promise was checked in e
 
 The last row includes about 430 MiB of live traffic. When the other 1,800 phones then reconnected all at once, p99 was 3.9 to 4.7 s.
 
+Release 0.1.0 had one run of the same workload on the same machines. Its reconnect p50 was 1.2 s and its p99 727 s, and the run ended only when the disk caps
+were lifted. It made 3.96 reads for each delivered bundle, and its largest relay took 713 MiB.
+
 ## What is not met
 
 - **Bytes written.** 2.5 to 3 times 0.1.0's on separate machines, and 3.7 to 4.2 times the plain log's in the harness. Two moves are the least that 40 MiB of memory allows,

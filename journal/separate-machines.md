@@ -5,7 +5,7 @@
 One machine has one disk, one clock and no distance. The plan was four runs on virtual machines: real faults, the incident in three
 regions, ten times the fleet, and 1,000 relays. Machines were scarce, so much was first tried on one. Requests were often turned down,
 and of 87 machines asked for at once, 25 never came up. That is why the two large runs put several relays on a machine.
-`docs/performance-machines.md` has the figures. Those of the rehearsals on one machine are in that page as of `02e0e92`.
+The figures are [with those of release 0.1.0](figures-of-0.1.0.md#regions-power-cuts-and-large-networks). Those of the rehearsals on one machine are in `docs/performance-machines.md` as of `02e0e92`.
 
 ## Standing in
 

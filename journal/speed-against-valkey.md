@@ -127,7 +127,7 @@ with the faster build 161, 160 and 184. What the rest consists of is not known.
 
 ## The last comparison
 
-At `bcea3d3` (`docs/performance.md`), the reconnect target was met, and the ratio of throughput at 1 KiB fell from 1.94 to 1.56 although each change above
+At `bcea3d3` ([figures](figures-of-0.1.0.md#against-valkey)), the reconnect target was met, and the ratio of throughput at 1 KiB fell from 1.94 to 1.56 although each change above
 had measured as a gain or as nothing. Postern's runs were 129, 112 and 157 thousand a second before and 118, 102 and 160 now; Valkey's were 66 to 67 before and
 67 to 83 now. The one run with a calm host gave 1.92. Against the baseline in the same sitting, the median was 1.24 times as high before and 1.12 now. So
 these runs do not confirm the gain at 1 KiB that the work on receipts showed when it was timed alone.
