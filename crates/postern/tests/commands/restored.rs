@@ -1,9 +1,12 @@
 //! Many runs on one edge: each command starts one, and a copy of a sender starts a branch.
 
+use serde_json::Value;
+
 use crate::support::{Desk, eventually};
 
 fn queued(desk: &Desk) -> Option<u64> {
     let why = desk.json("why a b");
+    eprintln!("{why}");
     let custodians = why["custodians"]
         .as_array()
         .filter(|all| all.len() == 3 && all.iter().all(|it| it["answered"] == true))?;
@@ -46,6 +49,14 @@ fn collected_copies_do_not_count_as_queued_after_relays_return() {
         desk.send("a", "b", "late");
         assert_eq!(desk.collect("b"), ["late"]);
     }
+    // A receipt that `recv` could not get out in time goes with the next visit.
+    eventually("the relay that stays up has the last receipt", || {
+        let is_done = |it: &Value| it["relay"] == "relay-north-0" && it["acknowledged_through"] == 30;
+        desk.json("why a b")["custodians"].as_array().unwrap().iter().any(is_done) || {
+            assert!(desk.collect("b").is_empty());
+            false
+        }
+    });
     desk.cluster().kill("relay-south-0").unwrap();
     desk.cluster().start_all().unwrap();
     eventually("no custodian counts a bundle", || queued(&desk) == Some(0));
