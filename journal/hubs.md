@@ -29,9 +29,12 @@ They are only a guide. An order is timed from the call until it is accepted.
 | Answers pass, 512 papers a poll | 26, 112, 189 ms | about 2 s | about 1 s |
 | No needless signatures | 20, 83, 128 ms | 0.67 s | 1.85 s |
 | 256 papers a poll, two runs | 11, 90, 116 and 6, 21, 40 ms | 0.91 and 0.55 s | 2.19 and 2.95 s |
+| One frame a poll while the backlog grows, two runs at once | 12, 48, 89 and 12, 54, 94 ms | 0.75 and 0.69 s | 0.93 and 1.18 s |
 
 At rest the median was 5 to 16 ms, and the longest 15 to 61 ms. Joining, with the whole directory, took 8 to 24 s.
 The targets are 100 ms and 2 s. I expected the index to be the whole cure, and the first row shows that it was not.
+Smaller turns then made the new process slower, as it verified between reads while its answer lay 20 MB down the socket.
+The last row meets both targets, but had the quietest machine (load average about 30).
 
 ## What is left
 

@@ -17,6 +17,8 @@ pub(super) struct Backlog {
     inputs: VecDeque<Input>,
     bytes: usize,
     papers_taken: usize,
+    /// What waited when this turn began.
+    bytes_at_start: usize,
 }
 
 impl Backlog {
@@ -40,8 +42,10 @@ impl Backlog {
         self.inputs.pop_front().inspect(|input| self.bytes -= weight(input))
     }
 
+    /// While more comes than is taken, reading goes first and a turn takes one frame: an answer may be far behind.
     pub(super) fn end_turn(&mut self) {
-        self.papers_taken = 0;
+        let has_grown = std::mem::replace(&mut self.bytes_at_start, self.bytes) < self.bytes;
+        self.papers_taken = if has_grown { PAPERS_A_TURN - 1 } else { 0 };
     }
 
     pub(super) fn is_empty(&self) -> bool {
