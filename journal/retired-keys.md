@@ -62,3 +62,9 @@ for good. A phone records no signers, so it now doubts all its papers and fetche
 
 A revoked key was still *known*, so its frames were queued and each refusal was proven with a log entry of its own. One function,
 `Session::vet`, now runs for each frame and each poll. The refusal waits for the next checkpoint, which proves as much for free.
+
+## A majority was not enough
+
+A retirement waited for most relays to save their directory under the new key. But a partition's devices and grants are only on its three
+custodians, and all three can be in the minority. Had the authority then been lost, nothing of that partition could have been taken back. So each
+partition now needs one custodian too. Two would survive one more loss, but would let a dead zone and one seized relay put a retirement off.

@@ -168,6 +168,12 @@ impl Roster {
         short.max().unwrap_or(0)
     }
 
+    /// Whether every partition has a custodian that counts.
+    pub(crate) fn covers_all_partitions(&self, counts: impl Fn(RelayId) -> bool) -> bool {
+        let partitions = self.placement().map_or(0, |placement| placement.partitions.len()) as Partition;
+        (0..partitions).all(|partition| self.custodians(partition).map(relay_id).any(&counts))
+    }
+
     /// How many more witnesses a new leader must hear. Half of a set is enough to meet any majority.
     /// If all of a set's relays have spoken there is no more to learn, even if too many lost their disks.
     pub(crate) fn short_of_hearing(&self, heard: &BTreeMap<RelayId, bool>) -> usize {

@@ -185,6 +185,19 @@ fn a_key_retires_only_once_most_relays_have_its_papers_anew_and_one_relay_cannot
 }
 
 #[test]
+fn a_key_does_not_retire_while_some_partition_has_its_directory_only_under_that_key() {
+    let mut rig = Rig::new(3);
+    let custodians: Vec<_> = (0..9).filter(|index| rig.relays[*index].partitions().contains(&0)).collect();
+    custodians.iter().for_each(|index| rig.relays[*index].ignores_rotation = true);
+    let retire = rig.rotation(true);
+    assert_eq!(rig.ask(retire.clone()).unwrap_err().kind, ErrorKind::Unavailable);
+    assert!(rig.authority.oldest_signer() <= 1);
+    rig.relays[custodians[0]].ignores_rotation = false;
+    rig.relays[custodians[0]].wipe();
+    assert_eq!(rig.ask(retire), Ok(Response::Done));
+}
+
+#[test]
 fn a_log_that_believed_a_retired_key_gets_no_new_key_until_it_is_restored_again() {
     for is_wiped in [false, true] {
         let mut leak = Leak::new();

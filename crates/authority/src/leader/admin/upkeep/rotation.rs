@@ -102,7 +102,8 @@ fn retire(call: &mut Call, epoch: u32) -> Outcome {
     call.log(changes, move |call| await_relays(call, PATIENCE, knows, conclude))
 }
 
-/// Goes on once every relay in reach is ready, or after `patience`; but never without a majority.
+/// Goes on once every relay in reach is ready, or after `patience`; but never without a majority, and a
+/// custodian of each partition.
 fn await_relays(
     call: &Call,
     patience: Duration,
@@ -118,7 +119,10 @@ fn await_relays(
             roster.relays.keys().filter(|id| tracker.is_up(**id, now) && roster.refusal(**id).is_none());
         let total = in_reach.clone().count() as u64;
         let saved = in_reach.filter(|relay| has_saved(**relay)).count() as u64;
-        if roster.short_of_majority(has_saved) == 0 && (saved == total || is_late) {
+        if (saved == total || is_late)
+            && roster.short_of_majority(has_saved) == 0
+            && roster.covers_all_partitions(has_saved)
+        {
             return then(call);
         }
         if is_late {
