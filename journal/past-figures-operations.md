@@ -81,3 +81,7 @@ More relays cost the leader little: 0.04 cores for 60, and 0.16 for 1,002.
 ## From install.md
 
 The units have run under systemd 252 in a Debian 12 container, through a frozen worker, a kill, a reinstall and a purge.
+
+## From authority.md: limits of the design
+
+- The leader does its work on one thread, with up to four more for signing grants. A search over 5 million grants holds it for up to 0.2 s.
