@@ -36,3 +36,9 @@ Until then the page still says "All is well".
 partitions with three copies. It was true, and looked like an outage. It now counts those in service.
 
 **Left.** The leader sees no fault between phones and relays. A relay whose disk is merely slow is not named until it is stale or behind.
+
+## A restarted relay's last report
+
+The test of damaged files once hung. It had restarted a relay, seen `status` call it connected and whole 0.2 s later, and killed the other two.
+The connection was the new boot's, and the report the old one's. An operator who restarts one zone after another on "All is well" could do the same.
+A Hello from another boot now drops the report.

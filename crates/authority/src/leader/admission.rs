@@ -153,7 +153,7 @@ impl Reign {
         if is_witness && !self.leases.has_served(applicant.relay) {
             self.holders.takeover_ends = self.began + LEASE_WAIT_OUT;
         }
-        self.tracker.hear(applicant.relay, turn.now);
+        self.tracker.hear_hello(applicant.relay, &applicant.hello.boot, turn.now);
     }
 
     fn applicant_frame(

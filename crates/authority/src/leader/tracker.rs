@@ -58,6 +58,14 @@ impl RelayTracker {
         self.heard.insert(relay, now);
     }
 
+    /// Every boot starts as not whole, so what an earlier one reported no longer holds.
+    pub(super) fn hear_hello(&mut self, relay: RelayId, boot: &[u8], now: BootTime) {
+        if self.reports.get(&relay).is_some_and(|(report, _)| report.boot != boot) {
+            self.reports.remove(&relay);
+        }
+        self.hear(relay, now);
+    }
+
     pub(super) fn take_report(&mut self, relay: RelayId, report: pb::RelayReport, now: BootTime) {
         self.traffic.observe(now, relay, &report);
         self.runs.entry(relay).or_default().note(&report.boot, now);

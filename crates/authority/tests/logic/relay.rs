@@ -48,7 +48,7 @@ pub(crate) struct Relay {
     pub edge: pb::EdgeReport,
     pub cursors: BTreeMap<Partition, u64>,
     confirmed: Option<pb::Confirm>,
-    report_at: BootTime,
+    pub(crate) report_at: BootTime,
     pub outbox: Vec<(Service, Vec<u8>)>,
 }
 
