@@ -154,8 +154,9 @@ fn numbers_go_on_above_those_of_a_log_that_no_relay_remembers() {
 fn a_restarted_relay_is_not_called_whole_on_the_word_of_its_last_boot() {
     let mut rig = Rig::new(1);
     rig.relays[0].restart();
-    rig.relays[0].report_at = rig.now + seconds(3);
+    rig.relays[0].withholds_reports = true;
     rig.run(Duration::from_millis(1_500));
     assert!(rig.relays[0].leased_at.is_some() && !rig.status().ready);
+    rig.relays[0].withholds_reports = false;
     rig.await_ready();
 }

@@ -48,7 +48,8 @@ pub(crate) struct Relay {
     pub edge: pb::EdgeReport,
     pub cursors: BTreeMap<Partition, u64>,
     confirmed: Option<pb::Confirm>,
-    pub(crate) report_at: BootTime,
+    report_at: BootTime,
+    pub(crate) withholds_reports: bool,
     pub outbox: Vec<(Service, Vec<u8>)>,
 }
 
@@ -98,6 +99,7 @@ impl Relay {
             cursors: BTreeMap::new(),
             confirmed: None,
             report_at: BootTime::default(),
+            withholds_reports: false,
             outbox: Vec::new(),
         }
     }
@@ -234,7 +236,7 @@ impl Relay {
         if self.confirmed.replace(confirm.clone()).as_ref() != Some(&confirm) {
             self.ask_lease(lease_request::Kind::Confirm(confirm));
         }
-        if now >= self.report_at {
+        if now >= self.report_at && !self.withholds_reports {
             self.report_at = now + std::time::Duration::from_secs(1);
             let whole = |partition| pb::PartitionReport {
                 partition,
