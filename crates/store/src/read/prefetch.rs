@@ -2,9 +2,8 @@
 
 use std::cmp::Reverse;
 
-use super::{Urgency, Wanted};
+use crate::Location;
 use crate::extent::{Extent, Reach, extents};
-use crate::{Location, Store};
 
 const REACH: Reach = Reach { gap_bytes: 4 << 10, bytes: 512 << 10 };
 const AHEAD_BYTES: u64 = 2 << 20;
@@ -26,23 +25,16 @@ impl Prefetch {
         extents.sort_unstable_by_key(|extent| Reverse(extent.rank));
         Self { extents, read_bytes: 0, fetched_bytes: 0 }
     }
-}
 
-impl Store {
-    /// Call it whenever the drain asks for a record.
-    pub fn prefetch(&mut self, plan: &mut Prefetch, asked_for: Location) {
-        plan.read_bytes += asked_for.framed_bytes();
-        let horizon = plan.read_bytes + AHEAD_BYTES;
+    /// Offers `fetch` each extent that has come due. It says whether it reads it.
+    pub(super) fn advance(&mut self, asked_for: Location, mut fetch: impl FnMut(Location) -> bool) {
+        self.read_bytes += asked_for.framed_bytes();
+        let horizon = self.read_bytes + AHEAD_BYTES;
         while let Some(extent) =
-            plan.extents.pop_if(|it| it.rank < plan.read_bytes || it.rank.max(plan.fetched_bytes) < horizon)
+            self.extents.pop_if(|it| it.rank < self.read_bytes || it.rank.max(self.fetched_bytes) < horizon)
         {
-            let at = extent.location();
-            if let Some(segment) = self.segments.get_mut(&at.segment).filter(|it| it.live_bytes > 0)
-                && self.writer.tail.get(Location { bytes: 0, ..at }).is_none()
-            {
-                segment.pins += 1;
-                plan.fetched_bytes += extent.bytes();
-                self.reads.wanted[Urgency::Drain as usize].push(Wanted { at, token: None });
+            if fetch(extent.location()) {
+                self.fetched_bytes += extent.bytes();
             }
         }
     }

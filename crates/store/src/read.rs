@@ -114,6 +114,18 @@ fn join_neighbours(wanted: &mut Vec<Wanted>) -> Vec<Span> {
 }
 
 impl Store {
+    /// Call it whenever the drain asks for a record.
+    pub fn prefetch(&mut self, plan: &mut Prefetch, asked_for: Location) {
+        plan.advance(asked_for, |at| {
+            let is_in_memory = self.writer.tail.get(Location { bytes: 0, ..at }).is_some();
+            let segment = self.segments.get_mut(&at.segment).filter(|it| it.live_bytes > 0 && !is_in_memory);
+            let Some(segment) = segment else { return false };
+            segment.pins += 1;
+            self.reads.wanted[Urgency::Drain as usize].push(Wanted { at, token: None });
+            true
+        });
+    }
+
     /// Returns a live record at once if it is in memory. Otherwise an [`Event::Read`] with `token`
     /// follows, even if the record is freed meanwhile. Those events come in any order.
     pub fn read(&mut self, at: Location, token: u64, urgency: Urgency) -> Option<Bytes> {
