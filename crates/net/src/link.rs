@@ -27,8 +27,10 @@ const DEVICE_BACKLOG_BYTES_MAX: usize = 2 << 20;
 const LENGTH_BYTES: usize = 4;
 const TLS_RECORD_BYTES_MAX: usize = 16 << 10;
 const OUTBOUND_BYTES_FIRST: usize = 4 << 10;
-/// Finds nodes and operators that vanished without a word. Devices have pings for that.
+/// Finds nodes that vanished without a word. Devices have pings for that.
 const KEEPALIVE: Duration = Duration::from_secs(30);
+/// A waiting operator sends nothing, so only a probe shows that the leader's machine has rebooted.
+const OPERATOR_KEEPALIVE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
@@ -271,7 +273,10 @@ impl Link {
         }
         self.service = Some(service);
         if let Some(socket) = self.socket.as_ref().map(SockRef::from) {
-            if service != Service::Device {
+            if service == Service::Admin {
+                let probes = TcpKeepalive::new().with_time(OPERATOR_KEEPALIVE);
+                socket.set_tcp_keepalive(&probes.with_interval(OPERATOR_KEEPALIVE))?;
+            } else if service != Service::Device {
                 socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
             }
             // Keeps unsent bundles out of the kernel, where an order would wait behind them.
