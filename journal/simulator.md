@@ -142,7 +142,7 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | 44 | device | After a retirement a phone did not fetch its directory again from a relay that had promised no number, and believed no receipt | It goes by the key too |
 | 45 | authority | A recovery ended on two custodians that had missed a retirement, without the third. A confirmed grant was missing | They do not count |
 | 46 | simulated operator | It went for the root key only once a write-off had been answered, which those witnesses held up | It watches from the start |
-| 47 | device | **P5, not fixed** (47030004). A backup held a bundle undated, and two restored copies dated it 4.5 s apart. The recipient was told *expired*, got later ones, and then got it from the other branch | Perhaps: remember the ids that a notice has named |
+| 47 | device | **P5** (47030004). A backup held a bundle undated, and two restored copies dated it 4.5 s apart. The recipient was told *expired*, got later ones, and then got it from the other branch | The recipient remembers the ids that a notice has named. An unnamed ancestor [can still come](keeping-receipts.md) |
 | 48 | relay | P5: a lease that was read 3 to 8 s late turned the early bound back by as much, so a later branch was put first | A slow lease keeps the early bound of the one before. The first lease of a boot has none to keep |
 | 49 | device | It took such a relay's bounds after a reboot. Better ones were not saved, since their late end was the same, and each restart brought the old ones back | Either end counts |
 | 50 | device | 72062 at `77c2677`: a restored sender was told *unknown*, and its outbox went on saying that the bundle waited to be collected | What has ended is kept for a receipt, but not listed |
