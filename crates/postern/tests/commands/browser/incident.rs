@@ -83,7 +83,8 @@ fn a_pasted_list_is_read_like_a_file_and_its_people_can_be_found_again() {
     let (browser, _console) = Browser::at(&desk);
     for (words, name) in [("amal flood-3", "Amal"), ("jose", "José"), ("MULLER", "Müller")] {
         browser.go("missions");
-        browser.sees("tbody td:nth-child(-n+2)", &["flood-3", "2", "ridge", "3"]);
+        let rows = ["flood-3", "by grants only", "–", "2", "0", "ridge", "by grants only", "–", "3", "0"];
+        browser.sees("tbody td:nth-child(-n+5)", &rows);
         browser.go("devices");
         browser.type_in("[placeholder^='Search names']", words);
         browser.sees("tbody td:first-child", &[name]);
