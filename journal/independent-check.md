@@ -139,3 +139,94 @@ together needed about two cores. A wider margin would spare them, and would make
 
 The second run of 30 minutes, on `cd2de6a` with a new seed, passed both checkers at the first attempt, and the timer killed only paused
 workers. Its figures are [with those of release 0.1.0](figures-of-0.1.0.md#thirty-minutes-of-chaos).
+
+## The round for 0.2.0
+
+A model that had written none of the code listed the promises from the design and the docs, and then ran them on separate machines,
+with real power cuts. *Both* is `postern-fleet check` and the Python checker, on the same history. *Commands* is a script that drives
+command-line devices and an operator beside that load, records every answer and judges it. The script is not kept.
+
+| promise | stated in | judged by |
+| --- | --- | --- |
+| P1 to P7, and that every authorized device catches up in the end | The design, `promises.md` | Both. Commands judge P1, P2, P5 and P7 again |
+| With a zone down, the survivors may restart in turn on old or empty disks | `placement.md` | Both, stories A |
+| A death during a move needs no write-off, and the network returns to three copies | `placement.md` | Both, and `status`, stories A |
+| SIGTERM hands a lease back, and nothing leaks by it | `authority.md` | Both, with thieves revoked every 4 s |
+| Accepts go round a slow disk, and an overloaded relay serves backlogs in turn | `limits.md` | Both, stories A: safety and the end only, not the waits |
+| What an operator's command confirmed outlasts a restore, a rollback and the loss of all the authority's data | `authority.md` | Both and commands, stories B |
+| A retirement of keys goes on under load; after a restore `status` asks for a rotation, which ends the outage | `signing-keys.md` | Commands, stories B |
+| Leaving a mission commits like a revocation, in both directions; a rejoined edge starts empty; others keep their queues | `missions.md` | Commands |
+| A suspension stops all, and keeps the queue; a revoked sender's bundles stay in quarantine | `promises.md` | Commands |
+| *Cancelled* never comes, and leaves a notice; *too late* has come; outcomes are true | `dispatch.md` | Commands |
+| A standby loses no report, and a retried order comes once | `dispatch.md` | Commands, with the server killed in mid-call |
+| A report clears nothing that was read; a vouched one counts each bundle once and names what was read, also after a restore | `revocation-report.md` | Both and commands |
+| A wake has no content, and none is made for a revoked phone | `phones.md` | Commands, with a mock endpoint |
+
+The script was first run with four faults planted in it: failover off, a leave that only previews, no suspension, and an invented
+*cancelled*. It reported each.
+
+### Stories
+
+A network has three authority nodes and six relays, each on its own virtual machine, with 40, 80 and 120 ms between the zones. One
+more machine plays four minutes of `chaos` at 1,500 bundles/s on 4,000 devices, so a history's client times come from one clock. Its own
+node faults are taken out. Added are 54 thieves with backlogs, one revoked every 4 s, and 200 phones that return at once to 300 bundles each.
+Relays keep a fifth of their data in the page cache, until they first lose power.
+
+| story | faults, in order |
+| --- | --- |
+| A1 | West loses power for 77 s. Meanwhile north's relays restart on an old and an empty disk, and then south's. All six get SIGTERM in turn. One is drained; a relay loses power 3 s later, and the one that takes over is killed. Two disks are capped at 100 and 40 operations a second as the 200 return. Every node loses power |
+| A2 | West loses power, and a survivor is killed 1 s later. West returns on empty and old disks. A relay is away until it is replaced, while others are frozen, stopped, rolled back and lose power, and an authority node is frozen. A disk is capped. Every node loses power, and north returns empty |
+| B1 | Keys are retired, and an older backup is restored with a relay frozen. West is cut off. The authority loses power and is rolled back. It is wiped, with one relay. Keys are retired with a relay and an authority node killed. North's relays are cut from the authority |
+| B2 | A backup is restored 1 s into a retirement, and again during a drain with west cut off. The authority loses power 4 s into another retirement, and is rolled back with north's relays. It is wiped with west's relays frozen. North's relays are cut from the authority |
+
+### Runs
+
+Release builds. No node panicked, and no wait timed out. The waits include outages of every node.
+
+| commit | story | accepted | P2 cases | verdicts | commands' judgements | both checkers, and commands | reconnect p99 | slowest revocation |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `0cce8af` | A1 | 431,104 | 28,358 | 30,555 | 11,735 | Held | 13.0 s | 29 s |
+| `0cce8af` | B1 | 429,587 | 27,219 | 30,194 | 11,523 | Held | 5.2 s | 23 s |
+| `e4a228c` | A2 | 426,602 | 24,977 | 23,291 | 10,918 | Held | 23.5 s | 23 s |
+| `e4a228c` | B2 | 413,688 | 27,611 | 33,947 | 10,332 | Held | 9.5 s | 31 s |
+| `417fc72` | A1 | 431,813 | 22,151 | 31,029 | 12,933 | Held | 14.1 s | 17 s |
+| `417fc72` | B2 | 428,513 | 30,361 | 37,466 | 9,992 | Held | 12.7 s | 31 s |
+
+The commands' part had 586 leaves, 950 answers of *cancelled*, 1,815 takeovers with 5,445 orders, and 611 revoked phones.
+Revocations during the rolling SIGTERM took about 0.2 s, as in calm.
+
+`conformance/repeat` then ran once on one machine, on `2eba86b` with seed 569907936, and **failed**. Both incidents passed. All four runs of
+storms broke P3, and some P1, P5, P7 and progress: see the first finding.
+
+### Findings
+
+| finding | kind | outcome |
+| --- | --- | --- |
+| Every violation in those storms was of a bundle that a restored phone had queued before its first contact. The library's `expires_at` is then a guess, as its page says, and the fleet records it as the truth | The recorder | With the time of sending plus the validity in its place, for 1,099 of 81,068 bundles, all four histories pass both checkers. That is a judgement after the fact: the recorder was not mended in this round |
+| A revocation took 29 s, of which the authority was out for 10. A request that is under way when the leader loses power waited for TCP's keepalive of 30 s, if the same node led again | A delay | `f43f5fa` probes every 3 s. In one more such power cut, the old command exited with 3 after 31 s, and the new one with 0 after 20 s |
+| For a minute *after* a restore of the authority, `cancel` says *maybe* even for a phone that has never collected | A doc | The lost span's clearance reaches 60 s past it. The answer is safe, but the docs named only what was queued before the restore |
+| While a restored authority still hears its relays, `status` already asks for `rotate-key`, which exits with 1: "the next signing key must have epoch 5, and this one has 2". 5 of 13 such calls failed | A wrong exit code | Open. A repeat works |
+| `revoke --timeout 8s` ran for up to 15 s | The timeout holds for each step | Open |
+
+*Maybe* was the answer to over half the cancels for a phone that collected every few seconds. After B2's two restores, rollback and wipe, 92 of 170 and 88
+of 158 reports were no longer vouched for. None was wrong.
+
+### Reviews of changed tests
+
+| change | verdict |
+| --- | --- |
+| The simulator's progress check demands receipts again | Stricter |
+| A request to cancel excuses a bundle only with its notice | Stricter: the two stories break more checks, and more are new |
+| A slow link's first pong takes a quarter of its handshake | As strict. The assertions are the same, and a new test covers the quick pong after a slow handshake |
+| The simulator's overload runs with gathering off | Its demands are the same, but it is **narrower**: relays gather, and no drill overloads one that does |
+| The unopenable bundle has a wrong payload key, not a wrong recipient key | **Narrower, as the promise is.** An envelope for the wrong key used to become a notice, and now holds its edge until it expires. That is a stated limit, and this test no longer tries it. The replaced tests of sealing were compared by name only |
+| The test of collected copies waits until the surviving relay has the last receipt | **Narrower**, for a cause that is only presumed. If the failure was a receipt that was lost at the restart, the test still finds it. If it was one that never arrived, the wait collects again until it does |
+
+### What this round does not show
+
+- The last story runs were on `417fc72`. After it came the keepalive and a move of code in the store, which only `conformance/repeat` and that one power cut ran.
+- In stories A no relay was provably without the authority for long, so the second checker judged P4 only in stories B.
+- A command-line device shows what the library passes on, not what is on the wire. So leaving, suspension and cancelling were not tried against a hostile client on these machines.
+- Nobody used a retired key, a forged pass or a replaced node's folder, and there was no flood of handshakes. Passes, run keys and gathering were on, and judged only by the promises.
+- No disk was full or damaged, no node's clock was wrong, and no 0.1.0 node took part. Whether a relay saturated, or hedged a copy, was not read from its metrics.
+- Rosters, rules that lapse, keys for one mission, `device replace`, `wipe`, write-offs, and the timing of wakes.
