@@ -6,6 +6,7 @@ use crate::support::{Desk, eventually};
 
 fn queued(desk: &Desk) -> Option<u64> {
     let why = desk.json("why a b");
+    // Shown only if the test fails.
     eprintln!("{why}");
     let custodians = why["custodians"]
         .as_array()

@@ -84,7 +84,9 @@ impl Outbox {
             let outgoing = Outgoing { to: &to, payload: &bytes, valid_for, idempotency_key: None };
             let sent = author.device.send(BootTime::now(), outgoing);
             let (id, expires_at) = match &sent {
-                Ok(sent) => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
+                Ok(sent) if author.device.knows_time() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
+                // The library's date is only a guess for now, so the bundle is held to what was asked.
+                Ok(sent) => (Hex::of(sent.id.0), at + clock::micros(valid_for)),
                 Err(_) => (Hex::of(world.entropy.bytes()), at + clock::micros(valid_for)),
             };
             *author.queued += 1;
