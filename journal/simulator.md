@@ -108,7 +108,7 @@ Runs were stopped to move to a newer commit, or once they had failed.
 ## With the faults whole
 
 The aim became 300,000 fresh seeds, with restores to any entry and both checkers strict on branches. **It is not met: the last run had
-twelve failures, and none of them is fixed.** Runs were split over 8 to 40 machines of 8 cores, in batches of 5,000 seeds or more, so each batch owed every rare path.
+twelve failures, of which one is fixed.** Runs were split over 8 to 40 machines of 8 cores, in batches of 5,000 seeds or more, so each batch owed every rare path.
 A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a seed that passes later proves nothing.
 
 | commit | seeds | failed | causes |
@@ -159,7 +159,7 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | 60 | authority | 57012756. A deposed leader woke from a pause, took the reports in its sockets for fresh, and said *ready* while its successor's time was in doubt | It must have logged a checkpoint within 4 s. The simulator also waits for the present leader's word |
 | 61 | relay | **Delay, not fixed** (16611, on an earlier build). Bundles that expire a second apart are each in doubt for a moment, and each holds up the next, for over 15 s in all. Deliveries go on, but *caught up* waits | It needs a notice for a bundle that has not surely expired |
 | 62 | not known | **Delay, not fixed or traced to its end** (59002915). The authority was being restored. A phone left a stale relay for two with leases and no fed directory, got no verdict from them within 1 and 2 s, and went back | |
-| 63 | authority | **A committed revocation is lost, not fixed** (60018101). A retirement had reached one relay of three when the authority was restored. The restored log heard the other two, went on under the old key, and committed a revocation with them. After a wipe the third relay told of the retirement, and that revocation was dropped as a retired key's | Perhaps: most relays save that a retirement is coming before any is told of it, and a leader that hears so signs nothing under the old key. Most already hold the new key's certificate by then, but that does not say whether it retires |
+| 63 | authority | **A committed revocation was lost** (60018101). A retirement had reached one relay of three when the authority was restored. The restored log heard the other two, went on under the old key, and committed a revocation with them. After a wipe the third relay told of the retirement, and that revocation was dropped as a retired key's | Most relays hold a retirement's two new keys before any is told of it. So a log that hears of two later keys gives no lease until it has a new one. Two plain rotations look the same, and cost a `rotate-key` too |
 | 64 | not known | **P5, not traced** (60050859). A bundle came after one that was sent 24 s later | |
 | 65 | not known | **Not traced** (60116326). A sender still waits for an accepted bundle's end, 150 s after it expired | |
 | 66 | not known | **Delays, not traced.** Over 15 s with two custodians in reach: 60166952, 60195406, 60214008, 60221570, 60224101, 60228947, 60257441, 60288196. Over 2 s in a drill: 60015018 | |

@@ -64,7 +64,7 @@ impl Reign {
     pub(super) fn admit(&mut self, turn: &mut Turn) {
         let (log, adopted) = (&self.log, self.hearing.is_adopted(&self.log));
         // Relays would refuse all that a retired key signs.
-        let is_open = self.is_open && !turn.state.keys.is_retired();
+        let is_open = self.is_open && !turn.state.keys.may_be_retired();
         let due = self.applicants.extract_if(.., |_, applicant| match applicant.stage {
             Stage::Enrolling(ticket) => log.is_applied(ticket),
             Stage::Recalling(_) | Stage::Stranger => false,

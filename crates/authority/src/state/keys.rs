@@ -100,6 +100,12 @@ impl Keys {
         self.ring.is_retired(self.epoch)
     }
 
+    /// Most relays have a retirement's two keys before any is told of it, so a restored log hears of those
+    /// even if the retirement itself is on an unheard relay. What it committed under this key would be dropped later.
+    pub(crate) fn may_be_retired(&self) -> bool {
+        self.is_retired() || self.epoch + 2 <= self.ring.complete_through()
+    }
+
     /// Signs documents with the key in use, on any thread.
     pub(crate) fn attester<T: Attestable>(&self) -> impl FnOnce(&T) -> Attested<T> + Send + use<T> {
         let (network, key) = (self.ring.network(), SigningKey::from_seed(*self.key.seed()));

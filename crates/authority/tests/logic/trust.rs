@@ -351,3 +351,21 @@ fn a_restore_can_lose_only_one_rotation() {
         assert_eq!(rig.status().signer, 2);
     }
 }
+
+#[test]
+fn nothing_commits_under_a_key_whose_retirement_an_unheard_relay_may_hold() {
+    let mut leak = Leak::new();
+    let rig = &mut leak.rig;
+    // The relays have saved both keys of a retirement. Its last step may have reached the silent one alone.
+    rotate(rig, false);
+    rotate(rig, false);
+    rig.run(seconds(3));
+    rig.relays[2].silent = true;
+    rig.take_over(Some(&leak.backup));
+    rig.run(seconds(15));
+    let number = rig.revoke(device("a"));
+    rig.run(seconds(15));
+    assert!(rig.status().revocation_committed < number && rig.has_problem("signer_retired"));
+    rotate(rig, false);
+    rig.await_commit(number);
+}

@@ -38,8 +38,12 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
     }
     if view.state.is_misled {
         problems.push(problem("signer_retired", crate::leader::evidence::MISLED, None));
-    } else if view.state.keys.epoch() < roster.oldest_signer {
-        let message = "the restored signing key is retired, so relays refuse its checkpoints";
+    } else if view.state.keys.may_be_retired() {
+        let message = if view.state.keys.is_retired() {
+            "the restored signing key is retired, so relays refuse its checkpoints"
+        } else {
+            "the restored signing key may have been retired, since two later keys exist, so no relay gets a checkpoint"
+        };
         problems.push(problem(
             "signer_retired",
             message,

@@ -37,7 +37,7 @@ pub(super) fn judge(
     let total = survey.copies.partitions;
     // What holds whether or not the unheard relays are well is known.
     let [worst, best] = [false, true].map(|is_hopeful| tally(view, survey, conditions, is_hopeful));
-    let is_stopped = view.state.keys.is_retired()
+    let is_stopped = view.state.keys.may_be_retired()
         || (!view.reign.is_open && (view.reign.is_time_unknown || !is_settling(view, conditions)));
     let extent = |failing: usize| match failing {
         0 => Extent::Yes,

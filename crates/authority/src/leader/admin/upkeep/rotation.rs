@@ -29,7 +29,7 @@ pub(in crate::leader::admin) fn rotate_signer(
     invite_keys: &InviteKeys,
 ) -> Outcome {
     let keys = &call.state().keys;
-    if keys.ring().complete_through() == 1 || keys.is_retired() || !keys.may_rotate_to(&signer) {
+    if keys.ring().complete_through() == 1 || keys.may_be_retired() || !keys.may_rotate_to(&signer) {
         return take_key(call, signer, retire_older, invite_keys);
     }
     let (deadline, invite_keys) = (call.turn.now + MAJORITY_WAIT, invite_keys.clone());
