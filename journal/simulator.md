@@ -129,6 +129,7 @@ A seed costs 45 to 75 ms of a core. The schedule shifts with every commit, so a 
 | `ad7394e` | 12,000, from 56000000; 3,177 with restores and rotations; 3,238 with restored phones | 1 | 60 |
 | The fix for 60 | 4,000, from 59000000 | 1 | 62 |
 | `2eba86b` | **300,000, from 60000000** | **12** | 63 to 66. No rare path was missed. The operators' model agreed on 20,010 seeds |
+| The fix for 63 | 16,179 that restore behind a revocation, from 61000000 | 0 | |
 
 | # | where | what | remedy |
 | --- | --- | --- | --- |
