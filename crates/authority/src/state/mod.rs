@@ -81,6 +81,8 @@ pub(crate) struct State {
 }
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
+///
+/// Its stored fields, and the types in them, are the layout of release 0.3.0. New state goes into [`Version4`].
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Image {
     lead: Lead,
@@ -102,6 +104,19 @@ pub(crate) struct Image {
     touched: Option<Touched>,
     clearances: Clearances,
     restore: Restore,
+    /// Stored after the rest.
+    #[serde(skip)]
+    pub version_4: Version4,
+}
+
+/// What a snapshot of version 4 stores beyond one of version 3. An earlier snapshot opens with the default.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Version4 {}
+
+impl Image {
+    pub(crate) fn with(self, version_4: Version4) -> Self {
+        Self { version_4, ..self }
+    }
 }
 
 impl State {
@@ -188,6 +203,7 @@ impl State {
             }),
             clearances: self.clearances.clone(),
             restore: self.restore.clone(),
+            version_4: Version4 {},
         }
     }
 
@@ -208,6 +224,7 @@ impl State {
         let apply = match version {
             1 => released::change_of_version_1,
             2 => released::change_of_version_2,
+            3 => released::change_of_version_3,
             _ => Self::change,
         };
         for change in &entry.changes {

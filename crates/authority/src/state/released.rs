@@ -1,4 +1,4 @@
-//! What releases 0.1.0 and 0.2.0 stored, and how it becomes the present state.
+//! What earlier releases stored, and how it becomes the present state.
 //!
 //! Every type that is named here is part of a released layout. Before one changes, copy its old definition into
 //! this file, and convert it in [`image`].
@@ -76,6 +76,7 @@ pub(crate) fn image(first: Version1, second: Version2) -> Image {
         touched: None,
         clearances: Clearances { logged: second.clearances, lapses, outages: Vec::new() },
         restore,
+        version_4: Default::default(),
     }
 }
 
@@ -193,8 +194,13 @@ pub(super) fn change_of_version_2(state: &mut State, change: &Change) {
             state.restore.is_closed = *is_recovering;
             state.directory.pass_number();
         }
-        _ => state.change(change),
+        _ => change_of_version_3(state, change),
     }
+}
+
+/// The same for release 0.3.0.
+pub(super) fn change_of_version_3(state: &mut State, change: &Change) {
+    state.change(change)
 }
 
 fn rotate(state: &mut State, signer: &NewSigner, retire_older: bool, was_retired: bool) {

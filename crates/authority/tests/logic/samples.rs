@@ -79,6 +79,16 @@ fn a_version_2_log_replays_to_what_its_snapshot_has() {
     assert!(!rig.has_problem("restoring"));
 }
 
+/// Release 0.3.0 wrote both from one history of 90 commands, with rules, rosters, replacements and suspensions.
+#[test]
+fn a_version_3_log_replays_to_what_its_snapshot_has() {
+    let mut rig = Rig::without_relays(4);
+    let replayed =
+        replay(&mut rig, include_str!("../samples/log-v3"), include_bytes!("../samples/snapshot-v3"));
+    rig.take_over(Some(&replayed));
+    assert!(rig.status().revocation_committed > 10);
+}
+
 #[test]
 #[ignore = "writes samples of the present version into the temporary folder"]
 fn write_samples() {
