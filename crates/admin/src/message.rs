@@ -156,6 +156,9 @@ pub enum Request {
         #[serde(default)]
         invite_keys: InviteKeys,
     },
+    /// `Done`. Only for the root key: the network is new, so the authority has no relays to wait for.
+    /// It holds until the first placement, or until all nodes have stopped.
+    Found,
     /// `Resumption`. Only for the root key: a restored authority stops waiting for the relays that it has not heard.
     /// It opens once a `RotateSigner` has come that retires the older keys.
     ResumeAuthority {
@@ -300,6 +303,7 @@ impl Request {
             | Self::RevokeRelay { .. }
             | Self::WriteOff(_)
             | Self::RotateSigner { .. }
+            | Self::Found
             | Self::ResumeAuthority { .. }
             | Self::ConfirmClocks { .. }
             | Self::Node(_) => Role::Admin,

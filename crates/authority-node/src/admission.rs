@@ -83,7 +83,6 @@ pub(crate) async fn catch_up(node: &Node, raft: &Raft, mut floor: Option<LogId>)
             tracing::error!(
                 "every authority node has lost its data; starting again from what the relays hold"
             );
-            node.note_use();
         }
         // Every founder writes the same first entry. This fails only if another has been quicker.
         if let Err(error) = raft.initialize(roster.voters_by_id()).await {
@@ -165,6 +164,8 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
         }
         if answer.was_in_use {
             node.note_use();
+        } else if answer.is_new {
+            node.host.run(|host| host.logic.note_new());
         }
         if answer.roster.since > node.roster().since {
             node.set_roster(answer.roster.clone())?;

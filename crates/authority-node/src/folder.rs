@@ -17,7 +17,7 @@ const CONFIG: &str = "authority.toml";
 const KEY: &str = "node.key";
 const GENESIS: &str = "genesis.toml";
 const MEMBERS: &str = "members.toml";
-/// Its presence tells a node with an empty log that the network is not a new one.
+/// Its presence tells a node with an empty log that the network is not a new one, whatever the root key says.
 const IN_USE: &str = "in-use.toml";
 /// Of every TOML file here.
 const VERSION: u32 = 1;

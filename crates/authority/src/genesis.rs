@@ -22,6 +22,17 @@ pub struct Genesis {
     pub authorities: Vec<Contact>,
 }
 
+/// What a node knows of the network's past, apart from its log. It matters only while the log has no placement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Past {
+    /// A stored copy of a folder looks just like a new one, so the log may be a lost one.
+    Unknown,
+    /// By the root key's word. That is never stored, since a copy of it would go on saying so.
+    New,
+    /// The network has had relays.
+    InUse,
+}
+
 /// An authority node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {

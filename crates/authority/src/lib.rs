@@ -33,6 +33,7 @@ pub use clock::KeptTime;
 use clock::Readings;
 pub use error::FormatError;
 pub use format::{Command, Restored, Snapshot};
+use genesis::Past;
 pub use genesis::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 pub use leader::Job;
 use leader::{Leader, Turn, View};
@@ -51,7 +52,7 @@ pub struct Authority {
     clocks: Readings,
     nodes: Nodes,
     members: Option<Vec<Contact>>,
-    was_in_use: bool,
+    past: Past,
     oldest_signer: u32,
     /// With its epoch.
     noted_placement: (u64, pb::Signed),
@@ -73,7 +74,7 @@ impl Authority {
             clocks: Readings::default(),
             nodes: Nodes::default(),
             members: None,
-            was_in_use: false,
+            past: Past::Unknown,
             oldest_signer: 0,
             noted_placement: Default::default(),
             leader: None,
@@ -97,6 +98,9 @@ impl Authority {
     pub fn apply(&mut self, now: BootTime, command: &Command) -> Result<(), FormatError> {
         let entry = command.decode()?;
         let counted = self.state.apply(&entry, command.version());
+        if self.past == Past::New && self.state.roster.placed.is_some() {
+            self.past = Past::Unknown;
+        }
         if let Some(leader) = &mut self.leader
             && !leader.note_applied(&self.state, &entry, counted)
         {
@@ -153,7 +157,19 @@ impl Authority {
 
     /// The network has had relays. A log without a placement is then a lost one, and not a new network's.
     pub fn note_use(&mut self) {
-        self.was_in_use = true;
+        self.past = Past::InUse;
+    }
+
+    /// Whether the root key has said that the network is new, and it has had no placement since.
+    pub fn is_new(&self) -> bool {
+        self.past == Past::New && self.state.roster.placed.is_none()
+    }
+
+    /// What [`Self::is_new`] says on another running node. A shell must not store it.
+    pub fn note_new(&mut self) {
+        if self.state.roster.placed.is_none() {
+            self.past = self.past.max(Past::New);
+        }
     }
 
     /// Signing keys with a lower epoch are retired. A shell keeps this apart from the log.
@@ -232,10 +248,9 @@ impl Authority {
             ..Metrics::default()
         };
         if let Some(leader) = &self.leader {
-            let Self { nodes, own_key, was_in_use, .. } = self;
-            let (reign, members, own_key, was_in_use) =
-                (leader.reign(), self.members.as_deref(), *own_key, *was_in_use);
-            View { state, reign, nodes, members, own_key, was_in_use, now }.add_metrics(&mut metrics);
+            let Self { nodes, own_key, past, .. } = self;
+            let (reign, members, own_key, past) = (leader.reign(), self.members.as_deref(), *own_key, *past);
+            View { state, reign, nodes, members, own_key, past, now }.add_metrics(&mut metrics);
         }
         metrics
     }
@@ -256,7 +271,7 @@ impl Authority {
             nodes: &self.nodes,
             own_key: self.own_key,
             members: self.members.as_deref(),
-            was_in_use: self.was_in_use,
+            past: self.past,
             oldest_signer: self.oldest_signer,
             noted_placement: &self.noted_placement,
             worker: &*self.worker,
@@ -264,6 +279,7 @@ impl Authority {
             ended: Vec::new(),
         };
         let result = act(leader, &mut turn);
+        self.past = turn.past;
         for link in turn.ended {
             leader.forget(link);
             self.links.remove(&link);

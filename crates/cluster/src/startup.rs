@@ -46,7 +46,7 @@ impl Cluster {
                 node.settle(folder.path(), &program);
                 nodes.push(node);
             }
-            found(&program, &folder, &nodes, plan.partitions)?;
+            init(&program, &folder, &nodes, plan.partitions)?;
         }
         let zones: Vec<_> = nodes[..plan.zones.len()].iter().map(|node| node.zone.clone()).collect();
         let profile = Profile::load(&folder.founder_file())?;
@@ -67,6 +67,12 @@ impl Cluster {
             self.nodes().into_iter().partition(|node| node.role == Role::Authority);
         authorities.iter().try_for_each(|node| self.spawn(&node.name))?;
         let status = self.await_status(&HashSet::new(), |_| true)?;
+        // Only a cluster that has never been ready is new. Any other waits for its relays.
+        if !self.admin_file().exists() && status.problems.iter().any(|problem| problem.code == "unfounded") {
+            let mut found = Command::new(&self.program);
+            found.arg("--admin").arg(self.folder.founder_file()).args(["authority", "found", "--root-key"]);
+            run(found.arg(self.dir().join("root.key")))?;
+        }
         let gone =
             |state| matches!(state, RelayState::Removed | RelayState::Revoked | RelayState::WrittenOff);
         let gone: HashSet<_> =
@@ -159,7 +165,7 @@ impl Cluster {
     }
 }
 
-fn found(program: &Path, folder: &Folder, authorities: &[Node], partitions: Option<u32>) -> Result<()> {
+fn init(program: &Path, folder: &Folder, authorities: &[Node], partitions: Option<u32>) -> Result<()> {
     let mut init = Command::new(program);
     init.args(["init", "--dir"]).arg(folder.path()).arg("--out").arg(folder.founder_file());
     for node in authorities {

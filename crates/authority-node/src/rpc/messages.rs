@@ -61,13 +61,16 @@ pub(crate) struct ProbeAnswer {
     /// How many relays have reached it lately.
     pub audience: usize,
     pub version: String,
-    /// For how long its process has been running. Release 0.2.0 ends its answer before this, so it stays last.
-    #[serde(deserialize_with = "or_zero")]
+    /// For how long its process has been running. Release 0.2.0 ends its answer before this.
+    #[serde(deserialize_with = "or_default")]
     pub uptime: Duration,
+    /// The root key has said that the network is new. Release 0.3.0 ends its answer before this.
+    #[serde(deserialize_with = "or_default")]
+    pub is_new: bool,
 }
 
-fn or_zero<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
-    Ok(Duration::deserialize(from).unwrap_or_default())
+fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Vec<u8> {

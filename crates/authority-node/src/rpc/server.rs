@@ -70,8 +70,11 @@ impl Session<'_> {
     }
 
     async fn answer_probe(&self) -> io::Result<ProbeAnswer> {
-        let (audience, kept_time) =
-            self.node.host.ask(|host| (host.audience.size(), host.logic.kept_time(BootTime::now()))).await?;
+        let known = self
+            .node
+            .host
+            .ask(|host| (host.audience.size(), host.logic.kept_time(BootTime::now()), host.logic.is_new()));
+        let (audience, kept_time, is_new) = known.await?;
         let log = &self.node.log;
         Ok(ProbeAnswer {
             position: log.position(),
@@ -84,6 +87,7 @@ impl Session<'_> {
             audience,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime: BootTime::now() - self.node.started,
+            is_new,
         })
     }
 

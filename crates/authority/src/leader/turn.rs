@@ -4,7 +4,7 @@ use postern_admin::AuditEntry;
 use postern_wire::{BootTime, Entropy, LinkId, Network, PublicKey, RequestId, Service, Time, TimeBounds, pb};
 
 use crate::clock::Readings;
-use crate::genesis::Contact;
+use crate::genesis::{Contact, Past};
 use crate::guide;
 use crate::nodes::Nodes;
 use crate::state::{Change, State};
@@ -22,7 +22,7 @@ pub(crate) struct Turn<'a> {
     pub nodes: &'a Nodes,
     pub own_key: PublicKey,
     pub members: Option<&'a [Contact]>,
-    pub was_in_use: bool,
+    pub past: Past,
     /// This and the next: as this node has noted them outside the log.
     pub oldest_signer: u32,
     pub noted_placement: &'a (u64, pb::Signed),
@@ -55,7 +55,7 @@ impl Turn<'_> {
 
     /// Then nobody is known to be a witness, and any relay must first say who is.
     pub(super) fn has_lost_placement(&self) -> bool {
-        self.was_in_use && self.state.roster.placed.is_none()
+        self.past != Past::New && self.state.roster.placed.is_none()
     }
 
     /// The wall clocks of a majority of the nodes.

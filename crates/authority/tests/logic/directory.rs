@@ -264,6 +264,7 @@ fn a_large_import_is_all_or_nothing_wherever_the_leader_dies() {
         rig.send(rig.operator, Request::AddGrants(whole_mission("m")));
         (0..steps).for_each(|_| rig.step());
         rig.take_over(Some(&rig.backup()));
+        rig.authority.note_new();
         rig.run(seconds(1));
         outcomes.insert(rig.status().grants);
     }

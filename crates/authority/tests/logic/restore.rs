@@ -5,6 +5,7 @@ mod common;
 mod confirmed;
 mod crossings;
 mod dossiers;
+mod founding;
 mod holds;
 mod joinings;
 

@@ -121,6 +121,7 @@ impl Rig {
             links: 0,
             due: BootTime::default(),
         };
+        rig.authority.note_new();
         rig.authority.leading(rig.now, 1);
         rig
     }

@@ -20,6 +20,12 @@ pub(crate) enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Tell the running nodes of a new network that it is new. Never do this after a loss of their data
+    Found {
+        /// The root.key that `postern init` made
+        #[arg(long, value_name = "FILE")]
+        root_key: PathBuf,
+    },
     /// List the authority's nodes
     List {
         /// Also write their present addresses and keys to your admin.toml
@@ -95,6 +101,13 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         Command::Run { dir } => {
             super::start_logging();
             Ok(postern_authority_node::run(&dir)?)
+        }
+        Command::Found { root_key } => {
+            let mut admin = context.admin()?;
+            admin.act_as(&read_root(&root_key, &admin)?);
+            admin.ask::<()>(Request::Found)?;
+            let text = "The network is founded. Move the root key to offline storage once each zone has a running relay.";
+            out.result(&json!({"state": "founded"}), text)
         }
         Command::List { save } => members(NodeRequest::List, save, context),
         Command::Prepare { from, dir, zone, address, listen, metrics } => {

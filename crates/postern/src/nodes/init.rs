@@ -9,6 +9,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::exit::bad_input;
 use crate::files::ensure_absent;
+use crate::output::shell_word;
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -63,13 +64,14 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let text = format!(
         "Made the network {}.
 
-1. Move {} to offline storage. It is needed only to rotate keys and after a disaster.
-2. Move each authority node's folder to its machine, and run `postern authority run --dir FOLDER` there:{}
-3. Set POSTERN_ADMIN to {}, and invite a relay in each zone with `postern relay add`.",
+1. Copy each authority node's folder to its machine, and run `postern authority run --dir FOLDER` there:{}
+2. Set POSTERN_ADMIN to {}, and run `postern authority found --root-key {}`.
+3. Invite a relay in each zone with `postern relay add`, and start them.
+4. Move the root key and the folders to offline storage. They are needed only to rotate keys and after a disaster.",
         root.network(),
-        root_file.display(),
         moves.collect::<String>(),
         admin_file.display(),
+        shell_word(&root_file.to_string_lossy()),
     );
     let made = json!({
         "network": root.network(), "root": root, "root_key": root_file, "admin": admin_file, "authorities": folders

@@ -14,7 +14,6 @@ fn a_power_cut_on_every_node_loses_no_bundle_and_no_revocation() {
     let disk = ScratchDisk::mount();
     let mount_point = disk.mount_point.clone();
     let scene = Scene::empty(1, |cluster| {
-        // An authority without the data that `postern init` gave it would take the network for a lost one.
         for node in cluster.nodes() {
             let moved = mount_point.join(&node.name);
             fs::create_dir(&moved).unwrap();

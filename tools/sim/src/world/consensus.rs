@@ -89,6 +89,8 @@ impl World {
         if self.trouble.has_restored_authority {
             logic.note_use();
             logic.note_retirement(self.consensus.noted_retirement);
+        } else {
+            logic.note_new();
         }
         self.hosts[host].role = Role::Authority(Some(Box::new(logic)));
         let applied = std::mem::take(&mut self.consensus.members[host].applied);

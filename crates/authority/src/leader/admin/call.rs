@@ -114,8 +114,8 @@ impl<'t> Call<'_, 't> {
     }
 
     pub(super) fn view(&self) -> View<'_> {
-        let Turn { state, nodes, members, own_key, was_in_use, now, .. } = *self.turn;
-        View { state, reign: self.reign, nodes, members, own_key, was_in_use, now }
+        let Turn { state, nodes, members, own_key, past, now, .. } = *self.turn;
+        View { state, reign: self.reign, nodes, members, own_key, past, now }
     }
 
     /// Where a duration that is granted now counts from. The late bound may be far ahead of the truth.

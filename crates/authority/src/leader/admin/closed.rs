@@ -6,7 +6,9 @@ use postern_admin::{
 
 use super::call::{Call, Outcome, done};
 use super::check;
+use crate::genesis::Past;
 use crate::leader::diagnosis::restoring::{explain, has_majority, unheard};
+use crate::leader::opening::UNFOUNDED;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
@@ -26,7 +28,9 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         && state.restore.is_closed
         && !reign.opening().is_taking_back(turn, &reign.log);
     match request {
-        Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) => false,
+        _ if needs_no_hearing(request) => false,
+        // It is told why it cannot be served.
+        _ if is_unfounded(turn) && turn.now >= expected_until => false,
         Request::WriteOff(write_off) if write_off.preview || write_off.root_order.is_some() => false,
         Request::ConfirmClocks { .. } => !reign.opening().is_informed() && !reign.timekeeping().is_unknown(),
         // These need no cards or grants, and a seized relay must not hold them up with a long answer.
@@ -41,8 +45,23 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
     }
 }
 
+fn needs_no_hearing(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) | Request::Found
+    )
+}
+
+/// The log may be a new network's or a lost one, and nothing has shown which.
+fn is_unfounded(turn: &Turn) -> bool {
+    turn.has_lost_placement() && !turn.state.restore.is_closed && turn.past == Past::Unknown
+}
+
 /// A closed log does only what no unheard relay could change the meaning of.
 pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error> {
+    if is_unfounded(call.turn) && !needs_no_hearing(request) {
+        return Err(Error::new(ErrorKind::Unavailable, UNFOUNDED));
+    }
     let is_allowed = match request {
         Request::Restrict(restrict) => is_by_name(call.state(), restrict),
         // The log may lack clearances.
@@ -54,6 +73,7 @@ pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         | Request::RevokeOperator { .. }
         | Request::RotateSigner { .. }
         | Request::ResumeAuthority { .. }
+        | Request::Found
         | Request::ConfirmClocks { .. }
         | Request::Node(_) => true,
         _ => request.role() == Role::Viewer,
@@ -111,6 +131,22 @@ pub(super) fn qualify_refusal(
     Error::new(ErrorKind::Unavailable, message)
 }
 
+pub(super) fn found(call: &mut Call) -> Outcome {
+    let state = call.state();
+    if call.operator != ROOT_OPERATOR {
+        return Err(Error::new(ErrorKind::Forbidden, "only the root key can say that a network is new"));
+    }
+    if state.roster.placed.is_none() {
+        if call.turn.past == Past::InUse || call.reign.opening().has_met_placement() {
+            return Err(check::refused("this network has had relays, so it is not new; start them"));
+        }
+        tracing::info!("the root key says that the network is new");
+        call.turn.past = Past::New;
+        call.go_on();
+    }
+    done(Response::Done)
+}
+
 pub(super) fn resume(call: &mut Call, agreed: Option<Resumption>) -> Outcome {
     if call.operator != ROOT_OPERATOR {
         return Err(Error::new(ErrorKind::Forbidden, "only the root key can go on without relays"));
@@ -126,7 +162,7 @@ pub(super) fn resume(call: &mut Call, agreed: Option<Resumption>) -> Outcome {
         partitions_at_risk: wait.partitions_at_risk(),
         is_resumed: wait.is_resumed(),
     };
-    let has_placement = state.roster.placed.is_some() || !call.view().was_in_use;
+    let has_placement = !call.turn.has_lost_placement();
     let may_go_on = !stands.unvouched.is_empty() || (has_placement && has_majority(call.view()));
     if state.restore.is_misled || !may_go_on {
         return Err(check::refused(explain(call.view()).0));

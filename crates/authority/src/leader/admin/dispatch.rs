@@ -78,6 +78,7 @@ pub(super) fn dispatch(call: &mut Call, request: Request, rows: &mut RowsAhead) 
         Request::RotateSigner { signer, retire_older, invite_keys } => {
             upkeep::rotate_signer(call, signer, retire_older, invite_keys)
         }
+        Request::Found => super::closed::found(call),
         Request::ResumeAuthority { agreed } => super::closed::resume(call, agreed),
         Request::ConfirmClocks { now } => upkeep::confirm_time(call, now),
         Request::Node(request) => audit::pass_to_node(call, request),

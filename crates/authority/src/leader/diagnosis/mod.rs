@@ -21,7 +21,7 @@ use postern_wire::{BootTime, PublicKey, RelayId};
 
 use super::reign::Reign;
 use super::wording::{argument, problem};
-use crate::genesis::Contact;
+use crate::genesis::{Contact, Past};
 use crate::metrics::Metrics;
 use crate::nodes::Nodes;
 use crate::state::State;
@@ -37,11 +37,16 @@ pub(crate) struct View<'a> {
     pub nodes: &'a Nodes,
     pub members: Option<&'a [Contact]>,
     pub own_key: PublicKey,
-    pub was_in_use: bool,
+    pub past: Past,
     pub now: BootTime,
 }
 
 impl View<'_> {
+    /// Whether the root key has said that it is, and it has no placement yet.
+    pub(super) fn is_new(self) -> bool {
+        self.past == Past::New && self.state.roster.placed.is_none()
+    }
+
     pub(crate) fn add_metrics(self, metrics: &mut Metrics) {
         let (findings, reign, timekeeping) = (diagnose(self), self.reign, self.reign.timekeeping());
         metrics.leading = true;

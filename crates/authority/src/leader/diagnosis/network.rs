@@ -7,6 +7,8 @@ use postern_wire::RelayId;
 
 use super::View;
 use super::survey::Survey;
+use crate::genesis::Past;
+use crate::leader::opening::UNFOUNDED;
 use crate::leader::wording::{count, problem};
 use crate::state::State;
 
@@ -19,7 +21,10 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
     if let Some(closed) = super::restoring::as_problem(view) {
         problems.insert(usize::from(view.reign.timekeeping().is_unknown()), closed);
     }
-    if !view.was_in_use && roster.placed.is_none() {
+    if view.past == Past::Unknown && roster.placed.is_none() {
+        // No command is offered: only the operator knows which of the two cases this is.
+        problems.push(problem("unfounded", UNFOUNDED, None));
+    } else if view.is_new() {
         let mend = "postern relay add NAME --zone ZONE --address HOST:PORT".to_owned();
         problems.push(problem(
             "no_placement",

@@ -24,7 +24,7 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
     let them = if unheard.len() == 1 { "it" } else { "them" };
     let (until, mend) = if state.restore.is_misled {
         return (MISLED.to_owned(), Some("postern authority restore BACKUP --dir FOLDER".to_owned()));
-    } else if view.was_in_use && state.roster.placed.is_none() {
+    } else if !view.is_new() && state.roster.placed.is_none() {
         ("a relay has told it who the relays are; start them".to_owned(), None)
     } else if wait.needs_nobody() {
         ("it has taken back what the relays have, which needs no operator".to_owned(), None)

@@ -68,9 +68,7 @@ pub(super) fn judge(
         margin(view, conditions, authority, &best)
     };
     let (health, headline) = match () {
-        () if is_outage && view.state.roster.placed.is_none() && !view.was_in_use => {
-            (Health::Outage, "The network carries nothing yet.")
-        }
+        () if is_outage && view.is_new() => (Health::Outage, "The network carries nothing yet."),
         () if is_outage => (Health::Outage, "Messages are held up."),
         () if !conditions.are_known() => {
             (Health::Unknown, "Not known yet: the leader is still hearing from the relays.")

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use postern_wire::{KeyRing, RelayId, Time, TimeBounds, WireError, pb};
 
 use super::evidence::{self, checkpoint_in};
+use crate::genesis::Past;
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::turn::{Turn, audit};
 use crate::proto::Proto;
@@ -78,7 +79,8 @@ impl Hearing {
             let audit = audit(turn, "authority", "recall placement", format!("epoch {epoch}"), None);
             self.close(turn, log, "authority", vec![Change::Place(Proto(placement.clone())), audit]);
         } else if !state.restore.is_closed
-            && (turn.has_lost_placement() || state.keys.epoch() < state.roster.oldest_signer)
+            && ((turn.has_lost_placement() && turn.past == Past::InUse)
+                || state.keys.epoch() < state.roster.oldest_signer)
         {
             self.close(turn, log, "authority", Vec::new());
         }

@@ -25,6 +25,9 @@ use hearing::Hearing;
 use restore::Restoring;
 pub(super) use restore::lacks_key;
 
+pub(super) const UNFOUNDED: &str = "the authority knows no relay, and changes nothing until it does; if this \
+    network has ever had relays, start them, and only if it is new, run `postern authority found --root-key FILE`";
+
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Hearing,
@@ -92,6 +95,11 @@ impl Opening {
         !self.restoring.is_idle(log) || self.applicants.values().any(|applicant| applicant.is_answering(turn))
     }
 
+    /// Whether a relay has shown a placement that the log has yet to take.
+    pub(super) fn has_met_placement(&self) -> bool {
+        self.restoring.has_offer() || self.hearing.is_ending()
+    }
+
     pub(super) fn take_unvouched_placement(&mut self, turn: &Turn) -> Option<Vec<Change>> {
         self.restoring.take_offer_if(turn, !self.restoring.unvouched(turn.state).is_empty())
     }
@@ -111,6 +119,7 @@ impl Opening {
             self.restoring.poll(turn, log, &mut self.hearing, was_informed);
         }
         let has_heard = self.hearing.is_settled(log)
+            && !turn.has_lost_placement()
             && self.hearing.witnesses_missing(state) == 0
             && (!is_closed || self.restoring.has_operators(log));
         if !has_heard {

@@ -127,6 +127,10 @@ impl Restoring {
         }
     }
 
+    pub(super) fn has_offer(&self) -> bool {
+        self.offered.is_some()
+    }
+
     /// Takes a known relay's whole answer.
     pub(super) fn take(
         &mut self,
