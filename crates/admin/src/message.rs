@@ -218,6 +218,13 @@ impl Request {
         Self::RotateSigner { signer, retire_older, invite_keys }
     }
 
+    /// Begins a retirement, which the authority finishes by itself. It is answered once the key is in use.
+    pub fn begin_retirement(root: &SigningKey, epoch: u32, key: &SigningKey) -> Self {
+        let (signer, invite_keys) =
+            (NewSigner::certify(root, epoch, key, true), InviteKeys::derive(root, epoch));
+        Self::RotateSigner { signer, retire_older: false, invite_keys }
+    }
+
     /// The id by which a repeat of it is known.
     pub fn id(&self) -> Option<RequestId> {
         match self {

@@ -24,6 +24,8 @@ pub(super) struct Timekeeping {
     /// Set once half of the relays are heard.
     clock: Option<Clock>,
     is_unknown: bool,
+    /// While the time is unknown: the likeliest, to date revocations by.
+    presumed: Time,
     is_lost: bool,
     wall_distance: Option<Duration>,
     links: BTreeMap<LinkId, Source>,
@@ -48,7 +50,9 @@ impl Timekeeping {
 
     /// During the hearing, only a guess.
     pub(super) fn time(&self, turn: &Turn) -> TimeBounds {
-        self.clock.as_ref().map_or(turn.state.lead.time, |clock| clock.at(turn.now))
+        let logged = turn.state.lead.time;
+        let guess = TimeBounds { late: logged.late.max(self.presumed), ..logged };
+        self.clock.as_ref().map_or(guess, |clock| clock.at(turn.now))
     }
 
     /// Not the late bound, which can be lower in the next reign than it was in a lost one.
@@ -116,6 +120,7 @@ impl Timekeeping {
             self.ask(turn);
             turn.wake_at(turn.now + WALL_CHECK_INTERVAL);
             self.is_unknown = self.is_at_a_loss(turn);
+            self.presumed = walls.agreed().map_or(logged.late, |walls| walls.late.max(logged.late));
         }
         clock
     }

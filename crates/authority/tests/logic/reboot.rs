@@ -5,6 +5,7 @@ use std::time::Duration;
 use postern_admin::*;
 use postern_wire::pb;
 
+use crate::requests::{ask, device};
 use crate::rig::{Rig, seconds};
 
 const MINUTE_MS: i64 = 60_000;
@@ -199,4 +200,30 @@ fn a_restarted_relay_is_not_called_whole_on_the_word_of_its_last_boot() {
     assert!(rig.relays[0].leased_at.is_some() && !rig.status().ready);
     rig.relays[0].withholds_reports = false;
     rig.await_ready();
+}
+
+#[test]
+fn a_phone_is_cut_off_while_the_time_is_unknown() {
+    for (is_restored, action) in [(false, Action::Revoke), (false, Action::Suspend), (true, Action::Revoke)] {
+        let mut rig = Rig::new(1);
+        let early = rig.backup();
+        rig.add_devices("m", &["hq", "ben"]);
+        rig.grant(&[("hq", "ben")]);
+        let log = if is_restored { early } else { rig.backup() };
+        rig.now = rig.now + seconds(7_200);
+        rig.relays.iter_mut().for_each(|relay| relay.restart());
+        rig.take_over(Some(&log));
+        rig.run(seconds(5));
+        assert_asks_first_for_a_confirmation(&mut rig);
+
+        let restrict = rig.restriction(action, vec![device("ben")]);
+        ask!(rig, Request::Restrict(Restrict { preview: true, ..restrict.clone() }) => Restricted);
+        let logged = ask!(rig, Request::Restrict(restrict) => Restricted).revocation.unwrap();
+        assert!(logged.issued_at + seconds(1) > rig.true_time(), "it is dated as of the outage's start");
+        assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+        assert_eq!(confirm(&mut rig), Ok(Response::Done));
+        assert_serves_by_the_true_time(&mut rig);
+        rig.await_commit(logged.number);
+        assert_ne!(rig.show("ben").device.state, DeviceState::Invited);
+    }
 }

@@ -171,23 +171,33 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 fn rotate(admin: &mut Client, root: &SigningKey, retire_older: bool) -> Result<u32> {
     // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
     admin.ask::<OperatorInfo>(Request::WhoAmI)?;
-    let mut epoch = admin.status()?.signer;
-    // A rotation that a restore lost may have left a key of the next epoch, so that epoch is retired too.
-    for retires in std::iter::once(false).chain(retire_older.then_some(true)) {
-        loop {
-            epoch += 1;
-            let key = SigningKey::generate(&mut Entropy::from_os());
-            let Err(error) = admin.ask::<()>(Request::rotate_signer(root, epoch, &key, retires)) else {
-                break;
-            };
-            // A relay that was heard meanwhile knew a later key.
-            match admin.status()?.signer {
-                newest if newest >= epoch && error.kind == ErrorKind::Refused => epoch = newest,
-                _ => return Err(error.into()),
-            }
+    let epoch = admin.status()?.signer;
+    if !retire_older {
+        return add_key(admin, epoch, |epoch, key| Request::rotate_signer(root, epoch, key, false));
+    }
+    // The first key retires all that the authority knows of, so the command may be cut short after that request.
+    let epoch = add_key(admin, epoch, |epoch, key| Request::begin_retirement(root, epoch, key))?;
+    // A rotation that a restore lost may have left another key of that epoch.
+    add_key(admin, epoch, |epoch, key| Request::rotate_signer(root, epoch, key, true))
+}
+
+/// Returns the epoch of the new key, which is later than `epoch`.
+fn add_key(admin: &mut Client, mut epoch: u32, request: impl Fn(u32, &SigningKey) -> Request) -> Result<u32> {
+    loop {
+        epoch += 1;
+        let Err(error) = admin.ask::<()>(request(epoch, &SigningKey::generate(&mut Entropy::from_os())))
+        else {
+            return Ok(epoch);
+        };
+        if error.kind != ErrorKind::Refused {
+            return Err(error.into());
+        }
+        // A relay that was heard meanwhile knew a later key.
+        match admin.status()?.signer {
+            newest if newest >= epoch => epoch = newest,
+            _ => return Err(error.into()),
         }
     }
-    Ok(epoch)
 }
 
 fn resume(root_key: &Path, yes: bool, context: &Context) -> Result<()> {

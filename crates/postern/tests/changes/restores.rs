@@ -97,6 +97,21 @@ fn a_restore_while_a_relay_is_down_says_so_first_and_lets_no_thief_collect() {
 }
 
 #[test]
+fn a_retirement_that_outlasts_its_command_is_shown_and_then_finished() {
+    let (cluster, _dir) = idle_cluster();
+    let invite = postern(&cluster, "device add ana --mission flood").remove(0);
+    let down = ["south", "west"].map(|zone| cluster.relay(zone, 0).unwrap().name);
+    down.iter().for_each(|relay| cluster.kill(relay).unwrap());
+    assert_eq!(exit_code(&cluster, "authority rotate-key --root-key root.key --retire-older"), Some(3));
+    await_status(&cluster, "the news", |it| it.problems.iter().any(|it| it.code == "retirement_pending"));
+
+    down.iter().for_each(|relay| cluster.start(relay).unwrap());
+    assert_eq!(await_status(&cluster, "service", |it| it.problems.is_empty()).oldest_signer, Some(2));
+    let join = format!("--home thief join {}", invite["invite"].as_str().unwrap());
+    assert_eq!(command(&cluster, &join).output().unwrap().status.code(), Some(1));
+}
+
+#[test]
 fn a_new_key_is_taken_straight_after_the_restore_of_a_retired_one() {
     let (cluster, _dir) = idle_cluster();
     postern(&cluster, "authority backup backup");

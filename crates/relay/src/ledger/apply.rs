@@ -46,7 +46,13 @@ impl Applying<'_> {
             self.ledger.checkpoint.as_ref().map_or((0, 0), |(number, signed)| (*number, signed.signer));
         let oldest_believed = self.oldest_believed(answered.as_ref().ok());
         let newest = if signer < oldest_believed { 0 } else { number };
+        // Once its successor has given a lease, only a thief signs with an outgoing key.
+        let is_outgoing = |lease: &Lease| signer_of(lease) < self.ledger.keys.outgoing_before(signer);
         let vetted = answered
+            .and_then(|lease| match is_outgoing(&lease) {
+                true => Err(WireError::RetiredSigner(signer_of(&lease)).into()),
+                false => Ok(lease),
+            })
             .and_then(|lease| self.ledger.gate.vet(&lease, newest, self.ledger.layout.epoch).map(|()| lease));
         let lease = match vetted {
             Ok(lease) => lease,
@@ -85,8 +91,7 @@ impl Applying<'_> {
     /// a pending revocation under the old key, which a restored leader therefore passes over. If those two refused its
     /// leases until the bulletin came, they would wait for each other for ever.
     fn oldest_believed(&self, lease: Option<&Lease>) -> u32 {
-        let signer = lease.and_then(|it| it.proof().checkpoint.as_ref()).map_or(0, |signed| signed.signer);
-        self.ledger.keys.outgoing_before(signer)
+        self.ledger.keys.outgoing_before(lease.map_or(0, signer_of))
     }
 
     /// Takes up the signed records of earlier boots. They authorize no release: that needs a lease.
@@ -212,10 +217,13 @@ impl Applying<'_> {
         if held.as_ref() == Some(signed) {
             return Ok(());
         }
-        // A retired key's epoch may be forged, and must not keep the authority's placement out.
-        let is_void = from_authority && held.is_some_and(|held| self.ledger.keys.is_retired(held.signer));
         let placement: pb::Placement = self.ledger.keys.open(signed)?;
-        if placement.epoch < self.ledger.layout.epoch + u64::from(!from_authority) && !is_void {
+        // An outgoing key's epoch may be forged or lost. Whichever comes first, its successor's placement wins.
+        let voids = |one: &pb::Signed, other: &pb::Signed| {
+            other.signer < self.ledger.keys.outgoing_before(one.signer)
+        };
+        let is_later = placement.epoch >= self.ledger.layout.epoch + u64::from(!from_authority);
+        if !held.map_or(is_later, |held| voids(signed, &held) || (is_later && !voids(&held, signed))) {
             return Ok(());
         }
         tracing::info!(epoch = placement.epoch, "new placement");
@@ -309,4 +317,8 @@ impl Applying<'_> {
     fn note_saving(&mut self) {
         self.ledger.saving.push(self.custody.sync_point(), self.ledger.applied());
     }
+}
+
+fn signer_of(lease: &Lease) -> u32 {
+    lease.proof().checkpoint.as_ref().map_or(0, |signed| signed.signer)
 }

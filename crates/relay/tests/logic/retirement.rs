@@ -103,6 +103,38 @@ fn a_checkpoint_under_an_outgoing_key_does_not_keep_its_successor_out() {
     assert!(!follows_the_second_key_after(lost(), 0), "a key that stays in force still binds the relay");
 }
 
+fn outbidding() -> Authority {
+    let mut lost = Authority::default();
+    lost.outbids_by = 1 << 50;
+    lost
+}
+
+/// The leader sends its placement once, and the retirement is completed only later.
+#[test]
+fn a_placement_under_an_outgoing_key_gives_way_to_its_successors_and_spreads_no_further() {
+    let mut rig = with_a_bundle();
+    rig.members[0].impostor = Some(outbidding());
+    rig.run(100);
+    (rig.authority.has_rotated, rig.authority.retires_before) = (true, 2);
+    rig.members[0].impostor = None;
+    rig.run(1_200);
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).placement_epoch), [1; 3]);
+}
+
+#[test]
+fn an_outgoing_key_gives_no_placement_and_no_lease_once_its_successor_has() {
+    let mut rig = with_a_bundle();
+    (rig.authority.has_rotated, rig.authority.retires_before) = (true, 2);
+    rig.run(300);
+    rig.restart(0);
+    rig.members[0].impostor = Some(outbidding());
+    rig.run(300);
+    assert!(!has_parcel(&collected(&mut rig, 0)));
+    rig.members[0].impostor = None;
+    rig.run(1_200);
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).placement_epoch), [1; 3]);
+}
+
 #[test]
 fn a_phone_with_an_old_card_gets_its_bundle_and_papers_under_the_new_key() {
     let mut rig = with_a_bundle();

@@ -27,6 +27,7 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
     let has_taken_back = reign.opening().is_informed()
         && state.restore.is_closed
         && !reign.opening().is_taking_back(turn, &reign.log);
+    let lacks_time = reign.opening().is_informed() && reign.timekeeping().clock().is_none();
     match request {
         _ if needs_no_hearing(request) => false,
         // It is told why it cannot be served.
@@ -37,11 +38,13 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         Request::RevokeRelay { .. } | Request::RevocationStatus { .. } | Request::WriteOff(_) => {
             !reign.opening().is_informed()
         }
+        // Confirming the time starts deliveries, so whatever must precede them is served before that.
+        _ if lacks_time && !state.restore.is_closed => !needs_no_time(request),
         // Such a revocation is then in the log before the first lease.
         Request::Restrict(restrict) if is_by_name(state, restrict) => !has_taken_back,
         Request::ResumeAuthority { .. } => !is_stuck || !reign.opening().is_settled(&reign.log),
         Request::RotateSigner { .. } if wait.unheard().is_empty() => !has_taken_back,
-        _ => !has_taken_back || !is_stuck,
+        _ => !has_taken_back || !(is_stuck || lacks_time),
     }
 }
 
@@ -49,6 +52,24 @@ fn needs_no_hearing(request: &Request) -> bool {
     matches!(
         request,
         Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) | Request::Found
+    )
+}
+
+/// Whether it only looks or takes permission away, and issues no card or grant.
+fn needs_no_time(request: &Request) -> bool {
+    match request {
+        Request::Restrict(restrict) => {
+            restrict.action != Action::Resume && restrict.selection.issued_by.is_none()
+        }
+        Request::RevokeOperator { .. } => true,
+        _ => request.role() == Role::Viewer && !is_report(request),
+    }
+}
+
+fn is_report(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::RevocationReport { .. } | Request::Exposure { .. } | Request::ReportedBundles { .. }
     )
 }
 
@@ -65,9 +86,7 @@ pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
     let is_allowed = match request {
         Request::Restrict(restrict) => is_by_name(call.state(), restrict),
         // The log may lack clearances.
-        Request::RevocationReport { .. } | Request::Exposure { .. } | Request::ReportedBundles { .. } => {
-            false
-        }
+        _ if is_report(request) => false,
         Request::WriteOff(_)
         | Request::RevokeRelay { .. }
         | Request::RevokeOperator { .. }

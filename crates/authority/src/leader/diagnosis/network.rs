@@ -45,6 +45,7 @@ pub(super) fn trailing_problems(
     let missing = match reign.opening().is_open() {
         true => roster.short_of_majority(may_be_up),
         false if view.now - reign.opening().began() < HEARING_EXPECTED || state.restore.is_closed => 0,
+        false if reign.timekeeping().is_unknown() => 0,
         false if reign.opening().is_informed() => {
             roster.short_of_majority(|relay| reign.opening().has_heard(relay))
         }
@@ -78,6 +79,7 @@ pub(super) fn trailing_problems(
         );
         problems.push(problem("revocation_pending", message, None));
     }
+    problems.extend(retirement(state));
     problems.extend(lost_missions(state));
     problems
 }
@@ -93,6 +95,15 @@ fn time_problem(view: View) -> Option<Problem> {
         "the authority nodes' wall clocks are {apart} s from authority time, and unless most relays' are right, deliveries stop within two minutes; set them right, or confirm that they are"
     );
     Some(problem("time_step", message, mend))
+}
+
+fn retirement(state: &State) -> Option<Problem> {
+    let outgoing_before = state.keys.ring().outgoing_before(u32::MAX);
+    let message = format!(
+        "signing keys before {outgoing_before} are being retired, and still count until most relays, with a \
+         custodian of each partition, have saved everything under a new key"
+    );
+    (outgoing_before > state.roster.oldest_signer).then(|| problem("retirement_pending", message, None))
 }
 
 fn lost_missions(state: &State) -> Option<Problem> {

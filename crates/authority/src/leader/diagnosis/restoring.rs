@@ -26,6 +26,8 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
         return (MISLED.to_owned(), Some("postern authority restore BACKUP --dir FOLDER".to_owned()));
     } else if !view.is_new() && state.roster.placed.is_none() {
         ("a relay has told it who the relays are; start them".to_owned(), None)
+    } else if wait.needs_nobody() && view.reign.timekeeping().is_unknown() {
+        ("it knows the time".to_owned(), None)
     } else if wait.needs_nobody() {
         ("it has taken back what the relays have, which needs no operator".to_owned(), None)
     } else if unheard.is_empty() && !wait.is_resumed() && lacks_key(state) {

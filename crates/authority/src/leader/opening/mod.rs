@@ -10,6 +10,7 @@ mod papers;
 mod restore;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use postern_wire::{BootTime, LinkId, RelayId, TimeBounds, pb};
 
@@ -28,10 +29,14 @@ pub(super) use restore::lacks_key;
 pub(super) const UNFOUNDED: &str = "the authority knows no relay, and changes nothing until it does; if this \
     network has ever had relays, start them, and only if it is new, run `postern authority found --root-key FILE`";
 
+/// Numbers that go on from this long after the last known time pass those that only unheard relays have seen.
+const UNSEEN_MAX: Duration = Duration::from_secs(60);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Hearing,
-    /// The reign has the time, and the log has all that half of the relays knew of revocations and operators.
+    /// The log has all that half of the relays knew of revocations and operators. The reign has the time, unless
+    /// that needs an operator, who must be able to cut a phone off first.
     Informed,
     /// It gives leases.
     Open,
@@ -40,6 +45,8 @@ enum Phase {
 pub(super) struct Opening {
     began: BootTime,
     phase: Phase,
+    /// Whether a closed log has skipped to numbers of its own while the time was unknown.
+    has_stopgap_numbers: bool,
     applicants: BTreeMap<LinkId, Applicant>,
     hearing: Hearing,
     restoring: Restoring,
@@ -50,6 +57,7 @@ impl Opening {
         Self {
             began: now,
             phase: Phase::Hearing,
+            has_stopgap_numbers: false,
             applicants: BTreeMap::new(),
             hearing: Hearing::default(),
             restoring: Restoring::new(now),
@@ -127,6 +135,8 @@ impl Opening {
         } else if timekeeping.clock().is_none() {
             if let Some(clock) = timekeeping.search(turn, self.hearing.last_time(state)) {
                 self.set_clock(turn, log, timekeeping, clock);
+            } else if timekeeping.is_unknown() && !was_informed {
+                self.go_on_without_time(turn, log);
             }
             return;
         }
@@ -140,6 +150,18 @@ impl Opening {
             turn.wake_at(turn.now);
         } else if !self.is_taking_back(turn, log) {
             self.restoring.leave_if_done(turn, log, &mut self.hearing, timekeeping.likeliest_time(turn));
+        }
+    }
+
+    /// A closed log needs numbers to take back the devices that operators may want to revoke.
+    fn go_on_without_time(&mut self, turn: &mut Turn, log: &mut Proposer) {
+        if turn.state.restore.is_closed && !std::mem::replace(&mut self.has_stopgap_numbers, true) {
+            let time = self.hearing.last_time(turn.state).late + UNSEEN_MAX;
+            let (_, directory) = self.hearing.fresh_numbers(turn.state, time);
+            self.hearing.learn(turn, log, vec![Change::SkipNumbers { checkpoint: 0, directory }]);
+        } else {
+            self.phase = Phase::Informed;
+            turn.wake_at(turn.now);
         }
     }
 
