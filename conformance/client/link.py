@@ -15,7 +15,7 @@ from .calls import Call, NoiseSession
 from .packing import Restorer, Unpacker
 from .tls import Session
 
-FRAME_BYTES_MAX = 512 * 1024
+FRAME_BYTES_MAX = 1024 * 1024
 
 
 def now() -> int:

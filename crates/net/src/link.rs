@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mio::net::TcpStream;
-use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, NODE_FRAME_BYTES_MAX};
+use postern_wire::limits::DEVICE_FRAME_BYTES_MAX;
 use postern_wire::{BootTime, PublicKey, Service};
 use socket2::{SockRef, TcpKeepalive};
 
@@ -175,8 +175,8 @@ impl Link {
     }
 
     fn frame_bytes_max(&self) -> usize {
-        let is_node = !self.is_stranger && self.service != Some(Service::Device);
-        if is_node { NODE_FRAME_BYTES_MAX } else { DEVICE_FRAME_BYTES_MAX }
+        let service = self.service.filter(|_| !self.is_stranger);
+        service.map_or(DEVICE_FRAME_BYTES_MAX, |service| service.frame_bytes_max(!self.is_accepted))
     }
 
     pub(crate) fn is_accepted(&self) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_net::{Client, Dial, Event, Identity, Reactor, Restraint, Routes, Waker};
+use postern_wire::limits::NODE_FRAME_BYTES_MAX;
 use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, STRANGER_BYTES_MAX};
 use postern_wire::{BootTime, LinkId, Network, Node, PublicKey, Service, SigningKey};
 
@@ -44,7 +45,8 @@ impl Node for Echo {
 
 fn listening() -> (Reactor, String) {
     let mut reactor = Reactor::new(&key(1), Routes::new()).unwrap();
-    let address = reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Device, Service::Peer]).unwrap();
+    let address =
+        reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Device, Service::Peer, Service::Raft]).unwrap();
     (reactor, address.to_string())
 }
 
@@ -218,7 +220,7 @@ fn a_wrong_key_an_unknown_service_and_a_bad_address_each_fail_clearly() {
         Client::connect(service, address, &key(2), Some(key(expected).public()), PATIENCE).err().unwrap()
     };
     assert_eq!(failure(Service::Device, &server.address, 9).kind(), ErrorKind::PermissionDenied);
-    assert!(failure(Service::Raft, &server.address, 1).to_string().contains("no protocol in common"));
+    assert!(failure(Service::Admin, &server.address, 1).to_string().contains("no protocol in common"));
     assert_eq!(failure(Service::Device, "no port here", 1).kind(), ErrorKind::InvalidInput);
 }
 
@@ -455,5 +457,16 @@ fn a_slice_ends_within_one_read_and_a_paused_device_is_not_heard_until_it_is_res
         }
         assert!(reactor.next_event().is_none());
         reactor.resume(link);
+    }
+}
+
+#[test]
+fn an_authority_node_reads_a_log_entry_of_any_length_and_a_relay_cannot_send_as_much() {
+    let (server, long) = (Server::start(), vec![7; NODE_FRAME_BYTES_MAX + 1]);
+    for (service, is_read) in [(Service::Raft, true), (Service::Peer, false)] {
+        let mut node = server.connect(service);
+        node.send(b"trust").unwrap();
+        assert_eq!(node.receive().unwrap(), "trust");
+        assert_eq!(node.send(&long).and_then(|()| node.receive()).is_ok_and(|echo| echo == long), is_read);
     }
 }

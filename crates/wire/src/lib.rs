@@ -4,6 +4,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod abridge;
+mod budget;
 mod call;
 mod entropy;
 mod envelope;
@@ -34,6 +35,7 @@ pub mod pb {
 }
 
 pub use abridge::Abridger;
+pub use budget::FrameBudget;
 pub use call::{Admission, Approach, CALL_PAYLOAD_BYTES, Call, CallTime, EARLY_BYTES_MAX, Precedence};
 pub use entropy::Entropy;
 pub use envelope::{Envelope, OPENING_BYTES, Proof, TAG_BYTES, WRAPPED_KEY_BYTES};
@@ -50,7 +52,7 @@ pub use pace::Pace;
 pub use pack::{Packer, Unpacker};
 pub use pass::{DialNonce, Knock, Pass, PassCheck, PassKey};
 pub use place::Place;
-pub use prost::Message;
+pub use prost::{Message, decode_length_delimiter};
 pub use receipt::{Receipt, Skip, SkipReason};
 pub use signed::{KeyRing, Signable};
 pub use time::{BootTime, Reading, Time, TimeBounds};

@@ -17,9 +17,14 @@ pub const CHUNK_BYTES: usize = CHUNK_PLAIN_BYTES + CHUNK_TAG_BYTES;
 pub const CHUNKS_MAX: usize = PAYLOAD_BYTES_MAX / CHUNK_PLAIN_BYTES;
 pub const BODY_BYTES_MAX: usize = CHUNKS_MAX * CHUNK_BYTES;
 
-/// A frame on a device link, and any frame from a peer that is not yet trusted.
+/// A frame from a device, and any frame from a peer that is not yet trusted.
 pub const DEVICE_FRAME_BYTES_MAX: usize = 512 << 10;
-/// A frame between nodes, or between an operator and the authority.
+/// A frame to a device. Only one paper that cannot be split, such as a grant that names the most missions, goes
+/// past [`DEVICE_FRAME_BYTES_MAX`], which is all that phones before release 0.4.0 read.
+pub const TO_DEVICE_FRAME_BYTES_MAX: usize = 1 << 20;
+/// What a writer puts into one frame of a list that grows with the data. The rest goes into further frames.
+pub const FRAME_BUDGET_BYTES: usize = DEVICE_FRAME_BYTES_MAX - (4 << 10);
+/// A frame from a relay to another node, or from an operator to the authority.
 pub const NODE_FRAME_BYTES_MAX: usize = 64 << 20;
 /// For all callers of a port that are not yet trusted: their connections, what they have sent and what they
 /// have been sent. The costliest gives way.
@@ -55,6 +60,8 @@ pub const DEVICE_SILENCE_MAX: Duration = Duration::from_secs(120);
 pub const DEVICE_LINKS_MAX: usize = 4;
 /// The edges of one link whose last parcel both ends remember, so that the next can be shorter.
 pub const LINK_SLOTS_MAX: usize = 1_024;
+/// Half-downloaded bodies that one `Collect` names. Any others come again from their start.
+pub const PARTIALS_MAX: usize = 1_024;
 /// Envelopes that a device may have submitted on one link without an answer.
 pub const UNANSWERED_MAX: usize = 8_192;
 

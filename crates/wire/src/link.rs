@@ -2,6 +2,9 @@
 
 use bytes::Bytes;
 
+use crate::limits::{
+    DEVICE_FRAME_BYTES_MAX, FRAME_BUDGET_BYTES, NODE_FRAME_BYTES_MAX, TO_DEVICE_FRAME_BYTES_MAX,
+};
 use crate::{Admission, Approach, BootTime, Call, DeviceId, Knock, Precedence, PublicKey};
 
 /// What a link is for. Its ALPN name also negotiates the protocol's version.
@@ -26,6 +29,19 @@ impl Service {
             Self::Feed => b"postern-feed/1",
             Self::Admin => b"postern-admin/1",
             Self::Raft => b"postern-raft/1",
+        }
+    }
+
+    /// The longest frame that one end of a trusted link reads.
+    ///
+    /// What the authority writes has no limit but that of the length field. It cannot take back what it has logged,
+    /// so a reader that refused an entry or a revocation would stop the network for good.
+    pub fn frame_bytes_max(self, reader_has_dialled: bool) -> usize {
+        match (self, reader_has_dialled) {
+            (Self::Device, false) => DEVICE_FRAME_BYTES_MAX,
+            (Self::Device, true) => TO_DEVICE_FRAME_BYTES_MAX,
+            (Self::Peer, _) | (Self::Lease | Self::Feed | Self::Admin, false) => NODE_FRAME_BYTES_MAX,
+            (Self::Raft, _) | (Self::Lease | Self::Feed | Self::Admin, true) => u32::MAX as usize,
         }
     }
 }
@@ -80,6 +96,11 @@ pub trait Network {
     /// The relay's key alone then protects the frame, and the relay may get it from a replayer.
     fn send_early(&mut self, link: LinkId, frame: &[u8]) {
         self.send(link, frame);
+    }
+
+    /// How many bytes of a list go into one frame. The simulator lowers it, so that its short lists are split too.
+    fn frame_budget(&self) -> usize {
+        FRAME_BUDGET_BYTES
     }
 
     /// Queued bytes that the kernel has not taken. When they fall to 0, [`Node::drained`] follows.

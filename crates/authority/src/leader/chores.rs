@@ -1,33 +1,32 @@
 //! What an open leader logs unasked by any operator: commits, joins, clearances, testimony and bulk work.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use postern_wire::pb::feed_request::Kind;
-use postern_wire::{BootTime, LinkId, Message, RelayId, Time, TimeBounds};
+use postern_wire::{BootTime, LinkId, RelayId, Time, TimeBounds};
 
 use super::clearances::ClearanceRequests;
 use super::enrolments::Enrolments;
 use super::feeds::Feeds;
 use super::holders::{Holders, Versions};
 use super::proposer::{BULK_IN_FLIGHT_MAX, Proposer, Ticket};
+use super::testimonies::Testimonies;
 use super::turn::{Turn, audit};
 use crate::state::Change;
 
 /// For about this long a pending revocation has the log and the relays to itself.
 const COMMIT_PRIORITY: Duration = Duration::from_millis(750);
-const TESTIMONY_AN_ENTRY: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Chores {
     enrolments: Enrolments,
     clearances: ClearanceRequests,
-    testimony: VecDeque<Change>,
-    testimony_proposed: BTreeSet<(u64, RelayId)>,
-    /// This and the next two: the last proposal of its kind, which the next one waits for.
+    testimonies: Testimonies,
+    /// This and the next: the last proposal of its kind, which the next one waits for.
     committing: Ticket,
     announcing: Ticket,
-    testifying: Ticket,
+
     bulk_rests_until: BootTime,
     /// The [`Change::Advance`] proposals that are not applied yet.
     advancing: VecDeque<Ticket>,
@@ -40,21 +39,18 @@ impl Chores {
             Kind::Enrol(enrol) => self.enrolments.queue(turn, link, enrol),
             Kind::Clear(clear) => self.clearances.queue(link, clear),
             Kind::ListClearances(asked) => self.clearances.queue_listing(link, asked),
-            Kind::Testimony(testimony) => {
-                let revocation = testimony.revocation;
-                if turn.state.revocations.awaits_testimony(revocation, relay)
-                    && self.testimony_proposed.insert((revocation, relay))
-                {
-                    let testimony = testimony.encode_to_vec().into();
-                    self.testimony.push_back(Change::Testimony { revocation, relay, testimony });
-                }
-            }
+            Kind::Testimony(testimony) => self.testimonies.take_whole(turn, relay, &testimony),
+            Kind::TestimonyPart(part) => self.testimonies.take_part(turn, link, relay, part),
             Kind::Follow(_)
             | Kind::Followed(_)
             | Kind::CommonSaved(_)
             | Kind::Report(_)
             | Kind::Inspection(_) => {}
         }
+    }
+
+    pub(super) fn forget(&mut self, link: LinkId) {
+        self.testimonies.forget(link);
     }
 
     pub(super) fn log_clearances(&mut self, turn: &mut Turn, log: &mut Proposer) {
@@ -109,9 +105,6 @@ impl Chores {
         while self.advancing.len() < turn.state.directory.steps_left().min(BULK_IN_FLIGHT_MAX / 2) {
             self.advancing.push_back(log.propose(turn.now, vec![Change::Advance]));
         }
-        if !self.testimony.is_empty() && log.is_applied(self.testifying) {
-            let batch = self.testimony.drain(..self.testimony.len().min(TESTIMONY_AN_ENTRY)).collect();
-            self.testifying = log.propose(turn.now, batch);
-        }
+        self.testimonies.propose(turn, log);
     }
 }

@@ -28,6 +28,8 @@ const SPACING_A_RELAY: Duration = Duration::from_micros(100);
 /// A relay that has sent nothing for this long is not waited for.
 const SILENT: Duration = Duration::from_millis(2_500);
 const INSPECTION_KEPT: Duration = Duration::from_secs(10);
+/// What a relay says of one edge, at most.
+const EDGE_REPORT_BYTES: usize = 100;
 
 pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: ReplyKind) {
     net.send(link, &pb::FeedReply { kind: Some(kind) }.encode_to_vec());
@@ -49,7 +51,9 @@ struct FeedLink {
 struct Inspection {
     link: LinkId,
     asked_at: BootTime,
-    edges: Option<Vec<pb::EdgeReport>>,
+    /// The frames of the question that have no answer yet.
+    unanswered: usize,
+    edges: Vec<pb::EdgeReport>,
 }
 
 #[derive(Default)]
@@ -124,7 +128,8 @@ impl Feeds {
                 if let Some(asked) =
                     self.inspections.get_mut(&answer.request).filter(|asked| asked.link == link)
                 {
-                    asked.edges = Some(answer.edges);
+                    asked.unanswered = asked.unanswered.saturating_sub(1);
+                    asked.edges.extend(answer.edges);
                 }
             }
             Ok(Some(request)) => return Some((relay, request)),
@@ -231,13 +236,18 @@ impl Feeds {
             self.links.iter().find(|(_, feed)| feed.relay == relay && now - feed.heard_at < SILENT)?;
         self.inspections_asked += 1;
         let request = self.inspections_asked;
-        self.inspections.insert(request, Inspection { link, asked_at: now, edges: None });
-        let grants = grants.iter().map(|grant| grant.to_bytes()).collect();
-        send(turn.net, link, ReplyKind::Inspect(pb::Inspect { request, grants, counts_untagged }));
+        let parts = grants.chunks(turn.net.frame_budget().div_ceil(EDGE_REPORT_BYTES));
+        self.inspections
+            .insert(request, Inspection { link, asked_at: now, unanswered: parts.len(), edges: Vec::new() });
+        for part in parts {
+            let grants = part.iter().map(|grant| grant.to_bytes()).collect();
+            send(turn.net, link, ReplyKind::Inspect(pb::Inspect { request, grants, counts_untagged }));
+        }
         Some(request)
     }
 
     pub(super) fn take_inspection(&mut self, request: u64) -> Option<Vec<pb::EdgeReport>> {
-        self.inspections.get_mut(&request)?.edges.take()
+        self.inspections.get(&request).filter(|asked| asked.unanswered == 0)?;
+        self.inspections.remove(&request).map(|asked| asked.edges)
     }
 }

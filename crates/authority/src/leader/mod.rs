@@ -22,6 +22,7 @@ mod rotation;
 mod runs;
 mod signatures;
 mod tending;
+mod testimonies;
 mod timekeeping;
 mod tracker;
 mod turn;

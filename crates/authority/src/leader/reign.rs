@@ -115,6 +115,7 @@ impl Reign {
         self.opening.forget(link);
         self.timekeeping.forget(link);
         self.relays.forget(link);
+        self.chores.forget(link);
     }
 
     pub(super) fn poll(&mut self, turn: &mut Turn) {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use postern_admin::limits::NAME_BYTES_MAX;
 use postern_wire::{DeviceId, Signable, pb};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -15,6 +16,8 @@ const CHUNK: usize = 256;
 /// What encoding an item costs on one core, in microseconds or so, and what signing it adds.
 const ENCODING_COST: usize = 1;
 const SIGNING_COST: usize = 8;
+/// A long paper costs more, which also keeps a feed's frame to a few megabytes.
+const BYTES_A_COST: usize = 512;
 /// Fewer grants are not worth waking threads for.
 const PARALLEL_MIN: usize = 128;
 const THREADS_MAX: usize = 4;
@@ -108,12 +111,13 @@ impl Signatures {
 
     pub(super) fn keyless_card(&mut self, state: &State, id: [u8; 16]) -> Option<pb::Signed> {
         let (card, subject) = (state.directory.keyless_card(id)?, DeviceId(id));
-        self.cost += 2 * ENCODING_COST + SIGNING_COST;
+        let sealed_dossier = state.keys.dossiers.seal_dossier(subject, &card.dossier.0);
+        self.cost += 2 * ENCODING_COST + SIGNING_COST + sealed_dossier.len() / BYTES_A_COST;
         Some(state.keys.sign(&pb::DeviceCard {
             number: card.number,
             device: subject.to_bytes(),
             partition: card.partition(id, state.directory.partitions()),
-            sealed_dossier: state.keys.dossiers.seal_dossier(subject, &card.dossier.0),
+            sealed_dossier,
             revision: card.revision,
             ..Default::default()
         }))
@@ -129,7 +133,10 @@ impl Signatures {
     }
 
     pub(super) fn queue_grant(&mut self, state: &State, index: GrantIndex) {
-        self.cost += self.grants.cost(state, index, state.directory.grants()[index].number);
+        let grant = &state.directory.grants()[index];
+        let missions = |device| state.directory.missions().memberships(device).len();
+        let names_bytes = missions(grant.sender).min(missions(grant.recipient)) * NAME_BYTES_MAX;
+        self.cost += self.grants.cost(state, index, grant.number) + names_bytes / BYTES_A_COST;
         self.queued.push(index);
     }
 

@@ -201,4 +201,12 @@ pub(crate) enum Change {
         relay: RelayId,
         checkpoint: u64,
     },
+    /// One of the parts of a long [`Change::Testimony`], which follow each other from 0. It counts with the last.
+    TestimonyPart {
+        revocation: u64,
+        relay: RelayId,
+        index: u32,
+        more: bool,
+        bytes: Bytes,
+    },
 }

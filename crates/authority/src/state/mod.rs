@@ -111,7 +111,9 @@ pub(crate) struct Image {
 
 /// What a snapshot of version 4 stores beyond one of version 3. An earlier snapshot opens with the default.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Version4 {}
+pub(crate) struct Version4 {
+    testimony_parts: Vec<bytes::Bytes>,
+}
 
 impl Image {
     pub(crate) fn with(self, version_4: Version4) -> Self {
@@ -145,7 +147,8 @@ impl State {
         audit.is_sound().then_some(()).ok_or(FormatError::Dangling)?;
         let mut keys = Keys::open(image.keys, image.invite_epoch, image.next_key)?;
         keys.retire_before(image.roster.oldest_signer);
-        let revocations = Revocations::open(image.revocations, image.recovered_revocations);
+        let mut revocations = Revocations::open(image.revocations, image.recovered_revocations);
+        revocations.testimony_parts = image.version_4.testimony_parts;
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
             revocation.measures().iter().for_each(|it| {
@@ -203,7 +206,7 @@ impl State {
             }),
             clearances: self.clearances.clone(),
             restore: self.restore.clone(),
-            version_4: Version4 {},
+            version_4: Version4 { testimony_parts: self.revocations.testimony_parts.clone() },
         }
     }
 
@@ -272,6 +275,9 @@ impl State {
             Change::Restrict(order) => self.restrict(order),
             Change::Testimony { revocation, relay, testimony } => {
                 revocations.add_testimony(*revocation, *relay, testimony);
+            }
+            Change::TestimonyPart { revocation, relay, index, more, bytes } => {
+                revocations.add_testimony_part((*revocation, *relay), *index, *more, bytes);
             }
             Change::Clear(new) => clearances.add(new, revocations.committed()),
             Change::Outage { until } => {

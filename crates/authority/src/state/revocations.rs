@@ -32,7 +32,7 @@ pub(crate) struct Revocation {
     pub committed_at: Option<Time>,
     /// For each partition with a mailbox that it closed: the relays that could have released from it.
     pub custodians: Arc<BTreeMap<Partition, Vec<RelayId>>>,
-    /// Encoded `Testimony` messages.
+    /// Encoded `Testimony` messages. A long one is its parts, end to end.
     pub testimony: BTreeMap<RelayId, Bytes>,
 }
 
@@ -58,6 +58,8 @@ pub(crate) struct Revocations {
     pub(super) records: RevocationRecords,
     /// Those that came back from relays. Who their custodians were is not known.
     pub(super) recovered: BTreeSet<u64>,
+    /// The parts so far of the testimony that is being logged.
+    pub(super) testimony_parts: Vec<Bytes>,
     requests: BTreeMap<RequestId, u64>,
     /// The edges whose quarantine is discarded.
     discarded: BTreeSet<GrantId>,
@@ -67,7 +69,7 @@ impl Revocations {
     pub(super) fn open(records: RevocationRecords, recovered: BTreeSet<u64>) -> Self {
         let requests = records.list.iter().map(|revocation| revocation.request).zip(1..).collect();
         let discarded = records.list.iter().flat_map(Revocation::discards).collect();
-        Self { records, recovered, requests, discarded }
+        Self { records, recovered, testimony_parts: Vec::new(), requests, discarded }
     }
 
     pub(crate) fn is_recovered(&self, number: u64) -> bool {
@@ -139,6 +141,24 @@ impl Revocations {
         let mut records = RevocationRecords { committed: self.committed().min(count), ..Default::default() };
         self.records.list.iter().take(count as usize).for_each(|kept| _ = records.list.push(kept.clone()));
         *self = Self::open(records, self.recovered.range(..=count).copied().collect());
+    }
+
+    /// A leader logs one testimony's parts after the other's, and the next leader starts again from 0.
+    pub(super) fn add_testimony_part(
+        &mut self,
+        (number, relay): (u64, RelayId),
+        index: u32,
+        more: bool,
+        part: &Bytes,
+    ) {
+        self.testimony_parts.truncate(index as usize);
+        if self.testimony_parts.len() == index as usize {
+            self.testimony_parts.push(part.clone());
+            if !more {
+                let whole = std::mem::take(&mut self.testimony_parts).concat();
+                self.add_testimony(number, relay, &whole.into());
+            }
+        }
     }
 
     pub(super) fn add_testimony(&mut self, number: u64, relay: RelayId, testimony: &Bytes) {

@@ -43,6 +43,18 @@ fn ten_bundles() -> pb::EdgeEvidence {
 
 /// Each relay's tenure is one more than its number. One that is not `whole` has just started.
 fn testify(rig: &mut Rig, relay: usize, whole: bool, cleared: u64, edge: pb::EdgeEvidence) {
+    let testimony = testimony(rig, relay, whole, cleared, edge);
+    rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
+    rig.run(seconds(1));
+}
+
+fn testimony(
+    rig: &mut Rig,
+    relay: usize,
+    whole: bool,
+    cleared: u64,
+    edge: pb::EdgeEvidence,
+) -> pb::Testimony {
     let detail = rig.show("b");
     let mailbox = pb::MailboxEvidence {
         device: detail.device.id.to_bytes(),
@@ -53,9 +65,7 @@ fn testify(rig: &mut Rig, relay: usize, whole: bool, cleared: u64, edge: pb::Edg
     let seats = pb::Seats { partitions, tenure: relay as u64 + 1, whole, ..Default::default() };
     let booted_by = if whole { 0 } else { rig.true_time().0 };
     let evidence = pb::Evidence { seats: vec![seats], mailboxes: vec![mailbox], prompt: true, booted_by };
-    let testimony = pb::Testimony { revocation: 1, evidence: Some(evidence), ..Default::default() };
-    rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
-    rig.run(seconds(1));
+    pb::Testimony { revocation: 1, evidence: Some(evidence), ..Default::default() }
 }
 
 fn account(rig: &mut Rig) -> DeviceAccount {
@@ -319,4 +329,63 @@ fn the_first_releases_testimony_still_makes_a_report() {
         assert_eq!(counts(&mut rig), expected[relay]);
         assert_eq!(account(&mut rig).silent_custodians, ["r0", "r1", "r2"][relay + 1..]);
     }
+}
+
+/// Its edge is in the last part, and those before it are padded with a mailbox that is of no concern.
+fn parts(rig: &mut Rig, relay: usize) -> Vec<feed_request::Kind> {
+    let whole = testimony(rig, relay, true, 1, ten_bundles());
+    let evidence = whole.evidence.clone().unwrap();
+    let padding = pb::MailboxEvidence { device: vec![0; 400_000].into(), ..Default::default() };
+    let part = |index| {
+        let seats = if index == 0 { evidence.seats.clone() } else { Vec::new() };
+        let mailboxes = if index == 3 { evidence.mailboxes.clone() } else { vec![padding.clone()] };
+        let evidence = Some(pb::Evidence { seats, mailboxes, ..evidence.clone() });
+        let testimony = Some(pb::Testimony { evidence, ..whole.clone() });
+        feed_request::Kind::TestimonyPart(pb::TestimonyPart { testimony, index, more: index < 3 })
+    };
+    (0..4).map(part).collect()
+}
+
+#[test]
+fn a_long_testimony_is_logged_in_short_entries_and_counts_only_as_a_whole() {
+    let mut rig = revoked(|_| {});
+    for relay in 0..3 {
+        parts(&mut rig, relay).into_iter().take(3).for_each(|part| rig.relays[relay].ask_feed(part));
+    }
+    rig.run(seconds(1));
+    assert!(!account(&mut rig).vouched);
+
+    let logged = rig.applied.len();
+    for relay in 0..3 {
+        parts(&mut rig, relay).into_iter().for_each(|part| rig.relays[relay].ask_feed(part));
+    }
+    // A node that starts from a snapshot in the middle of the parts must come to the same state.
+    while !rig.applied[logged..].iter().any(|entry| entry.0.len() > 400_000) {
+        rig.step();
+    }
+    let (snapshot, taken_at) = (rig.backup(), rig.applied.len());
+    rig.run(seconds(1));
+    let mut other = rig.blank_node();
+    other.restore(Snapshot::read(&snapshot[..]).unwrap());
+    rig.applied[taken_at..].iter().for_each(|entry| other.apply(rig.now, entry).unwrap());
+    let mut image = Vec::new();
+    other.snapshot().write(&mut image).unwrap();
+    assert!(image == rig.backup());
+
+    assert!(rig.applied.iter().all(|entry| entry.0.len() < postern_wire::limits::DEVICE_FRAME_BYTES_MAX));
+    assert!(account(&mut rig).vouched);
+    assert_eq!(counts(&mut rig), [2, 0, 0, 8]);
+}
+
+#[test]
+fn long_testimonies_of_relays_that_cannot_split_them_share_no_entry() {
+    let mut rig = revoked(|_| {});
+    let all = [0, 1, 2].map(|relay| (relay, testimony(&mut rig, relay, true, 1, ten_bundles())));
+    for (relay, mut whole) in all {
+        let padding = pb::MailboxEvidence { device: vec![0; 1 << 20].into(), ..Default::default() };
+        whole.evidence.as_mut().unwrap().mailboxes.push(padding);
+        rig.relays[relay].ask_feed(feed_request::Kind::Testimony(whole));
+    }
+    rig.run(seconds(1));
+    assert!(account(&mut rig).vouched && rig.applied.iter().all(|entry| entry.0.len() < 2 << 20));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::limits::CHUNK_BYTES;
+use postern_wire::limits::PARTIALS_MAX;
 use postern_wire::{BootTime, BundleId, GrantId, Header, Time, chunk_count, pb};
 
 use crate::Result;
@@ -38,7 +39,7 @@ pub(super) struct Downloads {
 impl Downloads {
     pub(super) fn partials(&mut self, tx: &mut Transaction) -> Result<Vec<pb::Partial>> {
         self.save_chunks(tx, true)?;
-        let partials = tx.records.all(&records::partials())?.into_iter();
+        let partials = tx.records.all(&records::partials())?.into_iter().take(PARTIALS_MAX);
         Ok(partials
             .map(|(_, partial)| pb::Partial { bundle: partial.bundle.to_bytes(), chunks: partial.chunks })
             .collect())

@@ -420,6 +420,7 @@ impl Link {
                 self.intake.take_download(&download);
                 collector.take_download(tx, directory, inbox, download)?
             }
+            (Frame::MoreHeld(more), Some(collector)) => collector.take_more_held(more),
             (Frame::Verdict(verdict), Some(collector)) => {
                 self.intake.take_verdict(&verdict);
                 collector.take_verdict(tx, directory, inbox, verdict)?

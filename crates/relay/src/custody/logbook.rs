@@ -13,7 +13,7 @@ use super::record;
 use crate::work::counted;
 
 pub(crate) const HANDOVER_BYTES: usize = 16 + 16 + 8 + 3 * UINT48_BYTES;
-pub(crate) const LOGBOOKS_A_FRAME: usize = 64;
+
 const UINT48_BYTES: usize = 6;
 /// The memory for all pages. Each device gets an equal share.
 const PAGES_BYTES_MAX: usize = 32 << 20;

@@ -11,6 +11,8 @@
 
 use std::time::Duration;
 
+use postern_wire::FrameBudget;
+use postern_wire::limits::PARTIALS_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Partition, RelayId, WireError};
@@ -30,7 +32,6 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(1);
 const DOUBT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long both co-custodians may be silent before a caught-up device is told to look elsewhere.
 const ISOLATION_PATIENCE: Duration = Duration::from_millis(1_500);
-const PARTIALS_MAX: usize = 1_024;
 
 pub(super) struct Request {
     id: u64,
@@ -199,6 +200,9 @@ impl Delivering<'_> {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         if let Some((reason, held)) = verdict {
             request.told = Some(reason);
+            let mut parts = FrameBudget::split(net.frame_budget(), held);
+            let held = parts.next().unwrap_or_default();
+            parts.for_each(|held| self.fence.tell(net, link, ToDevice::MoreHeld(pb::MoreHeld { held })));
             self.fence.tell(
                 net,
                 link,

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
+use postern_wire::FrameBudget;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{DeviceId, GrantId, IdSet, LinkId, pb};
 
@@ -11,8 +12,9 @@ use crate::custody::{Directory, Edge, Paper, ReceiptFeed, Wanted};
 use crate::fence::Sockets;
 use crate::work::{self, Slice};
 
-/// About 16 KB, so that a slow link shows signs of life and a broken one loses little.
+/// Usually about 16 KB, so that a slow link shows signs of life and a broken one loses little.
 const RECORDS_PER_FRAME: usize = 64;
+const FRAME_BYTES: usize = 64 << 10;
 
 const BACKLOG_BYTES_MAX: usize = 256 << 10;
 
@@ -57,24 +59,35 @@ impl UnsentPapers {
         self.add_card(directory, edge.other_end(device));
     }
 
-    fn next_frame(&mut self, directory: &Directory, device: DeviceId) -> Option<pb::Directory> {
+    fn next_frame(
+        &mut self,
+        directory: &Directory,
+        device: DeviceId,
+        bytes_max: usize,
+    ) -> Option<pb::Directory> {
         // A device leaves a relay that sends it a paper under a retired key.
         let in_force = |paper| directory.signed(paper).filter(|signed| directory.is_in_force(signed));
         let (papers, mut frame) = (self.papers.as_mut()?, pb::Directory::default());
+        let mut budget = FrameBudget::new(bytes_max);
         while frame.cards.len() + frame.grants.len() < RECORDS_PER_FRAME
-            && let Some(Reverse((_, paper))) = papers.pop()
+            && let Some(&Reverse((_, paper))) = papers.peek()
         {
-            let end = match paper {
-                Paper::Card(end) => end,
+            let (end, grant) = match paper {
+                Paper::Card(end) => (Some(end), None),
                 Paper::Grant(grant) => {
-                    let Some(edge) = directory.edge(grant) else { continue };
-                    frame.grants.extend(in_force(paper));
-                    edge.other_end(device)
+                    (directory.edge(grant).map(|it| it.other_end(device)), in_force(paper))
                 }
             };
-            if self.carded.insert(end) {
-                frame.cards.extend(in_force(Paper::Card(end)));
+            let end = end.filter(|end| !self.carded.contains(end));
+            let cards = Vec::from_iter(end.and_then(|end| in_force(Paper::Card(end))));
+            let next = pb::Directory { cards, grants: Vec::from_iter(grant), through: 0 };
+            if !budget.take(&next) {
+                break;
             }
+            papers.pop();
+            self.carded.extend(end);
+            frame.cards.extend(next.cards);
+            frame.grants.extend(next.grants);
         }
         frame.through = papers.peek().map_or(self.through, |Reverse((next, _))| self.through.min(next - 1));
         if papers.is_empty() {
@@ -166,7 +179,8 @@ impl Delivering<'_> {
             } else if slice.is_over() {
                 break;
             }
-            let frame = session.unsent_papers.next_frame(self.custody.directory(), device);
+            let bytes_max = FRAME_BYTES.min(net.frame_budget());
+            let frame = session.unsent_papers.next_frame(self.custody.directory(), device, bytes_max);
             frame.into_iter().for_each(|frame| self.fence.tell(net, link, ToDevice::Directory(frame)));
         }
         let is_done = session.unsent_papers.is_empty() && !session.is_directory_due;

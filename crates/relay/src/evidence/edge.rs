@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use postern_wire::limits::RECEIPT_SKIPS_MAX;
 use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
 
 use crate::custody::{Entry, Queue, RunKey, after};
@@ -155,11 +156,12 @@ impl Examined {
     pub(super) fn describe(
         &self,
         queue: &Queue,
+        scope: &Scope,
         handed: impl Iterator<Item = (u64, Place)>,
     ) -> (pb::EdgeEvidence, Tally) {
         let Settling { settled, highest, .. } = self.settling;
         let mut evidence = pb::EdgeEvidence { settled: Some(settled), highest, ..Default::default() };
-        self.add_receipts(queue, &mut evidence);
+        self.add_receipts(queue, scope.stretches_max, &mut evidence);
         for (from, last) in handed {
             let is_waiting = queue.get(&last).is_some() && !self.has_counted(queue, &last);
             if is_waiting || !self.is_acknowledged(last.run, last.seq, &[]) {
@@ -170,7 +172,7 @@ impl Examined {
         (evidence, Tally { next: Place::default(), accounted: highest })
     }
 
-    fn add_receipts(&self, queue: &Queue, evidence: &mut pb::EdgeEvidence) {
+    fn add_receipts(&self, queue: &Queue, stretches_max: usize, evidence: &mut pb::EdgeEvidence) {
         let mut add_skips = |span: pb::Stretch, skips: &[Skip]| {
             for skip in skips {
                 let skipped = stretch(span.run, skip.from.max(span.from), skip.to.min(span.to));
@@ -182,7 +184,11 @@ impl Examined {
             }
         };
         add_skips(stretch(0, 0, u64::MAX), &self.settling.highest_skips);
+        // Skips are the recipient's to make up, so they count against the limit like receipts.
+        let mut skips_left = stretches_max + RECEIPT_SKIPS_MAX;
         for &(key @ (first, run), seq) in &self.latest {
+            let Some(left) = skips_left.checked_sub(queue.receipts.own_skips(key).len()) else { break };
+            skips_left = left;
             evidence.acknowledged.push(stretch(run, first, seq));
             add_skips(stretch(run, first, seq), queue.receipts.own_skips(key));
         }

@@ -4,6 +4,7 @@
 mod cancelling;
 mod clearing;
 mod edge;
+mod giving;
 mod handed;
 mod recording;
 mod testimony;

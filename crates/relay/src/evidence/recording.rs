@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use postern_wire::FrameBudget;
 use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, DeviceId, GrantId, Partition, RelayId, Time, WireError, pb};
@@ -9,7 +10,7 @@ use postern_wire::{BootTime, DeviceId, GrantId, Partition, RelayId, Time, WireEr
 use super::Evidence;
 use super::clearing::{Ask, Keeper, Need};
 use super::testimony::Sources;
-use crate::custody::{Custody, LOGBOOKS_A_FRAME};
+use crate::custody::Custody;
 use crate::effect::{Effect, Effects};
 use crate::fence::Sockets;
 use crate::links::{Caller, Peers, reply};
@@ -143,20 +144,14 @@ impl Recording<'_> {
             }
         }
         for (co_custodian, logbooks) in copies {
-            for part in logbooks.chunks(LOGBOOKS_A_FRAME) {
-                self.peers.tell(
-                    net,
-                    co_custodian,
-                    ToPeer::Logbooks(pb::Logbooks { logbooks: part.to_vec() }),
-                );
+            for logbooks in FrameBudget::split(net.frame_budget(), logbooks) {
+                self.peers.tell(net, co_custodian, ToPeer::Logbooks(pb::Logbooks { logbooks }));
             }
         }
     }
 
     fn testify(&mut self) {
         let sources = Sources { view: self.view, replicas: self.replicas, handed: &self.evidence.handed };
-        for testimony in self.evidence.testifier.step(&sources, self.custody) {
-            self.effects.push_back(Effect::tell_authority(ToAuthority::Testimony(testimony)));
-        }
+        self.evidence.testifier.step(&sources, self.custody);
     }
 }

@@ -11,12 +11,12 @@ use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Place, Time, TimeBounds};
 
 use super::edge::{Examined, Scope, Tally};
+use super::giving::Giving;
 use super::handed::Handed;
 use crate::custody::{Custody, Directory, ReadAhead, Reader, StoredBundle};
 use crate::replicas::Replicas;
 use crate::view::View;
 
-const TESTIMONIES_MAX: usize = 256;
 /// The last boot may have died before it testified. The authority ignores a repeat.
 const REPEATED_AT_START: usize = 8;
 /// A few milliseconds.
@@ -84,7 +84,7 @@ struct Mailbox {
 pub(crate) struct Testifier {
     summoned: Vec<Summons>,
     draft: Option<Draft>,
-    given: VecDeque<pb::Testimony>,
+    pub(crate) giving: Giving,
     booted_by: Option<Time>,
 }
 
@@ -138,7 +138,7 @@ impl Testifier {
     pub(crate) fn forget_after(&mut self, kept: u64) {
         self.summoned.retain(|summons| summons.revocation.number <= kept);
         self.draft.take_if(|draft| draft.summons.revocation.number > kept);
-        self.given.retain(|testimony| testimony.revocation <= kept);
+        self.giving.forget_after(kept);
     }
 
     /// Whether ended edges must stay as they are.
@@ -164,10 +164,6 @@ impl Testifier {
         }
     }
 
-    pub(crate) fn given(&self) -> impl Iterator<Item = &pb::Testimony> {
-        self.given.iter()
-    }
-
     pub(crate) fn record_arrived(&mut self, custody: &mut Custody, token: u64, record: &Option<Bytes>) {
         if let Some(draft) = &mut self.draft {
             draft.reading.arrived(token, record);
@@ -175,11 +171,10 @@ impl Testifier {
         }
     }
 
-    /// Returns the testimonies that this step has finished.
-    pub(super) fn step(&mut self, sources: &Sources, custody: &mut Custody) -> Vec<pb::Testimony> {
-        let (mut finished, mut budget) = (Vec::new(), STEP_COST);
+    pub(super) fn step(&mut self, sources: &Sources, custody: &mut Custody) {
+        let mut budget = STEP_COST;
         // Only a fresh lease shows that no other custodians have taken over.
-        let Ok(time) = sources.view.gate.open(sources.view.now) else { return finished };
+        let Ok(time) = sources.view.gate.open(sources.view.now) else { return };
         let booted_by = *self.booted_by.get_or_insert(time.late);
         while budget > 0 {
             if self.draft.is_none() {
@@ -194,11 +189,8 @@ impl Testifier {
             else {
                 break;
             };
-            finished.push(draft.finish(sources, booted_by));
+            self.giving.add(draft.finish(sources, booted_by));
         }
-        self.given.extend(finished.iter().cloned());
-        self.given.drain(..self.given.len().saturating_sub(TESTIMONIES_MAX));
-        finished
     }
 }
 
@@ -344,7 +336,7 @@ impl Draft {
             let seen = receipts.read_some(queue(*grant), &scope, budget.div_ceil(HANDOVER_COST));
             if receipts.is_read() {
                 let (evidence, begun) =
-                    receipts.describe(queue(*grant), sources.handed.on(mailbox.device, *grant));
+                    receipts.describe(queue(*grant), &scope, sources.handed.on(mailbox.device, *grant));
                 edges.push(pb::EdgeEvidence { grant: grant.to_bytes(), ..evidence });
                 *tally = Some(begun);
             }

@@ -45,6 +45,10 @@ impl<'a> Sockets<'a> {
         self.0.heard_at(link)
     }
 
+    pub(crate) fn frame_budget(&self) -> usize {
+        self.0.frame_budget()
+    }
+
     pub(crate) fn backlog(&self, link: LinkId) -> usize {
         self.0.backlog(link)
     }

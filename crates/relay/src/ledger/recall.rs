@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use postern_wire::FrameBudget;
 use postern_wire::{Partition, pb};
 
 use super::Ledger;
@@ -64,11 +65,11 @@ impl Ledger {
 }
 
 impl Recalling {
-    pub(crate) fn next_frame(&mut self, directory: &Directory) -> Option<pb::Recalled> {
+    pub(crate) fn next_frame(&mut self, directory: &Directory, bytes_max: usize) -> Option<pb::Recalled> {
         let frame = match self.0.pop_front()? {
             Part::Ready(frame) => *frame,
             Part::Papers(mut papers) => {
-                let part = papers.take_some(directory);
+                let part = papers.take_some(directory, FrameBudget::new(bytes_max));
                 if !(papers.listed.is_empty() && papers.partitions.is_empty()) {
                     self.0.push_front(Part::Papers(papers));
                 }
@@ -81,7 +82,7 @@ impl Recalling {
 
 impl Papers {
     /// A slice may find none that is new enough.
-    fn take_some(&mut self, directory: &Directory) -> pb::Directory {
+    fn take_some(&mut self, directory: &Directory, mut budget: FrameBudget) -> pb::Directory {
         let (mut part, slice) = (pb::Directory::default(), Slice::begin());
         while part.cards.len() + part.grants.len() < RECORDS_PER_FRAME && !slice.is_over() {
             let Some(paper) = self.listed.pop() else {
@@ -89,9 +90,15 @@ impl Papers {
                 self.listed = work::listed(directory.shelved(partition).iter().copied().map(Paper::Grant));
                 continue;
             };
-            if directory.number(paper) > Some(self.after) {
+            if directory.number(paper) > Some(self.after)
+                && let Some(signed) = directory.signed(paper)
+            {
+                if !budget.take(&signed) {
+                    self.listed.push(paper);
+                    break;
+                }
                 let list = if let Paper::Card(_) = paper { &mut part.cards } else { &mut part.grants };
-                list.extend(directory.signed(paper));
+                list.push(signed);
             }
         }
         part

@@ -15,6 +15,7 @@ const REDIAL_DELAY: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The leader answers every report.
 const PATIENCE: Duration = Duration::from_secs(8);
+const BULK_BACKLOG_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Feed {
@@ -40,6 +41,16 @@ impl Uplink {
 
     pub(crate) fn heard_on_feed(&mut self, now: BootTime) {
         self.feed.heard_at = now;
+    }
+
+    /// Sends what `next` brings for as long as the link keeps up, so that reports wait behind little. That the link has
+    /// drained brings the next turn.
+    pub(crate) fn fill_feed(&self, net: &mut Sockets, mut next: impl FnMut(usize) -> Option<Request>) {
+        while self.feed.link.is_some_and(|link| net.backlog(link.id()) < BULK_BACKLOG_BYTES_MAX)
+            && let Some(request) = next(net.frame_budget())
+        {
+            self.tell_feed(net, request);
+        }
     }
 
     /// Without a feed link the request is lost.

@@ -60,11 +60,21 @@ pub(super) struct LeaseLink {
     /// The leader has been told that a device waits for the answer to `renewal`.
     is_hurried: bool,
     give_up_at: BootTime,
+    /// When the handshake ended, or the last whole frame came.
+    frame_at: Option<BootTime>,
     confirmed: Option<Confirmation>,
     pub(super) has_given_lease: bool,
     /// What the leader patches. A peer may have brought this relay a newer one.
     placement: pb::Signed,
     recalling: Option<Recalling>,
+}
+
+impl LeaseLink {
+    /// A long revocation can take longer to arrive than a leader may be silent.
+    fn is_amid_frame(&self, net: &Sockets, now: BootTime) -> bool {
+        let times = net.heard_at(self.link.id()).zip(self.frame_at);
+        times.is_some_and(|(heard_at, frame_at)| heard_at > frame_at && now < heard_at + PATIENCE)
+    }
 }
 
 pub(crate) struct Following<'a> {
@@ -98,7 +108,12 @@ impl Uplink {
         self.is_stopping && self.parting.is_none()
     }
 
+    pub(crate) fn note_frame(&mut self, now: BootTime) {
+        self.lease.iter_mut().for_each(|lease| lease.frame_at = Some(now));
+    }
+
     pub(crate) fn heard(&mut self, now: BootTime) {
+        self.note_frame(now);
         self.wait_until(now + PATIENCE);
     }
 
@@ -154,7 +169,9 @@ impl Following<'_> {
     pub(crate) fn poll(&mut self, net: &mut Sockets, confirmation: Confirmation) {
         self.go_on_recalling(net);
         match &self.uplink.lease {
-            Some(lease) if self.view.now >= lease.give_up_at => self.reset_lease(net),
+            Some(lease) if self.view.now >= lease.give_up_at && !lease.is_amid_frame(net, self.view.now) => {
+                self.reset_lease(net)
+            }
             None if self.view.now >= self.uplink.dial_at && !self.uplink.is_stopping => {
                 self.dial_authority(net)
             }
@@ -192,7 +209,7 @@ impl Following<'_> {
         while let Some(LeaseLink { link, recalling: Some(recalling), .. }) = &mut self.uplink.lease
             && !slice.is_over()
             && net.backlog(link.id()) < RECALL_BACKLOG_BYTES_MAX
-            && let Some(frame) = recalling.next_frame(self.custody.directory())
+            && let Some(frame) = recalling.next_frame(self.custody.directory(), net.frame_budget())
         {
             self.uplink.tell(net, Request::Recalled(frame));
             self.uplink.wait_until(self.view.now + RECALL_PATIENCE);
@@ -264,6 +281,7 @@ impl Following<'_> {
             renewal,
             is_hurried: false,
             give_up_at: self.view.now + HANDSHAKE_PATIENCE,
+            frame_at: None,
             confirmed: None,
             has_given_lease: false,
             recalling: None,

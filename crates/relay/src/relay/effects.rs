@@ -84,11 +84,7 @@ impl Relay {
 
             Effect::LeaseAwaited(moment) => self.uplink.await_lease_after(moment),
             Effect::TellAuthority(request) => self.uplink.tell_feed(net, *request),
-            Effect::FeedOpened => {
-                for testimony in self.evidence.testifier().given() {
-                    self.uplink.tell_feed(net, FeedRequest::Testimony(testimony.clone()));
-                }
-            }
+            Effect::FeedOpened => self.evidence.testifier().giving.start_over(),
             Effect::FeedEnded => self.deliver().abandon_enrolments(net),
             Effect::ReportDue => self.uplink.tell_feed(net, FeedRequest::Report(self.report(self.now))),
 

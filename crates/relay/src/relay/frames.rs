@@ -122,6 +122,7 @@ impl Relay {
     }
 
     fn lease_reply(&mut self, net: &mut Sockets, reply: pb::LeaseReply) -> Result<(), WireError> {
+        self.uplink.note_frame(self.now);
         // A leader that only asks the time is left like a silent one, so that the waiting nonce stays young.
         if !matches!(reply.kind, Some(LeaseReply::AskTime(_))) {
             self.uplink.heard(self.now);

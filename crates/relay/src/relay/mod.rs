@@ -340,6 +340,7 @@ impl Node for Relay {
         let is_freeing = self.custody.mail_mut().go_on_freeing(self.evidence.testifier().counting());
         let confirmation = self.ledger.confirmation(self.custody.store().durable());
         self.follow().poll(net, confirmation);
+        self.uplink.fill_feed(net, |bytes_max| self.evidence.testifier().giving.next_frame(bytes_max));
         let mut accepting = self.accept();
         accepting.count_own_copies();
         accepting.send_third_copies(net);

@@ -4,6 +4,8 @@
 use std::time::Duration;
 
 use postern_store::Room;
+use postern_wire::FrameBudget;
+use postern_wire::limits::NODE_FRAME_BYTES_MAX;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Envelope, GrantId, IdMap, Message, Partition, Receipt, RelayId, WireError, pb};
@@ -152,6 +154,8 @@ impl Repairing<'_> {
         let more = unsent.grants.len() > 0;
         let wants_logbooks = !more && mailbox.is_empty();
         let logbooks = if wants_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
+        // The peer sends all pages of a logbook that is left out, which does no harm.
+        let logbooks = FrameBudget::split(NODE_FRAME_BYTES_MAX / 4, logbooks).next().unwrap_or_default();
         let Unsent { merge, epoch, .. } = unsent;
         let summary = pb::Summary {
             merge,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use postern_store::Urgency;
+use postern_wire::FrameBudget;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::{DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, WireError, pb};
@@ -11,8 +12,8 @@ use postern_wire::{DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, W
 use super::Repairing;
 use crate::coverage::Coverage;
 use crate::custody::{
-    BodyKey, Comparison, Custody, Edge, LOGBOOKS_A_FRAME, NOTES_A_FRAME, ReadAhead, Reader, RunKey,
-    StoredBundle, TIMES_A_FRAME, chunk_data, receipt_data, run_key,
+    BodyKey, Comparison, Custody, Edge, NOTES_A_FRAME, ReadAhead, Reader, RunKey, StoredBundle,
+    TIMES_A_FRAME, chunk_data, receipt_data, run_key,
 };
 use crate::fence::Sockets;
 use crate::links::{Caller, reply};
@@ -28,6 +29,8 @@ const RECEIPT_BYTES_USUAL: usize = 128;
 const WINDOW_BYTES: usize = 256 << 10;
 /// A mailbox of which no more is missing is read ahead of drains and repair.
 const PROMPT_ITEMS_MAX: usize = 64;
+/// The edges that one answer asks to hear more of.
+const UNSURE_MAX: usize = 16_384;
 
 enum Item {
     Bundle(GrantId, Place),
@@ -178,8 +181,22 @@ impl Repairing<'_> {
     fn begin_answer(&self, net: &mut Sockets, question: Question) -> Answer {
         let Question { link, summary, coverage, mut plan, .. } = question;
         let partition = summary.partition;
-        if !plan.directory.grants.is_empty() {
-            send_part(net, link, summary.merge, Part::Directory(plan.directory));
+        let budget = net.frame_budget();
+        for cards in FrameBudget::split(budget, plan.directory.cards) {
+            send_part(
+                net,
+                link,
+                summary.merge,
+                Part::Directory(pb::Directory { cards, ..Default::default() }),
+            );
+        }
+        for grants in FrameBudget::split(budget, plan.directory.grants) {
+            send_part(
+                net,
+                link,
+                summary.merge,
+                Part::Directory(pb::Directory { grants, ..Default::default() }),
+            );
         }
         // Ahead of the bundles that they may fence.
         let notes = match DeviceId::parse(&summary.mailbox) {
@@ -191,10 +208,9 @@ impl Repairing<'_> {
         }
         // Only the last answer counts, and so it has the clearances as they are now.
         if summary.mailbox.is_empty() && !plan.more && plan.unsure.is_empty() {
-            for part in
-                self.custody.logbooks().missing_from(partition, &summary.logbooks).chunks(LOGBOOKS_A_FRAME)
-            {
-                send_part(net, link, summary.merge, Part::Logbooks(pb::Logbooks { logbooks: part.to_vec() }));
+            let missing = self.custody.logbooks().missing_from(partition, &summary.logbooks);
+            for logbooks in FrameBudget::split(budget, missing) {
+                send_part(net, link, summary.merge, Part::Logbooks(pb::Logbooks { logbooks }));
             }
         }
         let urgency = match plan.items.len() {
@@ -387,7 +403,8 @@ impl Plan {
         let (nothing, count, grant) = (pb::EdgeSummary::default(), self.items.len(), edge.terms.grant);
         let summary = theirs.unwrap_or(&nothing);
         let Comparison::Missing(runs) = queue.receipts.compare(summary) else {
-            return self.unsure.push(grant.to_bytes());
+            self.more |= self.unsure.len() >= UNSURE_MAX;
+            return self.unsure.extend((self.unsure.len() < UNSURE_MAX).then(|| grant.to_bytes()));
         };
         for run in runs {
             if self.room == 0 {
@@ -427,7 +444,9 @@ impl Plan {
             self.directory.cards.extend(
                 ends.filter_map(|device| custody.directory().card(device)).map(|card| card.record.signed()),
             );
-            self.directory.grants.push(edge.record.signed());
+            let grant = edge.record.signed();
+            self.room = self.room.saturating_sub(grant.payload.len());
+            self.directory.grants.push(grant);
         }
     }
 }

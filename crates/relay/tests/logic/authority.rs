@@ -25,7 +25,7 @@ pub(crate) fn root() -> SigningKey {
     key(ROOT)
 }
 
-fn sign(paper: impl Signable) -> pb::Signed {
+pub(crate) fn sign(paper: impl Signable) -> pb::Signed {
     paper.sign(root().public().network(), 1, &key(SIGNER))
 }
 

@@ -53,7 +53,7 @@ fn with_long_run() -> Rig {
     fill(without_gathering(), (1..=BUNDLES).map(|seq| order(EDGE, place(seq))))
 }
 
-fn hub_edge(number: u64) -> GrantId {
+pub(crate) fn hub_edge(number: u64) -> GrantId {
     GrantId(u128::from(number).to_be_bytes())
 }
 
@@ -62,7 +62,7 @@ fn with_hub(runs: u64) -> Rig {
     with_edges(HUB_EDGES, runs)
 }
 
-fn with_edges(edges: u64, runs: u64) -> Rig {
+pub(crate) fn with_edges(edges: u64, runs: u64) -> Rig {
     let mut rig = without_gathering();
     let grant = |number| {
         let [sender, recipient] = [SENDER, EDGE].map(|end| DeviceId([end; 16]).to_bytes());
@@ -361,11 +361,14 @@ fn gathering_only_the_start_of_a_mailbox_loses_none_of_it() {
 
 /// Runs until the phone is caught up, and returns how many bundles the verdict calls held.
 fn held(rig: &mut Rig, phone: Device) -> u64 {
+    let (mut count, sum) = (0, |held: Vec<pb::Held>| held.iter().map(|it| it.count).sum::<u64>());
     for _ in 0..5_000 {
         rig.run(1);
         for frame in rig.told(phone) {
-            if let ToDevice::Verdict(verdict @ pb::Verdict { delayed: 0, .. }) = frame {
-                return verdict.held.iter().map(|held| held.count).sum();
+            match frame {
+                ToDevice::MoreHeld(more) => count += sum(more.held),
+                ToDevice::Verdict(pb::Verdict { delayed: 0, held, .. }) => return count + sum(held),
+                _ => {}
             }
         }
     }

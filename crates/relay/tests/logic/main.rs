@@ -9,6 +9,7 @@ mod erasure;
 mod every_frame;
 mod expiry;
 mod floods;
+mod frame_sizes;
 mod large;
 mod lone_survivor;
 mod merges;

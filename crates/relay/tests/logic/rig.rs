@@ -26,6 +26,7 @@ struct Links {
     sent: Vec<(LinkId, Bytes)>,
     ended: Vec<LinkId>,
     paused: BTreeSet<LinkId>,
+    longest_frame: usize,
 }
 
 impl Network for Links {
@@ -41,6 +42,7 @@ impl Network for Links {
         LinkId(self.last)
     }
     fn send(&mut self, link: LinkId, frame: &[u8]) {
+        self.longest_frame = self.longest_frame.max(frame.len());
         self.sent.push((link, Bytes::copy_from_slice(frame)));
     }
     fn backlog(&self, _: LinkId) -> usize {
@@ -90,6 +92,7 @@ pub(crate) struct Member {
     /// The frames of its answers to a recall.
     pub recalled: Vec<pb::Recalled>,
     pub testimony: Option<pb::Testimony>,
+    pub testimony_parts: Vec<pb::TestimonyPart>,
     ends: BTreeMap<LinkId, End>,
     links: Links,
     waiting: Option<(LinkId, Nonce)>,
@@ -121,6 +124,7 @@ impl Member {
             impostor: None,
             recalled: Vec::new(),
             testimony: None,
+            testimony_parts: Vec::new(),
             ends: BTreeMap::new(),
             links,
             waiting: None,
@@ -205,6 +209,11 @@ impl Rig {
 
     pub(crate) fn report(&self, relay: usize) -> pb::RelayReport {
         self.members[relay].relay.report(self.now())
+    }
+
+    /// Of all that a running relay has sent, to anyone.
+    pub(crate) fn longest_frame(&self) -> usize {
+        self.members.iter().map(|member| member.links.longest_frame).max().unwrap()
     }
 
     pub(crate) fn is_whole(&self, relay: usize) -> bool {
@@ -475,8 +484,21 @@ impl Rig {
                     let cleared = pb::feed_reply::Kind::Cleared(clear.clone());
                     member.deliver(now, link, &pb::FeedReply { kind: Some(cleared) });
                 }
-                if let Some(pb::feed_request::Kind::Testimony(testimony)) = request {
-                    member.testimony = Some(testimony);
+                match request {
+                    Some(pb::feed_request::Kind::Testimony(testimony)) => member.testimony = Some(testimony),
+                    Some(pb::feed_request::Kind::TestimonyPart(part)) => {
+                        let mut whole =
+                            member.testimony_parts.iter().rev().take(part.index as usize).collect::<Vec<_>>();
+                        whole.reverse();
+                        whole.push(&part);
+                        if !part.more {
+                            let bytes =
+                                whole.iter().flat_map(|it| it.testimony.as_ref().unwrap().encode_to_vec());
+                            member.testimony = pb::Testimony::decode(Bytes::from_iter(bytes)).ok();
+                        }
+                        member.testimony_parts.push(part);
+                    }
+                    _ => {}
                 }
                 let feed = pb::Feed {
                     directory: is_follow.then(|| self.directory.clone()),

@@ -94,13 +94,14 @@ pub(crate) struct Internet {
     pub(crate) departures: Vec<Departure>,
     /// Every call so far.
     pub(crate) recordings: Vec<Recording>,
+    frame_budget: usize,
     sockets: Vec<Socket>,
     agenda: Agenda<(SocketId, Step)>,
     dice: Dice,
 }
 
 impl Internet {
-    pub(crate) fn new(paths: Paths, dice: Dice) -> Self {
+    pub(crate) fn new(paths: Paths, frame_budget: usize, dice: Dice) -> Self {
         let (stations, woken, departures, recordings, sockets) = Default::default();
         Self {
             now: 0,
@@ -109,6 +110,7 @@ impl Internet {
             woken,
             departures,
             recordings,
+            frame_budget,
             sockets,
             agenda: Agenda::default(),
             dice,

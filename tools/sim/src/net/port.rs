@@ -55,6 +55,13 @@ impl Network for Port<'_> {
     }
 
     fn send(&mut self, link: LinkId, frame: &[u8]) {
+        let socket = self.socket(link);
+        let limit = socket.service.frame_bytes_max(!socket.dialled);
+        assert!(
+            frame.len() <= limit,
+            "a frame of {} bytes is over its reader's limit of {limit}",
+            frame.len()
+        );
         if self.socket(link).hold == Hold::Open {
             self.net.sockets[link.0 as usize].backlog.push((self.net.now, Bytes::copy_from_slice(frame)));
             self.net.list_unflushed(link.0 as usize);
@@ -67,6 +74,10 @@ impl Network for Port<'_> {
         }
     }
 
+    fn frame_budget(&self) -> usize {
+        self.net.frame_budget
+    }
+
     fn backlog(&self, link: LinkId) -> usize {
         self.socket(link).backlog.bytes
     }
@@ -77,7 +88,7 @@ impl Network for Port<'_> {
         socket.queued_bytes() + usize::from(in_flight && socket.hold != Hold::Gone)
     }
 
-    /// No simulated frame comes near either limit.
+    /// No simulated stranger's frame comes near its limit.
     fn trust(&mut self, _link: LinkId) {}
 
     fn close(&mut self, link: LinkId) {

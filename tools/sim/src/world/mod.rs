@@ -63,7 +63,7 @@ impl World {
         let mut dice = Dice::new(seed);
         Self {
             mix: Mix::draw(&mut dice, faults),
-            net: Internet::new(Paths::new(&mut dice), Dice::new(!seed)),
+            net: Internet::new(Paths::new(&mut dice), frame_budget(seed), Dice::new(!seed)),
             hosts: Vec::new(),
             consensus: Consensus::default(),
             roster: Roster::new(SigningKey::from_seed(dice.bytes())),
@@ -226,4 +226,9 @@ impl World {
             Role::Relay(_) | Role::Thief(_) => {}
         }
     }
+}
+
+/// Every fourth seed splits each list as far as it can be split.
+fn frame_budget(seed: u64) -> usize {
+    if seed % 4 == 3 { 1 } else { postern_wire::limits::FRAME_BUDGET_BYTES }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use postern_admin::{DeviceAccount, EdgeAccount, Exposed, ExposedBundle, Tally};
+use postern_wire::decode_length_delimiter;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{BundleId, DeviceId, GrantId, Message, RelayId, Time, pb};
 
@@ -18,7 +20,8 @@ type Ended = BTreeMap<u64, Vec<GrantIndex>>;
 
 pub(super) struct Accounts {
     recipients: Vec<(DeviceIndex, Ended)>,
-    unread: Vec<(u64, RelayId)>,
+    /// What is left of each relay's testimony on each revocation.
+    unread: Vec<(u64, RelayId, Bytes)>,
     testimony: BTreeMap<u64, Testimony>,
     done: Vec<DeviceAccount>,
 }
@@ -30,8 +33,8 @@ impl Accounts {
         let numbers = recipients.iter().flat_map(|(_, ended)| ended.keys());
         let testimony: BTreeMap<_, _> = numbers.map(|number| (*number, Testimony::default())).collect();
         let testifiers = |&number| {
-            let relays = state.revocations.get(number).into_iter().flat_map(|it| it.testimony.keys());
-            relays.map(move |relay| (number, *relay))
+            let relays = state.revocations.get(number).into_iter().flat_map(|it| &it.testimony);
+            relays.map(move |(relay, bytes)| (number, *relay, bytes.clone()))
         };
         Self {
             recipients,
@@ -45,13 +48,11 @@ impl Accounts {
     pub(super) fn step(&mut self, state: &State) -> Option<Vec<DeviceAccount>> {
         let mut cost = 0;
         while cost < STEP_COST {
-            if let Some((number, relay)) = self.unread.pop() {
-                let Some(bytes) = state.revocations.get(number).and_then(|it| it.testimony.get(&relay))
-                else {
-                    continue;
-                };
+            if let Some((number, relay, mut rest)) = self.unread.pop() {
+                let bytes = rest.split_to(first_part_bytes(&rest).unwrap_or(rest.len()));
+                self.unread.extend((!rest.is_empty()).then_some((number, relay, rest)));
                 cost += bytes.len() / TESTIMONY_BYTES_A_COST;
-                let said = pb::Testimony::decode(bytes.clone()).unwrap_or_default();
+                let said = pb::Testimony::decode(bytes).unwrap_or_default();
                 self.testimony.entry(number).or_default().add(relay, said);
             } else if let Some((device, ended)) = self.recipients.pop() {
                 let account = self.account(state, device, &ended);
@@ -114,6 +115,17 @@ impl Accounts {
         account.bundles.sort_by_key(|bundle| bundle.sent_at);
         account
     }
+}
+
+/// A part is a revocation's number and some evidence. `None` for anything else, such as release 0.1.0's testimony.
+fn first_part_bytes(testimony: &[u8]) -> Option<usize> {
+    const NUMBER_KEY: u8 = 1 << 3;
+    const EVIDENCE_KEY: u8 = 5 << 3 | 2;
+    let mut rest = testimony.strip_prefix(&[NUMBER_KEY])?;
+    decode_length_delimiter(&mut rest).ok()?;
+    rest = rest.strip_prefix(&[EVIDENCE_KEY])?;
+    let length = decode_length_delimiter(&mut rest).ok()?;
+    Some(testimony.len() - rest.get(length..)?.len())
 }
 
 fn exposed(from: &str, bundle: &pb::NamedBundle, fate: Exposed) -> Option<ExposedBundle> {

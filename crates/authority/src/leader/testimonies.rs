@@ -1,0 +1,99 @@
+//! Takes custodians' testimony into the log, in entries that are too short to hold a checkpoint up.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use postern_wire::{LinkId, Message, RelayId, pb};
+
+use super::proposer::{Proposer, Ticket};
+use super::turn::Turn;
+use crate::state::Change;
+
+/// Of one testimony. The most edges that a revocation can end take about a tenth of it.
+const BYTES_MAX: usize = 1 << 30;
+
+/// A testimony whose last part has yet to come.
+struct Arriving {
+    revocation: u64,
+    parts: Vec<Bytes>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Testimonies {
+    arriving: BTreeMap<LinkId, Arriving>,
+    taken: BTreeSet<(u64, RelayId)>,
+    /// Each change with its length. Short testimonies do not wait for the parts of long ones.
+    short: VecDeque<(Change, usize)>,
+    parts: VecDeque<(Change, usize)>,
+    /// The last proposal, which the next one waits for.
+    proposed: Ticket,
+}
+
+impl Testimonies {
+    pub(super) fn take_whole(&mut self, turn: &Turn, relay: RelayId, testimony: &pb::Testimony) {
+        let revocation = testimony.revocation;
+        if self.is_wanted(turn, revocation, relay) {
+            self.taken.insert((revocation, relay));
+            let testimony = Bytes::from(testimony.encode_to_vec());
+            let bytes = testimony.len();
+            self.short.push_back((Change::Testimony { revocation, relay, testimony }, bytes));
+        }
+    }
+
+    /// Nothing is logged before the last part is here, since the relay's next boot would say something else.
+    pub(super) fn take_part(&mut self, turn: &Turn, link: LinkId, relay: RelayId, part: pb::TestimonyPart) {
+        let testimony = part.testimony.unwrap_or_default();
+        let revocation = testimony.revocation;
+        let earlier = self.arriving.remove(&link).filter(|it| it.revocation == revocation && part.index > 0);
+        let mut arriving = earlier.unwrap_or(Arriving { revocation, parts: Vec::new(), bytes: 0 });
+        if arriving.parts.len() != part.index as usize || !self.is_wanted(turn, revocation, relay) {
+            return;
+        }
+        arriving.bytes += testimony.encoded_len();
+        arriving.parts.push(testimony.encode_to_vec().into());
+        if arriving.bytes > BYTES_MAX {
+            tracing::warn!(
+                revocation,
+                relay = turn.state.roster.name(relay),
+                "a testimony is too long to keep"
+            );
+        } else if part.more {
+            self.arriving.insert(link, arriving);
+        } else {
+            self.taken.insert((revocation, relay));
+            self.parts.extend((0..).zip(arriving.parts).map(|(index, bytes)| {
+                let (length, more) = (bytes.len(), index < part.index);
+                (Change::TestimonyPart { revocation, relay, index, more, bytes }, length)
+            }));
+        }
+    }
+
+    fn is_wanted(&self, turn: &Turn, revocation: u64, relay: RelayId) -> bool {
+        turn.state.revocations.awaits_testimony(revocation, relay)
+            && !self.taken.contains(&(revocation, relay))
+    }
+
+    pub(super) fn forget(&mut self, link: LinkId) {
+        self.arriving.remove(&link);
+    }
+
+    /// One entry at a time. It has as much as a frame, or else one change.
+    pub(super) fn propose(&mut self, turn: &Turn, log: &mut Proposer) {
+        if !log.is_applied(self.proposed) {
+            return;
+        }
+        let (mut changes, mut left) = (Vec::new(), turn.net.frame_budget());
+        for queue in [&mut self.short, &mut self.parts] {
+            while let Some((change, bytes)) =
+                queue.pop_front_if(|(_, bytes)| changes.is_empty() || *bytes <= left)
+            {
+                left = left.saturating_sub(bytes);
+                changes.push(change);
+            }
+        }
+        if !changes.is_empty() {
+            self.proposed = log.propose(turn.now, changes);
+        }
+    }
+}
