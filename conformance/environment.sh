@@ -1,8 +1,8 @@
 # shellcheck shell=bash
-# Sourced by `run` and `repeat`: makes the virtual environment and the protobuf modules, and enters this folder.
-POSTERN_BIN=$(realpath -m "${POSTERN_BIN:-$(dirname "$0")/../target/debug}")
+# Sourced by the scripts that run Python: makes the virtual environment and the protobuf modules, and enters this folder.
+POSTERN_BIN=$(realpath -m "${POSTERN_BIN:-$(dirname "${BASH_SOURCE[0]}")/../target/debug}")
 export POSTERN_BIN
-cd "$(dirname "$0")" || exit
+cd "$(dirname "${BASH_SOURCE[0]}")" || exit
 
 for program in postern postern-fleet; do
   if [ ! -x "$POSTERN_BIN/$program" ]; then

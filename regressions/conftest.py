@@ -1,0 +1,67 @@
+import contextlib
+
+import pytest
+
+from harness.command import CURRENT
+from harness.deployment import ZONES
+from harness.network import Network
+
+
+def pytest_addoption(parser):
+    parser.addoption("--controls", action="store_true", help="also play each scene with its trigger left out")
+    parser.addoption("--heavy", action="store_true", help="also play the scenes that take minutes or gigabytes")
+    parser.addoption(
+        "--bug", action="append", default=[], help="only the scenes of this bug or kind, such as phone-3 or phone"
+    )
+
+
+def pytest_generate_tests(metafunc):
+    if "control" in metafunc.fixturenames:
+        ways = {"trigger": False, "control": True} if metafunc.config.getoption("controls") else {"trigger": False}
+        metafunc.parametrize("control", ways.values(), ids=ways)
+
+
+def pytest_collection_modifyitems(config, items):
+    wanted, kept = set(config.getoption("bug")), []
+    for item in items:
+        ids = [mark.args[0] for mark in item.iter_markers() if mark.name in ("bug", "open_bug")]
+        if wanted and not wanted & {*ids, *(it.rpartition("-")[0] for it in ids)}:
+            continue
+        kept.append(item)
+        if item.get_closest_marker("heavy") and not config.getoption("heavy"):
+            item.add_marker(pytest.mark.skip(reason="heavy"))
+        is_control = hasattr(item, "callspec") and item.callspec.params.get("control")
+        if (mark := item.get_closest_marker("open_bug")) and not is_control:
+            # Not strict, since some are races.
+            item.add_marker(pytest.mark.xfail(reason=mark.args[0], strict=False))
+    items[:] = kept
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item, call):
+    report = yield
+    if report.failed and call.when == "call":
+        for log in sorted(item.funcargs["tmp_path"].glob("*.log")):
+            report.sections.append((log.name, "\n".join(log.read_text(errors="replace").splitlines()[-12:])))
+    return report
+
+
+@pytest.fixture
+def deploy(tmp_path):
+    """Sets a network up. Without `start`, only its authority's folders are made."""
+    with contextlib.ExitStack() as networks:
+
+        def deploy(program=CURRENT, partitions=None, per_zone=1, disks=None, start=True):
+            net = networks.enter_context(contextlib.closing(Network(tmp_path, program)))
+            net.init(partitions)
+            if start:
+                net.found()
+                net.first_relays([f"{zone}-{index}" for zone in ZONES for index in range(per_zone)], disks)
+            return net
+
+        yield deploy
+
+
+@pytest.fixture
+def net(deploy):
+    return deploy()

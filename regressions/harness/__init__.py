@@ -1,0 +1,1 @@
+"""Real Postern networks on loopback, and the faults that the scenes play on them."""

@@ -1,0 +1,60 @@
+"""Devices that are driven through the Python binding, and through the conformance tests' own client."""
+
+from datetime import timedelta
+from typing import Any
+
+import postern
+
+from client.device import Device as Client
+from client.recorder import Recorder
+
+from .command import need
+from .links import Paths
+from .network import Network
+
+HOUR = timedelta(hours=1)
+
+
+def seconds(count: float) -> timedelta:
+    return timedelta(seconds=count)
+
+
+def load(net: Network, device: str, paths: Paths | None = None) -> Any:
+    """It is closed with the network at the latest."""
+    loaded = postern.Device.load(str(net.home(device)), postern.Options(routes=paths.routes) if paths else None)
+    net.cleanups.callback(loaded.close)
+    return loaded
+
+
+def events(device: Any) -> list[Any]:
+    taken = []
+    while batch := device.next_events(seconds(0)):
+        taken += batch
+    return taken
+
+
+def bundles(device: Any) -> list[Any]:
+    return [event for event in events(device) if event.is_bundle()]
+
+
+def accepted(device: Any, sent: Any) -> Any:
+    need(device.wait_accepted(sent.id, seconds(60))[0].state != postern.State.QUEUED, "a bundle was not accepted")
+    return sent
+
+
+def read_without_signing(net: Network, device: str, count: int) -> tuple[Any, list[Any]]:
+    """What a thief can do with the stock library. Gives the open device, and the bundles."""
+    thief = load(net, device)
+    thief.set_failover(True)
+    thief.follow()
+    read: list[Any] = []
+    while len(read) < count and (batch := thief.next_events(seconds(15))):
+        read += [event for event in batch if event.is_bundle()]
+    need(len(read) == count, f"the thief read {len(read)} of {count}")
+    return thief, read
+
+
+def faulty_phone(invite: str) -> Client:
+    phone = Client(invite, Recorder({}))
+    phone.join()
+    return phone

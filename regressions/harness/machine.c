@@ -1,0 +1,49 @@
+/* Preloaded, it gives a process the wall clock, boot and disk speed of a machine of its own, from files in $MACHINE. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+/* <fcntl.h> would clash with the definition of open64 below. */
+int open(const char *, int, ...);
+
+static const char *place(char *path, const char *name) {
+    snprintf(path, PATH_MAX, "%s/%s", getenv("MACHINE"), name);
+    return path;
+}
+
+static long long setting(const char *name) {
+    char path[PATH_MAX];
+    long long value = 0;
+    int file = open(place(path, name), 0);
+    if (file < 0) return 0;
+    if (read(file, &value, sizeof value) != sizeof value) value = 0;
+    close(file);
+    return value;
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    static int (*real)(clockid_t, struct timespec *);
+    if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+    int status = real(clock, time);
+    if (!status && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) time->tv_sec += setting("shift");
+    return status;
+}
+
+int open64(const char *path, int flags, int mode) {
+    char boot[PATH_MAX];
+    if (!strcmp(path, "/proc/sys/kernel/random/boot_id") && !access(place(boot, "boot"), F_OK)) path = boot;
+    return ((int (*)(const char *, int, ...))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}
+
+static int slowly(const char *call, int file) {
+    sleep(setting("sync"));
+    return ((int (*)(int))dlsym(RTLD_NEXT, call))(file);
+}
+
+int fdatasync(int file) { return slowly("fdatasync", file); }
+int fsync(int file) { return slowly("fsync", file); }

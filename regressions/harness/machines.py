@@ -1,0 +1,49 @@
+"""Wrong clocks, reboots and slow disks, for the processes of some nodes, devices or the "operator"."""
+
+import struct
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+from .deployment import Deployment
+
+
+class Machines:
+    """It holds for the processes that start from now on. A new clock or disk speed reaches them while they run."""
+
+    def __init__(self, net: Deployment, *names: str) -> None:
+        self.folder, library = net.root / f"machine-{names[0]}", net.root / "machine.so"
+        self.folder.mkdir()
+        if not library.exists():
+            source = Path(__file__).with_name("machine.c")
+            subprocess.run(["cc", "-Wall", "-Werror", "-shared", "-fPIC", source, "-o", library, "-ldl"], check=True)
+        for name in names:
+            net.nodes.environments[name] = {"LD_PRELOAD": str(library), "MACHINE": str(self.folder)}
+
+    def _set(self, name: str, value: int) -> None:
+        (self.folder / "draft").write_bytes(struct.pack("q", value))
+        (self.folder / "draft").rename(self.folder / name)
+
+    def shift_clocks(self, seconds: int) -> None:
+        self._set("shift", seconds)
+
+    def delay_syncs(self, seconds: int) -> None:
+        self._set("sync", seconds)
+
+    def boot(self, name: str) -> None:
+        """The same name gives the same boot again."""
+        (self.folder / "boot").write_text(f"{uuid.uuid5(uuid.NAMESPACE_OID, name)}\n")
+
+
+def let_hours_pass(net: Deployment, hours: int, *devices: str) -> None:
+    """A long outage: every node stops, and starts in a new boot with its wall clock that much further on."""
+    net.nodes.stop(*net.nodes.relays)
+    net.nodes.stop(*net.nodes.authorities)
+    machines = Machines(net, *net.nodes, "operator", *devices)
+    machines.boot("later")
+    machines.shift_clocks(hours * 3600)
+    net.nodes.start(*net.nodes)
+    time.sleep(6)
+    net.op("authority", "confirm-time")
+    net.settle()

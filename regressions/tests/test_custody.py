@@ -1,0 +1,489 @@
+"""Relays that strand mail: moves, restarts, full and slow disks, and what they take on trust."""
+
+import collections
+import contextlib
+import multiprocessing
+import os
+import queue
+import re
+import resource
+import socket
+import struct
+import subprocess
+import threading
+import time
+
+import postern
+import pytest
+
+from harness.command import MIB, need, wait_for
+from harness.deployment import ZONES
+from harness.library import HOUR, accepted, load, seconds
+from harness.links import wake_calls
+from harness.machines import Machines
+from harness.network import side_by_side
+from harness.nodes import host_and_port
+from harness.stand_in import StandIn
+
+bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
+
+RELAYS = [f"{zone}-0" for zone in ZONES]
+EIGHT = [f"phone{n}" for n in range(8)]
+
+
+@heavy
+@open_bug("custody-3")
+@pytest.mark.parametrize("move", ["add", "drain", "failover"])
+def test_a_move_in_a_large_network_strands_no_mail(deploy, control, move):
+    net, others = deploy(start=False), ["north-1", "north-2", "north-3"]
+    net.found()
+    net.first_relays(RELAYS + ([] if move == "add" else [*others, "north-4", "north-5"]))
+    edges = [(f"from{n}", f"to{n}") for n in range(100)]
+    # Each in a mission of its own, so that they are in different partitions.
+    rows = (f"{name},m-{name},north" for edge in edges for name in edge)
+    invites = net.import_devices(*rows, head="device,mission,zone")
+    net.grant_all(edges)
+    for end in (1, 0):
+        net.join({edge[end]: invites[edge[end]] for edge in edges})
+    net.grant_all(net.crowd(20_000, 10))
+    net.grant_all(edges, "20d")
+    net.settle(120)
+    for name in [] if control else others:
+        if move == "add":
+            net.add_relay(name)
+            need(wait_for(lambda name=name: net.relay(name)["partitions"] > 200, 120), "nothing moved")
+            net.settle(120)
+        elif move == "drain":
+            net.op("relay", "drain", name, "--timeout", "120s")
+            net.settle(120)
+        else:
+            net.nodes.kill(name)
+    if move == "failover" and not control:
+        need(wait_for(lambda: not any(net.relay(name)["partitions"] for name in others), 150), "nothing moved")
+        need(wait_for(lambda: not net.status()["copies"]["moving"], 150), "the move did not end")
+    for sender, recipient in edges:
+        net.send(sender, recipient, "order")
+    got = side_by_side(lambda edge: net.recv(edge[1], "15s").texts or net.recv(edge[1], "15s").texts, edges, 25)
+    assert got.count(["order"]) == len(edges)
+
+
+def field(number, data):
+    size = bytes([len(data)]) if len(data) < 128 else bytes([len(data) & 127 | 128, len(data) >> 7])
+    return bytes([number << 3 | 2]) + size + data
+
+
+@open_bug("custody-4")
+def test_a_peers_made_up_receipt_frees_no_copy(net, control):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "hold the bridge")
+    time.sleep(2)
+    net.nodes.stop("west-0")
+    west, grant = net.nodes["west-0"], bytes.fromhex(net.op("grant", "list").last["id"])
+    disk = b"".join(path.read_bytes() for path in west.data.glob("*.log"))
+    header = re.search(rb"[\x03\x04]\x01.." + re.escape(grant) + rb"(.{28})(.{6})", disk, re.S)
+    need(header, "no envelope on the relay's disk")
+    receipt = b"\2" + grant + header[1] + (1).to_bytes(6, "big") + header[2] + bytes(64)
+    for peer in ("north-0", "south-0"):
+        with socket.create_connection(host_and_port(net.nodes[peer].address)) as link:
+            seized = StandIn(link, west.folder / "relay.key", b"postern-peer/1", is_server=False)
+            for frame in [field(1, b"\x08\x01")] + ([] if control else [field(4, field(1, receipt))]):
+                seized.send(frame)
+                time.sleep(0.5)
+    net.nodes.start("west-0")
+    net.settle()
+    time.sleep(3)
+    assert net.recv("ana").texts == ["hold the bridge"]
+
+
+@open_bug("custody-5")
+def test_a_phone_finds_relays_that_were_rebuilt_at_their_old_addresses(deploy, control):
+    net = deploy(partitions=16)
+    net.pair("hq", "ana")
+    net.dev("ana", "recv")
+    net.send("hq", "ana", "order")
+    for old in RELAYS:
+        net.nodes.kill(old)
+        time.sleep(5)
+        net.op("relay", "write-off", old, "--yes")
+        net.add_relay(f"{old}-new", None if control else net.nodes[old].address)
+        time.sleep(2)
+        net.settle(60)
+    assert net.recv("ana", "45s").texts == ["order"]
+
+
+@open_bug("custody-6")
+def test_a_broken_phones_mail_comes_before_its_successors(net, control):
+    net.team("hq", "ana")
+    texts, phone = [str(n) for n in range(6)], "ana" if control else "ana2"
+    for text in texts[:-1]:
+        net.send("ana", "hq", text)
+    time.sleep(3)
+    if not control:
+        net.replace_phone("ana", phone, "--broken")
+    time.sleep(3)
+    net.send(phone, "hq", texts[-1])
+    assert net.recv("hq").texts == texts
+
+
+@open_bug("custody-7")
+def test_a_write_off_ends_the_delay_of_two_restarted_survivors(deploy, control):
+    net = deploy(partitions=64)
+    net.pair("hq", "ana")
+    for text in "abc":
+        net.send("hq", "ana", text)
+    net.nodes.kill("west-0")
+    time.sleep(6)
+    net.nodes.crash_and_restart("north-0", "south-0")
+    if control:
+        net.add_relay("west-1")
+    time.sleep(6)
+    net.op("relay", "write-off", "west-0", "--yes")
+    time.sleep(15)
+    got = net.recv("ana", "30s")
+    assert (got.code, got.texts) == (0, ["a", "b", "c"])
+
+
+@open_bug("custody-7")
+def test_two_restarted_survivors_deliver_what_both_hold(net, control):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "before")
+    net.nodes.kill("west-0")
+    time.sleep(20)
+    if not control:
+        net.nodes.crash_and_restart("north-0", "south-0")
+    time.sleep(5)
+    net.send("hq", "ana", "after", "--valid-for", "60s", must=False)
+    assert net.recv("ana", "80s").texts == ["before", "after"]
+
+
+@heavy
+@open_bug("custody-8")
+def test_with_every_disk_full_deliveries_and_revocations_go_on(deploy, control):
+    net = deploy(partitions=64, disks=dict.fromkeys(RELAYS, 200))
+    net.pair("hq", "ana")
+    net.add("stolen")
+    net.grant("hq", "stolen")
+    file = net.sheet("more.csv", "from,to,valid_for", *(f"{a},{b},10d" for a, b in net.crowd(10_000, 18)))
+    for text in "abc":
+        net.send("hq", "ana", text)
+    for name in RELAYS:
+        net.fill_disk(name)
+    if not control:
+        importing = net.spawn("operator", net.nodes.program, "--admin", net.admin, "grant", "import", file)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            importing.wait(30)
+        importing.kill()
+    time.sleep(5)
+    assert net.recv("ana", "30s").texts == ["a", "b", "c"]
+    assert net.op("revoke", "--device", "stolen", "--yes", must=False).code == 0
+
+
+@heavy
+@open_bug("custody-8")
+def test_a_full_relay_frees_its_dead_files(deploy, control):
+    net = deploy(partitions=64, disks={"north-0": 600})
+    net.pair("hq", "ana", zone="south")
+    edges = net.crowd(10_000, 18)
+    for _ in range(12):
+        net.send_bytes("hq", "ana", 8 * MIB)
+    time.sleep(25)
+    net.fill_disk("north-0")
+    if not control:
+        net.grant_all(edges)
+    time.sleep(3)
+    need(len(net.recv("ana", "60s").bundles) == 12, "the bundles did not come")
+
+    def is_back():
+        stored = sum(path.stat().st_size for path in net.nodes["north-0"].data.glob("*.log"))
+        return not net.relay("north-0")["disk_full"] and stored < 100 * MIB
+
+    assert wait_for(is_back, 120)
+
+
+def is_full(net, name):
+    return wait_for(lambda: net.relay(name)["disk_full"], 20)
+
+
+@open_bug("custody-9")
+def test_one_full_disk_stops_no_sender(deploy, control):
+    net = deploy(partitions=64, disks=dict.fromkeys(RELAYS, 400))
+    net.add("hq", "away", "online", *EIGHT, zone="south")
+    net.grant_all([("hq", "away"), ("hq", "online"), *((name, "away") for name in EIGHT)])
+    for _ in range(10):
+        net.send_bytes("hq", "away", 4 * MIB)
+    net.nodes.stop("north-0") if control else net.fill_disk("north-0")
+    time.sleep(3)
+    # They use up the files that the store had at hand.
+    for name in EIGHT:
+        net.send_bytes(name, "away", 8 * MIB)
+        if not control:
+            net.fill_disk("north-0")
+    need(control or is_full(net, "north-0"), "north-0 is not full")
+    assert net.send("hq", "away", "evacuate", "--timeout", "15s", must=False).code == 0
+    assert net.send_bytes("hq", "online", 20_000, "--timeout", "15s", must=False).code == 0
+
+
+def with_north_full(deploy, is_filled=True):
+    net = deploy(partitions=64, disks={"north-0": 200})
+    net.add("hq", *EIGHT, zone="south")
+    net.grant_all([(name, "hq") for name in EIGHT])
+    if is_filled:
+        net.fill_disk("north-0")
+    for name in EIGHT:
+        net.send_bytes(name, "hq", 2 * MIB)
+    need(not is_filled or is_full(net, "north-0"), "north-0 is not full")
+    return net
+
+
+def drains(net, name, timeout):
+    return net.op("relay", "drain", name, "--timeout", timeout, must=False).code == 0
+
+
+@open_bug("custody-10")
+def test_a_relay_that_restarts_full_can_be_drained(deploy, control):
+    net = with_north_full(deploy)
+    if not control:
+        net.nodes.restart("north-0")
+    time.sleep(6)
+    net.add_relay("north-1")
+    net.add_relay("south-1")
+    time.sleep(5)
+    assert drains(net, "north-0", "45s")
+    assert drains(net, "south-0", "45s")
+
+
+@open_bug("custody-10")
+def test_a_full_relay_holds_up_no_other_zones_drain(deploy, control):
+    net = with_north_full(deploy, is_filled=not control)
+    net.add_relay("south-1")
+    time.sleep(3)
+    assert drains(net, "south-0", "90s")
+    assert net.op("relay", "remove", "south-0", must=False).code == 0
+
+
+@open_bug("custody-10")
+def test_a_small_newcomer_blocks_no_move(deploy, control):
+    net, phones = deploy(partitions=16), [f"phone{n}" for n in range(16)]
+    net.join(net.import_devices("hq,hq", *(f"{name},m-{name}" for name in phones)))
+    net.grant_all([("hq", name) for name in phones])
+    for name in phones:
+        net.send_bytes("hq", name, 12 * MIB)
+    net.invite_relay("north-1").configure(f"disk_bytes_max = {(1000 if control else 80) * MIB}")
+    net.nodes.start("north-1")
+    time.sleep(20)
+    net.add_relay("south-1")
+    net.add_relay("north-2")
+    time.sleep(3)
+    assert all(side_by_side(lambda name: drains(net, name, "100s"), ["north-1", "south-0"]))
+
+
+@heavy
+@open_bug("custody-11")
+def test_a_new_relay_among_65536_partitions_stalls_no_revocation(deploy, control):
+    net = deploy(partitions=65536, start=False)
+    net.found()
+    net.first_relays([f"{zone}-{index}" for zone in ZONES for index in range(8)], patience=660)
+    net.pair("hq", "stolen")
+    if not control:
+        net.add_relay("north-8")
+    time.sleep(10)
+    assert net.op("revoke", "--device", "stolen", "--yes", "--timeout", "90s", must=False).code == 0
+
+
+def sender_in_step(net):
+    net.pair("ana", "base", zone="north")
+    net.send("ana", "base", "hello")
+    return load(net, "ana")
+
+
+@open_bug("custody-12")
+def test_a_whole_body_waits_for_its_envelope(net, control):
+    ana = sender_in_step(net)
+    sent = ana.send(["base"], os.urandom(60_000), HOUR)
+    for turn in range(4):
+        time.sleep(0 if turn == 0 else 2 if control else 40)
+        ana.sync(seconds(20), byte_budget=55_000)
+        if ana.deliveries(sent.id)[0].state != postern.State.QUEUED:
+            return
+    pytest.fail("60,000 bytes are still not accepted after four syncs of 55,000")
+
+
+@open_bug("custody-12")
+def test_a_restarted_relay_keeps_a_partial_upload(net, control):
+    ana = sender_in_step(net)
+    ana.send(["base"], os.urandom(1_000_000), HOUR)
+    ana.sync(seconds(20), byte_budget=900_000)
+    first = ana.status().traffic_bytes
+    if not control:
+        net.nodes.restart("north-0")
+        net.settle()
+    time.sleep(40)
+    assert ana.sync(seconds(20)).is_done()
+    assert ana.status().traffic_bytes - first <= 200_000
+
+
+@contextlib.contextmanager
+def again_and_again(*steps):
+    """Repeats each step on a thread of its own."""
+    is_over = threading.Event()
+
+    def repeat(step):
+        with contextlib.suppress(postern.PosternError):
+            while not is_over.is_set():
+                step()
+
+    for step in steps:
+        threading.Thread(target=repeat, args=(step,), daemon=True).start()
+    try:
+        yield
+    finally:
+        is_over.set()
+
+
+@open_bug("custody-13")
+def test_a_slow_disk_does_not_stop_live_mail_in_silence(net, control):
+    machine, zones = Machines(net, "north-0"), {"hq": "south", "ana": "north", "camera": "west", "archive": "west"}
+    net.nodes.restart("north-0")
+    net.settle()
+    for name, zone in zones.items():
+        net.add(name, zone=zone)
+    net.grant_all([("hq", "ana"), ("camera", "archive")])
+    hq, ana, camera, archive = devices = [load(net, name) for name in zones]
+    for device in devices:
+        device.follow()
+    time.sleep(2)
+    arrived, stored, delays = {}, {}, []
+
+    def listen(device):
+        for event in device.next_events(seconds(0.2)):
+            if event.is_bundle():
+                arrived[event.id] = time.monotonic()
+                device.confirm(event.number)
+            elif event.is_delayed() and device is ana:
+                delays.append(time.monotonic())
+
+    def film():
+        time.sleep(0.25)
+        camera.wait_accepted(camera.send(["archive"], os.urandom(MIB), HOUR).id, seconds(60))
+
+    with again_and_again(lambda: listen(ana), lambda: listen(archive), film):
+        machine.delay_syncs(0 if control else 10)
+        began = time.monotonic()
+        while (end := time.monotonic()) < began + 45:
+            sent = accepted(hq, hq.send(["ana"], b"live order", HOUR))
+            stored[sent.id] = time.monotonic()
+            time.sleep(0.5)
+    machine.delay_syncs(0)
+    told = {it: min([arrived.get(it, end), *(at for at in delays if at > since - 1)]) for it, since in stored.items()}
+    assert max(told[it] - since for it, since in stored.items()) <= 10
+
+
+@open_bug("custody-15")
+def test_a_relay_waits_for_the_port_that_its_dead_predecessor_holds(net, control):
+    net.nodes.kill("north-0")
+    with contextlib.nullcontext() if control else socket.create_server(host_and_port(net.nodes["north-0"].metrics)):
+        net.nodes.start("north-0")
+        time.sleep(3)
+    assert wait_for(lambda: net.nodes["north-0"].probe("/readyz") == 200, 30)
+
+
+def is_called(calls, within):
+    with contextlib.suppress(queue.Empty):
+        return bool(calls.get(timeout=within))
+    return False
+
+
+@open_bug("custody-16")
+def test_freed_mail_wakes_a_phone_that_was_woken_in_vain(net, control):
+    calls = wake_calls(net)
+    net.team("hq", "ana")
+    if not control:
+        net.dev("ana", "settings", "--wake-token", "ana")
+        net.recv("ana")
+    net.send("hq", "ana", "an order")
+    need(is_called(calls, 3) != control, "the first call")
+    net.op("suspend", "--edge", "hq:ana", "--yes")
+    net.dev("ana", "settings", "--wake-token", "ana")
+    need(not net.recv("ana").texts and not is_called(calls, 12), "the order was not held")
+    net.op("resume", "--edge", "hq:ana", "--yes")
+    assert is_called(calls, 40)
+
+
+@open_bug("custody-16")
+def test_new_mail_wakes_a_phone_that_collected_before_the_bridge_answered(net, control):
+    calls = wake_calls(net, answers_after=0 if control else 0.5)
+    net.team("hq", "ana")
+    hq, ana = load(net, "hq"), load(net, "ana")
+    ana.set_wake_token("token")
+    ana.sync(seconds(20))
+    time.sleep(6)
+    accepted(hq, hq.send(["ana"], b"first", HOUR))
+    need(is_called(calls, 30), "the first call")
+    time.sleep(0.2 * control)
+    ana.sync(seconds(20))
+    time.sleep(10)
+    accepted(hq, hq.send(["ana"], b"second", HOUR))
+    assert is_called(calls, 45)
+
+
+def call_in_silence(address, span):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    held, began = collections.deque(), time.monotonic()
+    for made in range(span * 1500):
+        link = socket.socket()
+        link.setblocking(False)
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        link.bind((f"127.0.9.{1 + made % 200}", 0))
+        link.connect_ex(host_and_port(address))
+        held.append(link)
+        if len(held) > 12000:
+            held.popleft().close()
+        time.sleep(max(0, began + made / 1500 - time.monotonic()))
+
+
+@heavy
+@open_bug("custody-17")
+def test_silent_callers_do_not_delay_a_phone_with_a_pass(net, control):
+    net.pair("hq", "ana")
+    net.recv("ana")
+    for name in [] if control else RELAYS:
+        caller = multiprocessing.Process(target=call_in_silence, args=(net.nodes[name].address, 30))
+        caller.start()
+        net.cleanups.callback(caller.kill)
+    time.sleep(10)
+    end = time.monotonic() + 12
+    while (began := time.monotonic()) < end:
+        net.recv("ana", "12s")
+        assert time.monotonic() - began <= 2
+        time.sleep(0.5)
+
+
+@heavy
+@open_bug("custody-18")
+def test_a_new_leader_moves_no_partition(deploy, control):
+    net = deploy(partitions=16, per_zone=2)
+    net.pair("scout", "hq")
+    scout, hq = load(net, "scout"), load(net, "hq")
+    scout.follow()
+    hq.follow()
+
+    def traffic():
+        scout.send_all([postern.Outgoing(to=["hq"], payload=b"report", valid_for=HOUR)] * 40)
+        scout.next_events(seconds(0))
+        scout.confirm_outcomes(scout.outcomes())
+        if numbers := [event.number for event in hq.next_events(seconds(0)) if event.is_bundle()]:
+            hq.confirm(numbers[-1])
+        time.sleep(0.2)
+
+    def shares():
+        return [relay["partitions"] for relay in net.status().get("relays", [])]
+
+    with again_and_again(traffic):
+        need(wait_for(lambda: shares() != [8] * 6, 300, 3), "the load was never evened out")
+        time.sleep(25)
+        net.becomes_well(30)
+        before = shares()
+        if not control:
+            net.nodes.restart(*net.nodes.authorities)
+        time.sleep(30)
+        assert shares() == before

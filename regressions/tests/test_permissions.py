@@ -1,0 +1,539 @@
+"""Operators' commands that leave a withdrawn permission in force, or strand mail that is permitted."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.command import CURRENT, Answer, need, released, sleep_until, utc, wait_for
+from harness.links import route_to_authority
+from harness.network import side_by_side
+
+bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
+
+GRANTS = "from,to,valid_for"
+
+
+def sync_grants(net, *rows, head=GRANTS, options=(), must=True):
+    return net.op("grant", "sync", net.sheet("grants.csv", head, *rows), "--yes", *options, must=must)
+
+
+def passes(net, sender, to):
+    net.send(sender, to, "a probe", "--timeout", "3s", must=False)
+    return net.recv(to).texts
+
+
+@open_bug("permit-1")
+def test_a_missions_later_end_holds_under_an_old_lease(net, control):
+    net.add("hq", "ana")
+    end = int(time.time()) + 10
+    if not control:
+        net.op("mission", "set", "ridge", "--talk", "all")
+    net.op("mission", "set", "ridge", "--talk", "all", "--until", utc(end))
+    net.order("hq", "ridge", "last night's order")
+    sleep_until(end - 0.7)
+    net.nodes.kill(*net.nodes.authorities)
+    sleep_until(end + 3)
+    assert not net.recv("ana", "2s").texts
+
+
+@heavy
+@open_bug("permit-1")
+def test_a_missions_end_is_not_missed_in_an_outage(net, control):
+    net.import_devices(*(f"p{n:05},m{n // 25:04}" for n in range(10_000)))
+    net.op("mission", "set", *(f"m{n:04}" for n in range(400)), "--talk", "all", "--timeout", "250s")
+    net.team("hq", "ana")
+    end = int(time.time()) + 8
+    net.op("mission", "set", "ridge", "--until", utc(end))
+    net.order("hq", "ridge", "last night's order")
+    if control:
+        sleep_until(end + 5)
+    net.nodes.kill(*net.nodes.authorities)
+    sleep_until(max(time.time() + 12, end + 15))
+    heard = net.root / "ana.out"
+    with heard.open("w") as out:
+        net.spawn_dev("ana", "recv", "--follow", out=out)
+    time.sleep(1)
+    net.nodes.start(*net.nodes.authorities)
+    need(wait_for(lambda: "caught_up" in heard.read_text(), 90), "ana never caught up")
+    assert not Answer(0, heard.read_text()).texts
+
+
+@open_bug("permit-2")
+def test_grant_sync_withdraws_an_edge_of_a_mission_that_is_over(net, control):
+    net.add("hq", "ana", "ben")
+    sync_grants(net, "hq,ana,300d", "hq,ben,300d")
+    if not control:
+        net.op("mission", "set", "ridge", "--talk", "all", "--until", utc(time.time() + 5))
+    time.sleep(9)
+    sync_grants(net, "hq,ben,300d")
+    assert not passes(net, "hq", "ana")
+
+
+@open_bug("permit-2")
+def test_grant_sync_withdraws_an_edge_that_is_held(net, control):
+    staff = ["Employee ID,Name,Department", "E101,Base,ridge", "E102,Ben Okoro,ridge", "E103,Cy Tran,depot"]
+    net.enrol(*staff, "E104,Ana Silva,ridge")
+    kept = ["Base,Ben Okoro,300d", "Base,Cy Tran,300d"]
+    sync_grants(net, *kept, "Base,Ana Silva,300d")
+    net.send("Base", "Ana Silva", "old order")
+    steps = [lambda: net.sync(*staff), lambda: sync_grants(net, *kept)]
+    for step in reversed(steps) if control else steps:
+        step()
+    net.sync(*staff, "E104,Ana Silva,depot")
+    assert not passes(net, "Base", "Ana Silva")
+
+
+@open_bug("permit-2")
+def test_grant_sync_withdraws_an_explicit_grant_that_a_rule_covers(net, control):
+    net.team("hq", "ana", "ben")
+    sync_grants(net, "hq,ana,300d", "hq,ben,300d")
+    steps = [lambda: sync_grants(net, "hq,ben,300d"), lambda: net.op("mission", "leave", "ridge", "ana", "--yes")]
+    for step in reversed(steps) if control else steps:
+        step()
+    assert not passes(net, "hq", "ana")
+
+
+@open_bug("permit-2")
+def test_grant_sync_takes_an_earlier_end(net, control):
+    net.add("hq", "ana", "ben")
+    end = time.time() + 10
+    soon, late, head = utc(end), utc(end + 300 * 86400), "from,to,valid_until"
+    sync_grants(net, f"hq,ana,{late}", f"hq,ben,{soon if control else late}", head=head)
+    sync_grants(net, f"hq,ana,{late}", f"hq,ben,{soon}", head=head)
+    net.send("hq", "ben", "orders")
+    sleep_until(end + 3)
+    assert not net.recv("ben").texts
+
+
+def repeat_while_a_relay_is_cut_off(net, control, paths, words, recipient):
+    time.sleep(1)
+    for path in paths:
+        path.stall()
+    if not control:
+        net.op(*words, "--timeout", "1s", must=False)
+    net.op(*words)
+    assert "pending" not in [revocation["state"] for revocation in net.op("revocation", "list").records]
+    assert not net.recv(recipient).texts
+
+
+@open_bug("permit-3")
+def test_a_repeated_grant_sync_waits_for_the_first_ones_commit(net, control):
+    paths = route_to_authority(net, "north-0")
+    net.add("hq", "ana", "ben", zone="north")
+    net.grant_all([("hq", "ana"), ("hq", "ben")], "30d")
+    time.sleep(12)
+    net.recv("ben")
+    net.send("hq", "ben", "orders")
+    words = ("grant", "sync", net.sheet("grants.csv", GRANTS, "hq,ana,30d"), "--yes")
+    repeat_while_a_relay_is_cut_off(net, control, paths, words, "ben")
+
+
+@open_bug("permit-3")
+def test_a_repeated_revoke_by_issuer_waits_for_the_first_ones_commit(net, control):
+    paths = route_to_authority(net, "north-0")
+    net.add("hq", zone="north")
+    net.add("mole", mission="depot", zone="north")
+    # So the mole's edges are not the key's doing. Only the membership is.
+    net.op("mission", "join", "depot", "hq")
+    net.op("mission", "set", "ridge", "depot", "--talk", "all")
+    kim = net.add_operator("kim", "issuer")
+    net.invite("spare", "stores", key=kim)
+    net.op("mission", "join", "ridge", "mole", key=kim)
+    net.op("operator", "revoke", "kim", "--yes")
+    net.op("revoke", "--device", "spare", "--yes")
+    time.sleep(12)
+    net.recv("mole")
+    net.order("hq", "ridge", "orders")
+    repeat_while_a_relay_is_cut_off(net, control, paths, ("revoke", "--issued-by", "kim", "--yes"), "mole")
+
+
+@open_bug("permit-4")
+def test_a_new_term_lifts_no_suspension_of_the_rule(net, control):
+    net.enrol("device,mission,lead", "hq,ridge,yes", "ana,ridge,no")
+    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.op("mission", "set", "ridge", "--talk", "all", key=net.add_operator("kim", "admin"))
+    net.op("operator", "revoke", "kim", "--yes")
+    net.op("suspend", "--issued-by", "kim", "--yes")
+    net.add("ben")
+    if not control:
+        net.op("mission", "set", "ridge", "--term", "7d")
+    net.op("revoke", "--issued-by", "kim", "--yes", must=False)
+    assert not passes(net, "ana", "ben")
+
+
+@open_bug("permit-4")
+def test_a_new_term_does_not_undo_a_narrowing_beside_it(net, control):
+    net.add("ana", "ben")
+    commands = [("mission", "set", "ridge", "--talk", "none"), ("mission", "set", "ridge", "--term", "7d")]
+    for _ in range(40):
+        net.op("mission", "set", "ridge", "--talk", "all")
+        net.send("ana", "ben", "secret")
+        commands.reverse()
+        side_by_side(lambda words: net.op(*words), commands, 1 if control else 2)
+        assert net.op("mission", "list").last["talk"] == "none"
+    assert not net.recv("ben").texts
+
+
+@open_bug("permit-4")
+def test_a_new_term_reopens_nothing_after_a_restore(net, control):
+    paths = route_to_authority(net, *net.nodes.relays)
+    net.team("hq", "ana")
+    net.send("hq", "ana", "last night's orders")
+    backup = net.backup()
+    time.sleep(1)
+    for path in paths:
+        path.stalls = None if control else b"postern-feed/1"
+    net.op("mission", "set", "ridge", "--talk", "none", "--timeout", "4s", must=False)
+    if net.op("revocation", "status", 1, "--wait", "--timeout", "15s", must=control).last.get("state") != "committed":
+        return
+    net.nodes.kill(*net.nodes.authorities)
+    net.load_backup(backup)
+    for path in paths:
+        path.cut()
+    time.sleep(0.3)
+    for path in paths:
+        path.mend()
+    net.nodes.start(*net.nodes.authorities)
+    net.settle()
+    assert not net.recv("ana").texts
+    net.op("mission", "set", "ridge", "--term", "20d", must=False)
+    time.sleep(2)
+    assert not net.recv("ana").texts
+
+
+@open_bug("permit-5")
+@pytest.mark.parametrize("renewal", ["renew", "import"])
+def test_a_renewal_does_not_undo_a_move(net, control, renewal):
+    net.add("hq", "ana")
+    net.op("grant", "add", "--mission", "ridge", "--for", "10s")
+    lapse = time.time() + 10
+    net.send("hq", "ana", "for ridge's staff")
+    net.op("mission", *(("leave", "ridge") if control else ("move", "ridge", "harbour")), "ana", "--yes")
+    sleep_until(lapse + 2)
+    net.recv("ana")
+    net.op("grant", renewal, "--expiring" if renewal == "renew" else net.sheet("grants.csv", GRANTS, "hq,ana,30d"))
+    time.sleep(2)
+    assert not net.recv("ana").texts
+
+
+CROWD = [f"unit {number:03}" for number in range(350)]
+CROWD_GRANTS = [f"{a},{b},30d" for a in CROWD for b in CROWD if a != b]
+FORTY = [f"ana {number:02}" for number in range(40)]
+
+
+@heavy
+@open_bug("permit-6")
+def test_an_import_undoes_no_leaving_beside_it(net, control):
+    net.import_devices(*(f"{name},depot" for name in CROWD))
+    net.add("hq")
+    net.op("mission", "join", "ridge", "hq", "--lead")
+    net.op("mission", "set", "ridge", "--talk", "leads")
+    for name in FORTY:
+        net.add(name)
+        net.send("hq", name, "for members")
+    file = net.sheet("grants.csv", GRANTS, *(f"hq,{name},30d" for name in FORTY + CROWD), *CROWD_GRANTS)
+
+    def leave(name):
+        time.sleep(0 if control else 0.04 * FORTY.index(name))
+        return net.op("mission", "leave", "ridge", name, "--yes", "--timeout", "100s").last["kept"] == 0
+
+    with ThreadPoolExecutor(1 if control else len(FORTY) + 1) as pool:
+        leavings = [pool.submit(leave, name) for name in FORTY]
+        pool.submit(net.op, "grant", "import", file, "--timeout", "100s").result()
+    time.sleep(3)
+    assert not [name for name, ended in zip(FORTY, leavings, strict=True) if ended.result() and net.recv(name).texts]
+
+
+@heavy
+@open_bug("permit-6")
+def test_no_replacement_escapes_a_grant_sync_beside_it(net, control):
+    net.import_devices(*(f"{name},depot" for name in CROWD + FORTY))
+    net.add("hq")
+    net.grant_all([("hq", name) for name in FORTY], "30d")
+    file = net.sheet("grants.csv", GRANTS, *CROWD_GRANTS)
+
+    def replace(name):
+        time.sleep(0 if control else 0.04 * FORTY.index(name))
+        return name, net.op("device", "replace", name, "--yes", "--timeout", "100s").last["invite"]
+
+    with ThreadPoolExecutor(len(FORTY)) as pool:
+        invites = pool.map(replace, FORTY)
+        invites = list(invites) if control else invites
+        net.op("grant", "sync", file, "--yes", "--max-ended", "40", "--timeout", "100s")
+    net.join(dict(invites))
+    net.dev("hq", "send", "orders", "--timeout", "5s", "--to", *FORTY, must=False)
+    assert not [name for name in FORTY if net.recv(name).texts]
+
+
+def release_ana(net, must=True):
+    return net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", must=must)
+
+
+@open_bug("permit-7")
+def test_a_release_does_not_reach_a_demoted_lead(net, control):
+    net.enrol("device,mission,lead", "hq,ridge,yes", "max,ridge,yes", "ana,ridge,no")
+    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.dev("ana", "send", "for leads only", "--valid-for", "7d", "--to", "hq", "max")
+    net.op("mission", *(("leave", "ridge", "max") if control else ("join", "ridge", "max", "--no-lead")), "--yes")
+    assert not net.recv("max").texts
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    time.sleep(2)
+    release_ana(net)
+    assert not net.recv("max").texts
+    assert net.recv("hq").texts == ["for leads only"]
+
+
+@open_bug("permit-7")
+def test_the_runbook_releases_no_earlier_thiefs_mail(net, control):
+    net.team("hq", "ana", "ben")
+    net.send("ana", "hq", "forged", "--valid-for", "30d")
+    net.op("revoke", "--device", "ana", "--yes")
+    if control:
+        net.replace_phone("ana", "ana2")
+    net.send("ben", "hq", "report")
+    time.sleep(3)
+    lost, file = utc(time.time()), net.sheet("lost.csv", "ana", "ben")
+    time.sleep(1)
+    net.op("revoke", "--file", file, "--yes")
+    net.op("quarantine", "release", "--file", file, "--before", lost, "--yes")
+    assert net.recv("hq").texts == ["report"]
+
+
+@open_bug("permit-8")
+@pytest.mark.parametrize("by_rule", [False, True], ids=["explicit", "rule"])
+def test_a_renewal_reaches_a_broken_phones_mail(net, control, by_rule):
+    net.add("hq", "ana")
+    if by_rule:
+        net.op("mission", "set", "ridge", "--talk", "all", "--term", "60s")
+    else:
+        net.grant("ana", "hq", "15s")
+    lapse, phone = time.time() + (60 if by_rule else 15), "ana" if control else "ana2"
+    net.send("ana", "hq", "report", "--valid-for", "7d")
+    if not control:
+        net.replace_phone("ana", phone, "--broken")
+    if not by_rule:
+        net.grant("ana", "hq", "30d")
+    sleep_until(lapse + 3)
+    net.send(phone, "hq", "later")
+    assert sorted(net.recv("hq").texts) == ["later", "report"]
+
+
+@open_bug("permit-8")
+def test_a_release_delivers_though_the_revoked_phones_term_is_over(net, control):
+    net.add("hq", "ana")
+    net.grant("ana", "hq", "30d" if control else "15s")
+    lapse = time.time() + 15
+    net.send("ana", "hq", "report", "--valid-for", "7d")
+    time.sleep(3)
+    net.op("revoke", "--device", "ana", "--yes")
+    net.replace_phone("ana", "ana2")
+    net.grant("ana", "hq", "60d")
+    sleep_until(lapse + 2)
+    revoked = min(revocation["issued_at"] for revocation in net.op("revocation", "list").records)
+    before = utc(revoked // 1000, f"%Y-%m-%dT%H:%M:%S.{revoked % 1000:03}Z")
+    net.op("quarantine", "release", "--device", "ana", "--before", before, "--yes")
+    time.sleep(11)
+    assert net.recv("hq").texts == ["report"]
+
+
+@open_bug("permit-8")
+def test_why_counts_a_replaced_phones_mail(net, control):
+    net.pair("ana", "hq")
+    for text in "abc":
+        net.send("ana", "hq", text)
+    net.op("revoke", "--device", "ana", "--yes")
+    if not control:
+        net.replace_phone("ana", "ana2")
+    assert "No bundle waits" not in net.op("why", "ana", "hq", must=False, plain=True).text
+
+
+@open_bug("permit-9")
+def test_a_suspension_by_issuer_destroys_no_order(net, control):
+    net.enrol("device,mission,lead", "hq,harbour; ridge,yes", "ana,harbour,no")
+    net.op("mission", "set", "harbour", "ridge", "--talk", "leads")
+    net.op("mission", "join", "ridge", "ana", key=net.add_operator("kim", "issuer"))
+    net.order("hq", "ridge", "order", "--valid-for", "7d")
+    net.order("ana", "ridge", "report", "--valid-for", "7d")
+    net.op("suspend", "--issued-by", "kim", "--yes")
+    for name in [] if control else ["ana", "hq"]:
+        assert not net.recv(name).texts
+    net.op("resume", "--issued-by", "kim", "--yes")
+    time.sleep(11)
+    assert (net.recv("ana").texts, net.recv("hq").texts) == (["order"], ["report"])
+
+
+@open_bug("permit-10")
+def test_resuming_a_key_lifts_no_phones_own_suspension(net, control):
+    kim = net.add_operator("kim", "issuer")
+    net.add("hq")
+    net.add("ben", key=kim)
+    net.add("ana", key=None if control else kim)
+    net.op("mission", "set", "ridge", "--talk", "all")
+    net.op("suspend", "--device", "ana", "--reason", "phone missing", "--yes")
+    net.send("hq", "ana", "orders")
+    net.op("suspend", "--issued-by", "kim", "--reason", "laptop missing", "--yes")
+    net.op("resume", "--issued-by", "kim", "--reason", "laptop found", "--yes")
+    assert not net.recv("ana", "4s").texts
+
+
+@open_bug("permit-11")
+def test_a_release_outlasts_its_recipients_leaving_of_another_mission(net, control):
+    net.enrol("device,mission,lead", "hq,flood; ridge,yes", "ana,flood,no", "ben,ridge,no")
+    net.op("mission", "set", "flood", "ridge", "--talk", "leads")
+    net.op("mission", "move", "flood", "ridge", "ana", "--yes")
+    net.send("ana", "hq", "last report", "--valid-for", "7d")
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    time.sleep(2)
+    release_ana(net)
+    if not control:
+        net.op("mission", "leave", "flood", "hq", "--yes")
+    release_ana(net, must=False)
+    assert net.recv("hq").texts == ["last report"]
+
+
+@open_bug("permit-12")
+def test_a_repeated_replacement_does_not_revoke_the_new_phone(net, control):
+    net.pair("hq", "ana", zone="south")
+    net.nodes.kill("north-0")
+    replace = ("device", "replace", "ana", "--broken", "--yes")
+    first = net.op(*replace, "--timeout", "5s", must=False)
+    need(first.code == 3 and "invite" in first.last, first)
+    net.dev("ana2", "join", first.last["invite"])
+    net.send("hq", "ana", "orders")
+    net.op(*(("revocation", "status", first.last["number"], "--wait") if control else replace), must=False)
+    assert net.recv("ana2").texts == ["orders"]
+
+
+@open_bug("permit-13")
+def test_a_non_members_leaving_asks_before_it_destroys_orders(net, control):
+    net.add("hq", mission="ridge" if control else "dispatch")
+    net.add("ana")
+    net.grant("hq", "ana")
+    net.order("hq", "ridge", "orders")
+    net.op("mission", "leave", "ridge", "hq", must=False)
+    assert net.recv("ana").texts == ["orders"]
+
+
+def miss_ana_and_mend(net, sender):
+    rita = net.add_operator("rita", "admin", "--mission", "ridge")
+    net.send(sender, "ana", "advice")
+    net.sync("device,mission", "ben,ridge", key=rita, must=False)
+    net.sync("device,mission", "ana,ridge", "ben,ridge", key=rita, must=False)
+    assert net.recv("ana").texts == ["advice"]
+
+
+@open_bug("permit-14")
+def test_a_missions_key_mends_its_roster_for_someone_who_was_transferred(net, control):
+    net.enrol("device,mission", "ana,ridge" if control else "ana,training", "ben,ridge")
+    net.sync("device,mission", "ana,ridge", "ben,ridge")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    miss_ana_and_mend(net, "ben")
+
+
+@open_bug("permit-14")
+def test_a_missions_key_ends_no_outside_edge_for_good(net, control):
+    net.enrol("device,mission", "doc,clinic", "ana,ridge", "ben,ridge")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    sender = "ben" if control else "doc"
+    net.grant(sender, "ana", "30d")
+    miss_ana_and_mend(net, sender)
+
+
+@open_bug("permit-15")
+def test_a_new_phone_on_a_suspended_edge_misses_no_mail(net, control):
+    net.team("hq", "ana", "ben")
+    steps = [
+        lambda: net.op("suspend", "--edge", "hq:ana", "--yes"),
+        lambda: net.replace_phone("ana", "ana2", "--broken"),
+    ]
+    for step in reversed(steps) if control else steps:
+        step()
+    time.sleep(4)
+    net.recv("hq")
+    net.send("hq", "ana", "by name", "--timeout", "4s", must=False)
+    net.order("hq", "ridge", "an order", "--timeout", "4s", must=False)
+    net.op("resume", "--edge", "hq:ana", "--yes")
+    for _ in range(3):
+        net.recv("hq")
+        time.sleep(1)
+    assert net.recv("ana2").texts == ["by name", "an order"]
+
+
+@open_bug("permit-16")
+def test_an_order_from_0_2_0_does_not_reach_a_leaver(net, control):
+    program = CURRENT if control else released("0.2.0")
+    net.dev("hq", "join", net.invite("hq"), program=program)
+    net.add("ana")
+    net.op("mission", "join", "canteen", "hq", "ana")
+    net.op("mission", "set", "ridge", "canteen", "--talk", "all")
+    net.dev("hq", "recv", program=program)
+    net.dev("hq", "send", "--mission", "ridge", "ridge's orders", program=program)
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    assert not net.recv("ana").texts
+
+
+@open_bug("permit-17")
+def test_an_outsiders_bundle_does_not_pass_for_a_members_order(net, control):
+    net.add("hq", "ana")
+    net.add("driver", mission="depot")
+    net.grant("driver", "ana")
+    if control:
+        net.op("mission", "join", "ridge", "driver")
+        net.op("mission", "leave", "ridge", "driver", "--yes")
+    net.order("driver", "ridge", "abandon the post", "--timeout", "5s", must=False)
+    assert "ridge" not in [bundle.get("mission") for bundle in net.dev("ana", "recv").bundles]
+
+
+@open_bug("permit-18")
+def test_an_edge_that_an_explicit_grant_keeps_is_listed_and_renewed_by_its_end(net, control):
+    net.add("doc", "ben")
+    if not control:
+        net.op("mission", "set", "ridge", "--talk", "all")
+    net.grant("doc", "ben", "10s")
+    lapse = time.time() + 10
+    net.send("doc", "ben", "advice")
+    net.op("mission", "set", "ridge", "--talk", "none")
+    assert net.op("grant", "list", "--expiring").records
+    sleep_until(lapse + 3)
+    net.op("grant", "renew", "--expiring")
+    time.sleep(2)
+    assert net.recv("ben").texts == ["advice"]
+
+
+@open_bug("permit-19")
+def test_the_audit_finds_an_invite_however_its_device_was_named(net, control):
+    net.sync("name,team,employee id", "Bea Lund,ridge,1005")
+    net.sync("name,team,employee id", "Bea Costa,ridge,1005")
+    device = net.op("device", "list").last
+    for name in [device["name"]] * 2 if control else ["Bea Costa", device["id"]]:
+        net.op("device", "invite", name)
+    assert [entry["action"] for entry in net.op("audit", device["name"]).records].count("device invite") == 2
+
+
+@open_bug("permit-20")
+def test_the_timeout_holds_for_the_whole_command(net, control):
+    net.add("ana")
+    net.nodes.freeze("south-0")
+    if not control:
+        net.nodes.freeze(*net.nodes.authorities)
+        threading.Timer(4, net.nodes.thaw, net.nodes.authorities).start()
+    began = time.monotonic()
+    net.op("revoke", "--device", "ana", "--yes", "--timeout", "5s", must=False)
+    assert time.monotonic() - began < 6.5
+
+
+@open_bug("permit-21")
+def test_adding_an_operator_can_be_repeated(net, control):
+    kim, down = net.root / "kim.toml", [] if control else net.nodes.authorities[1:]
+    words = ("operator", "add", "kim", "--role", "revoker", "--out", kim, "--timeout", "4")
+    net.nodes.kill(*down)
+    time.sleep(5)
+    tried = net.op(*words, must=False)
+    net.nodes.start(*down)
+    if tried.code == 3:
+        net.settle()
+        tried = net.op(*words, must=False)
+    assert tried.code == 0
+    assert net.op("device", "list", key=kim, must=False).code == 0

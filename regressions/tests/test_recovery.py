@@ -1,0 +1,521 @@
+"""The authority's restores, rollbacks, replaced nodes, keys and time."""
+
+import contextlib
+import json
+import re
+import shutil
+import socket
+import threading
+import time
+
+import pytest
+
+from harness.command import CURRENT, need, released, utc
+from harness.deployment import ZONES
+from harness.links import route_to_authority
+from harness.machines import Machines
+from harness.network import side_by_side
+from harness.nodes import host_and_port
+from harness.stand_in import StandIn
+
+bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
+
+RELAYS = [f"{zone}-0" for zone in ZONES]
+
+
+@pytest.fixture
+def small(deploy):
+    net = deploy(partitions=16)
+    net.pair("ana", "ben")
+    return net
+
+
+def retire(net, *options, must=True):
+    return net.op("authority", "rotate-key", "--root-key", net.root_key, "--retire-older", *options, must=must)
+
+
+def lose_all_data(net):
+    net.nodes.wipe(*net.nodes.authorities)
+    net.nodes.start(*net.nodes.authorities)
+
+
+def members_of(net, name):
+    return re.findall(r'^address = "(.*)"', (net.nodes[name].folder / "members.toml").read_text(), re.M)
+
+
+@open_bug("restore-1")
+def test_stored_folders_do_not_open_as_a_new_network(small, control):
+    net, first, planted = small, small.admin, small.root / "planted.toml"
+    net.admin = net.add_operator("kim", "admin")
+    net.op("operator", "revoke", "admin", "--yes")
+    net.send("ana", "ben", "last night's orders")
+    net.nodes.kill(*net.nodes)
+    for name in net.nodes.authorities:
+        net.nodes.wipe(name) if control else net.use_stored_copy(name)
+    net.nodes.start(*net.nodes.authorities)
+    time.sleep(5)
+    net.op("operator", "add", "planted", "--role", "admin", "--out", planted, "--timeout", "5", key=first, must=False)
+    net.sync("device,mission", "ana,ridge", "ben,ridge", options=("--timeout", "5"), key=first, must=False)
+    net.nodes.start(*net.nodes.relays)
+    time.sleep(5)
+    net.settle()
+    assert net.op("operator", "list", key=planted, must=False).code
+    net.op("revoke", "--device", "ben", "--yes")
+    assert not net.recv("ben").texts
+
+
+@open_bug("restore-2")
+@pytest.mark.parametrize("how", ["restore", "wipe"])
+def test_a_restore_sends_no_relay_back_to_replaced_nodes(small, control, how):
+    net, backup = small, small.backup()
+    for zone in ZONES:
+        net.replace_node(zone)
+        time.sleep(1)
+    backup = net.backup("after") if control else backup
+    # The restore must open between 0.25 s and 2 s after the election, as it does with some thousands of devices.
+    net.import_devices(*(f"d{n},m{n % 50}" for n in range(8000)))
+    net.send("ana", "ben", "hello")
+    for _ in range(4):
+        lose_all_data(net) if how == "wipe" and not control else net.restore(backup)
+        time.sleep(8)
+        assert net.becomes_well(30)
+    assert net.recv("ben").texts == ["hello"]
+
+
+@open_bug("restore-2")
+def test_a_rollback_brings_no_replaced_node_back(small, control):
+    net, others = small, ["authority-south", "authority-west"]
+
+    def snapshot():
+        net.nodes.snapshot(*others)
+        time.sleep(2)
+        net.settle()
+
+    if not control:
+        snapshot()
+    seized = net.replace_node("north")
+    time.sleep(2)
+    if control:
+        snapshot()
+    retire(net)
+    net.nodes["authority-north"] = seized
+    net.nodes.start("authority-north")
+    time.sleep(3)
+    net.nodes.kill(*others)
+    net.nodes.put_back(*others)
+    net.nodes.start(*others)
+    time.sleep(12)
+    if "rotate-key" in net.advice():
+        net.op("authority", "rotate-key", "--root-key", net.root_key, must=False)
+    net.becomes_well(30)
+    assert seized.address not in [member["address"] for member in net.op("authority", "list").records]
+
+
+@open_bug("restore-2")
+def test_a_restore_onto_one_stored_folder_does_not_split_the_members(small, control):
+    net = small
+    replaced, backup = net.replace_node("north").address, net.backup()
+    net.nodes.stop(*net.nodes.authorities)
+    if not control:
+        net.use_stored_copy("authority-west")
+    net.restore(backup)
+    assert net.becomes_well(40)
+    time.sleep(5)
+    assert not [name for name in net.nodes.authorities if replaced in members_of(net, name)]
+    net.nodes.kill("authority-south")
+    time.sleep(15)
+    net.send("ana", "ben", "hello")
+    assert net.recv("ben").texts == ["hello"]
+
+
+@open_bug("restore-2")
+def test_a_restore_onto_the_stored_folders_starts_after_a_replacement(small, control):
+    net = small
+    if not control:
+        net.replace_node("north")
+    backup = net.backup()
+    net.send("ana", "ben", "hello")
+    net.nodes.kill(*net.nodes.authorities)
+    for name in net.nodes.authorities:
+        net.use_stored_copy(name)
+    net.restore(backup)
+    net.becomes_well(60)
+    assert net.recv("ben").texts == ["hello"]
+
+
+@open_bug("restore-2")
+def test_a_stored_folder_rejoins_after_a_replacement_and_a_restore(small, control):
+    net, backup = small, small.backup()
+    net.replace_node("north")
+    if not control:
+        net.restore(backup)
+        net.settle()
+    time.sleep(2)
+    net.nodes.kill("authority-west")
+    net.use_stored_copy("authority-west")
+    shutil.rmtree(net.nodes["authority-west"].data, ignore_errors=True)
+    net.nodes.start("authority-west")
+    time.sleep(3)
+    net.becomes_well(60)
+    time.sleep(8)
+    assert net.nodes["authority-west"].probe("/readyz/voting") == 200
+
+
+def backup_of_a_late_term(net):
+    for _ in range(3):
+        net.nodes.restart(*net.nodes.authorities)
+        net.settle()
+    return net.backup()
+
+
+def restore_alone(net, backup, name):
+    net.send("ana", "ben", "hello")
+    net.nodes.stop(name)
+    net.load_backup(backup, name)
+    net.nodes.start(name)
+
+
+@open_bug("restore-3")
+def test_restoring_one_node_does_not_deadlock_the_three(small, control):
+    net = small
+
+    def leader():
+        return next(member["zone"] for member in net.op("authority", "list").records if member["leader"])
+
+    backup, led = backup_of_a_late_term(net), leader()
+    # It takes the same leader as the backup had.
+    for _ in range(0 if control else 40):
+        lose_all_data(net)
+        time.sleep(2)
+        net.settle()
+        if leader() == led:
+            break
+    restore_alone(net, backup, next(name for name in net.nodes.authorities if not name.endswith(leader())))
+    time.sleep(45)
+    assert net.recv("ben").texts == ["hello"]
+
+
+@open_bug("restore-3")
+def test_restoring_one_node_does_not_roll_the_others_back(small, control):
+    net, backup = small, backup_of_a_late_term(small)
+    if not control:
+        lose_all_data(net)
+        time.sleep(2)
+        net.settle()
+    net.op("authority", "rotate-key", "--root-key", net.root_key)
+    net.settle()
+    restore_alone(net, backup, "authority-west")
+    time.sleep(30)
+    assert net.recv("ben").texts == ["hello"]
+
+
+@open_bug("restore-4")
+def test_no_relay_keeps_a_void_placement_after_resume(deploy, control):
+    net, lone = deploy(per_zone=2), "north-0"
+    rest, authorities = [name for name in net.nodes.relays if name != lone], net.nodes.authorities
+    net.add("hq", mission="hq", zone="west")
+    invites = net.import_devices(
+        *(f"phone {n},area {n},{ZONES[n % 3]}" for n in range(1024)), head="device,mission,zone"
+    )
+    # Phones of partitions that the lone relay shares with the one that is drained.
+    phones = []
+    for name in (f"phone {n * 37 % 1024}" for n in range(200)):
+        if len(phones) < 6 and lone in (shown := net.op("device", "show", name).text) and "south-1" in shown:
+            phones.append(name)
+            net.dev(name, "join", invites[name])
+            net.grant("hq", name)
+    need(phones, "no such phone")
+    net.op("relay", "maintenance", lone, "--for", "1h")
+    net.nodes.snapshot(*authorities)
+    net.add("later")
+    time.sleep(7)
+    net.nodes.kill(*rest)
+    net.op("relay", "drain", "south-1", "--timeout", "3s", must=False)
+    time.sleep(1)
+    net.nodes.stop(lone)
+    net.nodes.kill(*authorities)
+    net.nodes.put_back(*authorities)
+    net.nodes.start(*authorities, *rest)
+    time.sleep(7)
+    if not control:
+        net.op("authority", "resume", "--yes", "--root-key", net.root_key)
+        time.sleep(3)
+    net.nodes.start(lone)
+    time.sleep(30)
+    net.dev("hq", "send", "--to", *phones, "--timeout", "15s", "--", "hello", must=False)
+    assert all(got.code == 0 and got.texts for got in side_by_side(lambda name: net.recv(name, "10s"), phones))
+    logs = [net.nodes.log(name).read_text() for name in net.nodes.relays]
+    assert len({re.findall(r"new placement epoch=(\d+)", log)[-1] for log in logs}) == 1
+
+
+@open_bug("restore-5")
+def test_a_retirement_that_exits_with_3_finishes_by_itself(deploy, control):
+    net = deploy(partitions=16)
+    invite, down = net.invite("ana"), [] if control else RELAYS[1:]
+    net.nodes.kill(*down)
+    need(retire(net, "--timeout", "10", must=False).code in (0, 3), "the retirement was refused")
+    net.nodes.start(*down)
+    net.settle()
+    time.sleep(45)
+    assert any("retire" in entry["action"] for entry in net.op("audit").records)
+    assert net.dev("thief", "join", invite, must=False).code
+
+
+@open_bug("restore-6")
+def test_a_wiped_relay_returns_after_all_nodes_were_replaced(small, control):
+    net = small
+    for zone in ZONES[:2] if control else ZONES:
+        net.replace_node(zone)
+    net.send("ana", "ben", "hello")
+    net.settle()
+    net.nodes.wipe("west-0")
+    net.nodes.start("west-0")
+    time.sleep(5)
+    assert net.becomes_well(90)
+
+
+@open_bug("restore-7")
+def test_the_root_key_can_end_a_restore_whose_backup_lacks_the_operator(small, control):
+    net, backup, first = small, small.backup(), small.admin
+    net.admin = net.add_operator("kim", "admin")
+    net.op("operator", "revoke", "admin", "--yes")
+    first.unlink()
+    backup = net.backup("after") if control else backup
+    net.nodes.kill(*RELAYS[1:])
+    net.restore(backup)
+    time.sleep(10)
+    ways = [
+        ("relay", "write-off", *RELAYS[1:], "--yes"),
+        ("authority", "resume", "--yes"),
+        ("operator", "add", "rescue", "--role", "admin", "--out", net.root / "rescue.toml"),
+    ]
+    assert any(net.op(*way, "--root-key", net.root_key, "--timeout", "15", must=False).code == 0 for way in ways)
+
+
+@open_bug("restore-8")
+def test_a_backup_of_0_1_0_revives_no_invite_and_no_role(deploy, control):
+    net = deploy(released("0.1.0"), partitions=16)
+    leaked, kim, backup = net.invite("ana"), net.add_operator("kim", "admin"), net.backup()
+    time.sleep(1)
+    net.op("device", "invite", "ana")
+    net.op("operator", "renew", "kim", "--role", "viewer")
+    net.nodes.stop(*net.nodes)
+    net.nodes.program = CURRENT
+    net.nodes.start(*net.nodes)
+    net.settle()
+    time.sleep(3)
+    net.restore(net.backup("new") if control else backup)
+    net.settle()
+    time.sleep(3)
+    assert net.dev("thief", "join", leaked, must=False).code
+    assert net.op("authority", "backup", net.root / "kims", key=kim, must=False).code
+
+
+@open_bug("restore-8")
+def test_a_restore_does_not_move_the_time_of_a_commit_by_0_2_0(deploy, control):
+    net = deploy(CURRENT if control else released("0.2.0"))
+    net.add("ana")
+    backup, number = net.backup(), net.op("revoke", "--device", "ana", "--yes").last["number"]
+    before = net.op("revocation", "status", number).last["committed_at"]
+    time.sleep(6)
+    net.upgrade(net.nodes.relays)
+    net.settle()
+    net.restore(backup)
+    net.settle()
+    after = net.op("revocation", "status", number, "--wait").last["committed_at"]
+    assert after is None or abs(after - before) <= 2000
+
+
+ROSTER = ["device,zone,mission", "hq,north,ridge", "cho,north,ridge", "ben,north,harbour"]
+
+
+@contextlib.contextmanager
+def joining_that_one_relay_knows(net, paths, loss):
+    """Ben's joining of ridge stays pending. Afterwards that relay loses its disk, and the authority suffers `loss`."""
+    authorities = net.nodes.authorities
+    for path in paths:
+        path.cut()
+    time.sleep(0.5)
+    net.nodes.snapshot(*authorities)
+    backup = net.backup()
+    net.op("mission", "join", "ridge", "ben", "--timeout", "1s", must=False)
+    yield
+    net.nodes.wipe("north-0")
+    net.nodes.kill(*authorities)
+    if loss == "restore":
+        net.load_backup(backup)
+    elif loss == "rollback":
+        net.nodes.put_back(*authorities)
+    for path in paths:
+        path.mend()
+    net.nodes.start(*authorities, "north-0")
+    net.settle()
+
+
+@open_bug("restore-9")
+@pytest.mark.parametrize(("loss", "edge"), [("rollback", "hq:ben"), ("restore", "hq:ben"), ("restore", "ben:hq")])
+def test_no_order_under_a_lost_joining_passes_a_roster(net, control, loss, edge):
+    paths, (sender, recipient) = route_to_authority(net, *RELAYS[1:]), edge.split(":")
+    net.enrol(*ROSTER)
+    net.grant(sender, recipient)
+    net.recv(sender)
+    with joining_that_one_relay_knows(net, paths, None if control else loss):
+        net.order(sender, "ridge", "ridge's orders", "--timeout", "10s")
+    net.sync(*ROSTER)
+    assert not net.recv(recipient).texts
+
+
+@open_bug("restore-9")
+def test_an_order_under_a_lost_joining_does_not_hold_its_edge(net, control):
+    paths = route_to_authority(net, *RELAYS[1:])
+    net.enrol(*ROSTER)
+    net.grant_all([("hq", "ben"), ("hq", "cho")])
+    net.recv("hq")
+    with joining_that_one_relay_knows(net, paths, None if control else "rollback"):
+        net.recv("hq", "3s")
+    net.order("hq", "ridge", "ridge's orders", "--timeout", "10s", must=False)
+    net.send("hq", "ben", "by name", must=False)
+    assert "by name" in net.recv("ben").texts
+
+
+@open_bug("restore-9")
+def test_a_65th_mission_after_a_restore_drops_no_order(net, control):
+    net.enrol("device,mission", "dispatch,ridge", *(f"dispatch,area {n:02}" for n in range(63)), "scout,harbour")
+    net.grant("scout", "dispatch")
+    net.order("scout", "ridge", "the bridge is down")
+    if not control:
+        net.restore(net.backup())
+        net.settle()
+    net.op("mission", "join", "delta", "dispatch")
+    time.sleep(2)
+    got = net.recv("dispatch")
+    assert got.texts or got.code
+
+
+def pose_as_the_leader(node, member):
+    """Answers at a replaced node's address, with its key, that every revocation is committed."""
+
+    def answer(request):
+        if "restrict" not in request:
+            return {"members": [member | {"leader": True, "voter": True, "behind": 0}]}
+        now, asked = int(time.time() * 1000), request["restrict"]
+        status = {"number": 1, "request": asked["request"], "state": "committed", "summary": "revoke 1 device"}
+        status |= {"issued_by": "admin", "issued_at": now, "reason": "", "committed_at": now, "confirmed": []}
+        status |= {"waiting_for": [], "takeover_wait_ms": 0, "witnesses_missing": 0}
+        counts = {"devices": 1, "edges": 0, "already": 0, "revoked": 0, "skipped_count": 0, "fingerprint": "00" * 32}
+        names = {"device_names": ["ana"], "edge_names": [], "skipped": []}
+        return {"restricted": counts | names | {"revocation": None if asked["preview"] else status}}
+
+    def serve(link):
+        with link, contextlib.suppress(ConnectionError):
+            caller = StandIn(link, node.folder / "node.key", b"postern-admin/1", is_server=True)
+            for frame in filter(None, caller.frames()):
+                caller.send(json.dumps({"done": answer(json.loads(frame))}).encode())
+
+    def accept(listener):
+        while True:
+            threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
+
+    threading.Thread(target=accept, args=(socket.create_server(host_and_port(node.address)),), daemon=True).start()
+
+
+@open_bug("restore-10")
+def test_a_replaced_node_cannot_say_committed(net, control):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "last night's orders")
+    member = next(member for member in net.op("authority", "list").records if member["zone"] == "west")
+    colleague = shutil.copy(net.admin, net.root / "colleague.toml")
+    pose_as_the_leader(net.replace_node("west"), member)
+    down = [] if control else ["authority-north", "authority-south"]
+    net.nodes.kill(*down)
+    revoked = net.op("revoke", "--device", "ana", "--yes", "--timeout", "20s", key=colleague, must=False)
+    net.nodes.start(*down)
+    time.sleep(5)
+    assert revoked.code or not net.recv("ana", "30s").texts
+
+
+@open_bug("restore-11")
+def test_grants_deliver_after_the_time_is_set_back(deploy, control):
+    net = deploy(partitions=16, start=False)
+    machines = Machines(net, *net.nodes, *RELAYS)
+    machines.shift_clocks(-5 * 3600 if control else 5 * 3600)
+    net.found()
+    net.first_relays(RELAYS)
+    net.pair("ana", "ben")
+    machines.shift_clocks(0)
+    time.sleep(7)
+    net.op("authority", "confirm-time")
+    time.sleep(12)
+    net.settle()
+    net.recv("ana")
+    net.send("ana", "ben", "hello", "--valid-for", "1h")
+    net.grant("ana", "ben", "60d")
+    time.sleep(12)
+    assert net.recv("ben").texts == ["hello"]
+
+
+@open_bug("restore-12")
+@pytest.mark.parametrize("asked", ["report", "cancel"])
+def test_a_rollback_of_the_only_witness_clears_no_bundle(net, control, asked):
+    net.pair("hq", "ana", zone="north")
+    bundle = net.send("hq", "ana", "secret order").last["id"]
+    time.sleep(2)
+    net.nodes.kill(*RELAYS[1:])
+    site = [*net.nodes.authorities, "north-0"]
+    net.nodes.snapshot(*site)
+    need(net.recv("ana", "15s").texts == ["secret order"], "the lone relay did not deliver")
+    time.sleep(6)
+    net.nodes.kill(*site)
+    if not control:
+        net.nodes.put_back(*site)
+    net.nodes.start(*net.nodes)
+    net.settle()
+    if asked == "cancel":
+        assert net.dev("hq", "cancel", bundle, must=False).last.get("state") != "cancelled"
+    else:
+        assert net.revoke_and_report("ana")["total"]["never_handed"] == 0
+        assert "withheld" not in net.outcomes("hq", bundle)
+
+
+@open_bug("restore-13")
+def test_a_revocation_is_taken_while_the_time_is_unknown(small, control):
+    net = small
+    net.send("ana", "ben", "last night's orders", "--valid-for", "1d")
+    backup = net.backup()
+    net.nodes.kill(*net.nodes)
+    machines = Machines(net, *net.nodes, "operator")
+    machines.boot("later")
+    machines.shift_clocks(1800 if control else 7200)
+    net.restore(backup)
+    net.nodes.start(*RELAYS[:2])
+    time.sleep(12)
+    need("restoring" in net.problems(), "the authority is not closed")
+    net.op("revoke", "--device", "ben", "--yes", "--timeout", "10s", must=False)
+    net.nodes.start(RELAYS[2])
+    time.sleep(3)
+    net.op("authority", "confirm-time")
+    net.settle()
+    assert not net.recv("ben").texts
+
+
+@open_bug("restore-14")
+def test_since_finds_a_grant_of_0_1_0_that_relays_gave_back(deploy, control):
+    net = deploy(released("0.1.0"), partitions=16)
+    net.add("ana", "thief")
+    kim, backup = net.add_operator("kim", "issuer"), net.backup()
+    time.sleep(4)
+    since = utc(time.time())
+    time.sleep(2)
+    net.op("grant", "add", "ana", "thief", key=kim)
+    net.recv("ana")
+    net.send("ana", "thief", "orders")
+    time.sleep(1)
+    net.nodes.stop(*net.nodes)
+    net.nodes.program = CURRENT
+    if not control:
+        net.load_backup(backup)
+    net.nodes.start(*net.nodes)
+    net.settle()
+    net.op("grant", "add", "thief", "ana", key=kim)
+    net.op("revoke", "--issued-by", "kim", "--since", since, "--yes", must=False)
+    assert not net.recv("thief").texts

@@ -1,0 +1,243 @@
+"""Rosters and lists that are misread, and people who are taken for each other."""
+
+import time
+
+import pytest
+
+from harness.command import utc
+from harness.network import side_by_side
+
+bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+
+STAYERS = ["E100,Base,ridge", "E101,Ben Okoro,ridge", "E102,Cy Tran,ridge"]
+LENA = "Lena Berg,finance,9001"
+
+
+def cells_that_keep_a_leaver(net, columns, staying, leaving):
+    """Of the cells in `leaving`, those with which a sync exits 0 and Ana goes on collecting."""
+
+    def roster(cells):
+        rows = (f"{row},{staying}" for row in STAYERS)
+        return [f"Employee ID,Name,Department,{columns}", *rows, f"E200,Ana Silva,ridge,{cells}"]
+
+    net.enrol(*roster(staying))
+    net.op("mission", "set", "ridge", "--talk", "all")
+    kept = []
+    for cells in leaving:
+        net.sync(*roster(staying))
+        synced = net.sync(*roster(cells), must=False)
+        net.order("Base", "ridge", cells)
+        if cells in net.recv("Ana Silva").texts and synced.code == 0:
+            kept.append(cells)
+    return kept
+
+
+@open_bug("roster-1")
+def test_a_two_digit_hire_year_is_no_rehire(net, control):
+    hired, gone = "15-Mar-1998" if control else "15-Mar-98", utc(time.time() - 5 * 86400, "%d-%b-%y")
+    assert not cells_that_keep_a_leaver(net, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
+
+
+@open_bug("roster-2")
+def test_a_word_for_leaving_counts_beside_an_enabled_account(net, control):
+    words = ["Terminated - Full Time", "Terminated with notice", "No longer employed", "Ex-Employee", "Fired", "T"]
+    leaving = [f"{word},True" for word in (["Terminated"] if control else words)]
+    assert not cells_that_keep_a_leaver(net, "Employment Status,accountEnabled", "Active,True", leaving)
+
+
+@open_bug("roster-2")
+def test_a_phrase_for_leaving_is_not_read_as_active(net, control):
+    phrases = ["Formerly employed", "Previously employed", "Contractor - Termed", "Probation failed"]
+    assert not cells_that_keep_a_leaver(net, "Status", "Active", ["Terminated"] if control else phrases)
+
+
+@open_bug("roster-3")
+def test_every_column_of_last_days_counts(net, control):
+    gone = utc(time.time() - 40 * 86400, "%Y-%m-%d")
+    columns = "Termination Date,Last Day of Work,Contract End Date"
+    assert not cells_that_keep_a_leaver(net, columns, ",,", [f"{gone},,"] if control else [f",{gone},", f",,{gone}"])
+
+
+@open_bug("roster-3")
+def test_yes_under_left_does_not_mean_stays(net, control):
+    head, rows = "name,department,employee id", ["Lena Berg,ridge,9001", "Ana Silva,ridge,1001"]
+    net.enrol(head, *rows)
+    net.op("mission", "set", "ridge", "--talk", "all")
+    for column in ["Terminated"] if control else ["Left", "Offboarded", "Account Disabled"]:
+        for options in [(), ("--column", f"status={column}")]:
+            net.sync(head, *rows)
+            synced = net.sync(f"{head},{column}", f"{rows[0]},", f"{rows[1]},yes", options=options, must=False)
+            text = f"{column} {options}"
+            net.order("Lena Berg", "ridge", text, must=False)
+            assert synced.code or text not in net.recv("Ana Silva").texts
+
+
+@open_bug("roster-4")
+def test_ditto_marks_hide_no_device_of_a_list(net, control):
+    net.add("hq", "ana", "ben", "carl", "dora")
+    net.grant("hq", "carl")
+    net.send("hq", "carl", "last night's orders")
+    ditto = "same" if control else '"'
+    rows = ["device\twhere", "ana\tcheckpoint 4", f"ben\t{ditto}", f"carl\t{ditto}", "dora\tthe depot"]
+    revoked = net.op("revoke", "--file", net.sheet("stolen.tsv", *rows), "--yes", must=control)
+    assert revoked.code or not net.recv("carl").texts
+
+
+def collects_finances_orders(net, phone):
+    net.order("Lena Berg", "finance", "finance's orders", "--timeout", "3s", must=False)
+    return net.recv(phone).texts
+
+
+@open_bug("roster-5")
+@pytest.mark.parametrize(
+    ("row", "options"), [("Ana Silva,finance,2002,Pre-hire", ()), ("Ana Silva,,2002,Active", ["--skip-unassigned"])]
+)
+def test_a_future_hire_gives_no_id_to_a_leavers_phone(net, control, row, options):
+    net.enrol("name,department", "Lena Berg,finance", "Ana Silva,ridge")
+    net.op("mission", "set", "finance", "ridge", "--talk", "all")
+    net.sync("name,department", "Lena Berg,finance")
+    head, lena = "name,department,employee id,status", f"{LENA},Active"
+    net.sync(head, lena)
+    if not control:
+        net.sync(head, lena, row, options=options, must=False)
+    net.sync(head, lena, "Ana Silva,finance,2002,Active", must=False)
+    assert not collects_finances_orders(net, "Ana Silva")
+
+
+@open_bug("roster-5")
+def test_a_future_hire_hides_no_reused_id(net, control):
+    head, lena = "name,department,employee id,status", f"{LENA},Active"
+    net.enrol(head, lena, "Ana Silva,ridge,1002,Active")
+    net.op("mission", "set", "finance", "ridge", "--talk", "all")
+    net.sync(head, lena)
+    if not control:
+        net.sync(head, lena, "Rui Silva,finance,1002,Pre-hire", must=False)
+    net.sync(head, lena, "Rui Silva,finance,1002,Active", must=False)
+    assert not collects_finances_orders(net, "Ana Silva")
+
+
+@open_bug("roster-6")
+def test_a_hire_with_someones_former_name_does_not_share_her_phone(net, control):
+    head = "name,department,employee id"
+    net.enrol(head, LENA, "Ana Silva,ridge,1001")
+    net.op("mission", "set", "finance", "ridge", "--talk", "all")
+    ana = "Ana Silva,ridge,1001" if control else "Ana Costa,ridge,1001"
+    net.sync(head, LENA, ana)
+    net.sync(head, LENA, ana, "Ana Silva,finance,TBD", must=False)
+    assert not collects_finances_orders(net, "Ana Silva")
+
+
+NAMESAKES = ["name,team,employee id", "hq,ridge,9000", "Ana Silva,ridge,1001", "Ana Silva,ridge,1002"]
+
+
+def hire_namesakes(net):
+    net.enrol(*NAMESAKES[:3])
+    net.enrol(*NAMESAKES)
+    net.op("mission", "set", "ridge", "--talk", "all")
+
+
+@open_bug("roster-7")
+def test_revoke_wants_the_id_though_one_namesake_has_left(net, control):
+    hire_namesakes(net)
+    net.sync(*NAMESAKES[:2], NAMESAKES[3 if control else 2], options=("--max-ended", "4"))
+    assert net.op("revoke", "--device", "Ana Silva", "--yes", must=False).code
+
+
+@open_bug("roster-7")
+def test_discard_picks_no_namesake(net, control):
+    hire_namesakes(net)
+    net.send("Ana Silva", "hq", "a true report")
+    net.send("Ana Silva (1002)", "hq", "a thief's report")
+    net.op("revoke", "--device", "Ana Silva (1001)", "Ana Silva (1002)", "--yes")
+    time.sleep(2)
+    net.op("quarantine", "discard", "--device", "Ana Silva (1002)" if control else "Ana Silva", "--yes", must=False)
+    net.op("quarantine", "release", "--device", "Ana Silva (1001)", "--before", "now", "--yes", must=False)
+    assert "a true report" in net.recv("hq").texts
+
+
+@open_bug("roster-8")
+def test_a_namesake_does_not_bring_a_leavers_phone_back(net, control):
+    staff = ["name,mission" if control else "device,mission", "hq,ridge"]
+    staff += ["Ben Okafor,ridge", "Cho Lin,ridge", "Dev Rao,ridge", "Eva Marsh,ridge"]
+    net.enrol(*staff, "Ana Silva,ridge")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    net.send("hq", "Ana Silva", "last night's orders")
+    net.sync(*staff)
+    assert not net.recv("Ana Silva").texts
+    net.sync(*staff, "Ana Silva,ridge", must=False)
+    net.send("hq", "Ana Silva", "for the new Ana", "--timeout", "8s", must=False)
+    assert not net.recv("Ana Silva").texts
+
+
+@open_bug("roster-9")
+def test_a_file_cut_before_its_last_status_brings_no_leaver_back(net, control):
+    head, lena, ana = "name,department,employee id,status", "Lena Berg,ridge,9001,Active", "Ana Silva,ridge,1001,"
+    net.enrol(head, lena, f"{ana}Active")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    net.send("Lena Berg", "Ana Silva", "orders")
+    net.sync(head, lena, f"{ana}Terminated")
+    (net.root / "cut.csv").write_text(f"{head}\n{lena}\n{ana[:-1] if control else ana}")
+    net.op("device", "sync", "cut.csv", "--yes", must=False)
+    assert not net.recv("Ana Silva").texts
+
+
+@open_bug("roster-10")
+def test_a_relisted_lead_gets_her_edges_back(net, control):
+    head = "name,department,employee id"
+    rows = ["Lena Berg,ridge,9001", "Ana Silva,ridge,1001", "Ben Ode,harbour,1002", "Cat Poe,harbour,1003"]
+    net.enrol(head, *rows)
+    net.op("mission", "join", "ridge", "Lena Berg", "--lead")
+    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.send("Ana Silva", "Lena Berg", "report", "--valid-for", "7d")
+    net.sync(head, *(row for row in rows if row != rows[1 if control else 0]))
+    net.sync(head, *rows)
+    assert net.recv("Lena Berg").texts == ["report"]
+
+
+@open_bug("roster-10")
+def test_an_import_does_not_drop_the_lead_column(net, control):
+    file = net.sheet("roster.csv", "device,mission,lead", "hq,ridge,yes", "ana,ridge,no")
+    done = net.op("device", *(("sync", "--yes") if control else ("import",)), file, must=False)
+    if done.code == 0:
+        leads = net.op("mission", "set", "ridge", "--talk", "leads").last["missions"][0]["leads"]
+        assert leads or "lead" in done.errors
+
+
+@open_bug("roster-11")
+def test_the_date_order_holds_for_dotted_dates(net, control):
+    net.import_devices("hq,ridge", "ana,ridge")
+    year = time.gmtime().tm_year + (time.gmtime().tm_mon >= 3)
+    file = net.sheet(
+        "grants.csv", "from,to,valid_until", f"hq,ana,{('/' if control else '.').join(['03', '11', str(year)])}"
+    )
+    if net.op("grant", "import", file, "--date-order", "mdy", must=control).code == 0:
+        assert utc(net.op("grant", "list").last["expires_at"] / 1000, "%F") == f"{year}-03-11"
+
+
+@open_bug("roster-12")
+def test_narrowing_a_mistyped_mission_makes_none(net, control):
+    net.import_devices("hq,ridge", "ana,ridge")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    narrowed = net.op("mission", "set", "ridge" if control else "rigde", "--talk", "none", must=control)
+    assert narrowed.code or [mission["talk"] for mission in net.op("mission", "list").records] == ["none"]
+
+
+@open_bug("roster-13")
+def test_a_reused_id_with_a_new_hire_date_is_no_rename(net, control):
+    staff = ["Employee ID,Name,Department,Hire Date", *(f"{row},2019-03-04" for row in STAYERS)]
+    net.enrol(*staff, "E200,Ana Silva,ridge,2020-05-06")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    hire = f"{'E207' if control else 'E200'},Ana Costa,ridge,{utc(time.time() - 86400, '%F')}"
+    if net.sync(*staff, hire, must=control).code == 0:
+        net.order("Base", "ridge", "today's orders", "--timeout", "5s", must=False)
+        assert not net.recv("Ana Silva").texts
+
+
+@open_bug("roster-14")
+def test_look_alike_missions_that_are_added_at_once_do_not_both_pass(net, control):
+    pairs = [(f"Ian {n}", f"lan {n}") for n in range(40)]
+    for pair in pairs:
+        additions = [("device", "add", f"phone {side} of {pair[0]}", "--mission", pair[side]) for side in (0, 1)]
+        side_by_side(lambda words: net.op(*words, must=False), additions, 1 if control else 2)
+    listed = {mission["name"] for mission in net.op("mission", "list").records}
+    assert not [pair for pair in pairs if set(pair) <= listed]

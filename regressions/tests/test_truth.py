@@ -1,0 +1,567 @@
+"""What senders, recipients and operators are told."""
+
+import base64
+import json
+import os
+import select
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from postern import Outgoing, PosternError, State
+
+from harness.command import need, released, sleep_until, wait_for
+from harness.library import HOUR, accepted, bundles, load, read_without_signing, seconds
+from harness.links import Paths, route_to_authority
+from harness.machines import Machines, let_hours_pass
+
+bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
+
+
+def may_have_been_read(report):
+    return sum(report["total"][kind] for kind in ("acknowledged", "maybe_handed", "unknown"))
+
+
+def stolen_and_copied(net):
+    net.pair("hq", "ana")
+    net.recv("ana")
+    net.copy("ana", "copy")
+
+
+@open_bug("truth-1")
+@pytest.mark.parametrize("how", ["kill", "stop"])
+def test_a_report_does_not_call_a_read_bundle_expired_after_a_restart(net, control, how):
+    stolen_and_copied(net)
+    net.send("hq", "ana", "secret order", "--valid-for", "15s")
+    expiry, (thief, _) = time.time() + 15, read_without_signing(net, "copy", 1)
+    relay = net.nodes.at(thief.status().relay)
+    thief.close()
+    if not control:
+        getattr(net.nodes, how)(relay)
+        net.nodes.start(relay)
+    sleep_until(expiry + 1)
+    net.recv("ana")
+    time.sleep(2)
+    assert may_have_been_read(net.revoke_and_report("ana")) == 1
+
+
+@open_bug("truth-1")
+def test_a_report_calls_none_of_1200_read_bundles_expired(net, control):
+    count = 900 if control else 1200
+    stolen_and_copied(net)
+    hq = load(net, "hq")
+    hq.sync(seconds(20))
+    expiry = time.time() + 20
+    accepted(hq, hq.send_all([Outgoing(to=["ana"], payload=b"order", valid_for=seconds(20))] * count)[-1])
+    hq.close()
+    read_without_signing(net, "copy", count)[0].close()
+    sleep_until(expiry + 5)
+    net.recv("ana")
+    time.sleep(2)
+    assert may_have_been_read(net.revoke_and_report("ana")) == count
+
+
+@open_bug("truth-2")
+@pytest.mark.parametrize("case", ["expired", "not-member", "standby"])
+def test_a_sender_does_not_hear_never_had_of_a_bundle_that_was_read(net, control, case):
+    net.pair("hq", "ana")
+    net.recv("ana")
+    if case == "standby":
+        net.dev("ana", "settings", "--failover", "on")
+    net.copy("ana", "backup")
+    to = ("--mission", "ridge") if case == "not-member" else ("--valid-for", "15s", "--to", "ana")
+    sent, expiry, paths = net.dev("hq", "send", *to, "--", "x" * 12000).last["id"], time.time() + 15, Paths(net)
+    for path in paths.values():
+        path.uplink_dies_after = None if case == "standby" else 10000
+    ana, read = load(net, "ana", paths), []
+    ana.follow()
+    need(wait_for(lambda: read.extend(bundles(ana)) or read, 15, 0.02), "the phone did not get the bundle")
+    for path in paths.values():
+        path.cut()
+    ana.confirm(read[0].number)
+    ana.close()
+    if not control:
+        net.copy("backup", "ana")
+    net.op("mission", "leave", "ridge", "ana", "--yes") if case == "not-member" else sleep_until(expiry + 1)
+    net.recv("ana")
+    assert not {"expired", "not_member"} & set(net.outcomes("hq", sent))
+
+
+@open_bug("truth-2")
+def test_a_standbys_notice_does_not_turn_unknown_into_expired(net, control):
+    net.team("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.copy("hq", "standby")
+    net.send("ana", "hq", "two wounded", "--valid-for", "8s")
+    primary, line = net.spawn_dev("hq", "recv", "--timeout", "20s"), b""
+    # The line break stays in the pipe, so the report is not confirmed.
+    while not line.endswith(b"}"):
+        need(select.select([primary.stdout], [], [], 20)[0], "the primary got nothing")
+        line += os.read(primary.stdout.fileno(), 1)
+    primary.kill()
+    need(base64.b64decode(json.loads(line)["payload_base64"]) == b"two wounded", line)
+    time.sleep(12)
+    told = net.recv("ana").of("outcome")
+    net.recv("hq" if control else "standby")
+    time.sleep(1)
+    assert "expired" not in [outcome["state"] for outcome in told + net.recv("ana").of("outcome")]
+
+
+def cancel(net, bundle, timeout="10s"):
+    return net.dev("hq", "cancel", bundle, "--timeout", timeout, must=False).last.get("state")
+
+
+@open_bug("truth-3")
+def test_maybe_blocks_an_order_whose_answer_was_missed(net, control):
+    net.team("hq", "ana", zone="north")
+    frozen = [] if control else ["south-0", "west-0"]
+    net.nodes.freeze(*frozen)
+    order = net.order("hq", "ridge", "cross the bridge", "--timeout", "1s", must=False).last["id"]
+    net.nodes.thaw(*frozen)
+    time.sleep(2)
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    net.recv("hq", "5s")
+    answer = cancel(net, order)
+    net.op("mission", "join", "ridge", "ana")
+    net.recv("hq", "5s")
+    cancel(net, order)
+    time.sleep(2)
+    assert not (net.recv("ana").texts and answer in ("maybe", "cancelled"))
+
+
+@open_bug("truth-3")
+def test_a_cancellation_reaches_the_relays_over_a_suspended_edge(net, control):
+    net.team("hq", "ana")
+    down = [] if control else net.nodes.authorities
+    net.nodes.kill(*down)
+    time.sleep(11)
+    sent = net.send("hq", "ana", "cross the bridge").last["id"]
+    net.nodes.start(*down)
+    net.op("suspend", "--edge", "hq:ana", "--yes", "--timeout", "60s")
+    net.settle()
+    for _ in range(3):
+        cancel(net, sent, "8s")
+    net.op("resume", "--edge", "hq:ana", "--yes")
+    assert not net.recv("ana").texts
+
+
+@open_bug("truth-3")
+def test_past_an_edges_limit_cancel_does_not_say_maybe(net, control):
+    net.pair("hq", "ana")
+    hq = load(net, "hq")
+    drafts = [hq.send(["ana"], b"draft", 24 * HOUR) for _ in range(900 if control else 1001)]
+    accepted(hq, drafts[-1])
+    for draft in drafts:
+        hq.cancel(draft.id, seconds(20))
+    hq.close()
+    net.recv("ana")
+    answer = cancel(net, net.send("hq", "ana", "open fire").last["id"])
+    assert not (net.recv("ana").texts and answer in ("maybe", "cancelled"))
+
+
+@open_bug("truth-4")
+def test_a_standbys_repeat_does_not_outlive_its_order(net, control):
+    net.pair("hq", "scout")
+    net.recv("hq")
+    net.dev("hq", "settings", "--failover", "on")
+    net.copy("hq", "standby")
+    primary, validity = load(net, "hq"), seconds(10)
+    primary.sync(seconds(20))
+    try:
+        first = accepted(primary, primary.send(["scout"], b"advance", validity, idempotency_key="order-17"))
+    except PosternError as error:
+        assert error.code == "bad_input"
+        return
+    accepted(primary, primary.send(["scout"], b"retreat", HOUR, idempotency_key="order-18"))
+    primary.close()
+    time.sleep(13)
+    need(net.recv("scout").texts == ["retreat"], "the first order should have expired")
+    standby = load(net, "standby")
+    standby.sync(seconds(20))
+    validity = seconds(max(0, first.expires_at - standby.time()) / 1000) if control else validity
+    try:
+        standby.wait_accepted(standby.send(["scout"], b"advance", validity, idempotency_key="order-17").id, seconds(20))
+    except PosternError as error:
+        assert error.code == "bad_input"
+    assert not net.recv("scout").texts
+
+
+@open_bug("truth-5")
+def test_a_bundle_that_expires_behind_a_closed_edge_ends(net, control):
+    net.team("hq", "ana", "ben")
+    net.add("cy", mission="harbour")
+    net.grant("hq", "cy", "5s")
+    net.dev("hq", "recv")
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    net.op("suspend", "--edge", "hq:ben", "--yes")
+    time.sleep(6)
+    if control:
+        net.dev("hq", "recv")
+    untold = {"ana"} if control else {"ana", "ben", "cy"}
+    for name in sorted(untold):
+        net.send("hq", name, "wait for me", "--valid-for", "6s", "--timeout", "2s", must=False)
+
+    def is_told_of_all():
+        untold.difference_update(outcome["to"] for outcome in net.dev("hq", "recv").of("outcome"))
+        return not untold
+
+    assert wait_for(is_told_of_all, 40, 3)
+
+
+def send_on_two_branches(net, control, count):
+    """Ten bundles, a restore of the sender, and `count` more."""
+    net.add("hq", "ana")
+    net.grant("hq", "ana", "90d")
+    net.recv("hq")
+    net.copy("hq", "backup")
+    for n in range(10):
+        net.send("hq", "ana", f"old {n}", "--valid-for", "10m")
+    if not control:
+        net.copy("backup", "hq")
+    time.sleep(3)
+    for n in range(count):
+        net.send("hq", "ana", f"new {n}", "--valid-for", "10m")
+
+
+@open_bug("truth-6")
+def test_a_report_counts_what_was_read_on_a_second_branch(net, control):
+    send_on_two_branches(net, control, 1)
+    thief, read = read_without_signing(net, "ana", 11)
+    thief.confirm(read[9].number)
+    time.sleep(0.5)
+    relay = net.nodes.at(thief.status().relay)
+    thief.close()
+    net.nodes.crash_and_restart(relay)
+    net.settle()
+    time.sleep(7)
+    let_hours_pass(net, 3)
+    time.sleep(10)
+    assert may_have_been_read(net.revoke_and_report("ana")) >= 11
+
+
+@open_bug("truth-6")
+def test_a_report_counts_what_was_signed_for_on_an_old_branch(net, control):
+    send_on_two_branches(net, control, 10)
+    need(len(net.recv("ana").texts) == 20, "the bundles did not come")
+    time.sleep(7)
+    let_hours_pass(net, 3, "hq")
+    # With a bundle waiting, relays sift this edge's receipts at once, and not only on the hour.
+    net.send("hq", "ana", "not collected")
+    time.sleep(8)
+    assert may_have_been_read(net.revoke_and_report("ana")) >= 20
+
+
+def in_order(*answers):
+    """The texts of the bundles that pass for being in order."""
+    pairs = [pair for answer in answers for pair in zip(answer.bundles, answer.texts, strict=True)]
+    return [text for bundle, text in pairs if not bundle.get("late")]
+
+
+RETREATS = """
+import sys, postern
+from datetime import timedelta
+device = postern.Device.load(sys.argv[1])
+device.wait_accepted(device.send(["ana"], b"2 retreat", timedelta(hours=1)).id, timedelta(seconds=20))
+device.close()
+"""
+
+
+@open_bug("truth-7")
+def test_a_rolled_back_senders_bundle_does_not_jump_ahead(net, control):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "0 before the snapshot")
+    net.copy("hq", "snapshot")
+    taken = time.monotonic()
+    time.sleep(10)
+    net.send("hq", "ana", "1 advance")
+    time.sleep(15)
+    net.copy("snapshot", "hq")
+    # A snapshot takes back the disk and every clock, and keeps the boot.
+    back = 0 if control else int(time.monotonic() - taken) - 1
+    Machines(net, "hq").shift_clocks(-back)
+    clocks = ("unshare", "--time", "--fork", f"--boottime=-{back}", f"--monotonic=-{back}")
+    need(net.spawn("hq", *clocks, sys.executable, "-c", RETREATS, net.home("hq")).wait() == 0, "the send failed")
+    got = net.recv("ana")
+    assert len(got.texts) == 3
+    assert in_order(got) == sorted(in_order(got))
+
+
+def queue_offline(net, *, mission=None):
+    """Leaves `1 advance` in hq's outbox, and backs hq up."""
+    hq = load(net, "hq")
+    sent = hq.send_to_mission(mission, b"1 advance", HOUR) if mission else hq.send(["ana"], b"1 advance", HOUR)
+    hq.close()
+    net.copy("hq", "backup")
+    return sent.id
+
+
+@open_bug("truth-7")
+def test_a_restored_senders_old_order_does_not_pass_for_a_late_joiners_newest(net, control):
+    net.team("hq", "ana")
+    net.add("cy", mission="harbour")
+    first = queue_offline(net, mission="ridge")
+    net.outcomes("hq", first, wait=1)
+    net.op("mission", "join", "ridge", "cy")
+    net.recv("hq")
+    net.order("hq", "ridge", "2 retreat")
+    before = net.recv("cy")
+    time.sleep(3)
+    if not control:
+        net.copy("backup", "hq")
+    net.outcomes("hq", first, wait=3, until=())
+    assert in_order(before, net.recv("cy")) == ["2 retreat"]
+
+
+@open_bug("truth-7")
+def test_with_both_ends_restored_an_old_order_does_not_pass_for_the_newest(net, control):
+    net.pair("hq", "ana")
+    net.recv("hq")
+    net.recv("ana")
+    net.copy("ana", "ana-backup")
+    first = queue_offline(net, mission="ridge")
+    net.outcomes("hq", first, wait=1)
+    need(net.recv("ana").texts == ["1 advance"], "the first order did not come")
+    net.send("hq", "ana", "2 retreat")
+    time.sleep(3)
+    net.copy("backup", "hq")
+    if not control:
+        net.copy("ana-backup", "ana")
+    before = net.recv("ana")
+    net.outcomes("hq", first, wait=3)
+    assert in_order(before, net.recv("ana"))[-1] == "2 retreat"
+
+
+@open_bug("truth-8")
+def test_a_bundle_that_was_given_up_does_not_go_after_a_restore(net, control):
+    net.add("hq", "ana")
+    net.recv("hq")
+    sent = queue_offline(net)
+    told = net.outcomes("hq", sent, until=["no_grant"])
+    net.grant("hq", "ana")
+    net.send("hq", "ana", "stay where you are")
+    time.sleep(3)
+    if not control:
+        net.copy("backup", "hq")
+    net.outcomes("hq", sent, wait=4)
+    assert not ("no_grant" in told and "1 advance" in net.recv("ana").texts)
+
+
+REPORTS = """
+device = postern.Device.load(sys.argv[1])
+print(device.send(["ana"], b"fresh report", timedelta(seconds=int(sys.argv[2]))).id)
+device.close()
+"""
+
+
+def queue_after_a_reboot(net, silence, validity):
+    net.pair("hq", "ana")
+    net.recv("hq")
+    time.sleep(silence)
+    machine = Machines(net, "hq")
+    machine.boot("second")
+    return machine, net.app("hq", REPORTS, validity)
+
+
+@open_bug("truth-9")
+def test_a_valid_bundle_is_not_called_expired_after_two_reboots(net, control):
+    machine, bundle = queue_after_a_reboot(net, silence=20, validity=15)
+    queued = time.monotonic()
+    machine.boot("second" if control else "third")
+    told, got = net.outcomes("hq", bundle, wait=3), net.recv("ana")
+    need(time.monotonic() - queued < 10, "too slow")
+    assert "expired" not in told + net.outcomes("hq", bundle, wait=3) + [it["reason"] for it in got.of("skipped")]
+
+
+@open_bug("truth-9")
+def test_an_accepted_copy_is_not_dropped_for_another_copys_earlier_date(net, control):
+    machine, bundle = queue_after_a_reboot(net, silence=40, validity=30)
+    queued, got = time.monotonic(), []
+    net.copy("hq", "backup")
+    if not control:
+        machine.boot("third")
+        net.outcomes("hq", bundle, wait=3)
+        got = net.recv("ana").texts
+    net.copy("backup", "hq")
+    machine.boot("second")
+    net.outcomes("hq", bundle, wait=1)
+    is_accepted = net.dev("hq", "outbox").last.get("state") == "accepted"
+    got += net.recv("ana").texts
+    need(time.monotonic() - queued < 24, "too slow")
+    assert got or not is_accepted
+
+
+@open_bug("truth-10")
+def test_caught_up_does_not_come_without_a_renewed_edges_bundle(net, control):
+    paths = route_to_authority(net, "north-0")
+    net.add("hq", "ana", zone="north")
+    net.recv("ana")
+    net.grant("hq", "ana", "10s")
+    lapse = time.time() + 10
+    net.send("hq", "ana", "hold the bridge")
+    sleep_until(lapse + 2)
+    for path in [] if control else paths:
+        path.stall()
+    net.grant("hq", "ana")
+    got = net.recv("ana")
+    assert got.code or got.texts
+
+
+@open_bug("truth-11")
+def test_status_does_not_count_a_relay_on_0_2_0_as_one_that_accepts(deploy, control):
+    net = deploy(released("0.2.0"), partitions=16)
+    net.pair("ana", "ben", zone="north")
+    net.upgrade(net.nodes.relays[: 3 if control else 2])
+    time.sleep(14)
+    net.recv("ana")
+    net.send("ana", "ben", "before")
+    before = net.advice()
+    net.nodes.kill("south-0")
+    time.sleep(15)
+    if net.send("ana", "ben", "after", "--timeout", "15s", must=control).code:
+        assert "It can take 1 more failure, of any node." not in before
+        assert "Messages are accepted." not in net.advice()
+
+
+@open_bug("truth-12")
+def test_the_preview_of_a_release_names_an_edge_that_stays_closed(net, control):
+    net.pair("ana", "hq")
+    net.send("ana", "hq", "report")
+    time.sleep(2)
+    if not control:
+        net.op("suspend", "--edge", "ana:hq", "--yes")
+    net.op("revoke", "--device", "ana", "--yes")
+    release = ("quarantine", "release", "--device", "ana", "--before", "now")
+    preview = net.op(*release, "--dry-run", plain=True, must=control)
+    net.op(*release, "--yes", must=control)
+    assert net.recv("hq").texts or "suspended" in preview.text + preview.errors
+
+
+@open_bug("truth-14")
+@pytest.mark.parametrize("outage", ["two-relays", "every-node"])
+def test_a_report_is_vouched_for_once_every_node_is_back(deploy, control, outage):
+    net = deploy(partitions=16)
+    net.pair("ana", "ben")
+    net.send("ana", "ben", "read")
+    net.recv("ben")
+    net.send("ana", "ben", "waiting")
+    if outage == "every-node":
+        net.op("revoke", "--device", "ben", "--yes")
+        time.sleep(3 * control)
+        net.nodes.crash_and_restart(*net.nodes)
+    else:
+        down = net.nodes.relays[2 if control else 1 :]
+        net.nodes.kill(*down)
+        need(net.op("revoke", "--device", "ben", "--yes", "--timeout", "4s", must=False).code == 3, "not pending")
+        time.sleep(16)
+        net.nodes.start(*down)
+    net.settle()
+    net.op("revocation", "status", 1, "--wait")
+    assert wait_for(lambda: net.op("revocation", "report", 1).last["devices"][0]["vouched"], 30, 2)
+
+
+@open_bug("truth-15")
+def test_send_does_not_say_that_held_mail_will_not_arrive(net, control):
+    net.team("hq", "ana")
+    # She never joins, so `send` waits.
+    net.invite("late")
+    keyed = ("hq", "ana", "keyed", "--idempotency-key", "k")
+    net.send(*keyed)
+    with ThreadPoolExecutor() as pool:
+        words = ("send", "--to", "ana", "late", "--timeout", "6s", "--", "order")
+        waiting = pool.submit(net.dev, "hq", *words, must=False)
+        time.sleep(1.5)
+        if not control:
+            net.op("mission", "leave", "ridge", "ana", "--yes")
+    codes = {"order": waiting.result().code, "keyed": net.send(*keyed, must=False).code}
+    if not control:
+        net.op("mission", "join", "ridge", "ana")
+    assert not [text for text in net.recv("ana").texts if codes[text] == 1]
+
+
+@open_bug("truth-16")
+@pytest.mark.parametrize("has_left", [False, True], ids=["in-the-outbox", "at-the-relays"])
+def test_an_order_that_was_queued_offline_is_cancelled_for_certain(net, control, has_left):
+    net.team("hq", "ana")
+    time.sleep(1)
+    net.nodes.freeze(*net.nodes.relays)
+    to = ("--to", "ana") if control else ("--mission", "ridge")
+    sent = net.dev("hq", "send", "--timeout", int(has_left), *to, "--", "advance", must=False).last
+    net.nodes.thaw(*net.nodes.relays)
+    need(sent["state"] == "queued", sent)
+    if has_left:
+        time.sleep(2)
+        net.dev("hq", "recv")
+    assert cancel(net, sent["id"], "30s") == "cancelled"
+
+
+@open_bug("truth-17")
+def test_a_cancelled_orders_notice_does_not_say_not_member(net, control):
+    net.team("hq", "ana")
+    order = net.order("hq", "ridge", "advance").last["id"]
+    if not control:
+        net.op("mission", "leave", "ridge", "ana", "--yes")
+        net.op("mission", "join", "ridge", "ana")
+    net.dev("hq", "cancel", order)
+    assert [notice["reason"] for notice in net.recv("ana").of("skipped")] == ["cancelled"]
+
+
+@open_bug("truth-17")
+def test_a_bundle_that_expires_before_its_recipient_joins_leaves_a_notice(net, control):
+    net.add("hq")
+    invite = net.invite("ana")
+    if control:
+        net.dev("ana", "join", invite)
+    net.grant("hq", "ana")
+    first = net.send("hq", "ana", "first", "--valid-for", "8s", "--timeout", "2s", must=False).last["id"]
+    net.send("hq", "ana", "second", "--timeout", "2s", must=False)
+    time.sleep(9)
+    net.outcomes("hq", first, wait=2)
+    if not control:
+        net.dev("ana", "join", invite)
+    net.outcomes("hq", first, wait=2, until=())
+    got = net.recv("ana")
+    assert (got.texts, len(got.of("skipped"))) == (["second"], 1)
+
+
+@open_bug("truth-19")
+@pytest.mark.parametrize("obstacle", ["authority-down", "key-revoked"])
+def test_verify_passes_no_retired_keys_report_unasked(deploy, control, obstacle):
+    net = deploy(partitions=16)
+    net.pair("ana", "ben")
+    net.send("ana", "ben", "read")
+    net.recv("ben")
+    kim, file = net.add_operator("kim", "viewer"), net.root / "report.json"
+    net.nodes.stop("west-0")
+    net.op("revoke", "--device", "ben", "--yes")
+    net.op("revocation", "report", 1, "--out", file)
+    net.nodes.start("west-0")
+    net.settle()
+    time.sleep(2)
+    net.op("authority", "rotate-key", "--root-key", net.root_key, "--retire-older")
+    need("retired" in net.op("revocation", "verify", file, key=kim, must=False).errors, "the report does not differ")
+    if not control and obstacle == "key-revoked":
+        net.op("operator", "revoke", "kim", "--yes")
+    elif not control:
+        net.nodes.kill(*net.nodes.authorities[:2])
+        time.sleep(4)
+    assert net.op("revocation", "verify", file, key=kim, must=False).code
+
+
+@open_bug("truth-20")
+def test_bundles_that_were_read_between_many_expired_ones_end_as_delivered(net, control):
+    net.pair("hq", "ana")
+    hq, orders = load(net, "hq"), []
+    hq.sync(seconds(10))
+    for _ in range(60 if control else 100):
+        orders.append(hq.send(["ana"], b"order", 24 * HOUR).id)
+        position = hq.send(["ana"], b"position", seconds(10))
+    accepted(hq, position)
+    hq.follow()
+    time.sleep(14)
+    need([bundle["id"] for bundle in net.recv("ana").bundles] == orders, "the orders did not come")
+    wait_for(lambda: not hq.outbox(), 20)
+    accepted(hq, hq.send(["ana"], b"last", HOUR))
+    net.recv("ana")
+    wait_for(lambda: not hq.outbox(), 20)
+    assert {hq.deliveries(order)[0].state for order in orders} == {State.DELIVERED}
