@@ -11,7 +11,7 @@ use postern_wire::{
 use crate::EXPIRY_MARGIN;
 
 /// Nothing is taken for over sooner than this. It covers the margin, the widest checkpoint and a nonce's wait.
-const EARLY_END_MAX: Duration = Duration::from_secs(4);
+pub const EARLY_END_MAX: Duration = Duration::from_secs(4);
 /// An answer that took longer may have waited in the socket, as while the relay was frozen.
 const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 

@@ -8,5 +8,5 @@ mod lease;
 mod revocations;
 
 pub use check::{EXPIRY_MARGIN, Gate, Missions, Permit, Permitted, Stamp, Terms, Verdict};
-pub use lease::{Lease, LeaseError, Renewal};
+pub use lease::{EARLY_END_MAX, Lease, LeaseError, Renewal};
 pub use revocations::{OutOfOrder, RevocationList, subjects};

@@ -80,6 +80,8 @@ pub(crate) enum Effect {
     },
     /// A device's link is gone.
     SessionEnded(LinkId),
+    /// The fence is ending a device's link, since something in its socket is about to expire.
+    CutOffByExpiry(LinkId),
     /// A link that a peer had dialled is gone.
     CallerLeft(ServerLink),
     /// This relay's link to the peer has answered for the first time.

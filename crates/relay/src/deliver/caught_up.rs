@@ -115,8 +115,9 @@ impl Delivering<'_> {
                 self.fence.tell(net, other, ToDevice::Verdict(verdict));
             }
         }
+        let care = self.sessions.cutoffs.care_for(device);
         let Some(session) = self.sessions.wake(link) else { return Ok(()) };
-        let stream = session.stream.get_or_insert_with(|| Stream::of(device, self.custody, self.view));
+        let stream = session.stream.get_or_insert_with(|| Stream::of(device, care, self.custody, self.view));
         stream.envelope_version = collect.envelope_version.max(1);
         stream.unblock();
         self.fence.shorten(link, &collect);
@@ -314,6 +315,8 @@ impl Delivering<'_> {
                 Ok(Some(held))
             }
             Err(reason @ (Reason::UpdateNeeded | Reason::TimeUncertain)) => Err(reason),
+            // Mail is flowing, and word of a delay would send the device to another custodian.
+            Err(Reason::Busy) if stream.care.puts_lasting_first() => Ok(None),
             Err(reason) if self.view.now - request.asked_at >= DOUBT_PATIENCE => Err(reason),
             _ => Ok(None),
         }

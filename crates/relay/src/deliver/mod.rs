@@ -4,11 +4,13 @@
 //! 2. `directory_sync` and `reminders` bring its grants and its own receipts up to date.
 //! 3. `stream` reads its mailbox in `order`, and hands each bundle to the fence with a permit.
 //!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so.
+//!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
 
 mod caught_up;
 mod comparing;
+mod cutoffs;
 mod directory_sync;
 mod forgetful;
 mod greeting;
@@ -28,6 +30,7 @@ use postern_gate::subjects;
 use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{DeviceId, Entropy, GrantId, IdMap, LinkId, RelayId};
 
+use self::cutoffs::Cutoffs;
 use self::forgetful::Forgetful;
 use self::line::Line;
 use self::load::Load;
@@ -52,6 +55,7 @@ pub(crate) struct Sessions {
     /// What is left of the present round through all sessions.
     unreviewed: Vec<LinkId>,
     debts: Debts,
+    cutoffs: Cutoffs,
     idle_receipts: Ration,
     line: Line,
     load: Load,
@@ -78,6 +82,12 @@ pub(crate) struct Delivering<'a> {
 }
 
 impl Delivering<'_> {
+    pub(crate) fn note_cutoff(&mut self, link: LinkId) {
+        if let Some((device, _)) = self.sessions.all.get(&link).and_then(|session| session.served()) {
+            self.sessions.cutoffs.note(device, self.view.now);
+        }
+    }
+
     pub(crate) fn act_on(&mut self, net: &mut Sockets, revocation: &pb::Revocation) {
         for measure in &revocation.measures {
             match measure.kind() {

@@ -11,9 +11,10 @@ use postern_gate::{Stamp, Verdict};
 use postern_store::Prefetch;
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::Reason;
-use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, LinkId, Place, Time};
+use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, LinkId, Place, Time, TimeBounds};
 
 use super::Delivering;
+use super::cutoffs::Care;
 use super::order::{Order, Rank};
 use super::rotation::Rotation;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
@@ -107,6 +108,7 @@ pub(super) struct Stream {
     pub(super) wants_comparison: bool,
     /// The newest that the device can read.
     pub(super) envelope_version: u32,
+    pub(super) care: Care,
 }
 
 /// What releasing needs of the relay.
@@ -129,8 +131,8 @@ struct Context<'a, 'net> {
 }
 
 impl Stream {
-    pub(super) fn of(device: DeviceId, custody: &Custody, view: View) -> Self {
-        let mut stream = Self::new(custody.directory().list_incoming(device));
+    pub(super) fn of(device: DeviceId, care: Care, custody: &Custody, view: View) -> Self {
+        let mut stream = Self::new(custody.directory().list_incoming(device), care);
         stream.open_some(custody, view);
         stream
     }
@@ -179,7 +181,7 @@ impl Stream {
         self.is_cut_short |= !self.has_looked_at_all();
     }
 
-    fn new(unopened: Vec<GrantId>) -> Self {
+    fn new(unopened: Vec<GrantId>, care: Care) -> Self {
         Self {
             flows: IdMap::default(),
             rotation: Rotation::default(),
@@ -200,6 +202,7 @@ impl Stream {
             is_paused: true,
             wants_comparison: false,
             envelope_version: 1,
+            care,
         }
     }
 
@@ -318,6 +321,19 @@ impl Stream {
         self.is_cut_short = true;
     }
 
+    /// Lets short-lived bundles go once the lasting ones that had waited have left this host.
+    fn relax_care(&mut self, context: &Context) {
+        let progress = || context.fence.progress(context.net, context.link);
+        if self.care == Care::LastingFirst && !self.has_more() && self.reading.is_empty() {
+            self.care = Care::LastingWritten(progress().0);
+        }
+        if matches!(self.care, Care::LastingWritten(end) if end <= progress().1) {
+            self.care = Care::EndEarly;
+            self.unblock();
+            self.is_cut_short = true;
+        }
+    }
+
     /// Starts to read the edge's next envelope or chunk.
     fn read_next(&mut self, context: &mut Context, grant: GrantId) {
         let flow = self.flows.entry(grant).or_default();
@@ -338,6 +354,9 @@ impl Stream {
             Some(reason) => return self.block(grant, reason),
             None if u32::from(entry.envelope_version()) > self.envelope_version => {
                 return self.block(grant, Reason::UpdateNeeded);
+            }
+            None if !entry.is_shrunk() && self.care.holds_back(entry.expires_by(), context.time()) => {
+                return self.block(grant, Reason::Busy);
             }
             None => {}
         }
@@ -409,8 +428,10 @@ impl Stream {
                 Some(Stamp { expires_at, received_at: *received_at, mission: envelope.header().mission });
         }
         let Some(mut stamp) = flow.open else { return };
-        // The gate then gives no permit for the chunk, and the envelope is read again to become a notice.
-        if piece.chunk.is_some_and(|(bundle, _)| context.is_fenced(edge, bundle)) {
+        // The gate then permits only a notice. If this is a chunk, the envelope is read again for that.
+        if piece.chunk.is_some_and(|(bundle, _)| context.is_fenced(edge, bundle))
+            || self.care.ends(stamp.expires_at, context.time())
+        {
             stamp.expires_at = Time(0);
         }
         let (mut is_done, rank) = (piece.is_last, piece.rank.time.0);
@@ -423,7 +444,7 @@ impl Stream {
         match (verdict, bundle, piece.chunk) {
             (Verdict::Release(permit), Some(StoredBundle { envelope, body, .. }), _) => {
                 *context.handed += 1;
-                let time = context.view.gate.time(context.view.now).unwrap_or_default().late;
+                let time = context.time().late;
                 context.evidence.note_handover(
                     context.view.now,
                     edge,
@@ -523,6 +544,10 @@ impl Flow {
 }
 
 impl Context<'_, '_> {
+    fn time(&self) -> TimeBounds {
+        self.view.gate.time(self.view.now).unwrap_or_default()
+    }
+
     /// Its sender has had it fenced, or has sent only the header of a bundle that is surely still valid. So near
     /// its end that it counts as over, the header may be from a sender whose clock is a little ahead.
     fn is_cancelled(&self, edge: &Edge, envelope: &Envelope) -> bool {
@@ -624,6 +649,7 @@ impl Delivering<'_> {
             };
             stream.pump(context);
             context.fence.flush(context.net, link);
+            stream.relax_care(context);
             line.charge(device, context.drained);
             self.sessions.load.add(stream.ahead_bytes(net, link).saturating_sub(before));
             if stream.is_in_line {

@@ -59,6 +59,11 @@ impl Fence {
         self.outlets.get(&link).map_or(0, Outlet::credit_left)
     }
 
+    /// How many bytes have been written to the link, and how many of those have left this host.
+    pub(crate) fn progress(&self, net: &Sockets, link: LinkId) -> (u64, u64) {
+        self.outlets.get(&link).map_or((0, 0), |outlet| (outlet.written(), outlet.left(net)))
+    }
+
     /// For frames that carry nothing of a bundle.
     pub(crate) fn tell(&mut self, net: &mut Sockets, link: LinkId, frame: ToDevice) {
         if let Some(outlet) = self.outlets.get_mut(&link) {
@@ -154,7 +159,9 @@ impl Fencing<'_> {
 
     /// Resets every connection that still holds bytes which the gate would refuse now.
     pub(crate) fn fence_all(&mut self, net: &mut Sockets) {
-        self.fence_where(net, |_| true);
+        for link in self.unpermitted(net, |_| true) {
+            self.fence.reset(net, link, self.effects);
+        }
     }
 
     /// Like [`Self::fence_all`], for connections with bytes that are about to expire.
@@ -166,22 +173,24 @@ impl Fencing<'_> {
         };
         let mut exposed_until = self.fence.outlets.values_mut().filter_map(tidy).min();
         if exposed_until.is_some_and(|until| until <= late + EXPIRY_MARGIN) {
-            self.fence_where(net, |outlet| outlet.expires_by(late + EXPIRY_MARGIN));
+            for link in self.unpermitted(net, |outlet| outlet.expires_by(late + EXPIRY_MARGIN)) {
+                self.effects.push_back(Effect::CutOffByExpiry(link));
+                self.fence.reset(net, link, self.effects);
+            }
             exposed_until = self.fence.outlets.values().filter_map(Outlet::deadline).min();
         }
         self.fence.exposed_until = exposed_until;
     }
 
-    fn fence_where(&mut self, net: &mut Sockets, is_affected: impl Fn(&Outlet) -> bool) {
+    /// The affected links whose sockets hold bytes that the gate would refuse now.
+    fn unpermitted(&mut self, net: &Sockets, is_affected: impl Fn(&Outlet) -> bool) -> Vec<LinkId> {
         let mut fenced = Vec::new();
         for (link, outlet) in &mut self.fence.outlets {
             if is_affected(outlet) && !outlet.is_still_permitted(net, self.now, self.gate, self.directory) {
+                tracing::debug!(?link, "fenced");
                 fenced.push(*link);
             }
         }
-        for link in fenced {
-            tracing::debug!(?link, "fenced");
-            self.fence.reset(net, link, self.effects);
-        }
+        fenced
     }
 }

@@ -69,6 +69,14 @@ impl Outlet {
         self.credit.saturating_sub(self.written + self.unwritten_bytes() as u64)
     }
 
+    pub(super) fn written(&self) -> u64 {
+        self.written
+    }
+
+    pub(super) fn left(&self, net: &Sockets) -> u64 {
+        self.written.saturating_sub(net.unconfirmed(self.link) as u64)
+    }
+
     pub(super) fn deadline(&self) -> Option<Time> {
         self.deadline
     }
@@ -184,7 +192,7 @@ impl Outlet {
         if self.exposures.is_empty() {
             return;
         }
-        let left = self.written.saturating_sub(net.unconfirmed(self.link) as u64);
+        let left = self.left(net);
         self.exposures.drain(..self.exposures.partition_point(|exposure| exposure.end <= left));
         self.exposures.shrink_to(self.exposures.len() * 2);
         self.find_deadline();

@@ -65,6 +65,7 @@ impl Relay {
                 self.pass_on_effects(net);
                 self.deliver().greet_after_retirement(net, link, &hello, is_genuine);
             }
+            Effect::CutOffByExpiry(link) => self.deliver().note_cutoff(link),
             Effect::SessionEnded(link) => {
                 self.sessions.remove(link);
                 self.accepts.session_ended(link);

@@ -4,6 +4,7 @@ mod admission;
 mod authority;
 mod calls;
 mod cancelling;
+mod cutoffs;
 mod downloads;
 mod erasure;
 mod every_frame;

@@ -1,6 +1,6 @@
 //! The relays, and the links between them. A frame takes one step to arrive.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ struct Links {
     ended: Vec<LinkId>,
     paused: BTreeSet<LinkId>,
     longest_frame: usize,
+    /// For a distant device's link, the bytes written in each of the last steps, which are still on this host.
+    in_flight: BTreeMap<LinkId, VecDeque<usize>>,
 }
 
 impl Network for Links {
@@ -44,12 +46,15 @@ impl Network for Links {
     fn send(&mut self, link: LinkId, frame: &[u8]) {
         self.longest_frame = self.longest_frame.max(frame.len());
         self.sent.push((link, Bytes::copy_from_slice(frame)));
+        if let Some(newest) = self.in_flight.get_mut(&link).and_then(VecDeque::back_mut) {
+            *newest += size_of::<u32>() + frame.len();
+        }
     }
     fn backlog(&self, _: LinkId) -> usize {
         0
     }
-    fn unconfirmed(&self, _: LinkId) -> usize {
-        0
+    fn unconfirmed(&self, link: LinkId) -> usize {
+        self.in_flight.get(&link).map_or(0, |steps| steps.iter().sum())
     }
     fn trust(&mut self, _: LinkId) {}
     fn pause(&mut self, link: LinkId) {
@@ -339,6 +344,11 @@ impl Rig {
         member.deliver(now, link, &pb::PeerRequest { kind: Some(forward) });
     }
 
+    /// What is written to the device from now on stays in the relay's socket for that many steps.
+    pub(crate) fn set_distance(&mut self, Device(relay, link): Device, steps: usize) {
+        self.members[relay].links.in_flight.insert(link, vec![0; steps].into());
+    }
+
     pub(crate) fn is_connected(&self, Device(relay, link): Device) -> bool {
         self.members[relay].ends.contains_key(&link)
     }
@@ -415,6 +425,10 @@ impl Rig {
 
     fn carry(&mut self, from: usize) {
         let (now, links) = (self.now(), &mut self.members[from].links);
+        for steps in links.in_flight.values_mut() {
+            steps.pop_front();
+            steps.push_back(0);
+        }
         let (dialled, sent, ended) =
             (take(&mut links.dialled), take(&mut links.sent), take(&mut links.ended));
         for (link, service, address) in dialled {
