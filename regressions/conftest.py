@@ -1,4 +1,5 @@
 import contextlib
+import shutil
 
 import pytest
 
@@ -48,13 +49,15 @@ def pytest_runtest_makereport(item, call):
 
 @pytest.fixture
 def deploy(tmp_path):
-    """Sets a network up. Without `start`, only its authority's folders are made."""
+    """Sets a network up. Without `start`, only its authority's folders are made, and without `init` nothing."""
     with contextlib.ExitStack() as networks:
+        networks.callback(shutil.rmtree, tmp_path)
 
-        def deploy(program=CURRENT, partitions=None, per_zone=1, disks=None, start=True):
+        def deploy(program=CURRENT, partitions=None, per_zone=1, disks=None, start=True, init=True):
             net = networks.enter_context(contextlib.closing(Network(tmp_path, program)))
-            net.init(partitions)
-            if start:
+            if init:
+                net.init(partitions)
+            if init and start:
                 net.found()
                 net.first_relays([f"{zone}-{index}" for zone in ZONES for index in range(per_zone)], disks)
             return net

@@ -16,10 +16,10 @@ import time
 import postern
 import pytest
 
-from harness.command import MIB, need, wait_for
+from harness.command import CURRENT, MIB, Answer, need, wait_for
 from harness.deployment import ZONES
 from harness.library import HOUR, accepted, load, seconds
-from harness.links import wake_calls
+from harness.links import far_host, wake_calls
 from harness.machines import Machines
 from harness.network import side_by_side
 from harness.nodes import host_and_port
@@ -487,3 +487,31 @@ def test_a_new_leader_moves_no_partition(deploy, control):
             net.nodes.restart(*net.nodes.authorities)
         time.sleep(30)
         assert shares() == before
+
+
+@heavy
+@bug("custody-19")
+def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, control):
+    net, names = deploy(init=False), [f"tracker{n}" for n in range(30)]
+    there = far_host(net, subnet=int(control), round_trip=0.15)
+    net.init(partitions=8)
+    net.found()
+    net.first_relays(RELAYS)
+    net.add("hq", "boss", *names)
+    net.grant_all([(name, "hq") for name in ["boss", *names]])
+    net.dev("hq", "recv")
+    order, trackers = net.send_bytes("boss", "hq", 200_000).last["id"], [load(net, name) for name in names]
+    for tracker in trackers:
+        tracker.follow()
+
+    def report():
+        for tracker in trackers:
+            tracker.send(["hq"], os.urandom(200), HOUR if control else seconds(10))
+            time.sleep(1 / len(trackers))
+
+    with again_and_again(report):
+        time.sleep(12)
+        recv = net.spawn("hq", *there, CURRENT, "--json", "--home", net.home("hq"), "recv", "--timeout", "20s")
+        text = recv.communicate(timeout=80)[0].decode()
+    assert recv.returncode == 0
+    assert order in [bundle["id"] for bundle in Answer(0, text).bundles]
