@@ -109,6 +109,9 @@ class Deployment:
     def found(self) -> None:
         """The authority's first start."""
         self.nodes.start(*self.nodes.authorities)
+        # Releases before 0.4.0 have no such step.
+        if "found" in self.op("authority", "help", plain=True).text.split():
+            self.op("authority", "found", "--root-key", self.root_key, "--timeout", "60s")
 
     def invite_relay(self, name: str, disk_mib: int | None = None, address: str | None = None) -> Node:
         """Its name begins with its zone."""

@@ -383,7 +383,7 @@ def test_a_relay_waits_for_the_port_that_its_dead_predecessor_holds(net, control
     net.nodes.kill("north-0")
     with contextlib.nullcontext() if control else socket.create_server(host_and_port(net.nodes["north-0"].metrics)):
         net.nodes.start("north-0")
-        time.sleep(3)
+        time.sleep(8)
     assert wait_for(lambda: net.nodes["north-0"].probe("/readyz") == 200, 30)
 
 

@@ -52,7 +52,7 @@ def sign_many_receipts(phone, skips):
 
 
 @heavy
-@open_bug("custody-1")
+@bug("custody-1")
 @pytest.mark.parametrize("edges", [22, 42], ids=["over-an-entry", "over-a-frame"])
 def test_revoking_a_phone_with_many_receipts_stops_nobody_else(net, control, edges):
     net.pair("ana", "ben")
@@ -69,7 +69,7 @@ def test_revoking_a_phone_with_many_receipts_stops_nobody_else(net, control, edg
 
 
 @heavy
-@open_bug("custody-1")
+@bug("custody-1")
 def test_revoking_a_mission_of_900_stops_nobody_else(net, control):
     members = [f"p{n}" for n in range(900)]
     net.pair("ana", "ben")
@@ -91,7 +91,7 @@ def test_revoking_a_mission_of_900_stops_nobody_else(net, control):
     assert any(flows(net, f"after {n}") for n in range(3))
 
 
-@open_bug("custody-2")
+@bug("custody-2")
 def test_devices_that_share_1200_missions_connect(net, control):
     net.sync("device,mission", *(f"hq{n},m{m}" for n in range(30) for m in range(600 if control else 1200)))
     net.join({name: invite for name, invite in net.invites().items() if name in ("hq0", "hq1")})
@@ -112,7 +112,7 @@ def report_all(folder, invites):
 
 
 @heavy
-@open_bug("custody-2")
+@bug("custody-2")
 def test_a_server_with_22500_held_edges_is_caught_up(net, control):
     net.pair("free", "hq")
     names = [f"p{n}" for n in range(22_500)]

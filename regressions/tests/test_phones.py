@@ -6,6 +6,7 @@ import random
 import re
 import signal
 import sqlite3
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -378,7 +379,7 @@ def test_the_collector_hears_revoked_whichever_process_heard_it(net, control):
     net.team("hq", *names)
     for sender in [] if control else [load(net, name) for name in names]:
         accepted(sender, sender.send(["hq"], b"report", HOUR))
-    collectors = [net.spawn_dev(name, "recv", "--follow") for name in names]
+    collectors = [net.spawn_dev(name, "recv", "--follow", out=subprocess.DEVNULL) for name in names]
     time.sleep(2)
     net.op("revoke", "--yes", "--device", *names)
     assert wait_for(lambda: all(collector.poll() is not None for collector in collectors), 40)
