@@ -290,14 +290,13 @@ def report_on_edge(history: History, report: Event, sent: list[Copy], got: list[
     yield unless(report["vouched"] or not is_calm, "nothing failed, yet nobody vouches:", *about)
     if not report["vouched"]:
         return
-    # What a lost relay alone had is lost with it, and so is its word against a receipt that says "expired".
+    # What a lost relay alone had is lost with it.
     known = [copy for copy in got if copy.accepted != NEVER or not report["in_doubt"]]
-    excused = said["expired"] if report["in_doubt"] or not report["all_named"] else 0
     exposed = said["acknowledged"] + said["maybe_handed"] + said["unknown"]
-    yield unless(exposed + excused >= len(known), len(known), "were handed over:", *about)
+    yield unless(exposed >= len(known), len(known), "were handed over:", *about)
     named = {bundle for bundle, _ in report["bundles"]}
     left_out = [copy for copy in known if copy.sent["id"] not in named]
-    yield unless(len(left_out) <= excused or not report["all_named"], *left_out, "is not named:", *about)
+    yield unless(not left_out or not report["all_named"], *left_out, "is not named:", *about)
 
     revocation = min(history.revocations[device] + history.revocations[edge], key=lambda each: each.asked)
     accepted = sum(copy.accepted < revocation.asked for copy in sent)

@@ -86,7 +86,7 @@ pub struct Tally {
     /// Nobody can say.
     pub unknown: u64,
     pub never_handed: u64,
-    /// The device signed that they had expired before it came, and no relay recalls handing them over.
+    /// The device signed that they had expired before it came, and the custodians vouch that they left no relay.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub expired: u64,
 }

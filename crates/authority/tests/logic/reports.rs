@@ -25,6 +25,10 @@ fn stretch(from: u64, to: u64) -> pb::Stretch {
     pb::Stretch { run: RUN, from, to, queued_after: CLEARED_UNTIL - 1, expired: false }
 }
 
+fn numbers(from: u64, to: u64) -> pb::Stretch {
+    pb::Stretch { from, to, expired: true, ..Default::default() }
+}
+
 /// Of ten bundles, two are collected, four came under a clearance, and four after it.
 fn ten_bundles() -> pb::EdgeEvidence {
     let named =
@@ -146,10 +150,35 @@ fn a_receipt_cannot_pass_off_what_was_handed_over_as_expired() {
     (edge.expired, edge.named[1].handed_at) = (vec![stretch(1, 2)], 1);
     // The highest receipt, of another branch, says otherwise of the same numbers.
     edge.forgotten = vec![pb::Stretch { run: 0, ..stretch(1, 2) }];
+    edge.skips = Some(pb::SkipEvidence { handed: vec![numbers(2, 2)], claimed: vec![numbers(1, 2)] });
     (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, edge.clone()));
     let account = account(&mut rig);
     assert_eq!(account.total, Tally { maybe_handed: 1, never_handed: 8, expired: 1, ..Tally::default() });
     assert_eq!(account.bundles.iter().map(|bundle| bundle.id.0[0]).collect::<Vec<_>>(), [2]);
+}
+
+/// The device has signed that eight bundles had expired and two were stopped. No handover is named.
+#[test]
+fn a_skip_counts_only_where_every_cleared_boot_denies_the_handover() {
+    let claimed = vec![numbers(2, 8), pb::Stretch { expired: false, ..numbers(9, 10) }];
+    let edge = |handed: Option<Vec<pb::Stretch>>| pb::EdgeEvidence {
+        settled: Some(pb::Settled { expired: 10, ..Default::default() }),
+        acknowledged: vec![stretch(1, 10)],
+        highest: 10,
+        skips: handed.map(|handed| pb::SkipEvidence { handed, claimed: claimed.clone() }),
+        ..Default::default()
+    };
+    // The first number is beyond the list of claims.
+    let exact = Tally { maybe_handed: 3, unknown: 1, never_handed: 2, expired: 4, acknowledged: 0 };
+    let doubted = Tally { maybe_handed: 3, unknown: 7, ..Tally::default() };
+    for (cleared, third, expected) in [(1, Some(vec![]), exact), (9, Some(vec![]), doubted), (1, None, doubted)] {
+        let mut rig = revoked(|_| {});
+        for (relay, handed) in [Some(vec![numbers(2, 3)]), Some(vec![numbers(3, 4)]), third].into_iter().enumerate() {
+            testify(&mut rig, relay, true, cleared, edge(handed));
+        }
+        let account = account(&mut rig);
+        assert_eq!((account.total, account.kept), (expected, 0));
+    }
 }
 
 #[test]

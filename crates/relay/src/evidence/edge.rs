@@ -6,6 +6,7 @@ use std::ops::Range;
 use postern_wire::limits::RECEIPT_SKIPS_MAX;
 use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
 
+use super::numbers::Numbers;
 use crate::custody::{Entry, Queue, RunKey, after};
 
 /// What an operator is shown of a queue.
@@ -17,7 +18,7 @@ pub(crate) struct Counts {
 
 /// `time` has surely come.
 pub(crate) fn count(queue: &Queue, time: Time) -> Counts {
-    let mut settling = Settling::new(queue);
+    let mut settling = Settling::new(queue, 0);
     queue.receipts.iter().for_each(|(key, held)| _ = settling.add(queue, key, held.seq));
     Counts { waiting: queue.valid_at(time), collected: settling.settled.collected }
 }
@@ -38,41 +39,61 @@ fn highest_skips(queue: &Queue) -> Vec<Skip> {
 /// Each receipt speaks for its own run, and the highest also for the numbers whose receipts are no longer kept.
 struct Settling {
     settled: pb::Settled,
+    /// See [`pb::SkipEvidence::claimed`].
+    claimed: VecDeque<pb::Stretch>,
+    claimed_max: usize,
     highest_skips: Vec<Skip>,
     /// The highest sequence number that the receipts so far name.
     highest: u64,
 }
 
 impl Settling {
-    fn new(queue: &Queue) -> Self {
-        Self { settled: pb::Settled::default(), highest_skips: highest_skips(queue), highest: 0 }
+    fn new(queue: &Queue, claimed_max: usize) -> Self {
+        let (settled, claimed) = Default::default();
+        Self { settled, claimed, claimed_max, highest_skips: highest_skips(queue), highest: 0 }
     }
 
     /// Receipts must come in their order. Returns the numbers before this one's run that no receipt names.
     fn add(&mut self, queue: &Queue, key @ (first, _): RunKey, seq: u64) -> Range<u64> {
-        let gap = self.highest + 1..first;
-        settle(&mut self.settled, gap.start, first - 1, &self.highest_skips);
-        settle(&mut self.settled, first, seq, queue.receipts.own_skips(key));
-        self.highest = self.highest.max(seq);
+        let (gap, highest_skips) = (self.highest + 1..first, std::mem::take(&mut self.highest_skips));
+        self.settle(gap.clone(), &highest_skips);
+        self.settle(first..seq + 1, queue.receipts.own_skips(key));
+        (self.highest, self.highest_skips) = (self.highest.max(seq), highest_skips);
         gap
     }
-}
 
-fn settle(settled: &mut pb::Settled, from: u64, to: u64, skips: &[Skip]) {
-    let mut left = (to + 1).saturating_sub(from);
-    for skip in skips {
-        let skipped = (skip.to.min(to) + 1).saturating_sub(skip.from.max(from)).min(left);
-        let total = match skip.reason {
-            // Either way, only the header came.
-            SkipReason::Expired | SkipReason::NotMember => &mut settled.expired,
-            SkipReason::Unknown => &mut settled.forgotten,
-            // The device had the bytes.
-            SkipReason::Unopenable => &mut settled.collected,
-        };
-        *total = total.saturating_add(skipped);
-        left -= skipped;
+    /// A skip that overlaps an earlier one counts only beyond it, so that it cannot stand for other numbers.
+    fn settle(&mut self, mut left: Range<u64>, skips: &[Skip]) {
+        for skip in skips {
+            let skipped = skip.from.max(left.start)..(skip.to + 1).min(left.end);
+            if skipped.is_empty() {
+                continue;
+            }
+            self.settled.collected = self.settled.collected.saturating_add(skipped.start - left.start);
+            left.start = skipped.end;
+            let total = match skip.reason {
+                SkipReason::Expired | SkipReason::NotMember => {
+                    self.note_claim(&skipped, skip.reason == SkipReason::Expired);
+                    &mut self.settled.expired
+                }
+                SkipReason::Unknown => &mut self.settled.forgotten,
+                // The device had the bytes.
+                SkipReason::Unopenable => &mut self.settled.collected,
+            };
+            *total = total.saturating_add(skipped.end - skipped.start);
+        }
+        self.settled.collected = self.settled.collected.saturating_add(left.end.saturating_sub(left.start));
     }
-    settled.collected = settled.collected.saturating_add(left);
+
+    fn note_claim(&mut self, numbers: &Range<u64>, expired: bool) {
+        match self.claimed.back_mut() {
+            Some(last) if (last.to + 1, last.expired) == (numbers.start, expired) => last.to = numbers.end - 1,
+            _ => self.claimed.push_back(pb::Stretch { expired, ..stretch(0, numbers.start, numbers.end - 1) }),
+        }
+        if self.claimed.len() > self.claimed_max {
+            self.claimed.pop_front();
+        }
+    }
 }
 
 /// How much is said of one edge.
@@ -108,10 +129,10 @@ pub(super) struct Tally {
 }
 
 impl Examined {
-    pub(super) fn new(queue: &Queue) -> Self {
+    pub(super) fn new(queue: &Queue, scope: &Scope) -> Self {
         let unread = queue.receipts.iter().next_back().map(|(last, _)| (RunKey::default(), last));
         let (runs, latest, gaps) = Default::default();
-        Self { unread, runs, latest, settling: Settling::new(queue), gaps }
+        Self { unread, runs, latest, settling: Settling::new(queue, scope.stretches_max), gaps }
     }
 
     /// Reads up to `count` receipts, and returns how many.
@@ -158,9 +179,16 @@ impl Examined {
         queue: &Queue,
         scope: &Scope,
         handed: impl Iterator<Item = (u64, Place)>,
+        numbers: Option<&Numbers>,
     ) -> (pb::EdgeEvidence, Tally) {
         let Settling { settled, highest, .. } = self.settling;
         let mut evidence = pb::EdgeEvidence { settled: Some(settled), highest, ..Default::default() };
+        let mut numbers = numbers.cloned().unwrap_or_default();
+        numbers.coarsen(scope.stretches_max);
+        evidence.skips = Some(pb::SkipEvidence {
+            handed: numbers.ranges().map(|(from, to)| stretch(0, from, to)).collect(),
+            claimed: self.settling.claimed.iter().copied().collect(),
+        });
         self.add_receipts(queue, scope.stretches_max, &mut evidence);
         for (from, last) in handed {
             let is_waiting = queue.get(&last).is_some() && !self.has_counted(queue, &last);

@@ -1,4 +1,5 @@
-//! What this boot has handed over: exactly while it is unacknowledged, and by name until that is in a logbook.
+//! What this boot has handed over: by position while it is unacknowledged, by name until that is in a logbook, and by
+//! sequence number for good.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use postern_wire::limits::REPORT_BUNDLES_A_DEVICE_MAX;
 use postern_wire::{BootTime, DeviceId, GrantId, Header, IdMap, Partition, Place, Time, pb};
 
+use super::numbers::Numbers;
 use crate::custody::{Directory, Edge, HANDOVER_BYTES, Handover};
 
 /// A page costs three records, so a device that stays connected gathers handovers for this long.
@@ -34,6 +36,7 @@ struct Unlogged {
 #[derive(Default)]
 pub(super) struct Handed {
     by_device: IdMap<DeviceId, Stretches>,
+    by_edge: IdMap<GrantId, Numbers>,
     unlogged: IdMap<DeviceId, Unlogged>,
     pages: u64,
 }
@@ -76,6 +79,7 @@ impl Handed {
     ) {
         let (device, Header { grant, place, .. }) = (edge.terms.recipient, *header);
         if self.by_device.entry(device).or_default().add(grant, place) {
+            self.by_edge.entry(grant).or_default().add(place.seq);
             let blank =
                 || Unlogged { partition: edge.partition, due: now + GATHER_TIME, handovers: Vec::new() };
             Handover {
@@ -96,6 +100,10 @@ impl Handed {
         let stretches =
             own.flat_map(move |it| it.stretches.range((grant, 0, 0)..=(grant, u64::MAX, u64::MAX)));
         stretches.map(|((.., from), last)| (*from, *last))
+    }
+
+    pub(super) fn numbers(&self, grant: GrantId) -> Option<&Numbers> {
+        self.by_edge.get(&grant)
     }
 
     pub(super) fn omitted_through(&self, device: DeviceId) -> Time {

@@ -6,6 +6,7 @@ mod clearing;
 mod edge;
 mod giving;
 mod handed;
+mod numbers;
 mod recording;
 mod testimony;
 

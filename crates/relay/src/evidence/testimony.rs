@@ -327,7 +327,7 @@ impl Draft {
             // A collected bundle that is still in its queue would count twice, so the step ends here.
             let is_ready = |grant: &mut GrantId| !custody.mail().is_freeing(*grant);
             let Some(grant) = mailbox.unexamined.pop_front_if(is_ready) else { return budget };
-            mailbox.examined.insert(grant, (Examined::new(queue(grant)), edges.len()));
+            mailbox.examined.insert(grant, (Examined::new(queue(grant), &scope), edges.len()));
             mailbox.edge = Some((grant, None));
             return EDGE_COST;
         };
@@ -335,8 +335,8 @@ impl Draft {
         let Some(tally) = tally else {
             let seen = receipts.read_some(queue(*grant), &scope, budget.div_ceil(HANDOVER_COST));
             if receipts.is_read() {
-                let (evidence, begun) =
-                    receipts.describe(queue(*grant), &scope, sources.handed.on(mailbox.device, *grant));
+                let handed = sources.handed.on(mailbox.device, *grant);
+                let (evidence, begun) = receipts.describe(queue(*grant), &scope, handed, sources.handed.numbers(*grant));
                 edges.push(pb::EdgeEvidence { grant: grant.to_bytes(), ..evidence });
                 *tally = Some(begun);
             }
@@ -417,6 +417,7 @@ impl Draft {
                     && edge.early.is_empty()
                     && edge.handed.is_empty()
                     && edge.named.is_empty()
+                    && edge.skips.as_ref().is_none_or(|skips| skips.handed.is_empty())
             };
             mailbox.edges.retain(|edge| !is_blank(edge));
         }

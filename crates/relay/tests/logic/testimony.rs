@@ -307,3 +307,31 @@ fn what_has_expired_on_another_branch_is_told_although_its_number_is_signed_for(
     rig.run(50);
     assert_eq!(revoke(&mut rig).each_ref().map(waiting), [(1, 0); 3]);
 }
+
+/// The device signs for the first three, and then that all had expired, in skips that repeat the first number.
+#[test]
+fn no_receipt_makes_a_relay_forget_which_numbers_it_handed_over() {
+    const READ: u64 = 40;
+    let mut rig = Rig::new();
+    let (sender, recipient) = (rig.connect(0, SENDER), start_collecting(&mut rig, 0));
+    for seq in 1..=READ {
+        let order = queued_now(&rig, seq);
+        rig.submit(sender, &[order], b"orders");
+        rig.run(10);
+    }
+    rig.send(recipient, acknowledge(EDGE, place(3)));
+    let skips = [(1, 1), (1, 1), (1, READ + 2)].map(|(from, to)| Skip { from, to, reason: SkipReason::Expired });
+    let (grant, expires_at) = (GrantId([EDGE; 16]), Some(NEXT_DAY));
+    let receipt =
+        Receipt { grant, place: place(READ + 2), serial: 9, expires_at, skips: skips.into(), ..Receipt::default() };
+    let receipts = vec![signed_receipt(EDGE, &receipt)];
+    rig.send(recipient, pb::from_device::Kind::Acknowledge(pb::Receipts { receipts }));
+    rig.run(6 * STEPS_A_SECOND);
+    let ranges = |all: &[pb::Stretch]| Vec::from_iter(all.iter().map(|it| (it.from, it.to)));
+    let said = revoke(&mut rig).map(|evidence| {
+        let skips = evidence.mailboxes[0].edges[0].skips.clone().unwrap();
+        (ranges(&skips.handed), ranges(&skips.claimed))
+    });
+    let claimed = vec![(1, READ + 2)];
+    assert_eq!(said, [(vec![(1, READ)], claimed.clone()), (vec![], claimed.clone()), (vec![], claimed)]);
+}

@@ -66,16 +66,15 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
         return None;
     }
 
-    // A lost relay takes along what it alone had, and its word against the device's that something had expired.
+    // A lost relay takes along what it alone had.
     let is_known = |parcel: &&Parcel| was_handed(parcel) && (parcel.is_accepted() || !report.in_doubt);
-    let excused = if report.in_doubt || !report.all_named { share.expired } else { 0 };
     let (known, exposed) = (count(&is_known), share.acknowledged + share.maybe_handed + share.unknown);
-    if exposed + excused < known {
+    if exposed < known {
         return Some(format!("has {exposed} as read or maybe read, but {known} were handed over"));
     }
     let named: HashSet<_> = share.ids.iter().collect();
     let left_out = count(&|parcel| is_known(parcel) && !named.contains(&parcel.sent.id));
-    if report.all_named && left_out > excused {
+    if report.all_named && left_out > 0 {
         return Some(format!("claims to name all, but leaves out {left_out} that were handed over"));
     }
     // A restore may have lost a lone custodian's clearance. Then nobody can say of what had been queued, or of what

@@ -8,6 +8,7 @@ use postern_wire::decode_length_delimiter;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{BundleId, DeviceId, GrantId, Message, RelayId, Time, pb};
 
+use super::edge::Findings;
 use super::testimony::{Keepers, Testimony};
 use crate::state::{DeviceIndex, Grant, GrantIndex, Revocation, State, relay_id, subjects};
 
@@ -96,11 +97,11 @@ impl Accounts {
             account.vouched &= certainty.is_vouched;
             account.doubt_until = account.doubt_until.max(certainty.bounds.doubt_until());
             for grant in indexes.iter().map(|index| &grants[*index]) {
-                let Some((tally, named)) = testimony.take_tally(grant.id, &certainty) else { continue };
+                let Some(Findings { tally, waiting, exposed: named }) = testimony.take_tally(grant.id, &certainty) else { continue };
                 let from = &devices[grant.sender].name;
                 account.total = account.total.plus(tally);
                 if destroyed_by(state, grant).is_none_or(|it| it > number) {
-                    account.kept = account.kept.saturating_add(tally.never_handed);
+                    account.kept = account.kept.saturating_add(waiting);
                 }
                 let unnamed = tally.exposed().saturating_sub(named.len() as u64);
                 account.unnamed = account.unnamed.saturating_add(unnamed);

@@ -7,6 +7,7 @@ use postern_wire::Time;
 use postern_wire::pb::{EdgeEvidence, NamedBundle, Stretch};
 
 use super::positions::Positions;
+use super::skips::{Skips, can_be_proven};
 
 /// What the recipient's clearances prove. Both are times of queueing.
 #[derive(Clone, Copy, Default)]
@@ -48,15 +49,23 @@ struct Waiting {
     never_handed: u64,
 }
 
-/// Also returns the bundles that were or may have been read, as far as they are named.
-pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> (Tally, Vec<(NamedBundle, Exposed)>) {
+#[derive(Default)]
+pub(super) struct Findings {
+    pub tally: Tally,
+    /// Of the never handed, those that relays still had.
+    pub waiting: u64,
+    /// The bundles that were or may have been read, as far as they are named.
+    pub exposed: Vec<(NamedBundle, Exposed)>,
+}
+
+pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> Findings {
     let Some(furthest) = said.iter().max_by_key(|it| (it.highest, settled_count(it))) else {
         return Default::default();
     };
     let named = named(said);
     let known = Known::new(said, &named, furthest, bounds);
-    let settled =
-        said.iter().max_by_key(|it| settled_count(it)).and_then(|it| it.settled).unwrap_or_default();
+    let counted = said.iter().max_by_key(|it| (settled_count(it), it.skips.is_some())).unwrap_or(furthest);
+    let (settled, skips) = (counted.settled.unwrap_or_default(), Skips::check(said, counted, bounds));
     let [listed, expired, forgotten] = [&furthest.acknowledged, &furthest.expired, &furthest.forgotten]
         .map(|it| Positions::of(it.iter().copied()));
 
@@ -73,6 +82,7 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> (Tally, Vec<(Named
                 disputed += 1;
                 Exposed::MaybeHanded
             }
+            true if !can_be_proven(said, bounds) => Exposed::Unknown,
             false if known.handed.contains(run, seq) => Exposed::MaybeHanded,
             false if known.doubted.contains(run, seq) => Exposed::Unknown,
             _ => continue,
@@ -87,14 +97,18 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> (Tally, Vec<(Named
         said.iter().filter(|it| it.highest == known.highest && (is_informed(it, bounds) || !is_any_informed));
     let waiting = current.map(|it| known.waiting(it, bounds).all).max().unwrap_or(0);
     let unknown = known.doubted.count().max(waiting.saturating_sub(never_handed));
+    let disputed = skips.handed.clamp(disputed, settled.expired);
+    let expired = skips.expired.min(settled.expired - disputed);
+    let stopped = skips.stopped.min(settled.expired - disputed - expired);
+    let unproven = settled.expired - disputed - expired - stopped;
     let tally = Tally {
         acknowledged: settled.collected,
         maybe_handed: known.handed.count().saturating_add(disputed),
-        unknown: unknown.saturating_add(settled.forgotten),
-        never_handed,
-        expired: settled.expired - disputed,
+        unknown: unknown.saturating_add(settled.forgotten).saturating_add(unproven),
+        never_handed: never_handed.saturating_add(stopped),
+        expired,
     };
-    (tally, exposed)
+    Findings { tally, waiting: never_handed, exposed }
 }
 
 fn settled_count(said: &EdgeEvidence) -> u64 {
@@ -188,6 +202,6 @@ mod tests {
         let expired = |run, from, to| Stretch { expired: true, ..stretch(run, from, to) };
         let ahead = EdgeEvidence { highest: 7, acknowledged: vec![stretch(2, 6, 7)], ..Default::default() };
         let behind = EdgeEvidence { early: vec![expired(1, 1, 5), expired(3, 6, 8)], ..Default::default() };
-        assert_eq!(tally(&[ahead, behind], Bounds::UNKNOWN).0.unknown, 3);
+        assert_eq!(tally(&[ahead, behind], Bounds::UNKNOWN).tally.unknown, 3);
     }
 }

@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::{Exposed, Tally};
 use postern_wire::limits::{CLEARANCE_SPAN, LEASE_WAIT_OUT};
 use postern_wire::{DeviceId, GrantId, IdMap, Partition, RelayId, Time, pb};
 
-use super::edge::{self, Bounds};
+use super::edge::{self, Bounds, Findings};
 use super::first_release::FirstRelease;
 use crate::state::Lapse;
 
@@ -150,9 +149,10 @@ impl Testimony {
         &mut self,
         grant: GrantId,
         certainty: &Certainty,
-    ) -> Option<(Tally, Vec<(pb::NamedBundle, Exposed)>)> {
+    ) -> Option<Findings> {
         if self.is_first_release() {
-            return Some((self.first_release.tally(grant, certainty.is_vouched)?, Vec::new()));
+            let tally = self.first_release.tally(grant, certainty.is_vouched)?;
+            return Some(Findings { tally, waiting: tally.never_handed, exposed: Vec::new() });
         }
         Some(edge::tally(&self.edges.remove(&grant)?, certainty.bounds))
     }
