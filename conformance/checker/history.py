@@ -165,6 +165,17 @@ class History:
         """How often the device had been restored from a backup."""
         return bisect_left(self.rollbacks[device], at)
 
+    def forgot(self, device: str, at: int, by: int) -> bool:
+        """Whether a restore had by then taken the device back to before that moment."""
+        return any(saved <= at <= back <= by for saved, back in self.restores[device])
+
+    def remembers(self, device: str, at: int, by: int) -> bool:
+        """Whether its store then had what it did at that moment. A later backup can bring back what it forgot."""
+        for saved, back in reversed(self.restores[device]):
+            if at <= back <= by:
+                by = saved
+        return at <= by
+
     def is_undone(self, copy: Copy, at: int) -> bool:
         """Whether a later restore brought back what its sender then gave up in the outbox."""
         restores = self.restores[copy.edge[0]]

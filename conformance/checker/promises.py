@@ -76,13 +76,12 @@ def missions(history: History) -> Findings:
         for named in history.named_in(notice) if notice["reason"] == "not_member" else ():
             yield unless(history.may_be_stopped(named, notice["at"]), named, "was skipped, though nobody had left")
     for copy in history.copies.values():
-        if copy.stopped != NEVER and not history.rollbacks[copy.to]:
-            yield unless(not copy.deliveries, copy, "came, and had a notice in its place at", copy.stopped)
+        if copy.stopped != NEVER:
+            remembered = [at for at in copy.deliveries if not history.forgot(copy.to, *sorted((at, copy.stopped)))]
+            yield unless(not remembered, copy, "came, and had a notice in its place at", copy.stopped)
     for copy, told in history.words():
         if told["state"] == "not_member":
-            # A restored recipient may sign for a notice in the place of what it has forgotten.
-            never_came = history.rollbacks[copy.to] or not copy.deliveries or history.is_undone(copy, told["at"])
-            is_true = history.may_be_stopped(copy, told["at"]) and never_came
+            is_true = history.may_be_stopped(copy, told["at"]) and copy.came == NEVER
             yield unless(is_true, copy, "came, or nobody had left, but its sender was told:", told)
 
 
@@ -164,7 +163,8 @@ def gaps(history: History) -> Findings:
             for named in history.named_in(event):
                 early = event["reason"] == "expired" and event["at"] + EXPIRY_MARGIN < named.sent["expires_at"]
                 yield unless(not early, named, "was called expired at", event["at"])
-                came = any(at < event["at"] for at in named.deliveries) and not history.rollbacks[event["device"]]
+                earlier_deliveries = (at for at in named.deliveries if at < event["at"])
+                came = any(not history.forgot(named.to, at, event["at"]) for at in earlier_deliveries)
                 yield unless(not came, named, "had come, and was named in a notice at", event["at"])
         elif event["ev"] == "delivered" and (delivered := history.copy_of(event)):
             earlier = waiting[delivered.edge, history.life(event["from"], delivered.sent["at"])]
@@ -181,22 +181,29 @@ def gaps(history: History) -> Findings:
 
 
 def spare_notices(history: History) -> Findings:
-    """No bundle is told twice, as two notices or as a notice and a delivery. A restored recipient may be."""
-    missing = Counter(copy.edge for copy in history.copies.values() if not copy.deliveries)
-    told: Counter[Edge] = Counter()
+    """No bundle is told twice, as two notices or as a notice and a delivery, unless a restore has undone the first."""
+    copies: dict[Edge, list[Copy]] = defaultdict(list)
+    for copy in history.copies.values():
+        copies[copy.edge].append(copy)
+    notices: dict[Edge, list[Event]] = defaultdict(list)
     for notice in history.events["skipped"]:
-        told[notice["from"], notice["device"]] += notice["count"]
-    for edge, count in told.items():
-        if not history.rollbacks[edge[1]]:
-            yield unless(count <= missing[edge], edge, "had notices of", count, "bundles, and lacks", missing[edge])
+        notices[notice["from"], notice["device"]].append(notice)
+    for edge, told in notices.items():
+        device = edge[1]
+        # What the device remembers just before each restore, and at the end.
+        for end in (*(back - 1 for _, back in history.restores[device]), NEVER):
+            remembered = [each for each in told if history.remembers(device, each["at"], end)]
+            count = sum(each["count"] for each in remembered)
+            missing = sum(not any(history.remembers(device, at, end) for at in it.deliveries) for it in copies[edge])
+            yield unless(count <= missing, edge, "had notices of", count, "bundles, and lacks", missing)
 
 
 def senders_told(history: History) -> Findings:
     for copy, told in history.words():
         if told["state"] == "delivered":
             yield unless(copy.deliveries, copy, "never came, but its sender was told:", told)
-        elif told["state"] == "expired" and not history.rollbacks[copy.to]:
-            yield unless(not copy.deliveries, copy, "came, but its sender was told:", told)
+        elif told["state"] in ("expired", "cancelled"):
+            yield unless(copy.came == NEVER, copy, "came, but its sender was told:", told)
         elif told["state"] in ("withheld", "recipient_replaced", "in_doubt", "no_grant"):
             yield from told_of_a_revocation(history, copy, told)
     if any(each["receipts"] for each in history.events["outcomes"]):

@@ -19,6 +19,8 @@ RETRY_S, WATCH_S = 0.5, 3.0
 # How often a question about an ended edge may go unanswered.
 ASKS_MAX = 8
 SKIPPED_AS = {1: "expired", 2: "unopenable", 3: "not_member"}
+# Only the custodians can know that the recipient never had a bundle.
+CLAIMS = ("expired", "not_member")
 
 
 @dataclass(eq=False)
@@ -92,12 +94,28 @@ class Ending:
     ask_at: float = 0
 
 
+@dataclass
+class Claim:
+    """What a receipt says of a copy that it skips, until the custodians have answered."""
+
+    copy: Copy
+    state: str
+    asks: int = 0
+    ask_at: float = 0
+
+    def question(self) -> pb.Cancel:
+        question = self.copy.question()
+        question.take_back = True
+        return question
+
+
 class Outbox:
     def __init__(self, identity: Identity, recorder: Recorder) -> None:
         self.identity, self.recorder = identity, recorder
         self.version = VERSION
         self.edges: dict[bytes, Edge] = {}
         self._endings: dict[bytes, Ending] = {}
+        self._claims: list[Claim] = []
         self._last_request = 0
         self.payload_keys: list[bytes] = []
         self._tickets: dict[int, Copy] = {}
@@ -108,7 +126,7 @@ class Outbox:
 
     @property
     def is_answered(self) -> bool:
-        return not self._endings and not any(edge.unaccepted for edge in self.edges.values())
+        return not (self._endings or self._claims) and not any(edge.unaccepted for edge in self.edges.values())
 
     def queue(self, to: list[str], payload: bytes, valid_s: float) -> str:
         me = self.identity
@@ -165,6 +183,7 @@ class Outbox:
         for grant in [grant for grant in self.edges if not self.identity.is_alive(self.identity.grants[grant])]:
             self._end(grant)
         self._ask_about_endings(link)
+        self._ask_about_claims(link)
         self._ask_for_proofs(link)
         # Copies that are next on their edges and share a body go in one Submit.
         waiting = [
@@ -249,6 +268,19 @@ class Outbox:
             for copy in ending.edge.unsettled:
                 link.send(pb.FromDevice(cancel=copy.question()))
 
+    def _ask_about_claims(self, link: Link) -> None:
+        for claim in [claim for claim in self._claims if claim.ask_at <= time.monotonic()]:
+            claim.asks, claim.ask_at = claim.asks + 1, time.monotonic() + 2 * RETRY_S
+            if claim.asks > ASKS_MAX:
+                self._decide(claim, never_handed=False)
+            else:
+                link.send(pb.FromDevice(cancel=claim.question()))
+
+    def _decide(self, claim: Claim, never_handed: bool) -> None:
+        self._claims.remove(claim)
+        bundle, state = claim.copy.envelope.header.bundle.hex(), claim.state if never_handed else "unknown"
+        self.recorder.note("told", id=bundle, to=claim.copy.to, state=state)
+
     def take_watched(self, watched: pb.Watched) -> None:
         for ending in self._endings.values():
             if ending.request == watched.request:
@@ -257,6 +289,8 @@ class Outbox:
                     ending.has_receipts, ending.asks, ending.ask_at = True, 0, 0
 
     def take_cancel_answer(self, answer: pb.CancelAnswer) -> None:
+        for claim in [claim for claim in self._claims if claim.question() == answer.cancel and not answer.is_pending]:
+            self._decide(claim, answer.never_handed)
         if not (ending := self._endings.get(answer.cancel.grant)):
             return
         ending.asks = 0
@@ -268,8 +302,11 @@ class Outbox:
         edge.unsettled.remove(copy)
         bundle = copy.envelope.header.bundle.hex()
         if state != "delivered" and copy in edge.unaccepted:
-            self.recorder.note("refused", id=bundle, to=[copy.to], reason=state)
-        self.recorder.note("told", id=bundle, to=copy.to, state=state)
+            self.recorder.note("refused", id=bundle, to=[copy.to], reason="unknown" if state in CLAIMS else state)
+        if state in CLAIMS:
+            self._claims.append(Claim(copy, state))
+        else:
+            self.recorder.note("told", id=bundle, to=copy.to, state=state)
 
     def take_receipt(self, data: bytes) -> None:
         me = self.identity

@@ -223,12 +223,16 @@ impl Device {
 
     /// Stores a request to take a bundle back from the recipients in `to`, or from all if that is empty.
     pub fn cancel(&mut self, id: BundleId, to: &[String]) -> Result<()> {
-        self.parts.transact(self.parts.tx.now, |Parts { tx, outbox, .. }| outbox.cancel(tx, id, to))
+        self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
+            outbox.cancel(tx, directory, id, to)
+        })
     }
 
     /// What became of such a request.
     pub fn cancellations(&mut self, id: BundleId, to: &[String]) -> Result<Vec<Cancellation>> {
-        self.parts.transact(self.parts.tx.now, |parts| outbox::cancellations(&mut parts.tx, id, to))
+        self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
+            outbox.cancellations(tx, directory, id, to)
+        })
     }
 
     /// Outcomes from other processes come last, so that old ones never stand before news.

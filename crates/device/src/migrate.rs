@@ -13,6 +13,7 @@ pub(crate) fn migrate(
 ) -> Result<()> {
     match tx.records.find(&records::format())? {
         Some(FORMAT) => return Ok(()),
+        Some(3) => return leave_format_3(tx),
         Some(2) => {}
         Some(_) => return Err(Error::Damaged("a later release has written the store".into())),
         None => leave_format_1(tx, outcomes)?,
@@ -20,6 +21,12 @@ pub(crate) fn migrate(
     // Earlier formats kept less of each grant. What format 3 adds to other records reads as absent in theirs.
     directory.start_over();
     crate::directory::index_named_missions(tx)?;
+    leave_format_3(tx)
+}
+
+fn leave_format_3(tx: &mut Transaction) -> Result<()> {
+    // It left out the copies that no relay had accepted. Without it, the next link looks at all.
+    tx.records.delete(&records::first_expiry())?;
     tx.records.put(&records::format(), &FORMAT)
 }
 

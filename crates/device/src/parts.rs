@@ -87,6 +87,7 @@ impl Parts {
                 (outcomes, logged) = (self.outbox.outcomes.count(), self.change_log.count());
             }
             let result = work(self)?;
+            self.outbox.review_headers(&mut self.tx)?;
             self.save()?;
             self.tx.records.0.commit()?;
             Ok(result)
@@ -188,10 +189,12 @@ impl Parts {
         let Rows { are_all, peers, edges } = change_log.read(&mut tx.records)?;
         let waiting = tx.records.all(&records::waiting())?;
         let orders = tx.records.all(&records::unaddressed())?;
+        let claims = tx.records.all(&records::claims())?;
         let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, waiting, &orders, outcomes);
+        outbox.load_claims(&claims);
         inbox.reload(are_all);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));
         for (edge, sending, receiving) in edges {

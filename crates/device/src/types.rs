@@ -113,6 +113,7 @@ pub enum State {
     Accepted,
     /// The recipient has signed for it.
     Delivered,
+    /// Its validity has ended, and the custodians vouch that it was never handed over.
     Expired,
     /// The edge or one of its devices was revoked before a receipt came.
     Withheld,
@@ -120,7 +121,7 @@ pub enum State {
     RecipientReplaced,
     /// The recipient got it and could not open it.
     Unopenable,
-    /// It will not be delivered from now on, but may have been. A receipt can still settle that.
+    /// This device sends it no more, but it may have been delivered, or may yet be. A receipt can still settle that.
     Unknown,
     /// No grant leads to that name.
     NoGrant,
@@ -148,16 +149,20 @@ pub struct Cancellation {
     pub answer: Cancelled,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cancelled {
     /// The recipient has not had it, and gets a notice in its place.
     Yes,
-    /// The recipient may have it. Its state tells, once there is a receipt.
+    /// Relays hand it over no more, but may have done so. Its state tells, once that is known.
     Maybe,
     /// The recipient has signed for it.
     TooLate,
     /// Not every custodian has answered. The request is stored, and goes on with each connection.
     Pending,
+    /// Nothing is blocked, since this device is revoked or suspended.
+    Barred,
+    /// Nothing is blocked, since the edge is at its limit of cancelled bundles.
+    OverLimit,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

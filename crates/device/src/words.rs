@@ -33,6 +33,8 @@ impl Cancelled {
             Self::Maybe => "maybe",
             Self::TooLate => "too_late",
             Self::Pending => "pending",
+            Self::Barred => "barred",
+            Self::OverLimit => "over_limit",
         }
     }
 }
@@ -41,9 +43,11 @@ impl fmt::Display for Cancelled {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Yes => "cancelled",
-            Self::Maybe => "maybe; nothing proves that it was never handed over",
+            Self::Maybe => "maybe; relays hand it over no more, but may have done so",
             Self::TooLate => "too late; it was delivered",
             Self::Pending => "pending",
+            Self::Barred => "not cancelled; this device is revoked or suspended",
+            Self::OverLimit => "not cancelled; the edge is at its limit of cancelled bundles",
         })
     }
 }

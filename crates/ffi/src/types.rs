@@ -36,6 +36,8 @@ pub enum Cancelled {
     Maybe,
     TooLate,
     Pending,
+    Barred,
+    OverLimit,
 }
 
 #[derive(uniffi::Record)]

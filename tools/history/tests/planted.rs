@@ -759,15 +759,23 @@ fn a_notice_without_a_name_stands_for_an_order_that_comes_only_after_a_restore()
 }
 
 #[test]
-fn an_order_that_was_called_stopped_comes_only_to_a_recipient_that_has_forgotten_its_notice() {
+fn an_order_that_was_called_stopped_does_not_come_even_to_a_recipient_that_has_forgotten_its_notice() {
     let told = || {
         let sent =
             Story::new().order(10.0, "order").told(3.0, "first", "delivered").moves("leave", 20.0, "b");
         let stopped = sent.fault(25.0, "snapshot", "device:b").stopped(30.0, "order");
         stopped.told(31.0, "order", "not_member").moves("return", 35.0, "b")
     };
-    told().fault(40.0, "rollback", "device:b").got(50.0, "order").passes();
+    told().fault(40.0, "rollback", "device:b").got(50.0, "order").breaks(&["senders"]);
     told().got(50.0, "order").breaks(&["senders", "missions"]);
+}
+
+#[test]
+fn no_restore_of_its_recipient_excuses_calling_a_read_bundle_expired() {
+    let read =
+        Story::new().told(3.0, "first", "delivered").sent(5.0, "x", 15.0).fault(5.5, "snapshot", "device:b");
+    let restored = read.got(6.0, "x").fault(7.0, "rollback", "device:b").notice(20.0);
+    restored.told(22.0, "x", "expired").breaks(&["senders"]);
 }
 
 #[test]

@@ -171,9 +171,13 @@ fn a_skip_counts_only_where_every_cleared_boot_denies_the_handover() {
     // The first number is beyond the list of claims.
     let exact = Tally { maybe_handed: 3, unknown: 1, never_handed: 2, expired: 4, acknowledged: 0 };
     let doubted = Tally { maybe_handed: 3, unknown: 7, ..Tally::default() };
-    for (cleared, third, expected) in [(1, Some(vec![]), exact), (9, Some(vec![]), doubted), (1, None, doubted)] {
+    for (cleared, third, expected) in
+        [(1, Some(vec![]), exact), (9, Some(vec![]), doubted), (1, None, doubted)]
+    {
         let mut rig = revoked(|_| {});
-        for (relay, handed) in [Some(vec![numbers(2, 3)]), Some(vec![numbers(3, 4)]), third].into_iter().enumerate() {
+        for (relay, handed) in
+            [Some(vec![numbers(2, 3)]), Some(vec![numbers(3, 4)]), third].into_iter().enumerate()
+        {
             testify(&mut rig, relay, true, cleared, edge(handed));
         }
         let account = account(&mut rig);

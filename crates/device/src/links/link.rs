@@ -398,13 +398,11 @@ impl Link {
                 self.watcher.take_receipts(tx, directory, outbox, &receipts.receipts)?;
                 self.overdue.drop_ended(tx, outbox)?;
             }
-            (Frame::CancelAnswer(answer), _)
-                if answer.cancel.as_ref().is_some_and(|it| it.expired_and_queued_after.is_some()) =>
-            {
+            (Frame::CancelAnswer(answer), _) => {
+                self.canceller.take_answer(tx, outbox, &answer)?;
                 self.overdue.take_answer(tx, directory, outbox, &answer)?
             }
             (Frame::Watched(answer), _) => self.watcher.take_watched(tx, directory, outbox, &answer)?,
-            (Frame::CancelAnswer(answer), _) => outbox.take_cancel_answer(tx, answer)?,
             (Frame::Resubmit(_), _) => {
                 self.submitter.start_over();
                 self.watcher.start_over(tx.now);

@@ -1,20 +1,25 @@
-//! Takes sent copies back. A request is stored until a custodian has answered it, or the copy has ended otherwise.
+//! Takes sent copies back. A request is stored until a custodian has answered it, or the copy cannot come any more.
 //!
-//! A copy that is not accepted yet goes the same way, with its header alone: it must fill its position, and a backup
-//! of this store may hold it too.
+//! The custodians block a bundle by its id. So the request goes at once, whatever this device knows of the copy: relays
+//! may hold one whose acceptance it never heard of, a backup's original may have sent one that has no position here, and
+//! a closed edge accepts nothing. A copy that is not accepted yet fills its position with its header alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_names::name_key;
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{BootTime, BundleId, GrantId, pb};
+use postern_wire::pb::{self, Reason};
+use postern_wire::{BootTime, BundleId, GrantId};
 
 use super::Outbox;
-use super::bundles::{entry_key, sent_bundle};
-use super::orders::take_no_joiners;
+use super::bundles::sent_bundle;
+use super::dating::latest_expiry;
+use super::orders::{take_no_joiners, takes_joiners};
+use super::overdue::{answers, find_entry, is_open, question};
+use super::unplaced::waiting_list;
 use crate::directory::Directory;
-use crate::records::{self, CopyId, Entry, Key};
+use crate::records::{self, Addressee, CopyId, Entry, Key};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
@@ -28,14 +33,23 @@ impl CopyId {
     pub(super) fn cancelling_key(self) -> Key<CopyId> {
         records::cancelling().id(&self.bundle.0).number(self.index)
     }
+
+    fn refusal_key(self) -> Key<Cancelled> {
+        records::cancel_refusals().id(&self.bundle.0).number(self.index)
+    }
+}
+
+/// What the custodians are asked about one copy.
+struct Request {
+    copy: CopyId,
+    grant: GrantId,
+    question: pb::Cancel,
+    /// No copy of this device can have sent it to another phone of that name.
+    has_one_recipient: bool,
 }
 
 /// For the recipients in `to`, or for all if it is empty.
-fn copies(
-    tx: &mut Transaction,
-    bundle: BundleId,
-    to: &[String],
-) -> Result<Vec<(CopyId, records::Addressee)>> {
+fn copies(tx: &mut Transaction, bundle: BundleId, to: &[String]) -> Result<Vec<(CopyId, Addressee)>> {
     let all = tx.records.all(&records::addressees().id(&bundle.0))?;
     let wanted = BTreeSet::from_iter(to.iter().map(|name| name_key(name)));
     if all.is_empty() {
@@ -47,94 +61,154 @@ fn copies(
     Ok(copies.filter(|(_, it)| to.is_empty() || wanted.contains(&name_key(&it.name))).collect())
 }
 
-fn may_come(state: State) -> bool {
-    state == State::Queued || state.is_in_custody()
-}
-
-pub(crate) fn cancellations(
-    tx: &mut Transaction,
-    bundle: BundleId,
-    to: &[String],
-) -> Result<Vec<Cancellation>> {
-    let mut all = Vec::new();
-    for (copy, addressee) in copies(tx, bundle, to)? {
-        let answer = match addressee.state {
-            State::Cancelled => Cancelled::Yes,
-            State::Delivered | State::Unopenable => Cancelled::TooLate,
-            state if may_come(state) && tx.records.find(&copy.cancelling_key())?.is_some() => {
-                Cancelled::Pending
-            }
-            _ => Cancelled::Maybe,
-        };
-        all.push(Cancellation { to: addressee.name, answer });
-    }
-    Ok(all)
-}
-
 impl Outbox {
-    pub(crate) fn cancel(&mut self, tx: &mut Transaction, bundle: BundleId, to: &[String]) -> Result<()> {
-        for (copy, _) in copies(tx, bundle, to)?.into_iter().filter(|(_, it)| may_come(it.state)) {
-            tx.records.put(&copy.cancelling_key(), &copy)?;
-            self.cancel_requests += 1;
+    /// Whether a relay could yet hand the copy over, unless it is blocked.
+    fn may_come(
+        &self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        copy: CopyId,
+        Addressee { name, state }: &Addressee,
+    ) -> Result<bool> {
+        if !matches!(state, State::Unknown | State::InDoubt) {
+            return Ok(is_open(*state));
+        }
+        // An operator can release what a revoked device has sent.
+        let has_way = directory.is_revoked() || self.live_grant_to(directory, name).is_some();
+        let sent = sent_bundle(tx, copy.bundle)?;
+        Ok(has_way && latest_expiry(tx, &sent)? > tx.clock.passed(tx.now))
+    }
+
+    pub(crate) fn cancel(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        bundle: BundleId,
+        to: &[String],
+    ) -> Result<()> {
+        for (copy, addressee) in copies(tx, bundle, to)? {
+            if !directory.is_revoked() && self.may_come(tx, directory, copy, &addressee)? {
+                tx.records.delete(&copy.refusal_key())?;
+                tx.records.put(&copy.cancelling_key(), &copy)?;
+                self.cancel_requests += 1;
+            }
         }
         if to.is_empty() { take_no_joiners(tx, bundle) } else { Ok(()) }
     }
 
-    pub(crate) fn take_cancel_answer(
+    pub(crate) fn cancellations(
+        &self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        bundle: BundleId,
+        to: &[String],
+    ) -> Result<Vec<Cancellation>> {
+        let mut all = Vec::new();
+        for (copy, addressee) in copies(tx, bundle, to)? {
+            let answer = match addressee.state {
+                State::Cancelled => Cancelled::Yes,
+                State::Delivered | State::Unopenable => Cancelled::TooLate,
+                _ if !self.may_come(tx, directory, copy, &addressee)? => Cancelled::Maybe,
+                _ if directory.is_revoked() => Cancelled::Barred,
+                _ if tx.records.find(&copy.cancelling_key())?.is_some() => Cancelled::Pending,
+                _ => tx.records.find(&copy.refusal_key())?.unwrap_or(Cancelled::Maybe),
+            };
+            all.push(Cancellation { to: addressee.name, answer });
+        }
+        Ok(all)
+    }
+
+    fn take_cancel_answer(
         &mut self,
         tx: &mut Transaction,
-        answer: pb::CancelAnswer,
+        Request { copy, grant, question, has_one_recipient }: Request,
+        answer: &pb::CancelAnswer,
     ) -> Result<()> {
-        let cancel = answer.cancel.unwrap_or_default();
-        let Ok(grant) = GrantId::parse(&cancel.grant) else { return Ok(()) };
-        let Some(Entry { copy, run, .. }) = tx.records.find(&entry_key(grant, cancel.seq))? else {
-            return Ok(());
-        };
-        if run != cancel.run || tx.records.find(&copy.cancelling_key())?.is_none() {
+        if tx.records.find(&copy.cancelling_key())?.is_none() {
             return Ok(());
         }
         tx.records.delete(&copy.cancelling_key())?;
-        // Custodians vouch for this position, and the phone that was backed up may have used another.
-        if answer.never_handed && tx.records.find(&copy.inherited_key())?.is_none() {
-            self.advance(
-                tx,
-                copy,
-                false,
-                |state| if state.is_in_custody() { State::Cancelled } else { state },
-            )?;
+        let Some(Addressee { name, state }) = tx.records.find(&copy.key())? else { return Ok(()) };
+        let state = match state {
+            _ if answer.refusal == Reason::QuotaExceeded as i32 => {
+                return tx.records.put(&copy.refusal_key(), &Cancelled::OverLimit);
+            }
+            _ if answer.refusal != 0 => return tx.records.put(&copy.refusal_key(), &Cancelled::Barred),
+            _ if !is_open(state) && state != State::Unknown => return Ok(()),
+            _ if answer.never_handed && has_one_recipient => State::Cancelled,
+            State::Queued => State::Unknown,
+            // A receipt may still tell.
+            _ => return Ok(()),
+        };
+        // It may have been given a position since it was asked about.
+        let entry = match find_entry(tx, &question)? {
+            None if tx.records.get(&copy.key())?.state == State::Queued => {
+                tx.records.all(&records::entries().id(&grant.0))?.into_iter().find(|it| it.copy == copy)
+            }
+            entry => entry,
+        };
+        self.unplaced.look_at(&name);
+        match entry {
+            Some(entry) => self.restate(tx, grant, entry, |_| state),
+            None => self.advance(tx, copy, false, |_| state),
         }
-        Ok(())
     }
 
-    /// The frames for accepted copies, and whether any request is still open.
-    fn open_cancels(&self, tx: &mut Transaction, directory: &Directory) -> Result<(Vec<pb::Cancel>, bool)> {
-        let (mut by_edge, mut is_any_open) = (BTreeMap::<_, BTreeSet<_>>::new(), false);
+    /// Also returns whether any request is open that cannot be made yet.
+    fn open_requests(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<(Vec<Request>, bool)> {
+        let (mut by_name, mut is_any_waiting) = (BTreeMap::<_, BTreeSet<_>>::new(), false);
         for copy in tx.records.all(&records::cancelling())? {
-            let addressee = tx.records.find(&copy.key())?.filter(|it| may_come(it.state));
-            match addressee.map(|it| (it.state, self.grant_to(directory, &it.name))) {
-                Some((State::Accepted | State::Held, Some(grant))) => {
-                    by_edge.entry(grant).or_default().insert((copy.bundle, copy.index));
+            match tx.records.find(&copy.key())? {
+                // An order's body goes with its last copy, and those who have joined may still need it.
+                Some(_) if takes_joiners(tx, copy.bundle)? => is_any_waiting = true,
+                Some(it) if self.may_come(tx, directory, copy, &it)? => {
+                    by_name.entry(it.name).or_default().insert(copy);
                 }
-                Some((State::Queued, _)) => is_any_open = true,
                 _ => tx.records.delete(&copy.cancelling_key())?,
             }
         }
-        let mut cancels = Vec::new();
-        for (grant, mut wanted) in by_edge {
-            for Entry { copy, run, seq, .. } in tx.records.all(&records::entries().id(&grant.0))? {
-                if wanted.remove(&(copy.bundle, copy.index)) {
-                    let expires_at = sent_bundle(tx, copy.bundle)?.expires_at.0;
-                    let (grant, bundle) = (grant.to_bytes(), copy.bundle.to_bytes());
-                    cancels.push(pb::Cancel { grant, run, seq, bundle, expires_at, ..Default::default() });
+        let mut requests = Vec::new();
+        for (name, mut copies) in by_name {
+            let Some(latest) = self.grant_to(directory, &name) else {
+                is_any_waiting = true;
+                continue;
+            };
+            let grants = directory.grants_to(&name);
+            for &grant in grants {
+                for Entry { copy, run, seq, .. } in tx.records.all(&records::entries().id(&grant.0))? {
+                    if copies.remove(&copy) {
+                        self.questioned.extend((seq > self.sending.get(grant).accepted).then_some(grant));
+                        requests.push(Request::new(tx, copy, grant, (run, seq), true)?);
+                    }
                 }
             }
-            // A device that follows no receipts has forgotten their positions.
-            for (bundle, index) in wanted {
-                tx.records.delete(&CopyId { bundle, index }.cancelling_key())?;
+            let leads_to_latest =
+                |it: &GrantId| directory.edge(*it).recipient == directory.edge(latest).recipient;
+            for waiting in tx.records.all(&waiting_list(tx, &name))? {
+                if waiting.meant_for.as_ref().is_some_and(leads_to_latest) && copies.remove(&waiting.copy) {
+                    requests.push(Request::new(tx, waiting.copy, latest, (0, 0), true)?);
+                }
+            }
+            for copy in copies {
+                requests.push(Request::new(tx, copy, latest, (0, 0), grants.iter().all(leads_to_latest))?);
             }
         }
-        is_any_open |= !cancels.is_empty();
-        Ok((cancels, is_any_open))
+        Ok((requests, is_any_waiting))
+    }
+}
+
+impl Request {
+    fn new(
+        tx: &mut Transaction,
+        copy: CopyId,
+        grant: GrantId,
+        position: (u64, u64),
+        has_one_recipient: bool,
+    ) -> Result<Self> {
+        let sent = sent_bundle(tx, copy.bundle)?;
+        let (asked, expires_at) = (question(tx, grant, position, copy)?, latest_expiry(tx, &sent)?.0);
+        let question = pb::Cancel { take_back: true, expires_at, ..asked };
+        Ok(Self { copy, grant, question, has_one_recipient })
     }
 }
 
@@ -145,6 +219,7 @@ pub(crate) struct Canceller {
     seen: Option<u64>,
     due: Option<BootTime>,
     rounds: u32,
+    asked: Vec<Request>,
 }
 
 impl Canceller {
@@ -153,7 +228,7 @@ impl Canceller {
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
-        outbox: &Outbox,
+        outbox: &mut Outbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
         if self.seen.replace(outbox.cancel_requests) != Some(outbox.cancel_requests) {
@@ -161,16 +236,29 @@ impl Canceller {
         } else if self.due.is_none_or(|at| at > tx.now) {
             return Ok(self.due);
         }
-        let (mut cancels, is_any_open) = outbox.open_cancels(tx, directory)?;
+        let (mut requests, is_any_waiting) = outbox.open_requests(tx, directory)?;
         // From a random start, so that those which get no answer hold up no others.
-        if cancels.len() > ASKED_AT_ONCE_MAX {
-            let start = tx.entropy.below(cancels.len() as u64);
-            cancels.rotate_left(start as usize);
+        if requests.len() > ASKED_AT_ONCE_MAX {
+            let start = tx.entropy.below(requests.len() as u64);
+            requests.rotate_left(start as usize);
+            requests.truncate(ASKED_AT_ONCE_MAX);
         }
-        cancels.into_iter().take(ASKED_AT_ONCE_MAX).for_each(|cancel| uplink.send(Kind::Cancel(cancel)));
-        self.due =
-            is_any_open.then(|| tx.now + backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.rounds));
-        self.rounds += 1;
+        requests.iter().for_each(|request| uplink.send(Kind::Cancel(request.question.clone())));
+        self.due = (is_any_waiting || !requests.is_empty())
+            .then(|| tx.now + backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.rounds));
+        (self.asked, self.rounds) = (requests, self.rounds + 1);
         Ok(self.due)
+    }
+
+    pub(crate) fn take_answer(
+        &mut self,
+        tx: &mut Transaction,
+        outbox: &mut Outbox,
+        answer: &pb::CancelAnswer,
+    ) -> Result<()> {
+        match self.asked.iter().position(|it| !answer.is_pending && answers(answer, &it.question)) {
+            Some(index) => outbox.take_cancel_answer(tx, self.asked.swap_remove(index), answer),
+            None => Ok(()),
+        }
     }
 }

@@ -13,8 +13,9 @@ use postern_wire::{GrantId, Receipt, pb};
 
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
+use super::claims::new_questions;
 use super::dating::may_be_dated_twice;
-use super::judge::{names, state_by_receipt};
+use super::judge::{Word, names, word_of};
 use super::overdue::{FOUND_AT_ONCE_MAX, question};
 use super::unplaced::{waiting_key, waiting_list};
 use crate::directory::Directory;
@@ -112,7 +113,7 @@ impl Outbox {
             return Ok(doubt.never_handed.map(|is_vouched| if is_vouched { state } else { State::Unknown }));
         }
         let recalled = waiting.recalled.filter(|_| waiting.meant_for == Some(grant));
-        let mut question = question(tx, grant, recalled.map_or((0, 0), |it| (it.run, it.seq)), sent)?;
+        let mut question = question(tx, grant, recalled.map_or((0, 0), |it| (it.run, it.seq)), waiting.copy)?;
         // In every other case the expiry or the edge's end stops the bundle.
         question.take_back = state == State::NotMember && self.can_send_on(directory, grant);
         self.doubts.insert(waiting.copy, Doubt { grant, question, never_handed: None });
@@ -167,9 +168,13 @@ impl Outbox {
         covered.retain(|(_, it)| it.run == receipt.place.run && it.seq <= receipt.place.seq);
         let is_own = covered.iter().any(|(_, it)| it.seq == receipt.place.seq && names(receipt, it.lineage));
         covered.iter().try_for_each(|(waiting, it)| {
-            let state =
-                if is_own { state_by_receipt(receipt, it.seq, State::Queued) } else { State::Unknown };
-            self.settle_waiting(tx, waiting, state)
+            match word_of(receipt, it.seq, tx.records.get(&waiting.copy.key())?.state) {
+                Word::Final(State::Cancelled) => Ok(()),
+                _ if !is_own => self.settle_waiting(tx, waiting, State::Unknown),
+                Word::Final(state) => self.settle_waiting(tx, waiting, state),
+                // The custodians get their question when the copy is given up.
+                Word::Claimed(_) => Ok(()),
+            }
         })
     }
 
@@ -203,11 +208,13 @@ impl Outbox {
         let doubts =
             self.doubts.values().filter(|it| it.never_handed.is_none() && grants.contains(&it.grant));
         let mut questions = Vec::from_iter(doubts.map(|it| (it.grant, it.question.clone())));
+        for grant in &grants {
+            questions.extend(new_questions(tx, *grant)?.into_iter().map(|it| (*grant, it)));
+        }
         for grant in grants.into_iter().filter(|grant| directory.has_ended(*grant)) {
             for entry in tx.records.all(&records::entries().id(&grant.0))? {
                 if tx.records.get(&entry.copy.key())?.state.is_in_custody() {
-                    let sent = sent_bundle(tx, entry.copy.bundle)?;
-                    questions.push((grant, question(tx, grant, (entry.run, entry.seq), &sent)?));
+                    questions.push((grant, question(tx, grant, (entry.run, entry.seq), entry.copy)?));
                 }
                 if questions.len() >= FOUND_AT_ONCE_MAX {
                     return Ok(questions.into_iter().map(|(_, question)| question).collect());

@@ -8,7 +8,6 @@
 use postern_wire::{GrantId, pb};
 
 use super::Outbox;
-use super::bundles::sent_bundle;
 use super::overdue::question;
 use crate::directory::Directory;
 use crate::records;
@@ -52,10 +51,8 @@ impl Outbox {
         self.unplaced.look_again();
         let vouched = self.state_on_dead_edge(directory, grant);
         for entry in tx.records.all(&records::entries().id(&grant.0))? {
-            let sent = sent_bundle(tx, entry.copy.bundle)?;
-            let asked = question(tx, grant, (entry.run, entry.seq), &sent)?;
-            let is_only_position = tx.records.find(&entry.copy.inherited_key())?.is_none();
-            if let Some(is_vouched) = never_handed(known, &asked, is_only_position, passed) {
+            let asked = question(tx, grant, (entry.run, entry.seq), entry.copy)?;
+            if let Some(is_vouched) = never_handed(known, &asked, asked.has_one_number, passed) {
                 let state = if is_vouched { vouched } else { State::Unknown };
                 self.advance(
                     tx,

@@ -3,7 +3,7 @@
 use postern_wire::{Lineage, Place, Receipt, SkipReason};
 
 use super::Outbox;
-use super::bundles::entry_key;
+use super::bundles::{entry_key, sent_bundle};
 use crate::directory::Directory;
 use crate::records::{Entry, Sending};
 use crate::transaction::Transaction;
@@ -14,16 +14,23 @@ pub(super) fn names(receipt: &Receipt, lineage: Option<Lineage>) -> bool {
     receipt.lineage.is_none_or(|named| lineage == Some(named))
 }
 
-/// The state of a copy whose position the receipt covers.
-pub(super) fn state_by_receipt(receipt: &Receipt, seq: u64, before: State) -> State {
+/// What a receipt says of a copy whose position it covers.
+pub(super) enum Word {
+    Final(State),
+    /// That the recipient never had it, which only the [custodians](super::claims) can know.
+    Claimed(State),
+}
+
+pub(super) fn word_of(receipt: &Receipt, seq: u64, before: State) -> Word {
     let skip = receipt.skips.iter().find(|skip| (skip.from..=skip.to).contains(&seq));
     match (skip.map(|skip| skip.reason), before) {
-        (None, _) => State::Delivered,
-        (Some(SkipReason::Unopenable), _) => State::Unopenable,
-        (_, State::Cancelled | State::NotMember) | (Some(SkipReason::Unknown), State::Expired) => before,
-        (Some(SkipReason::Expired), _) => State::Expired,
-        (Some(SkipReason::NotMember), _) => State::NotMember,
-        (Some(SkipReason::Unknown), _) => State::Unknown,
+        (None, _) | (_, State::Delivered) => Word::Final(State::Delivered),
+        (Some(SkipReason::Unopenable), _) => Word::Final(State::Unopenable),
+        (_, State::Cancelled | State::NotMember | State::Expired | State::Unopenable) => Word::Final(before),
+        (Some(SkipReason::Unknown), _) => Word::Final(State::Unknown),
+        (_, State::Withheld | State::RecipientReplaced) => Word::Final(before),
+        (Some(SkipReason::Expired), _) => Word::Claimed(State::Expired),
+        (Some(SkipReason::NotMember), _) => Word::Claimed(State::NotMember),
     }
 }
 
@@ -55,21 +62,52 @@ impl Outbox {
         let (first, last) = (entry_key(grant, settled + 1), entry_key(grant, accepted.min(place.seq)));
         let entries =
             if settled < accepted { tx.records.between(&first, &last, usize::MAX)? } else { Vec::new() };
-        // After a restore the receipt may be for another branch, which shares only some ancestors with this one.
-        let (covered, others) = entries
-            .split_at(entries.iter().rposition(|entry| leads_to(entry, place)).map_or(0, |index| index + 1));
+        let (covered, others) = entries.split_at(count_covered(&entries, place));
         // The recipient has gone past the others in runs that this store has forgotten, so their receipt may be gone.
         self.doubt_expired(tx, others)?;
-        self.settle_entries(tx, grant, covered, |seq, before| match before {
+        for entry in covered {
             // A run's id depends on its first bundle.
-            _ if !is_doubted || seq <= place.first && seq < place.seq => {
-                state_by_receipt(receipt, seq, before)
+            let is_believed = !is_doubted || entry.seq <= place.first && entry.seq < place.seq;
+            let word = match tx.records.get(&entry.copy.key())?.state {
+                before if is_believed => word_of(receipt, entry.seq, before),
+                before => Word::Final(if before.is_in_custody() { State::Unknown } else { before }),
+            };
+            match word {
+                Word::Final(state) => self.settle(tx, entry.copy, state)?,
+                Word::Claimed(state) => self.note_claim(tx, grant, entry, state)?,
             }
-            _ if before.is_in_custody() => State::Unknown,
-            _ => before,
-        })?;
+        }
+        self.let_go(tx, grant, covered)?;
+        if !is_doubted && accepted < place.seq && self.questioned.contains(&grant) {
+            self.answer_by_receipt(tx, receipt)?;
+        }
         Ok(!covered.is_empty())
     }
+
+    /// Custodians answer no question about a bundle that the recipient has signed for. If their word that it was stored
+    /// got lost, and the edge has closed since, this receipt is all that its sender will hear.
+    fn answer_by_receipt(&mut self, tx: &mut Transaction, receipt: &Receipt) -> Result<()> {
+        let Receipt { grant, place, .. } = *receipt;
+        let first = entry_key(grant, self.sending.get(grant).accepted + 1);
+        let mut entries = tx.records.between(&first, &entry_key(grant, place.seq), usize::MAX)?;
+        entries.truncate(count_covered(&entries, place));
+        for entry in entries {
+            let is_asked_about = tx.records.find(&entry.copy.cancelling_key())?.is_some()
+                || sent_bundle(tx, entry.copy.bundle)?.expires_at <= tx.clock.passed(tx.now);
+            if is_asked_about
+                && let Word::Final(state @ (State::Delivered | State::Unopenable)) =
+                    word_of(receipt, entry.seq, State::Queued)
+            {
+                self.restate(tx, grant, entry, |_| state)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// After a restore the receipt may be for another branch, which shares only some ancestors with this one.
+fn count_covered(entries: &[Entry], place: Place) -> usize {
+    entries.iter().rposition(|entry| leads_to(entry, place)).map_or(0, |index| index + 1)
 }
 
 fn leads_to(entry: &Entry, place: Place) -> bool {

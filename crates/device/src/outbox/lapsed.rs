@@ -1,8 +1,8 @@
 //! Copies that have expired before a relay accepted them.
 //!
 //! No process can call such a copy *expired* by itself. Say that its machine was snapshotted with the copy queued, went
-//! on to deliver it, and is rolled back tomorrow. So the header is submitted, and the copy ends like an accepted one that
-//! has [expired](super::overdue). Until then it is shown as queued, since no relay has its body.
+//! on to deliver it, and is rolled back tomorrow. So the copy ends like an accepted one that has
+//! [expired](super::overdue). Until then it is shown as queued even if its header is accepted, since no relay has its body.
 
 use super::unconfirmed::shown_state;
 use crate::records::{self, CopyId, Key, SentBundle};

@@ -22,15 +22,21 @@ impl Outbox {
         let busy = self.sending.iter().filter(|(_, sending)| sending.settled < sending.tip.seq);
         for (grant, sending) in busy {
             for entry in tx.records.all(&records::entries().id(&grant.0))? {
+                let state = tx.records.get(&entry.copy.key())?.state;
                 let waits_for = match entry.seq <= sending.accepted {
-                    // One that has ended is kept for a receipt, which after a restore may never come.
-                    true if !tx.records.get(&entry.copy.key())?.state.is_in_custody() => continue,
+                    // One that has ended is kept for its header or a receipt, and neither may ever get through.
+                    _ if state != State::Queued && !state.is_in_custody() => continue,
                     _ if directory.has_ended(grant) => Wait::Custodians,
                     _ if directory.is_held(grant) => Wait::Held,
                     true => Wait::RecipientToCollect,
                     false => on_link(grant),
                 };
                 copies.push((entry.copy, waits_for));
+            }
+        }
+        for claim in tx.records.all(&records::claims())? {
+            if tx.records.get(&claim.copy.key())?.state.is_in_custody() {
+                copies.push((claim.copy, Wait::Custodians));
             }
         }
         for waiting in tx.records.all(&records::waiting())? {

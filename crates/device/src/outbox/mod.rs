@@ -2,10 +2,12 @@
 
 mod bundles;
 mod cancel;
+mod claims;
 mod contacts;
 mod dating;
 mod ending;
 mod handovers;
+mod headers;
 mod holds;
 mod inquiries;
 mod judge;
@@ -32,8 +34,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use postern_wire::{GrantId, Time};
 
 pub(crate) use bundles::{deliveries, sent};
-pub(crate) use cancel::{Canceller, cancellations};
+pub(crate) use cancel::Canceller;
 use ending::Doubt;
+use headers::Headers;
 pub(crate) use outcomes::Outcomes;
 pub(crate) use overdue::OverdueWatcher;
 pub(crate) use receipts::ReceiptWatcher;
@@ -44,7 +47,7 @@ pub(crate) use unplaced::waiting_key;
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
-use crate::records::{CopyId, Sending, Unaddressed, Waiting};
+use crate::records::{Claim, CopyId, Sending, Unaddressed, Waiting};
 
 /// How often the application has asked for all the outcomes that relays have, and the last of those that was met.
 #[derive(Default, Clone, Copy)]
@@ -58,6 +61,9 @@ pub(crate) struct Outbox {
     sending: PerEdge<Sending>,
     /// Edges with positions that are not accepted yet.
     unaccepted: BTreeSet<GrantId>,
+    headers: Headers,
+    /// Those of them on which custodians have been asked about such a position.
+    questioned: BTreeSet<GrantId>,
     runs: Runs,
     /// Edges that have ended or are held, and whose last receipts are still to be asked for.
     endings: BTreeSet<GrantId>,
@@ -72,6 +78,8 @@ pub(crate) struct Outbox {
     pub outcomes: Outcomes,
     /// Rises whenever there may be a new copy to cancel.
     cancel_requests: u64,
+    /// Rises whenever a copy ends before its position is accepted.
+    early_ends: u64,
     /// This and the next are read from the store when they are first needed.
     has_unconfirmed: Option<bool>,
     first_expiry: Option<Time>,
@@ -81,7 +89,7 @@ impl Outbox {
     /// The edges follow, `all` or those that have changed.
     pub(crate) fn reload(&mut self, all: bool, waiting: Vec<Waiting>, orders: &[Unaddressed], outcomes: u64) {
         if all {
-            (self.sending, self.unaccepted, self.endings) = Default::default();
+            (self.sending, self.unaccepted, self.headers, self.endings) = Default::default();
             // A failed transaction may have raised these about a grant that was never saved. They are raised again.
             (self.doubts, self.unvouched) = Default::default();
         }
@@ -93,8 +101,14 @@ impl Outbox {
         self.unaddressed = orders.iter().map(|order| order.number).collect();
     }
 
+    pub(crate) fn load_claims(&mut self, claims: &[Claim]) {
+        self.unvouched.extend(claims.iter().filter(|claim| !claim.was_asked).map(|claim| claim.grant));
+    }
+
     pub(crate) fn load_edge(&mut self, grant: GrantId, sending: Sending, is_held: bool) {
+        self.headers.forget(grant);
         if sending.accepted < sending.tip.seq {
+            self.headers.look_at(grant);
             self.unaccepted.insert(grant);
         } else {
             self.unaccepted.remove(&grant);
@@ -139,7 +153,7 @@ impl Outbox {
     }
 
     pub(crate) fn has_queued(&self) -> bool {
-        !self.unaccepted.is_empty() || self.unplaced.has_bundles()
+        self.has_unaccepted_bundles() || self.unplaced.has_bundles()
     }
 
     pub(crate) fn fetch_outcomes(&mut self) {
@@ -157,8 +171,8 @@ impl Outbox {
 
     /// What is left on an ended edge once the custodians have been asked is *unknown*, and may never get a receipt.
     pub(crate) fn awaits_receipts(&self, directory: &Directory) -> bool {
-        let is_asking = |grant| self.unvouched.contains(&grant) || self.endings.contains(&grant);
         let mut owed = self.sending.iter().filter(|(_, sending)| sending.settled < sending.accepted);
-        owed.any(|(grant, _)| !directory.has_ended(grant) || is_asking(grant))
+        !self.unvouched.is_empty()
+            || owed.any(|(grant, _)| !directory.has_ended(grant) || self.endings.contains(&grant))
     }
 }

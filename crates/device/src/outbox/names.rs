@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use postern_names::name_key;
-use postern_wire::GrantId;
+use postern_wire::{GrantId, Time};
 
 use super::Outbox;
 use crate::Result;
@@ -48,6 +48,9 @@ impl Outbox {
         directory: &Directory,
         grants: &BTreeSet<GrantId>,
     ) -> Result<()> {
+        if directory.is_revoked() {
+            self.give_up_claims(tx, Time(u64::MAX))?;
+        }
         let is_unsettled = |grant| self.sending(grant).settled < self.sending(grant).tip.seq;
         let ended =
             grants.iter().copied().filter(|grant| is_unsettled(*grant) && directory.has_ended(*grant));

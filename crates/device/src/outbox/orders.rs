@@ -168,3 +168,8 @@ pub(super) fn take_no_joiners(tx: &mut Transaction, bundle: BundleId) -> Result<
     let Some(order) = tx.records.find(&key)? else { return Ok(()) };
     tx.records.put(&key, &Unaddressed { is_cancelled: true, ..order })
 }
+
+pub(super) fn takes_joiners(tx: &mut Transaction, bundle: BundleId) -> Result<bool> {
+    let key = records::unaddressed().number(sent_bundle(tx, bundle)?.number);
+    Ok(tx.records.find(&key)?.is_some_and(|order| !order.is_cancelled))
+}

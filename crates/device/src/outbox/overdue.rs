@@ -1,10 +1,11 @@
-//! Ends the copies that have expired, or whose edge has [ended](super::ending), with no receipt, whether or not their recipient ever connects.
+//! Ends the copies that have expired, or whose edge has [ended](super::ending), with no receipt, whether or not their recipient ever connects,
+//! and whether or not a relay ever accepts them.
 //!
 //! The recipient may have collected one and left before it signed. So the sender asks the custodians, as for a
 //! cancellation. The copy is *expired* or *withheld* if they vouch that it was never handed over, and *unknown* if they do not, or
 //! do not answer. A receipt can still settle that.
 //!
-//! An answer takes every custodian, and one may be away for hours. A phone that only syncs has hung up long before its
+//! An answer can take every custodian, and one may be away for hours. A phone that only syncs has hung up long before its
 //! last ask, and starts over with each link. So a copy whose expiry is not recent is *unknown* after one ask in vain.
 //! The device goes on asking while the link lasts, and a late answer still makes that copy *expired*.
 
@@ -16,10 +17,11 @@ use postern_wire::{BootTime, BundleId, GrantId, Time, pb};
 
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
+use super::claims::{find_claim, unanswered_questions};
 use super::dating::{may_be_dated_twice, signed_time};
 use super::handovers::NOTHING_KNOWN;
 use crate::directory::Directory;
-use crate::records::{self, CopyId, SentBundle};
+use crate::records::{self, CopyId, Entry, SentBundle};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
@@ -46,30 +48,44 @@ pub(super) fn question(
     tx: &mut Transaction,
     grant: GrantId,
     (run, seq): (u64, u64),
-    sent: &SentBundle,
+    copy: CopyId,
 ) -> Result<pb::Cancel> {
-    let bundle = sent.summary().id;
-    let queued_after = if may_be_dated_twice(tx, sent)? { Time(0) } else { signed_time(tx, sent)?.early };
+    let sent = sent_bundle(tx, copy.bundle)?;
+    // Release 0.1.0 signed no such time.
+    let may_be_undated = may_be_dated_twice(tx, &sent)?
+        || tx.records.find(&records::undated().id(&copy.bundle.0))?.is_some()
+        || !sent.commits_to_key && tx.records.find(&records::from_first_release())?.is_some();
+    let queued_after = if may_be_undated { Time(0) } else { signed_time(tx, &sent)?.early };
     Ok(pb::Cancel {
         grant: grant.to_bytes(),
         run,
         seq,
-        bundle: bundle.to_bytes(),
+        bundle: copy.bundle.to_bytes(),
         expires_at: sent.expires_at.0,
         expired_and_queued_after: Some(queued_after.0),
         take_back: false,
+        has_one_number: seq > 0 && tx.records.find(&copy.inherited_key())?.is_none(),
     })
 }
 
-fn awaits_notice(tx: &mut Transaction, asked: &pb::Cancel) -> Result<bool> {
-    let grant = GrantId::parse(&asked.grant).unwrap_or_default();
-    let Some(entry) = tx.records.find(&entry_key(grant, asked.seq))? else { return Ok(false) };
-    Ok(tx.records.find(&entry.copy.lapsed_key())?.is_some()
-        && tx.records.get(&entry.copy.key())?.state.is_in_custody())
+/// A relay of release 0.3.0 repeats a question without the fields that it does not know.
+pub(super) fn answers(answer: &pb::CancelAnswer, asked: &pb::Cancel) -> bool {
+    let repeated = answer.cancel.as_ref().filter(|it| it.bundle == asked.bundle);
+    repeated.is_some_and(|it| pb::Cancel { has_one_number: asked.has_one_number, ..it.clone() } == *asked)
+}
+
+/// The position that the question is about, which may have moved to another run since.
+pub(super) fn find_entry(tx: &mut Transaction, asked: &pb::Cancel) -> Result<Option<Entry>> {
+    let Ok(grant) = GrantId::parse(&asked.grant) else { return Ok(None) };
+    Ok(tx.records.find(&entry_key(grant, asked.seq))?.filter(|it| asked.bundle == it.copy.bundle.0[..]))
+}
+
+pub(super) fn is_open(state: State) -> bool {
+    state == State::Queued || state.is_in_custody()
 }
 
 impl Outbox {
-    /// No accepted copy expires before this. One record for all keeps an index off the path of each bundle.
+    /// No copy that has a position expires before this. One record for all keeps an index off the path of each bundle.
     fn first_expiry(&mut self, tx: &mut Transaction) -> Result<Time> {
         if self.first_expiry.is_none() {
             self.first_expiry = Some(tx.records.find(&records::first_expiry())?.unwrap_or_default());
@@ -82,7 +98,7 @@ impl Outbox {
         tx.records.put(&records::first_expiry(), &time)
     }
 
-    /// For a copy that is accepted now.
+    /// For a copy that gets its position now, or is accepted.
     pub(super) fn expect_expiry(&mut self, tx: &mut Transaction, sent: &SentBundle) -> Result<()> {
         if sent.expires_at < self.first_expiry(tx)? {
             self.set_first_expiry(tx, sent.expires_at)
@@ -94,20 +110,20 @@ impl Outbox {
     /// Returns the questions about copies that expired `by` then, and how many copies it looked at.
     fn find_overdue(&mut self, tx: &mut Transaction, by: Time) -> Result<(Vec<pb::Cancel>, u32)> {
         let (mut overdue, mut first, mut seen) = (Vec::new(), NEVER, 0);
-        for (grant, sending) in self.sending.iter().filter(|(_, it)| it.settled < it.accepted) {
-            let (from, to) = (entry_key(grant, sending.settled + 1), entry_key(grant, sending.accepted));
-            for entry in tx.records.between(&from, &to, usize::MAX)? {
+        for (grant, sending) in self.sending.iter().filter(|(_, it)| it.settled < it.tip.seq) {
+            for entry in tx.records.all(&records::entries().id(&grant.0))? {
                 seen += 1;
                 let sent = sent_bundle(tx, entry.copy.bundle)?;
                 let is_wanted = sent.expires_at <= by && overdue.len() < FOUND_AT_ONCE_MAX;
                 if !(is_wanted || sent.expires_at < first)
-                    || !tx.records.get(&entry.copy.key())?.state.is_in_custody()
+                    || !is_open(tx.records.get(&entry.copy.key())?.state)
                 {
                     continue;
                 }
                 first = first.min(sent.expires_at);
                 if is_wanted {
-                    overdue.push(question(tx, grant, (entry.run, entry.seq), &sent)?);
+                    overdue.push(question(tx, grant, (entry.run, entry.seq), entry.copy)?);
+                    self.questioned.extend((entry.seq > sending.accepted).then_some(grant));
                 }
             }
         }
@@ -137,18 +153,18 @@ impl Outbox {
             self.doubts.entry(copy).and_modify(|doubt| doubt.never_handed = Some(never_handed));
             self.unplaced.look_again();
         }
-        let Some(entry) = tx.records.find(&entry_key(grant, asked.seq))?.filter(|it| it.run == asked.run)
-        else {
-            return Ok(());
-        };
+        if let Some(claim) = find_claim(tx, asked)? {
+            return self.doubt_claim(tx, claim);
+        }
+        let Some(entry) = find_entry(tx, asked)? else { return Ok(()) };
         let has_ended = directory.has_ended(grant);
         let state = match never_handed {
             false => State::Unknown,
             true if has_ended => self.state_on_dead_edge(directory, grant),
             true => State::Expired,
         };
-        self.advance(tx, entry.copy, false, |before| {
-            if before.is_in_custody() || before == State::Unknown { state } else { before }
+        self.restate(tx, grant, entry, |before| {
+            if is_open(before) || before == State::Unknown { state } else { before }
         })?;
         if has_ended { self.settle_ended(tx, grant) } else { Ok(()) }
     }
@@ -164,6 +180,7 @@ pub(crate) struct OverdueWatcher {
     look_at: BootTime,
     /// Ended edges that have been decided as a whole.
     decided: BTreeSet<GrantId>,
+    has_asked_about_old_claims: bool,
 }
 
 impl OverdueWatcher {
@@ -175,6 +192,9 @@ impl OverdueWatcher {
         outbox: &mut Outbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
+        if !std::mem::replace(&mut self.has_asked_about_old_claims, true) {
+            unanswered_questions(tx)?.into_iter().for_each(|asked| uplink.send(Kind::Cancel(asked)));
+        }
         if self.asked.is_empty() && self.unasked.is_empty() && !outbox.unvouched.is_empty() {
             self.unasked = outbox.find_unvouched(tx, directory)?.into();
         }
@@ -220,11 +240,11 @@ impl OverdueWatcher {
         outbox: &mut Outbox,
     ) -> Result<()> {
         let (passed, asks, is_last) = (tx.clock.passed(tx.now), self.asks, self.asks == ASKS_MAX);
-        let is_open = |asked: &pb::Cancel| match Time(asked.expires_at) {
+        let is_awaited = |asked: &pb::Cancel| match Time(asked.expires_at) {
             at if at > passed => asks < ASKS_BEFORE_EXPIRY,
             at => !is_last && at > passed.before(RECENT),
         };
-        for asked in Vec::from_iter(self.asked.iter().filter(|asked| !is_open(asked)).cloned()) {
+        for asked in Vec::from_iter(self.asked.iter().filter(|asked| !is_awaited(asked)).cloned()) {
             outbox.end_overdue(tx, directory, &asked, false)?;
             if Time(asked.expires_at) > passed {
                 self.decide_edge(tx, directory, outbox, &asked, NOTHING_KNOWN)?;
@@ -232,15 +252,15 @@ impl OverdueWatcher {
         }
         // Those that have yet to be asked about must not wait for late answers.
         let goes_on = !is_last && self.unasked.is_empty() && outbox.unvouched.is_empty();
-        self.asked.retain(|asked| goes_on || is_open(asked));
+        self.asked.retain(|asked| goes_on || is_awaited(asked));
         Ok(())
     }
 
     /// A copy that the recipient has signed for gets its receipt, and no answer.
     pub(crate) fn drop_ended(&mut self, tx: &mut Transaction, outbox: &Outbox) -> Result<()> {
         for asked in std::mem::take(&mut self.asked) {
-            let grant = GrantId::parse(&asked.grant).unwrap_or_default();
-            if tx.records.find(&entry_key(grant, asked.seq))?.is_some()
+            if find_entry(tx, &asked)?.is_some()
+                || find_claim(tx, &asked)?.is_some()
                 || !outbox.doubted_by(&asked).is_empty()
             {
                 self.asked.push(asked);
@@ -256,13 +276,12 @@ impl OverdueWatcher {
         outbox: &mut Outbox,
         answer: &pb::CancelAnswer,
     ) -> Result<()> {
-        let Some(index) = self.asked.iter().position(|asked| answer.cancel.as_ref() == Some(asked)) else {
-            return Ok(());
-        };
-        // Its header is on the way to a recipient that has been collecting, whose receipt gets the time of one ask.
-        if !answer.never_handed && !answer.is_pending && awaits_notice(tx, &self.asked[index])? {
-            return Ok(());
+        if let Some(asked) = answer.cancel.as_ref().filter(|_| !answer.is_pending)
+            && let Some(claim) = find_claim(tx, asked)?
+        {
+            outbox.decide_claim(tx, &claim, answer.never_handed)?;
         }
+        let Some(index) = self.asked.iter().position(|asked| answers(answer, asked)) else { return Ok(()) };
         tracing::debug!("custodians have answered about an expired bundle");
         // The others may be on a slow link, or past the relay's pace. So this ask was not in vain.
         (self.asks, self.ask_again_at) = (0, self.ask_again_at.max(tx.now + ASK_AGAIN_MIN / 2));

@@ -245,6 +245,7 @@ impl Outbox {
         };
         let Some(envelope) = envelope else { return Ok(false) };
         self.append(tx, copy, &envelope, false)?;
+        self.expect_expiry(tx, sent)?;
         Ok(true)
     }
 }

@@ -144,6 +144,7 @@ impl Outbox {
         is_moved: bool,
     ) -> Result<()> {
         let header @ Header { grant, place, .. } = *envelope.header();
+        let envelope_is_shrunk = envelope.wrapped_key().is_none();
         let (envelope, lineage) = (envelope.bytes().clone(), header.lineage());
         let is_proven = is_moved || place.seq == place.first;
         tx.records.put(
@@ -154,6 +155,9 @@ impl Outbox {
         (sending.tip, sending.horizon) = (place, sending.horizon.max(header.expires_at));
         self.runs.set_tip(&header, tx.now);
         self.unaccepted.insert(grant);
+        if envelope_is_shrunk {
+            self.headers.look_at(grant);
+        }
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use postern_wire::{Envelope, GrantId};
 
 use super::Outbox;
 use super::bundles::{entry_key, forget, sent_bundle};
+use super::dating::may_be_dated_twice;
 use super::lapsed::{has_lapsed, note_lapse};
 use super::orders::has_left;
 use crate::directory::Directory;
@@ -42,6 +43,7 @@ impl Outbox {
             if has_expired && tx.config.track_delivery {
                 note_lapse(tx, entry.copy)?;
             } else {
+                self.headers.look_at(grant);
                 self.advance(tx, entry.copy, false, |_| State::Unknown)?;
             }
         }
@@ -68,6 +70,8 @@ impl Outbox {
         let key = entry_key(grant, sending.accepted);
         if sending.accepted == sending.tip.seq {
             self.unaccepted.remove(&grant);
+            self.questioned.remove(&grant);
+            self.headers.forget(grant);
             self.runs.note_all_accepted(grant);
         }
         self.endings.extend((tracked && directory.is_held(grant)).then_some(grant));
@@ -106,6 +110,7 @@ impl Outbox {
         self.outcomes.sweep(tx)?;
 
         let wait = tx.config.remember_sent.max(RECEIPT_WAIT_MIN);
+        self.give_up_claims(tx, passed.before(wait))?;
         let owed = self.sending.iter().filter(|(_, sending)| sending.settled < sending.accepted);
         for (grant, first, last) in
             Vec::from_iter(owed.map(|(grant, sending)| (grant, sending.settled + 1, sending.accepted)))
@@ -133,10 +138,15 @@ impl Outbox {
         entries: &[Entry],
         state: impl Fn(u64, State) -> State,
     ) -> Result<()> {
-        let Some(last) = entries.last() else { return Ok(()) };
         for entry in entries {
             self.advance(tx, entry.copy, true, |before| state(entry.seq, before))?;
         }
+        self.let_go(tx, grant, entries)
+    }
+
+    /// Forgets the edge's oldest positions, whose copies are settled or have a [claim](super::claims).
+    pub(super) fn let_go(&mut self, tx: &mut Transaction, grant: GrantId, entries: &[Entry]) -> Result<()> {
+        let Some(last) = entries.last() else { return Ok(()) };
         self.sending.get_mut(grant).settled = last.seq;
         tx.records.delete_between(&entry_key(grant, 0), &entry_key(grant, last.seq))
     }
@@ -155,8 +165,10 @@ impl Outbox {
         let bundle = copy.bundle;
         let (mut addressee, mut sent) = (tx.records.get(&copy.key())?, sent_bundle(tx, bundle)?);
         let (before, mut state) = (addressee.state, next(addressee.state));
-        if matches!(state, State::Expired | State::NotMember)
+        // The phone that was backed up may have given it a later expiry.
+        if state == State::Expired
             && tx.records.find(&copy.inherited_key())?.is_some()
+            && may_be_dated_twice(tx, &sent)?
         {
             state = State::Unknown;
         }
@@ -187,7 +199,7 @@ impl Outbox {
             tx.records.delete(&records::bodies().id(&bundle.0))?;
             self.stop_addressing(tx, sent.number)?;
         }
-        if sent.unsettled == 0 {
+        if is_last && sent.unsettled == 0 {
             if tx.config.remember_sent.is_zero() {
                 return forget(tx, bundle, &sent);
             }

@@ -13,7 +13,7 @@ use crate::added_later::added_later;
 use crate::{Bundle, Sent, Skipped, State};
 
 /// A store without a format record has format 1.
-pub(crate) const FORMAT: u8 = 3;
+pub(crate) const FORMAT: u8 = 4;
 
 /// Fixed from `create` on, but for an invite that was never redeemed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -257,6 +257,18 @@ pub(crate) struct Entry {
     /// Its run was drawn after its bundle was fixed, so no copy of this device has another bundle there.
     #[serde(deserialize_with = "added_later")]
     pub is_proven: bool,
+}
+
+/// What a receipt says of a copy that it skips, until the custodians have answered.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub copy: CopyId,
+    pub grant: GrantId,
+    pub run: u64,
+    pub seq: u64,
+    pub state: State,
+    /// In vain, so nobody waits for the answer any more.
+    pub was_asked: bool,
 }
 
 /// A copy that has no position yet.

@@ -11,11 +11,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::layouts::{
-    Addressee, Changes, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork, Moment,
-    Outcome, Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Unaddressed, Waiting,
+    Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork,
+    Moment, Outcome, Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
-use crate::{Error, Result, Settings, Store};
+use crate::{Cancelled, Error, Result, Settings, Store};
 
 /// The key of a record of type `T`, or the prefix of several.
 pub(crate) struct Key<T>(KeyBytes, PhantomData<T>);
@@ -106,7 +106,7 @@ tables! {
     unconfirmed = b"Y": ();
     /// By bundle and recipient: copies that expired before they were accepted. Relays then keep only a header.
     lapsed = b"J": ();
-    /// No accepted copy that may still come expires before this.
+    /// No copy that has a position and may still come expires before this.
     first_expiry = b"Z": Time;
     /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
     counted_times = b"q": Time;
@@ -115,6 +115,10 @@ tables! {
     inherited = b"l": ();
     /// By bundle and recipient: copies to take back, until that is answered.
     cancelling = b"C": CopyId;
+    /// By bundle and recipient: why relays have turned the last such request down.
+    cancel_refusals = b"R": Cancelled;
+    /// By grant and sequence number.
+    claims = b"Q": Claim;
     /// By number.
     outcomes = b"m": Outcome;
     /// By bundle and the name's hash.

@@ -17,7 +17,7 @@ use super::side_files::{FileNumber, SideFiles};
 use crate::{Error, Result};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
-const VERSION: i64 = 3;
+const VERSION: i64 = 4;
 const PAGE_BYTES: u64 = 4_096;
 /// A row's key in the index, its nonce and tag, and SQLite's headers.
 const ROW_OVERHEAD_BYTES: u64 = 100;
@@ -104,6 +104,7 @@ impl Table {
             1 | 2 => self
                 .connection
                 .execute_batch(&format!("{ADD_SIDE_FILES}; PRAGMA user_version = {VERSION}"))?,
+            3 => self.connection.execute_batch(&format!("PRAGMA user_version = {VERSION}"))?,
             VERSION => {}
             other => return Err(Error::Damaged(format!("its format is {other}, not {VERSION}"))),
         }

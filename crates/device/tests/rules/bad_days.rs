@@ -176,7 +176,7 @@ fn an_outcome_comes_after_each_start_until_it_is_confirmed() {
     bob.hear_all(alice.post(&authority));
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
-    assert_eq!(alice.story(), ["accepted", "expired", "delivered"]);
+    assert_eq!(alice.story(), ["expired", "accepted", "delivered"]);
     for _ in 0..2 {
         alice.restart();
         assert_eq!(alice.story(), ["expired", "delivered"]);
@@ -390,8 +390,7 @@ fn a_sender_hears_of_an_expiry_without_its_recipient() {
                     alice.hear(Down::CancelAnswer(pb::CancelAnswer {
                         cancel: Some(cancel),
                         never_handed,
-                        is_pending: false,
-                        handovers: None,
+                        ..Default::default()
                     }));
                 }
             }

@@ -172,6 +172,8 @@ fn a_bundle_that_has_had_its_notice_does_not_come_on_another_branch() {
     assert_eq!(bob.story(), ["1 expired", "second", "0 branched"]);
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
+    alice.handed.push(sent.id);
+    alice.answer_watches();
     assert_eq!(alice.state(sent), State::Unknown);
 }
 
@@ -348,6 +350,7 @@ fn a_receipt_does_not_vouch_for_a_branch_by_its_sibling() {
     bob.hear(shrunk(&parcels[2]));
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
+    alice.answer_watches();
     assert_eq!(sent.map(|sent| alice.state(sent)), [State::Unknown, State::Expired, State::Expired]);
 }
 

@@ -7,6 +7,7 @@ mod authority;
 mod bad_days;
 mod branches;
 mod contacts;
+mod custodians_word;
 mod failover;
 mod histories;
 mod hubs;

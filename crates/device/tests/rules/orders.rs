@@ -102,9 +102,7 @@ fn an_order_that_expires_in_the_outbox_holds_nothing_back() {
     alice.connect(&authority, Mode::SendOnly);
     let submits = alice.submits();
     alice.stored(&submits);
-    assert_eq!([alice.state(sent), alice.state(later)], [State::Queued, State::Accepted]);
-    alice.answer_watches();
-    assert_eq!(alice.state(sent), State::Expired);
+    assert_eq!([alice.state(sent), alice.state(later)], [State::Expired, State::Accepted]);
 }
 
 #[test]
@@ -136,6 +134,7 @@ fn a_refused_orders_position_is_filled_once_the_grant_agrees() {
         }
     });
     assert_eq!(bob.story(), ["1 not_member", "plain", "CaughtUp"]);
+    alice.answer_watches();
     assert_eq!(alice.state(sent), State::NotMember);
 }
 
@@ -186,8 +185,7 @@ fn held_mail_ends_when_it_expires_or_its_edge_is_revoked() {
     alice.hear(Down::CancelAnswer(pb::CancelAnswer {
         cancel: asked,
         never_handed: true,
-        is_pending: false,
-        handovers: None,
+        ..Default::default()
     }));
     alice.set_mode(Mode::Offline);
     assert_eq!(sent.map(|sent| alice.state(sent)), [State::Expired, State::Held]);

@@ -80,6 +80,7 @@ fn one_header_stands_for_an_expired_prefix() {
     assert_eq!(bob.story(), ["3+ expired", "4"]);
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
+    alice.answer_watches();
     let states: Vec<_> = sent.into_iter().map(|sent| alice.state(sent)).collect();
     assert_eq!(states, [State::Expired, State::Expired, State::Expired, State::Delivered]);
 }

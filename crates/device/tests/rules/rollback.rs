@@ -350,7 +350,7 @@ fn a_burst_that_expires_in_the_queue_ends_as_the_custodians_say_whichever_proces
             alice.wait(millis(100));
         }
         assert_eq!(sent.map(|it| alice.state(it)), [State::Unknown, State::Unknown, State::Expired]);
-        assert_eq!(alice.story(), ["expired", "unknown", "unknown"]);
+        assert_eq!(alice.story(), ["unknown", "unknown", "expired"]);
     }
 }
 
@@ -370,6 +370,7 @@ fn one_header_for_many_calls_none_expired_that_the_other_copy_may_have_delivered
     bob.hear(shrunk(&second[3]));
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
+    alice.answer_watches();
     let states = Vec::from_iter(sent.into_iter().map(|it| alice.state(it)));
     assert_eq!(states, [State::Delivered, State::Unknown, State::Expired, State::Expired]);
 }

@@ -383,8 +383,7 @@ impl Phone {
                     self.hear(Down::CancelAnswer(pb::CancelAnswer {
                         cancel,
                         never_handed,
-                        is_pending: false,
-                        handovers: None,
+                        ..Default::default()
                     }))
                 }
                 _ => {}

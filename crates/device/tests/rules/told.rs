@@ -25,7 +25,7 @@ fn vouch(alice: &mut Phone, never_handed: impl Fn(&pb::Cancel) -> bool, is_pendi
         never_handed: never_handed(&it),
         cancel: Some(it),
         is_pending,
-        handovers: None,
+        ..Default::default()
     };
     asked.map(|it| alice.hear(Down::CancelAnswer(answer(it)))).count()
 }

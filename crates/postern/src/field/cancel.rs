@@ -25,7 +25,14 @@ pub(crate) fn run(Options { id, to }: Options, context: &Context) -> Result<()> 
             .result(&json!({"id": id, "to": to, "state": answer.code()}), format!("{to}: {answer}"))?;
     }
     let count = |wanted: Cancelled| answers.iter().filter(|it| it.answer == wanted).count();
+    let unblocked = count(Cancelled::Barred) + count(Cancelled::OverLimit);
     match (count(Cancelled::Pending), answers.len() - count(Cancelled::Yes)) {
+        _ if unblocked > 0 => {
+            bail!(
+                "it is not blocked for {unblocked} of {} recipients, and may still be delivered",
+                answers.len()
+            )
+        }
         (0, 0) => Ok(()),
         (0, missed) => bail!("{missed} of {} recipients have it, or may have", answers.len()),
         _ => Err(unfinished(

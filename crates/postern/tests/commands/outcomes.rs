@@ -87,5 +87,5 @@ fn one_sync_ends_an_expired_bundle_while_a_custodian_is_away() {
     let (desk, hq) = with_expired(1);
     desk.cluster().kill("relay-north-0").unwrap();
     hq.sync(PATIENT).unwrap();
-    assert_eq!(Vec::from_iter(hq.outcomes().unwrap().iter().map(|it| it.state)), [State::Unknown]);
+    assert_eq!(Vec::from_iter(hq.outcomes().unwrap().iter().map(|it| it.state)), [State::Expired]);
 }

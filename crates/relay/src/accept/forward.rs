@@ -219,9 +219,8 @@ impl Accepting<'_> {
         cancel: pb::Cancel,
     ) -> Result<(), WireError> {
         let grant = GrantId::parse(&cancel.grant)?;
-        // Whoever has a revoked or suspended phone must not take back what it had sent.
-        let revocations = &self.view.gate.revocations;
-        let is_barred = revocations.is_device_revoked(sender) || revocations.is_device_suspended(sender);
+        // Whoever has a revoked phone must not take back what it had sent.
+        let is_barred = self.view.gate.revocations.is_device_revoked(sender);
         match self.way_to(net, route, sender, grant) {
             Ok(Some(relay)) => self.forward(net, relay, route, sender, FromDevice::Cancel(cancel)),
             Ok(None) if !is_barred && self.view.gate.open(self.view.now).is_ok() => {

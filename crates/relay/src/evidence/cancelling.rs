@@ -4,12 +4,14 @@
 //! 2. It asks the authority for the clearances in its log.
 //! 3. It answers *cancelled* only if every clearance that covers the bundle is of a boot that says it did not hand it over.
 //!
-//! A sender asks the same about a bundle that has expired with no receipt, or whose edge has ended. That needs no fence.
+//! A sender asks the same about a bundle that has expired, or whose edge has ended. That needs no fence. It also asks when
+//! a receipt skips the bundle, since the signer may have read it and forgotten, or lie.
 //!
 //! On an ended edge two custodians may be enough, as in a revocation's report. Say the third is down. Each clearance that
 //! it ever got is at one of the two, or in the authority's log, and once the revocation is committed it can use no new one.
 //! So if none of its clearances covers the bundle, it has not handed that over. The answer waits for the commit even when
-//! all three have spoken, since a restore of the authority can lose a revocation that is pending.
+//! all three have spoken, since a restore of the authority can lose a revocation that is pending. Two are enough in the same
+//! way for a bundle that has surely expired.
 //!
 //! Nothing of an inquiry is stored. One that cannot end is dropped, and the sender asks again.
 
@@ -19,13 +21,14 @@ use std::time::Duration;
 use postern_wire::limits::{EDGE_CANCELLED_MAX, VALIDITY_MAX};
 use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
+use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, Pace, Partition, Place, RelayId, Time, WireError, pb,
+    BootTime, BundleId, DeviceId, GrantId, Pace, Partition, Place, RelayId, Skip, SkipReason, Time, WireError,
 };
 
 use super::Recording;
 use super::handed::page_time;
-use crate::custody::{Queue, RECEIPT_KEPT_MIN};
+use crate::custody::Queue;
 use crate::effect::Effect;
 use crate::fence::Sockets;
 use crate::layout::ZONES_NEEDED;
@@ -43,7 +46,7 @@ const INQUIRIES: Paces = Paces {
     all: Pace { interval: Duration::from_micros(500), burst: 4_096 },
 };
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How long an ended edge's inquiry waits for the third custodian.
+/// How long an inquiry that two custodians can answer waits for the third.
 const THIRD_WAIT: Duration = Duration::from_secs(1);
 /// A restored sender may date the same bundle a little later.
 const FENCE_SLACK: Duration = Duration::from_secs(24 * 3600);
@@ -58,6 +61,8 @@ struct Inquiry {
     queued_after: Time,
     /// If the edge has ended: a revocation's number by which it had.
     ended_by: Option<u64>,
+    /// No relay can hand the bundle over any more, fenced or not.
+    is_over: bool,
     began: BootTime,
     statements: BTreeMap<RelayId, pb::Statement>,
 }
@@ -101,14 +106,22 @@ impl Inquiry {
             latest: statements().map(|it| it.latest).max().unwrap_or(0),
         });
         let never_handed = known_from <= self.queued_after && !statements().any(|it| it.handed);
-        pb::CancelAnswer { cancel, never_handed, is_pending: false, handovers }
+        pb::CancelAnswer { cancel, never_handed, handovers, ..Default::default() }
     }
 }
 
-fn is_acknowledged(queue: &Queue, cancel: &pb::Cancel) -> bool {
+/// Whether a receipt answers the sender. One that skips the bundle answers no question about its handover.
+fn is_signed_for(queue: &Queue, cancel: &pb::Cancel) -> bool {
+    let skips_it = |skip: &Skip| {
+        cancel.expired_and_queued_after.is_some()
+            && skip.reason != SkipReason::Unopenable
+            && (skip.from..=skip.to).contains(&cancel.seq)
+    };
     let candidates = queue.receipts.iter_from(queue.receipts.first_run_above(cancel.seq.saturating_sub(1)));
     let mut candidates = candidates.take_while(|((first, _), _)| *first <= cancel.seq);
-    candidates.any(|((_, run), held)| run == cancel.run && held.seq >= cancel.seq)
+    candidates.any(|(key @ (_, run), held)| {
+        run == cancel.run && held.seq >= cancel.seq && !queue.receipts.own_skips(key).iter().any(skips_it)
+    })
 }
 
 impl Recording<'_> {
@@ -123,9 +136,7 @@ impl Recording<'_> {
             return None;
         }
         let queue = edge.queue.as_deref();
-        // The receipt answers the sender.
-        let is_signed_for = queue.is_some_and(|queue| is_acknowledged(queue, &cancel));
-        if is_signed_for {
+        if queue.is_some_and(|queue| is_signed_for(queue, &cancel)) {
             return None;
         }
         let gate = self.view.gate;
@@ -133,16 +144,27 @@ impl Recording<'_> {
         let ended_by = asked_from.and(gate.ended(&edge.terms)).map(|_| gate.revocations.number());
         // Only on the sender's word. It may know of an end that this relay has yet to hear of, and the recipient would
         // be told of a cancellation that nobody wanted.
-        let needs_fence =
-            asked_from.is_none() || cancel.take_back && ended_by.is_none() && Time(cancel.expires_at) > early;
+        let is_over = ended_by.is_some() || Time(cancel.expires_at) <= early;
+        let needs_fence = asked_from.is_none() || cancel.take_back && !is_over;
         let notes = self.custody.notes();
         let is_over_limit = || {
             !notes.is_cancelled(device, grant, bundle)
                 && notes.count_cancelled(device, grant) as u64
                     >= EDGE_CANCELLED_MAX + queue.map_or(0, |queue| queue.bundles)
         };
-        if needs_fence && (Time(cancel.expires_at) <= early || is_over_limit()) {
-            self.answer(route, pb::CancelAnswer { cancel: Some(cancel), ..Default::default() });
+        let refusal = match needs_fence {
+            false => None,
+            true if is_over => Some(Reason::Unspecified),
+            // Whoever has a suspended phone must not take back what it had sent.
+            true if gate.revocations.is_device_suspended(edge.terms.sender) => Some(Reason::Suspended),
+            true => is_over_limit().then_some(Reason::QuotaExceeded),
+        };
+        if let Some(refusal) = refusal {
+            // Without a question, any answer would be taken to mean that the bundle goes no more.
+            if is_over || asked_from.is_some() {
+                let (cancel, refusal) = (Some(cancel), refusal.into());
+                self.answer(route, pb::CancelAnswer { cancel, refusal, ..Default::default() });
+            }
             return None;
         }
         let (queued_after, expires_by) = match asked_from {
@@ -163,8 +185,18 @@ impl Recording<'_> {
         let (inquiry, after_end) = (inquiries.count, ended_by.is_some());
         let fence = pb::Fence { inquiry, epoch, cancel: Some(cancel.clone()), until, after_end };
         let (began, statements) = (self.view.now, BTreeMap::new());
-        let inquiry =
-            Inquiry { route, cancel, device, partition, epoch, queued_after, ended_by, began, statements };
+        let inquiry = Inquiry {
+            route,
+            cancel,
+            device,
+            partition,
+            epoch,
+            queued_after,
+            ended_by,
+            is_over,
+            began,
+            statements,
+        };
         inquiries.open.insert(inquiries.count, inquiry);
         // Its own first: a peer that answers and then loses its disk gets the fence back from here.
         self.fence(None, &fence)?;
@@ -209,7 +241,7 @@ impl Recording<'_> {
             && fence.epoch <= self.view.effective_epoch()
             && self.replicas.get(partition)?.is_whole()
             && (!fence.after_end || self.view.gate.ended(&edge.terms).is_some());
-        if !is_in_office || edge.queue.as_deref().is_some_and(|queue| is_acknowledged(queue, cancel)) {
+        if !is_in_office || edge.queue.as_deref().is_some_and(|queue| is_signed_for(queue, cancel)) {
             return None;
         }
         let handed = &self.evidence.handed;
@@ -224,24 +256,25 @@ impl Recording<'_> {
                 latest = latest.max(it.handed_at);
             }
         }
-        let dropped_through = self.custody.logbooks().dropped_through(device);
-        let (expires_at, clearances) = (Time(cancel.expires_at), self.custody.logbooks().clearances(device));
-        // Some time after the expiry a receipt may be gone, and with it the memory of the handover.
-        let may_have_forgotten = match cancel.expired_and_queued_after {
-            None => expires_at <= time.late,
-            // With no fence, it could still be released after this statement.
-            Some(_) if fence.until == 0 && !fence.after_end && time.late < expires_at => return None,
-            Some(queued_after) => {
-                expires_at + RECEIPT_KEPT_MIN <= time.late
-                    && clearances.iter().any(|it| queued_after / 1000 * 1000 < it.until)
-            }
-        };
+        let expires_at = Time(cancel.expires_at);
+        let is_question = cancel.expired_and_queued_after.is_some();
+        // With no fence, it could still be released after this statement.
+        if fence.until == 0 && !fence.after_end && time.late < expires_at {
+            return None;
+        }
+        // The log names only the latest handovers, but the numbers of all are known. An ended edge's answer is for all
+        // its bundles.
+        let is_number_unused = cancel.has_one_number
+            && !fence.after_end
+            && !handed.numbers(grant).is_some_and(|numbers| numbers.contains(cancel.seq));
+        let dropped_through = page_time(self.custody.logbooks().dropped_through(device));
+        let forgotten_through = handed.omitted_through(device).max(dropped_through);
         Some(pb::Statement {
             inquiry: fence.inquiry,
             tenure: super::tenure(self.view, partition)?,
-            handed: was_handed || may_have_forgotten,
-            clearances: clearances.to_vec(),
-            forgotten_through: handed.omitted_through(device).max(page_time(dropped_through)).0,
+            handed: was_handed || !is_question && expires_at <= time.late,
+            clearances: self.custody.logbooks().clearances(device).to_vec(),
+            forgotten_through: if is_number_unused { 0 } else { forgotten_through.0 },
             highest,
             latest: latest.0,
         })
@@ -252,9 +285,7 @@ impl Recording<'_> {
         let Some(inquiry) = self.evidence.inquiries.open.get_mut(&request) else { return };
         inquiry.statements.insert(custodian, statement);
         // Only now, so that the log has whatever the boots before these were cleared for.
-        if inquiry.has_heard_all(self.view)
-            || inquiry.ended_by.is_some() && inquiry.statements.len() >= ZONES_NEEDED
-        {
+        if inquiry.has_heard_all(self.view) || inquiry.is_over && inquiry.statements.len() >= ZONES_NEEDED {
             let asked =
                 pb::LoggedClearances { request, device: inquiry.device.to_bytes(), ..Default::default() };
             self.effects.push_back(Effect::tell_authority(ToAuthority::ListClearances(asked)));

@@ -87,8 +87,12 @@ impl Settling {
 
     fn note_claim(&mut self, numbers: &Range<u64>, expired: bool) {
         match self.claimed.back_mut() {
-            Some(last) if (last.to + 1, last.expired) == (numbers.start, expired) => last.to = numbers.end - 1,
-            _ => self.claimed.push_back(pb::Stretch { expired, ..stretch(0, numbers.start, numbers.end - 1) }),
+            Some(last) if (last.to + 1, last.expired) == (numbers.start, expired) => {
+                last.to = numbers.end - 1
+            }
+            _ => {
+                self.claimed.push_back(pb::Stretch { expired, ..stretch(0, numbers.start, numbers.end - 1) })
+            }
         }
         if self.claimed.len() > self.claimed_max {
             self.claimed.pop_front();

@@ -336,7 +336,8 @@ impl Draft {
             let seen = receipts.read_some(queue(*grant), &scope, budget.div_ceil(HANDOVER_COST));
             if receipts.is_read() {
                 let handed = sources.handed.on(mailbox.device, *grant);
-                let (evidence, begun) = receipts.describe(queue(*grant), &scope, handed, sources.handed.numbers(*grant));
+                let (evidence, begun) =
+                    receipts.describe(queue(*grant), &scope, handed, sources.handed.numbers(*grant));
                 edges.push(pb::EdgeEvidence { grant: grant.to_bytes(), ..evidence });
                 *tally = Some(begun);
             }

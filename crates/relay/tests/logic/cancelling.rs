@@ -1,14 +1,16 @@
 //! What it takes for a sender to hear that a bundle was never handed over.
 
-use postern_wire::limits::REPORT_BUNDLES_A_DEVICE_MAX;
+use postern_wire::limits::{EDGE_CANCELLED_MAX, REPORT_BUNDLES_A_DEVICE_MAX};
 use postern_wire::pb::MeasureKind;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{Hash, Header, Place, Time, pb};
+use postern_wire::{GrantId, Hash, Header, Place, Receipt, Skip, SkipReason, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
 use crate::downloads::half_downloaded;
-use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed};
+use crate::rig::{
+    NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed, signed_receipt,
+};
 
 const EDGE: u8 = RECIPIENTS[0];
 const BRANCH: u64 = REPORT_BUNDLES_A_DEVICE_MAX as u64 + 200;
@@ -39,7 +41,12 @@ fn cancel(rig: &mut Rig, device: u8, header: &Header) -> Option<bool> {
 fn question(header: &Header, expired_and_queued_after: Option<u64>) -> pb::Cancel {
     let (grant, bundle) = (header.grant.to_bytes(), header.bundle().to_bytes());
     let (run, seq, expires_at) = (header.place.run, header.place.seq, header.expires_at.0);
-    pb::Cancel { grant, run, seq, bundle, expires_at, expired_and_queued_after, take_back: false }
+    pb::Cancel { grant, run, seq, bundle, expires_at, expired_and_queued_after, ..Default::default() }
+}
+
+/// As a sender takes a bundle back that no backup of it has held without a position.
+fn request(header: &Header) -> pb::Cancel {
+    pb::Cancel { take_back: true, has_one_number: true, ..question(header, Some(header.queued_after.0)) }
 }
 
 fn ask(rig: &mut Rig, device: u8, header: &Header, expired_and_queued_after: Option<u64>) -> Option<bool> {
@@ -47,11 +54,15 @@ fn ask(rig: &mut Rig, device: u8, header: &Header, expired_and_queued_after: Opt
 }
 
 fn answer_to(rig: &mut Rig, device: u8, cancel: pb::Cancel) -> Option<bool> {
+    whole_answer_to(rig, device, cancel).map(|answer| answer.never_handed)
+}
+
+fn whole_answer_to(rig: &mut Rig, device: u8, cancel: pb::Cancel) -> Option<pb::CancelAnswer> {
     let sender = rig.connect(0, device);
     rig.send(sender, FromDevice::Cancel(cancel));
     rig.run(100);
     rig.told(sender).into_iter().find_map(|frame| match frame {
-        ToDevice::CancelAnswer(answer) => (!answer.is_pending).then_some(answer.never_handed),
+        ToDevice::CancelAnswer(answer) => (!answer.is_pending).then_some(answer),
         _ => None,
     })
 }
@@ -149,6 +160,7 @@ fn whoever_has_a_suspended_phone_cannot_take_back_what_it_sent() {
     rig.authority.order(pb::MeasureKind::SuspendDevice, SENDER);
     rig.run(100);
     assert_eq!(cancel(&mut rig, SENDER, &order), None);
+    assert_eq!(whole_answer_to(&mut rig, SENDER, request(&order)).unwrap().refusal(), pb::Reason::Suspended);
     rig.authority.order(pb::MeasureKind::ResumeDevice, SENDER);
     rig.run(100);
     assert_eq!(fetch(&mut rig, 0), [false]);
@@ -294,4 +306,70 @@ fn an_expired_bundle_with_no_position_is_vouched_for_only_if_it_never_left() {
             assert!(!fetch(&mut rig, 1).contains(&true), "the notice does not say cancelled");
         }
     }
+}
+
+/// The recipient collects more than a log holds, and signs that the first bundle had expired, and the last.
+/// It has read the first, and the last was only a header.
+#[test]
+fn a_receipt_that_skips_a_bundle_is_checked_against_all_handovers_however_late_the_sender_asks() {
+    let mut rig = Rig::new();
+    let (sender, expires_at) = (rig.connect(0, SENDER), Time(rig.start.0 + 60_000));
+    let headers = Vec::from_iter((1..=BRANCH).map(|seq| {
+        let body = seq.to_be_bytes();
+        let header =
+            Header { queued_after: rig.start, ..*envelope(EDGE, place(seq), &body, expires_at).header() };
+        match seq {
+            BRANCH => rig.submit(sender, &[signed(header).shrunk()], &[]),
+            _ => rig.submit(sender, &[signed(header)], &body),
+        };
+        rig.run(u64::from(seq % 100 == 0) * 20);
+        header
+    }));
+    assert_eq!(fetch(&mut rig, 2).len(), headers.len());
+    let skips = [1, BRANCH].map(|seq| Skip { from: seq, to: seq, reason: SkipReason::Expired }).into();
+    let receipt = Receipt { grant: GrantId([EDGE; 16]), place: place(BRANCH), skips, ..Receipt::default() };
+    let recipient = rig.connect(2, EDGE);
+    rig.send(
+        recipient,
+        FromDevice::Acknowledge(pb::Receipts { receipts: vec![signed_receipt(EDGE, &receipt)] }),
+    );
+    rig.run(600);
+    rig.start.0 += 5 * 3_600_000;
+    rig.run(1_000);
+    let answers = [1, 2, BRANCH].map(|seq| answer_to(&mut rig, SENDER, request(&headers[seq as usize - 1])));
+    assert_eq!(answers, [Some(false), None, Some(true)]);
+    let in_backup = pb::Cancel { has_one_number: false, ..request(headers.last().unwrap()) };
+    assert_eq!(answer_to(&mut rig, SENDER, in_backup), Some(false));
+}
+
+#[test]
+fn two_custodians_vouch_for_an_expired_bundle_unless_the_third_was_cleared() {
+    for is_fetched in [false, true] {
+        let mut rig = Rig::new();
+        let order = Header { expires_at: Time(rig.start.0 + 12_000), ..new_order(&rig) };
+        submit(&mut rig, order);
+        if is_fetched {
+            fetch(&mut rig, 2);
+        }
+        rig.run(1_500);
+        rig.unreached = Some(2);
+        assert_eq!(answer_to(&mut rig, SENDER, request(&order)) == Some(true), !is_fetched);
+    }
+}
+
+#[test]
+fn at_the_edges_limit_no_answer_passes_for_a_fence() {
+    let (mut rig, order) = with_order();
+    let sender = rig.connect(0, SENDER);
+    for id in 0..=u128::from(EDGE_CANCELLED_MAX) {
+        let other = pb::Cancel { bundle: id.to_be_bytes().to_vec().into(), seq: 0, ..request(&order) };
+        rig.send(sender, FromDevice::Cancel(other));
+    }
+    rig.run(300);
+    assert_eq!(
+        whole_answer_to(&mut rig, SENDER, request(&order)).unwrap().refusal(),
+        pb::Reason::QuotaExceeded
+    );
+    assert_eq!(cancel(&mut rig, SENDER, &order), None);
+    assert_eq!(fetch(&mut rig, 0), [false]);
 }

@@ -320,10 +320,17 @@ fn no_receipt_makes_a_relay_forget_which_numbers_it_handed_over() {
         rig.run(10);
     }
     rig.send(recipient, acknowledge(EDGE, place(3)));
-    let skips = [(1, 1), (1, 1), (1, READ + 2)].map(|(from, to)| Skip { from, to, reason: SkipReason::Expired });
+    let skips =
+        [(1, 1), (1, 1), (1, READ + 2)].map(|(from, to)| Skip { from, to, reason: SkipReason::Expired });
     let (grant, expires_at) = (GrantId([EDGE; 16]), Some(NEXT_DAY));
-    let receipt =
-        Receipt { grant, place: place(READ + 2), serial: 9, expires_at, skips: skips.into(), ..Receipt::default() };
+    let receipt = Receipt {
+        grant,
+        place: place(READ + 2),
+        serial: 9,
+        expires_at,
+        skips: skips.into(),
+        ..Receipt::default()
+    };
     let receipts = vec![signed_receipt(EDGE, &receipt)];
     rig.send(recipient, pb::from_device::Kind::Acknowledge(pb::Receipts { receipts }));
     rig.run(6 * STEPS_A_SECOND);

@@ -50,34 +50,25 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 /// Every word counts, not only the last: an application acts on the first that it hears.
 fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static str> {
     let by = answer.at + edge.context.clock_error;
-    let may_have_forgotten = edge.recipient.forgot(parcel.delivered_at, edge.context.settled_at());
     // *In doubt* is about when the bundle was queued, which a backup's original may have known better.
     let was_in_backup = edge.sender.restored_with(parcel.sent.at, by);
     // A later restore brings back what was given up in the outbox, and a grant or a return may then let it go.
     let came_at = parcel.delivered_at.min(parcel.handed_at);
     let is_undone = answer.at < parcel.accepted_at && edge.sender.revived(parcel.sent.at, answer.at, came_at);
     let has_come = came_at != NEVER && !is_undone;
+    // A released library goes by the recipient's receipt, which knows nothing of a download that broke off.
+    let was_had = if edge.context.has_released_senders { parcel.is_delivered() } else { came_at != NEVER };
     let orders = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders];
     let is_revoked = || orders.iter().flat_map(|orders| &orders.revocations).any(|it| it.asked <= by);
     match answer.word {
         Word::Delivered if !parcel.is_delivered() => Some("was not delivered, but its sender was told so"),
-        Word::Expired if parcel.is_delivered() && !may_have_forgotten => {
-            Some("was delivered, but its sender was told that it expired")
-        }
+        Word::Expired if was_had => Some("was handed over, but its sender was told that it expired"),
         Word::Barred if edge.context.has_released_senders && is_revoked() => None,
         Word::Barred if has_come => Some("was handed over, but its sender was told that it was withheld"),
         Word::Doubted if has_come && !was_in_backup => {
             Some("was handed over, but its sender gave it up as in doubt")
         }
-        // A restored recipient may sign for a notice in the place of what it has forgotten, or forget the notice.
-        Word::NotMember
-            if parcel.is_delivered()
-                && !is_undone
-                && !may_have_forgotten
-                && !edge.recipient.forgot(parcel.stopped_at, parcel.delivered_at) =>
-        {
-            Some("was delivered, but its sender was told that one end had left")
-        }
+        Word::NotMember if was_had => Some("was handed over, but its sender was told that one end had left"),
         Word::Barred | Word::Doubted if parcel.accepted_at < answer.at && !is_revoked() => {
             Some("was accepted and nothing was revoked, but its sender was told that it was withheld")
         }

@@ -17,8 +17,6 @@ use crate::work::counted;
 pub(crate) const RECENT_RUNS: usize = 8;
 /// Receipts go on the hour, between one and two hours late, so that custodians seldom differ by their clocks.
 const DROP_PERIOD: Duration = Duration::from_secs(3600);
-/// After all that it covers has expired.
-pub(crate) const RECEIPT_KEPT_MIN: Duration = DROP_PERIOD;
 pub(super) const PARENT_SEARCH_MAX: usize = 64;
 /// An edge can have millions.
 const SIFTED_AT_ONCE: usize = 8_192;

@@ -97,7 +97,11 @@ impl Accounts {
             account.vouched &= certainty.is_vouched;
             account.doubt_until = account.doubt_until.max(certainty.bounds.doubt_until());
             for grant in indexes.iter().map(|index| &grants[*index]) {
-                let Some(Findings { tally, waiting, exposed: named }) = testimony.take_tally(grant.id, &certainty) else { continue };
+                let Some(Findings { tally, waiting, exposed: named }) =
+                    testimony.take_tally(grant.id, &certainty)
+                else {
+                    continue;
+                };
                 let from = &devices[grant.sender].name;
                 account.total = account.total.plus(tally);
                 if destroyed_by(state, grant).is_none_or(|it| it > number) {

@@ -145,11 +145,7 @@ impl Testimony {
     }
 
     /// `None` if no custodian knew of any bundle. It frees the edge's evidence, or the last step would free it all.
-    pub(super) fn take_tally(
-        &mut self,
-        grant: GrantId,
-        certainty: &Certainty,
-    ) -> Option<Findings> {
+    pub(super) fn take_tally(&mut self, grant: GrantId, certainty: &Certainty) -> Option<Findings> {
         if self.is_first_release() {
             let tally = self.first_release.tally(grant, certainty.is_vouched)?;
             return Some(Findings { tally, waiting: tally.never_handed, exposed: Vec::new() });

@@ -1,0 +1,255 @@
+//! What only the custodians can tell a sender, and that they are asked whatever state its copy is in.
+
+use std::time::Duration;
+
+use postern_device::{Cancelled, Mode, Reason, Sent, State, ToMission};
+use postern_wire::{GrantId, pb};
+
+use crate::stage::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn questions(alice: &mut Phone) -> Vec<pb::Cancel> {
+    alice.poll();
+    alice.drain().into_iter().filter_map(|it| if let Up::Cancel(it) = it { Some(it) } else { None }).collect()
+}
+
+/// Returns the questions.
+fn answer(alice: &mut Phone, answer: pb::CancelAnswer) -> Vec<pb::Cancel> {
+    let asked = questions(alice);
+    let answer_to =
+        |it: &pb::Cancel| Down::CancelAnswer(pb::CancelAnswer { cancel: Some(it.clone()), ..answer.clone() });
+    alice.hear_all(asked.iter().map(answer_to));
+    asked
+}
+
+fn vouched(never_handed: bool) -> pb::CancelAnswer {
+    pb::CancelAnswer { never_handed, ..Default::default() }
+}
+
+fn cancel(alice: &mut Phone, sent: Sent) -> Cancelled {
+    alice.device.cancel(sent.id, &[]).unwrap();
+    answer_of(alice, sent)
+}
+
+fn answer_of(alice: &mut Phone, sent: Sent) -> Cancelled {
+    alice.device.cancellations(sent.id, &[]).unwrap()[0].answer
+}
+
+fn members() -> (Authority, Phone, Phone, GrantId) {
+    let (mut authority, mut alice, bob, grant) = pair();
+    authority.name_missions(grant, &["ridge"]);
+    alice.post(&authority);
+    (authority, alice, bob, grant)
+}
+
+fn order(alice: &mut Phone) -> Sent {
+    let order = ToMission { mission: "ridge", payload: b"go", valid_for: HOUR, idempotency_key: None };
+    alice.device.send_to_mission(alice.now, order).unwrap()
+}
+
+/// Bob signs for a notice in the place of Alice's order, and she is back on a link that has brought the receipt.
+fn skipped(claim: State) -> (Authority, Phone, Sent) {
+    let (authority, mut alice, mut bob, _) = members();
+    let sent = order(&mut alice);
+    let Down::Parcel(notice) = shrunk(&alice.post(&authority)[0]) else { unreachable!() };
+    if claim == State::Expired {
+        [&mut alice, &mut bob].into_iter().for_each(|phone| phone.wait(2 * HOUR));
+    }
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(Down::Parcel(pb::Parcel { not_member: claim == State::NotMember, ..notice }));
+    alice.events();
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    (authority, alice, sent)
+}
+
+#[test]
+fn a_skip_in_a_receipt_is_told_only_if_the_custodians_vouch_for_it() {
+    for claim in [State::Expired, State::NotMember] {
+        for (never_handed, told) in [(true, claim), (false, State::Unknown)] {
+            let (authority, mut alice, sent) = skipped(claim);
+            assert_eq!((alice.story(), alice.state(sent)), (vec![], State::Accepted));
+            // The question outlasts the process.
+            alice.restart();
+            alice.connect(&authority, Mode::SendOnly);
+            assert!(alice.device.unfinished().is_some() && alice.device.awaits_receipts());
+            assert!(answer(&mut alice, vouched(never_handed)).iter().all(|it| it.take_back));
+            assert_eq!(alice.story(), [told.code()]);
+            assert!(alice.device.unfinished().is_none() && !alice.device.awaits_receipts());
+        }
+    }
+}
+
+#[test]
+fn a_skip_that_nobody_confirms_is_unknown_until_a_later_link_brings_their_word() {
+    let (authority, mut alice, _) = skipped(State::NotMember);
+    for _ in 0..100 {
+        alice.drain();
+        alice.wait(millis(100));
+    }
+    assert_eq!((alice.story(), alice.device.unfinished()), (vec!["unknown".into()], None));
+    alice.restart();
+    alice.connect(&authority, Mode::SendOnly);
+    alice.events();
+    answer(&mut alice, vouched(true));
+    assert_eq!(alice.story(), ["not_member"]);
+}
+
+/// Relays refuse the first position, so none of them is ever accepted.
+#[test]
+fn what_expires_behind_a_closed_edge_ends_and_its_header_goes_when_the_edge_opens() {
+    for (never_handed, told) in [(true, "expired"), (false, "unknown")] {
+        let (authority, mut alice, _, _) = pair();
+        alice.send("lasting");
+        alice.send_for(&["bob"], b"brief", MINUTE);
+        for (wait, is_any_left) in [(2 * MINUTE, true), (HOUR, false)] {
+            alice.set_mode(Mode::Offline);
+            alice.wait(wait);
+            alice.connect(&authority, Mode::SendOnly);
+            assert_eq!(answer(&mut alice, vouched(never_handed)).len(), 1);
+            assert_eq!(alice.story(), [told]);
+            assert_eq!(alice.device.outbox().unwrap().len(), usize::from(is_any_left));
+            assert_eq!(alice.device.status().queued, is_any_left);
+        }
+        alice.restart();
+        assert!(!alice.device.status().queued);
+        alice.events();
+        assert_eq!(alice.post(&authority).len(), 2);
+        assert_eq!(alice.story(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_receipt_ends_what_was_read_though_its_acceptance_was_never_heard() {
+    for is_cancelled in [true, false] {
+        let (authority, mut alice, mut bob, _) = pair();
+        let sent = alice.send("1");
+        alice.connect(&authority, Mode::SendOnly);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear(parcel(&alice.submits()[0]));
+        alice.set_mode(Mode::Offline);
+        if is_cancelled {
+            _ = cancel(&mut alice, sent)
+        } else {
+            alice.wait(2 * HOUR)
+        }
+        alice.connect(&authority, Mode::SendOnly);
+        assert_eq!(questions(&mut alice).len(), 1);
+        alice.hear(Down::Receipts(bob.receipts()));
+        assert_eq!(
+            (alice.story(), answer_of(&mut alice, sent)),
+            (vec!["delivered".into()], Cancelled::TooLate)
+        );
+    }
+}
+
+/// Each leaves Alice offline, with a copy that relays may hold or yet get.
+const PREDICAMENTS: [fn(&mut Authority, &mut Phone, GrantId) -> Sent; 5] = [
+    // The answer was lost.
+    |authority, alice, _| {
+        let sent = alice.send("1");
+        alice.connect(authority, Mode::SendOnly);
+        alice.submits();
+        sent
+    },
+    // The same, and then only the header went, since the recipient had left.
+    |authority, alice, grant| {
+        let sent = order(alice);
+        alice.connect(authority, Mode::SendOnly);
+        alice.submits();
+        alice.set_mode(Mode::Offline);
+        authority.name_missions(grant, &[]);
+        alice.connect(authority, Mode::SendOnly);
+        alice.set_mode(Mode::Offline);
+        alice.post(authority);
+        assert_eq!(alice.state(sent), State::Unknown);
+        sent
+    },
+    // It has no position, since the edge is held.
+    |authority, alice, grant| {
+        authority.hold(grant, true);
+        alice.post(authority);
+        alice.send("1")
+    },
+    // Another process has placed it.
+    |authority, alice, _| {
+        let sent = order(alice);
+        alice.restart();
+        alice.post(authority);
+        sent
+    },
+    // It has yet to be addressed.
+    |_, alice, _| order(alice),
+];
+
+#[test]
+fn a_cancellation_reaches_the_custodians_whatever_the_copys_state_and_no_body_follows_it() {
+    for (index, predicament) in PREDICAMENTS.into_iter().enumerate() {
+        for (never_handed, expected) in [(true, Cancelled::Yes), (false, Cancelled::Maybe)] {
+            let (mut authority, mut alice, _, grant) = members();
+            let sent = predicament(&mut authority, &mut alice, grant);
+            alice.set_mode(Mode::Offline);
+            assert_eq!(cancel(&mut alice, sent), Cancelled::Pending, "{index}");
+            alice.connect(&authority, Mode::SendOnly);
+            let asked = answer(&mut alice, vouched(never_handed));
+            assert!(asked.iter().any(|it| it.take_back && it.bundle == sent.id.0[..]), "{index}");
+            assert_eq!(answer_of(&mut alice, sent), expected, "{index}");
+
+            alice.set_mode(Mode::Offline);
+            authority.hold(grant, false);
+            authority.name_missions(grant, &["ridge"]);
+            alice.connect(&authority, Mode::SendOnly);
+            assert!(alice.submits().iter().all(|it| it.body.is_empty()), "{index}");
+        }
+    }
+}
+
+#[test]
+fn a_cancellation_that_blocks_nothing_says_so_and_can_be_asked_for_again() {
+    for (refusal, expected) in
+        [(Reason::Suspended, Cancelled::Barred), (Reason::QuotaExceeded, Cancelled::OverLimit)]
+    {
+        let (authority, mut alice, _, _) = pair();
+        let sent = alice.send("1");
+        alice.post(&authority);
+        alice.connect(&authority, Mode::SendOnly);
+        cancel(&mut alice, sent);
+        answer(&mut alice, pb::CancelAnswer { refusal: refusal.into(), ..Default::default() });
+        assert_eq!((answer_of(&mut alice, sent), alice.state(sent)), (expected, State::Accepted));
+        assert_eq!(cancel(&mut alice, sent), Cancelled::Pending);
+        answer(&mut alice, vouched(true));
+        assert_eq!(answer_of(&mut alice, sent), Cancelled::Yes);
+    }
+}
+
+/// An operator may yet release it from quarantine.
+#[test]
+fn a_revoked_sender_is_told_that_it_cancels_nothing() {
+    let (mut authority, mut alice, _, _) = pair();
+    let sent = alice.send("1");
+    alice.post(&authority);
+    let card = authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Revoked));
+    alice.set_mode(Mode::SendOnly);
+    alice.link = alice.newest_link();
+    alice.answer(Down::Dismissal(pb::Dismissal { card: Some(card), ..Default::default() }));
+    assert_eq!(cancel(&mut alice, sent), Cancelled::Barred);
+}
+
+#[test]
+fn a_cancellation_is_answered_although_the_recipient_took_its_notice_first() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let sent = alice.send("1");
+    let Down::Parcel(notice) = shrunk(&alice.post(&authority)[0]) else { unreachable!() };
+    cancel(&mut alice, sent);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(Down::Parcel(pb::Parcel { cancelled: true, ..notice }));
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    answer(&mut alice, vouched(true));
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Yes);
+    // It is forgotten once.
+    alice.set_mode(Mode::Offline);
+    alice.wait(1_000 * HOUR);
+    assert!(alice.device.store_failure().is_none() && alice.device.deliveries(sent.id).unwrap().is_empty());
+}
