@@ -43,9 +43,14 @@ base.set_failover(True)
 batch = base.send_all([Outgoing(to=["scout"], payload=text, valid_for=timedelta(hours=1)) for text in (b"north", b"south")])
 assert base.wait_accepted(batch[-1].id, patience)[0].state == State.ACCEPTED
 
+# With a deadline, its standby can repeat an order and gain no time.
+deadline = base.time() + 3_600_000
+keyed = base.send_until(["scout"], b"west", deadline, idempotency_key="order 17")
+assert base.wait_accepted(keyed.id, patience)[0].state == State.ACCEPTED and keyed.expires_at == deadline
+
 scout.set_ping_period(timedelta(seconds=100))
 assert scout.sync(patience).is_done()
-assert [event.payload for event in scout.next_events(timedelta(0)) if event.is_bundle()] == [b"north", b"south"]
+assert [event.payload for event in scout.next_events(timedelta(0)) if event.is_bundle()] == [b"north", b"south", b"west"]
 
 # The scout is offline, so an order can still be taken back.
 mistake = base.send(["scout"], b"advance", timedelta(hours=1))

@@ -5,7 +5,7 @@ use postern_wire::limits::{DEVICE_SILENCE_MAX, is_wake_token};
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::{
     BootTime, BundleId, DeviceId, Entropy, GrantId, LinkId, Message, Network, Node, PublicKey, Service,
-    SigningKey, pb,
+    SigningKey, Time, pb,
 };
 
 use crate::identity::enrol;
@@ -196,7 +196,42 @@ impl Device {
 
     /// Seals and stores an order. Its recipients are fixed once a relay has told who is in the mission now.
     pub fn send_to_mission(&mut self, now: BootTime, order: ToMission) -> Result<Sent> {
-        self.queue(now, |Parts { tx, directory, outbox, .. }| outbox.queue_order(tx, directory, order))
+        self.queue(now, |Parts { tx, directory, outbox, .. }| {
+            outbox::check_relative_validity(tx, order.idempotency_key)?;
+            outbox.queue_order(tx, directory, order)
+        })
+    }
+
+    /// As [`send`](Self::send), for a bundle that expires at a deadline in [authority time](Self::time).
+    pub fn send_until(
+        &mut self,
+        now: BootTime,
+        to: &[String],
+        payload: &[u8],
+        deadline: Time,
+        idempotency_key: Option<&str>,
+    ) -> Result<Sent> {
+        self.queue(now, |Parts { tx, directory, outbox, .. }| {
+            let outgoing =
+                Outgoing { to, payload, valid_for: outbox::time_left(tx, deadline)?, idempotency_key };
+            outgoing.check()?;
+            outbox.queue(tx, directory, &outgoing, None)
+        })
+    }
+
+    /// The same for an [order](Self::send_to_mission).
+    pub fn send_to_mission_until(
+        &mut self,
+        now: BootTime,
+        mission: &str,
+        payload: &[u8],
+        deadline: Time,
+        idempotency_key: Option<&str>,
+    ) -> Result<Sent> {
+        self.queue(now, |Parts { tx, directory, outbox, .. }| {
+            let valid_for = outbox::time_left(tx, deadline)?;
+            outbox.queue_order(tx, directory, ToMission { mission, payload, valid_for, idempotency_key })
+        })
     }
 
     /// Whom it may reach, as of its last connection.
@@ -209,6 +244,7 @@ impl Device {
     pub fn send_all(&mut self, now: BootTime, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
         bundles.iter().try_for_each(Outgoing::check)?;
         self.queue(now, |Parts { tx, directory, outbox, .. }| {
+            bundles.iter().try_for_each(|it| outbox::check_relative_validity(tx, it.idempotency_key))?;
             bundles.iter().map(|outgoing| outbox.queue(tx, directory, outgoing, None)).collect()
         })
     }
@@ -278,7 +314,7 @@ impl Device {
     }
 
     /// Authority time, if the device [knows it](Self::knows_time).
-    pub fn time(&self, now: BootTime) -> Option<postern_wire::Time> {
+    pub fn time(&self, now: BootTime) -> Option<Time> {
         self.knows_time().then(|| self.parts.tx.clock.counted(now))
     }
 

@@ -27,6 +27,8 @@ pub enum Error {
     AlreadyCollecting,
     #[error("the device has been closed")]
     Closed,
+    #[error("no relay has told this device the time since it booted, so nothing is queued")]
+    TimeUnknown,
     #[error("not finished in time: {0}")]
     TimedOut(Delay),
     /// Nothing was changed. Confirming the inbox and getting the outbox accepted make room.
@@ -45,7 +47,10 @@ impl Error {
 
     /// Whether the same call can succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::AlreadyCollecting | Self::TimedOut(_) | Self::DiskFull | Self::Io(_))
+        matches!(
+            self,
+            Self::AlreadyCollecting | Self::TimeUnknown | Self::TimedOut(_) | Self::DiskFull | Self::Io(_)
+        )
     }
 
     /// A stable name for programs.
@@ -61,6 +66,7 @@ impl Error {
             Self::Damaged(_) => "damaged",
             Self::AlreadyCollecting => "already_collecting",
             Self::Closed => "closed",
+            Self::TimeUnknown => "time_unknown",
             Self::TimedOut(_) => "timed_out",
             Self::DiskFull => "disk_full",
             Self::Io(_) => "io",

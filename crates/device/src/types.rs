@@ -70,7 +70,8 @@ pub struct Outgoing<'a> {
     pub payload: &'a [u8],
     pub valid_for: Duration,
     /// Sending again with the same key queues nothing, and returns the first bundle. With other content,
-    /// recipients or validity it is refused.
+    /// recipients or validity it is refused. With [failover](Settings::failover) on, a key needs
+    /// [`send_until`](crate::Client::send_until).
     pub idempotency_key: Option<&'a str>,
 }
 

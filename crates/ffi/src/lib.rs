@@ -91,6 +91,33 @@ impl Device {
         Ok(self.call(|client| client.send_to_mission(order))?.into())
     }
 
+    /// As `send`, for a bundle that expires at a deadline: Unix milliseconds, as `time` gives them. It is refused once that
+    /// has passed. With failover on, an idempotency key needs this call, so that a standby's repeat gains no time.
+    #[uniffi::method(default(idempotency_key = None))]
+    pub fn send_until(
+        &self,
+        to: Vec<String>,
+        payload: Vec<u8>,
+        deadline: u64,
+        idempotency_key: Option<String>,
+    ) -> Result<Sent> {
+        let (deadline, key) = (device::Time(deadline), idempotency_key.as_deref());
+        Ok(self.call(|client| client.send_until(&to, &payload, deadline, key))?.into())
+    }
+
+    /// The same for an order.
+    #[uniffi::method(default(idempotency_key = None))]
+    pub fn send_to_mission_until(
+        &self,
+        mission: String,
+        payload: Vec<u8>,
+        deadline: u64,
+        idempotency_key: Option<String>,
+    ) -> Result<Sent> {
+        let (deadline, key) = (device::Time(deadline), idempotency_key.as_deref());
+        Ok(self.call(|client| client.send_to_mission_until(&mission, &payload, deadline, key))?.into())
+    }
+
     /// Whom this device may reach and their missions, as of its last connection.
     pub fn contacts(&self) -> Result<Vec<Contact>> {
         Ok(list(self.call(device::Client::contacts)?))

@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use postern_net::{Reactor, Waker};
-use postern_wire::{BootTime, BundleId, Entropy, pb};
+use postern_wire::{BootTime, BundleId, Entropy, Time, pb};
 
 use crate::{
     Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Error, Event, Mode, Outgoing,
@@ -140,6 +140,31 @@ impl Client {
     /// One bundle to those who are in the mission when the device next connects. It needs no connection.
     pub fn send_to_mission(&self, bundle: ToMission) -> Result<Sent> {
         self.change(|state| state.device.send_to_mission(BootTime::now(), bundle))
+    }
+
+    /// As [`send`](Self::send), for a bundle that expires at a deadline in [authority time](Self::time), so that a
+    /// standby's repeat gains no time. It is refused once that has passed, and while the device does not know the time.
+    pub fn send_until(
+        &self,
+        to: &[String],
+        payload: &[u8],
+        deadline: Time,
+        idempotency_key: Option<&str>,
+    ) -> Result<Sent> {
+        self.change(|state| state.device.send_until(BootTime::now(), to, payload, deadline, idempotency_key))
+    }
+
+    /// The same for an [order](Self::send_to_mission).
+    pub fn send_to_mission_until(
+        &self,
+        mission: &str,
+        payload: &[u8],
+        deadline: Time,
+        idempotency_key: Option<&str>,
+    ) -> Result<Sent> {
+        self.change(|state| {
+            state.device.send_to_mission_until(BootTime::now(), mission, payload, deadline, idempotency_key)
+        })
     }
 
     /// Whom this device may reach and their missions, as of its last connection.
@@ -297,7 +322,7 @@ impl Client {
     }
 
     /// Authority time, by which validities count. After a reboot it is unknown until a relay has told it.
-    pub fn time(&self) -> Option<postern_wire::Time> {
+    pub fn time(&self) -> Option<Time> {
         self.shared.lock().device.time(BootTime::now())
     }
 

@@ -40,6 +40,7 @@ use headers::Headers;
 pub(crate) use outcomes::Outcomes;
 pub(crate) use overdue::OverdueWatcher;
 pub(crate) use receipts::ReceiptWatcher;
+pub(crate) use repeats::{check_relative_validity, time_left};
 use runs::Runs;
 pub(crate) use submit::Submitter;
 use unplaced::Unplaced;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use postern_names::name_key;
 use postern_seal::{PayloadKey, RepeatId};
 use postern_wire::limits::{CHUNK_TAG_BYTES, PAYLOAD_BYTES_MAX};
-use postern_wire::{BundleId, Hash, chunk_count};
+use postern_wire::{BundleId, Hash, Time, chunk_count};
 
 use super::bundles::{deliveries, sent_bundle};
 use crate::records::{self, Intent};
@@ -34,6 +34,27 @@ impl Outgoing<'_> {
         }
         let id = Hash::of(&[b"postern/1/repeat-id\0", &tx.me.blind(key).0, &self.intent().payload.0]);
         Ok(PayloadKey::seal_with_id(id.first_half(), self.payload, &mut tx.entropy))
+    }
+}
+
+/// No copy of a store can tell a repeat from a new order, nor whether it is the standby. Refusing on the primary too shows
+/// the mistake on an ordinary day, and not in the middle of a takeover.
+pub(crate) fn check_relative_validity(tx: &Transaction, idempotency_key: Option<&str>) -> Result<()> {
+    if idempotency_key.is_some() && tx.settings.failover {
+        return Err(Error::BadInput(
+            "with failover on, an idempotency key needs a deadline, the same at each attempt (send_until): \
+             a standby would count the validity anew, and deliver an order that has expired",
+        ));
+    }
+    Ok(())
+}
+
+/// The validity that ends at the deadline, for a bundle that is queued in this transaction.
+pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
+    match deadline - tx.clock.counted(tx.now) {
+        _ if !tx.clock.can_date() => Err(Error::TimeUnknown),
+        Duration::ZERO => Err(Error::BadInput("its deadline has passed, so nothing is queued")),
+        left => Ok(left),
     }
 }
 

@@ -47,7 +47,9 @@ fn failure(state: State) -> Option<&'static str> {
         State::Withheld => Some("the edge has ended, or one of its devices is revoked"),
         State::RecipientReplaced => Some("the name now belongs to another phone; send it again"),
         State::Unopenable => Some("the recipient could not open it"),
-        State::Unknown => Some("it can no longer be delivered, though it may have been"),
+        State::Unknown => {
+            Some("it may have been delivered, or may yet be; cancel it before you send it again")
+        }
         State::Cancelled => Some("it was cancelled"),
         State::NoGrant => Some("no grant leads to that name"),
         State::InDoubt => Some("it may be from before the edge was revoked and granted again; send it anew"),

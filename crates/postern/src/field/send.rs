@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use jiff::Timestamp;
-use postern_device::{Client, Delivery, Outgoing, State, SyncLimits, ToMission};
+use postern_device::{Client, Delivery, Outgoing, State, SyncLimits, Time, ToMission};
 use postern_names::is_same_name;
 use postern_operator::{authority_time, normal_name, parse_date, parse_duration};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
@@ -59,8 +59,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
             "{text:?} is a device's name: add the text, or put -- before it if it is the text"
         )));
     }
-    // No copy of a folder can tell a repeat from a new order, nor whether it is the standby. Refusing on the primary too
-    // shows the mistake on an ordinary day, and not in the middle of a takeover.
+    // The library would refuse it too, but cannot name the option.
     if idempotency_key.is_some() && valid_until.is_none() && device.settings().failover {
         bail!(bad_input(
             "with failover on, --idempotency-key needs --valid-until, the same at each attempt: \
@@ -69,20 +68,28 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     }
     let (payload, idempotency_key, mut timeout) =
         (&payload[..], idempotency_key.as_deref(), context.timeout());
-    let validity =
-        || valid_until.map_or(Ok(valid_for), |deadline| time_left(&device, deadline, context.timeout()));
-    let sent = if let Some(mission) = &mission {
+    if mission.is_some() {
         timeout = contacts::refresh(&device, context)?;
-        device.send_to_mission(ToMission { mission, payload, valid_for: validity()?, idempotency_key })?
-    } else {
-        device.send(Outgoing { to: &to, payload, valid_for: validity()?, idempotency_key })?
-    };
+    }
+    let deadline = valid_until.map(|it| check_deadline(&device, it, context.timeout())).transpose()?;
+    let sent = match (&mission, deadline) {
+        (Some(mission), Some(at)) => device.send_to_mission_until(mission, payload, at, idempotency_key),
+        (Some(mission), None) => {
+            device.send_to_mission(ToMission { mission, payload, valid_for, idempotency_key })
+        }
+        (None, Some(at)) => device.send_until(&to, payload, at, idempotency_key),
+        (None, None) => device.send(Outgoing { to: &to, payload, valid_for, idempotency_key }),
+    }?;
     let deliveries = device.wait_accepted(sent.id, timeout)?;
     let sent = device.sent(sent.id)?.unwrap_or(sent);
 
-    let failed: Vec<_> = deliveries.iter().filter(|each| failure(each.state).is_some()).cloned().collect();
-    let queued = deliveries.iter().find(|delivery| delivery.state == State::Queued);
-    let state = failed.first().or(queued).map_or(State::Accepted, |delivery| delivery.state).code();
+    // Relays keep what is held, so it is no failure: sending it again would double it.
+    let has_failed = |each: &&Delivery| failure(each.state).is_some() && each.state != State::Held;
+    let failed: Vec<_> = deliveries.iter().filter(has_failed).cloned().collect();
+    let waiting =
+        [State::Queued, State::Held].map(|state| deliveries.iter().find(|each| each.state == state));
+    let waiting = waiting[0].or(waiting[1]);
+    let state = failed.first().or(waiting).map_or(State::Accepted, |delivery| delivery.state).code();
     let recipients: Vec<_> =
         deliveries.iter().map(|each| json!({"to": each.to, "state": each.state.code()})).collect();
     let outcome =
@@ -93,32 +100,37 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         device.confirm_outcomes(&failed).ok();
         let causes =
             failed.iter().filter_map(|each| Some(format!("\n  {}: {}", each.to, failure(each.state)?)));
+        let is_sure = failed.iter().all(|each| each.state != State::Unknown);
         bail!(
-            "it will not reach {} of {} recipients:{}",
+            "it {} not reach {} of {} recipients:{}",
+            if is_sure { "will" } else { "may" },
             failed.len(),
             deliveries.len(),
             causes.collect::<String>()
         );
     }
-    match queued {
+    match waiting {
+        Some(Delivery { to, state: State::Held, .. }) => Err(unfinished(format!(
+            "held for {to}, since nothing permits the edge at present; relays keep it, and deliver it if that \
+             changes before it expires"
+        ))),
         Some(delivery) => Err(unfinished(why_queued(&device, delivery)?)),
         None => Ok(()),
     }
 }
 
 /// By authority time, since this machine's clock may be wrong.
-fn time_left(device: &Client, deadline: Timestamp, timeout: Duration) -> Result<Duration> {
+fn check_deadline(device: &Client, deadline: Timestamp, timeout: Duration) -> Result<Time> {
     if device.time().is_none() {
         device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
     }
-    let Some(now) = device.time() else {
-        bail!(unfinished("no relay has told this device the time since it booted, so nothing is queued"));
-    };
-    let left = authority_time(deadline) - now;
-    if left.is_zero() {
-        bail!("it expired at {deadline}, so nothing is queued");
+    match device.time() {
+        None => Err(unfinished(postern_device::Error::TimeUnknown)),
+        Some(now) if authority_time(deadline) <= now => {
+            bail!("it expired at {deadline}, so nothing is queued")
+        }
+        Some(_) => Ok(authority_time(deadline)),
     }
-    Ok(left)
 }
 
 /// A device that does not even know the recipient has yet to fetch its grants.

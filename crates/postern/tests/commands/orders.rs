@@ -118,3 +118,15 @@ fn a_leavers_mail_is_held_and_a_return_brings_it() {
     assert_eq!(story(&desk, "cy"), ["climb", "later"]);
     hq_hears(&desk, &[(&sent["id"], "cy", "delivered")]);
 }
+
+#[test]
+fn send_does_not_call_held_mail_a_failure() {
+    let desk = two_missions();
+    let keyed = || desk.run("--json --home hq send --idempotency-key k --to ana -- keyed");
+    keyed().exits(0);
+    desk.json("mission leave ridge ana --yes");
+    eventually("hq knows of the hold", || desk.list("--home hq outbox --sync")[0]["state"] == "held");
+    assert_eq!(keyed().exits(3).says("relays keep it").object()["state"], "held");
+    desk.json("mission join ridge ana");
+    assert_eq!(story(&desk, "ana"), ["keyed"]);
+}
