@@ -35,6 +35,8 @@ pub(crate) enum Effect {
     Challenged(LinkId, Nonce),
     /// Partitions were let go, and their edges with them.
     EdgesDropped,
+    /// The authority sends a card only once on a feed link, so that link must end.
+    CardsForgotten,
 
     /// `peer` has something that this relay lacks, in one partition or in any.
     FellBehind {

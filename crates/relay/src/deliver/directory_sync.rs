@@ -45,6 +45,11 @@ impl UnsentPapers {
         self.papers.get_or_insert_default().extend((number > self.had).then_some(Reverse((number, paper))));
     }
 
+    /// Whatever the device is said to have. A relay before release 0.4.0 may have left the card out.
+    pub(super) fn repeat_card(&mut self, device: DeviceId) {
+        self.papers.get_or_insert_default().push(Reverse((1, Paper::Card(device))));
+    }
+
     fn add_card(&mut self, directory: &Directory, device: DeviceId) {
         directory.card(device).into_iter().for_each(|card| self.add(card.number, Paper::Card(device)));
     }

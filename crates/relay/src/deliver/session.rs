@@ -241,6 +241,7 @@ impl Delivering<'_> {
                     self.stream_again(grant);
                     if let Some(session) = self.sessions.wake(link) {
                         session.reminders.want(grant, Wanted::default());
+                        session.unsent_papers.repeat_card(self.custody.directory()[grant].terms.sender);
                     }
                 }
             }

@@ -107,7 +107,7 @@ impl Relay {
                 self.follow().placement_changed(net, &old);
             }
             Effect::BulletinChanged => self.sessions.welcome_again(&|_| true),
-            Effect::SignerChanged => self.follow().reset_feed(net),
+            Effect::SignerChanged | Effect::CardsForgotten => self.follow().reset_feed(net),
             Effect::KeysRetired => self.deliver().dismiss_unlisted(net),
             Effect::DirectoryInDoubt => self.follow().fetch_directory_again(net),
             Effect::LeaseVoided => self.follow().leave_lease_giver(net),

@@ -22,6 +22,8 @@ pub(super) struct HandOff {
     has_pruned: bool,
     is_finished: bool,
     letting_go: Option<LettingGo>,
+    /// A plan that is done but for the cards.
+    forgetting_cards: Option<LettingGo>,
 }
 
 impl Merges {
@@ -37,8 +39,17 @@ impl Repairing<'_> {
         if self.merges.hand_off.letting_go.is_none() {
             self.offer(net);
         }
-        if self.merges.hand_off.letting_go.take_if(|plan| self.custody.let_go(plan)).is_some() {
+        if let Some(plan) = self.merges.hand_off.letting_go.take_if(|plan| self.custody.let_go(plan)) {
+            self.merges.hand_off.forgetting_cards = Some(plan);
             self.effects.push_back(Effect::EdgesDropped);
+        }
+        // A card can come long before the grant that needs it, and a new link would bring a half-fed partition from its start.
+        let is_fed =
+            |_: &mut LettingGo| self.replicas.iter().all(|(_, replica)| replica.directory_through() > 0);
+        if let Some(plan) = self.merges.hand_off.forgetting_cards.take_if(is_fed)
+            && self.custody.mail_mut().forget_cards(&plan)
+        {
+            self.effects.push_back(Effect::CardsForgotten);
         }
     }
 

@@ -81,6 +81,8 @@ pub(crate) struct Authority {
     pub outbids_by: u64,
     /// Its newest epoch is the placement's, and is in effect.
     pub vacancy: Option<pb::Vacancy>,
+    /// The placement has a second partition, which no relay keeps, and its epoch is this much later.
+    pub elsewhere: Option<u64>,
 }
 
 /// The same paper under the second key.
@@ -154,7 +156,8 @@ impl Authority {
             key: key(relay).public().to_bytes(),
         };
         let epoch = self.vacancy.map_or(1, |vacancy| vacancy.until.unwrap_or(vacancy.from));
-        let placement = pb::Placement {
+        let epoch = epoch + self.elsewhere.unwrap_or(0);
+        let mut placement = pb::Placement {
             epoch: epoch + self.outbids_by,
             relays: (0..RELAYS).map(member).collect(),
             partitions: vec![pb::Custody {
@@ -165,6 +168,7 @@ impl Authority {
             }],
             ..Default::default()
         };
+        placement.partitions.extend(self.elsewhere.map(|_| pb::Custody::default()));
         let checkpoint = pb::Checkpoint {
             rank: 0,
             number: time + self.outbids_by,

@@ -4,6 +4,7 @@ mod admission;
 mod authority;
 mod calls;
 mod cancelling;
+mod cards;
 mod cutoffs;
 mod downloads;
 mod erasure;

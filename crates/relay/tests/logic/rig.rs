@@ -97,6 +97,8 @@ pub(crate) struct Member {
     /// The frames of its answers to a recall.
     pub recalled: Vec<pb::Recalled>,
     pub testimony: Option<pb::Testimony>,
+    /// The feed links that it has dialled.
+    pub feeds: usize,
     pub testimony_parts: Vec<pb::TestimonyPart>,
     ends: BTreeMap<LinkId, End>,
     links: Links,
@@ -129,6 +131,7 @@ impl Member {
             impostor: None,
             recalled: Vec::new(),
             testimony: None,
+            feeds: 0,
             testimony_parts: Vec::new(),
             ends: BTreeMap::new(),
             links,
@@ -438,6 +441,7 @@ impl Rig {
                 _ => End::Feed,
             };
             self.members[from].ends.insert(link, end);
+            self.members[from].feeds += usize::from(service == Service::Feed);
             if let End::Peer(to) = end {
                 let Member { relay, links, ends, .. } = &mut self.members[usize::from(to)];
                 ends.insert(link, End::Peer(from as u8));

@@ -333,19 +333,17 @@ impl Directory {
         self.shelves.retain(|_, shelf| !shelf.edges.is_empty());
     }
 
-    /// Forgets the devices that have no edge, and belong to no `kept` partition.
-    pub(super) fn forget_devices(&mut self, store: &mut Store, kept: &dyn Fn(Partition) -> bool) {
+    /// Forgets the devices that have no edge, and belong to no `kept` partition. Returns whether any had a card.
+    pub(super) fn forget_devices(&mut self, store: &mut Store, kept: &dyn Fn(Partition) -> bool) -> bool {
         work::count(self.devices.len());
         let is_unneeded = |device: &Device| {
             device.incoming.is_empty()
                 && device.outgoing.is_empty()
                 && device.card.as_ref().is_none_or(|card| !kept(card.partition))
         };
-        for card in
-            self.devices.extract_if(|_, device| is_unneeded(device)).filter_map(|(_, device)| device.card)
-        {
-            store.free(card.record.at);
-        }
+        let cards =
+            self.devices.extract_if(|_, device| is_unneeded(device)).filter_map(|(_, device)| device.card);
+        cards.map(|card| store.free(card.record.at)).count() > 0
     }
 }
 

@@ -51,11 +51,12 @@ impl MailWriter<'_> {
             }
         }
         self.mail.directory.forget_edges(self.store, &unneeded);
-        let is_done = plan.edges.is_empty() && plan.partitions.is_empty();
-        if is_done {
-            self.mail.directory.forget_devices(self.store, &|partition| plan.keeps(partition));
-        }
-        is_done
+        plan.edges.is_empty() && plan.partitions.is_empty()
+    }
+
+    /// Drops the cards that neither a kept partition nor an edge needs. Returns whether there were any.
+    pub(crate) fn forget_cards(&mut self, plan: &LettingGo) -> bool {
+        self.mail.directory.forget_devices(self.store, &|partition| plan.keeps(partition))
     }
 }
 
@@ -103,6 +104,7 @@ mod tests {
             is_done = writer.let_go(&mut plan);
             assert!(steps_taken() - before < BUNDLES / 3);
         }
+        assert!(!writer.forget_cards(&plan));
         let directory = mail.directory();
         let bundles = [0, 1].map(|edge| directory[id(edge)].queue.as_ref().map(|queue| queue.bundles));
         assert_eq!((bundles, directory.edges().len(), directory.devices.len()), ([Some(1), None], 2, 4));
