@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{DeviceId, GrantId, IdSet, Pace, Partition, Receipt, RelayId, WireError, pb};
+use postern_wire::{DeviceId, GrantId, IdSet, Pace, Partition, PublicKey, Receipt, RelayId, WireError, pb};
 
 use super::{Delivering, Sessions};
 use crate::custody::Acknowledged;
@@ -24,7 +24,11 @@ const IDLE_RECEIPTS: Paces = Paces {
 pub(super) type ReceiptCopy = ((GrantId, u64), Bytes);
 
 impl Delivering<'_> {
-    pub(super) fn acknowledge(&mut self, device: DeviceId, receipts: &pb::Receipts) -> Result<(), WireError> {
+    pub(super) fn acknowledge(
+        &mut self,
+        (device, key): (DeviceId, PublicKey),
+        receipts: &pb::Receipts,
+    ) -> Result<(), WireError> {
         // A stale relay cannot know that the device is not suspended, and a thief must not empty its queue.
         let may_delete = self.view.gate.open(self.view.now).is_ok()
             && !self.view.gate.revocations.is_device_suspended(device);
@@ -40,7 +44,7 @@ impl Delivering<'_> {
             } else if self.custody.mail_mut().has_room_for(&receipt, late)
                 && (!self.custody.mail_mut().frees_nothing(&receipt)
                     || self.sessions.idle_receipts.spend(device, IDLE_RECEIPTS, self.view.now))
-                && let Some(partition) = self.keep_receipt(&receipt, bytes, self.view.own)
+                && let Some(partition) = self.keep_receipt(&receipt, bytes, self.view.own, Some(key))?
             {
                 self.copy_receipt(partition, &receipt, bytes, None);
             }
@@ -57,7 +61,9 @@ impl Delivering<'_> {
             copies.receipts.iter().map(|bytes| Receipt::parse(bytes)).collect::<Result<Vec<_>, _>>()?;
         self.custody.directory().warm(receipts.iter().map(|receipt| receipt.grant));
         for (receipt, bytes) in receipts.iter().zip(&copies.receipts) {
-            if let Some(partition) = self.keep_receipt(receipt, bytes, from).filter(|_| copies.pass_on) {
+            // A relay before release 0.4.0 passes on whatever a phone gives it, so its link stays.
+            let kept = self.keep_receipt(receipt, bytes, from, None).unwrap_or(None);
+            if let Some(partition) = kept.filter(|_| copies.pass_on) {
                 self.copy_receipt(partition, receipt, bytes, Some(from));
             }
         }
@@ -65,23 +71,31 @@ impl Delivering<'_> {
     }
 
     /// Returns its partition if it was news.
-    fn keep_receipt(&mut self, receipt: &Receipt, bytes: &[u8], collector: RelayId) -> Option<Partition> {
+    fn keep_receipt(
+        &mut self,
+        receipt: &Receipt,
+        bytes: &[u8],
+        collector: RelayId,
+        key: Option<PublicKey>,
+    ) -> Result<Option<Partition>, WireError> {
+        let signer = (self.view.keys.network(), key);
         match self
             .custody
             .mail_mut()
-            .acknowledge(receipt, bytes, |partition| self.replicas.get(partition).is_some())
+            .acknowledge((receipt, bytes), signer, |partition| self.replicas.get(partition).is_some())
         {
             Acknowledged::New { partition, recipient } => {
                 self.effects.push_back(Effect::receipt_kept(receipt, recipient, Some(collector)));
-                return Some(partition);
+                return Ok(Some(partition));
             }
             // A merge brings both, and its sender may be waiting for it at this relay.
-            Acknowledged::UnknownGrant => {
+            Acknowledged::UnknownGrant | Acknowledged::UnknownKey => {
                 self.effects.push_back(Effect::FellBehind { peer: collector, partition: None })
             }
+            Acknowledged::Forged => return Err(WireError::BadSignature("receipt")),
             Acknowledged::NotNeeded => {}
         }
-        None
+        Ok(None)
     }
 
     /// Queues a receipt for the other custodians, but for the one that it came `from`.

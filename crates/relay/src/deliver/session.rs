@@ -226,7 +226,8 @@ impl Delivering<'_> {
                 self.collect(net, link, device, collect)?
             }
             (Stage::Served { device, .. }, FromDevice::Acknowledge(receipts)) => {
-                self.acknowledge(device, &receipts)?
+                let key = session.key;
+                self.acknowledge((device, key), &receipts)?
             }
             (Stage::Served { device, .. }, FromDevice::Forgot(_)) => {
                 self.sessions.forgetful.note(device, link, self.view.now)

@@ -142,7 +142,10 @@ impl Repairing<'_> {
             let wants_no_bundles =
                 matches!(purpose, Purpose::Receipts) || self.view.gate.ended(&edge.terms).is_some();
             let listed = listed.get(&grant).copied().unwrap_or(RECENT_RUNS);
-            if let Some(edge) = edge.summary(wants_no_bundles, listed, is_whole) {
+            let forged = self.merges.forged.get(&peer).and_then(|edges| edges.get(&grant));
+            let blank = || forged.map(|_| pb::EdgeSummary { grant: grant.to_bytes(), ..Default::default() });
+            if let Some(mut edge) = edge.summary(wants_no_bundles, listed, is_whole).or_else(blank) {
+                edge.acknowledged.extend(forged.into_iter().flatten());
                 bytes += edge.encoded_len();
                 edges.push(edge);
             }
@@ -249,16 +252,22 @@ impl Repairing<'_> {
     ) -> Result<(), WireError> {
         for bytes in &copies.receipts {
             let receipt = Receipt::parse(bytes)?;
-            match self
-                .custody
-                .mail_mut()
-                .acknowledge(&receipt, bytes, |partition| self.replicas.get(partition).is_some())
-            {
+            match self.custody.mail_mut().acknowledge(
+                (&receipt, bytes),
+                (self.view.keys.network(), None),
+                |partition| self.replicas.get(partition).is_some(),
+            ) {
                 Acknowledged::New { recipient, .. } => {
                     self.effects.push_back(Effect::receipt_kept(&receipt, recipient, None))
                 }
                 Acknowledged::UnknownGrant => self.replicas.fall_behind(self.view, peer, Some(partition)),
-                Acknowledged::NotNeeded => {}
+                Acknowledged::Forged => {
+                    let unwanted =
+                        self.merges.forged.entry(peer).or_default().entry(receipt.grant).or_default();
+                    unwanted.extend([receipt.place.run, receipt.place.seq]);
+                }
+                // The feed brings the card, and a later merge the receipt.
+                Acknowledged::UnknownKey | Acknowledged::NotNeeded => {}
             }
         }
         Ok(())
@@ -331,6 +340,7 @@ impl Repairing<'_> {
     }
 
     pub(super) fn abandon_merges_from(&mut self, peer: RelayId) {
+        self.merges.forged.remove(&peer);
         let abandoned: Vec<_> = self.merges.asked.extract_if(.., |_, merge| merge.peer == peer).collect();
         abandoned.into_iter().for_each(|(_, merge)| self.conclude_merge(merge, None));
     }

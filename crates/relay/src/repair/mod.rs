@@ -8,6 +8,7 @@ mod serve;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use postern_wire::GrantId;
 use postern_wire::{DeviceId, Entropy, IdMap, Partition, RelayId};
 
 use self::hand_off::HandOff;
@@ -29,6 +30,9 @@ pub(crate) struct Merges {
     unsent: VecDeque<Unsent>,
     /// The mailboxes that are being compared with each peer, and the latest check that waits for that to end.
     comparing: BTreeMap<(RelayId, DeviceId), Option<MailboxCheck>>,
+    /// The forged receipts that each peer holds, as pairs of run and sequence number. Summaries to that peer list them,
+    /// or it would send them in every answer, and enough of them would keep a merge from ending.
+    forged: BTreeMap<RelayId, IdMap<GrantId, Vec<u64>>>,
     schedule: Schedule,
     serving: IdMap<ServerLink, Serving>,
     /// Summaries whose answers take more than a slice to plan.

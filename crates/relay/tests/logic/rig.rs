@@ -338,13 +338,21 @@ impl Rig {
 
     /// As if the device's own relay were no custodian, and passed the frame on to relay `to`.
     pub(crate) fn forward(&mut self, Device(via, session): Device, sender: u8, to: usize, kind: FromDevice) {
+        let (sender, frame) = (DeviceId([sender; 16]).to_bytes(), Some(pb::FromDevice { kind: Some(kind) }));
+        self.ask_as_peer(
+            via,
+            to,
+            pb::peer_request::Kind::Forward(pb::Forward { session: session.0, sender, frame }),
+        );
+    }
+
+    /// On the link that relay `via` has dialled.
+    pub(crate) fn ask_as_peer(&mut self, via: usize, to: usize, request: pb::peer_request::Kind) {
         let is_dialled_by_via = |link: &LinkId| usize::from((link.0 >> 24) as u8) == via;
         let (now, member) = (self.now(), &mut self.members[to]);
         let mut peers = member.ends.iter().filter(|(_, end)| matches!(end, End::Peer(_)));
         let (&link, _) = peers.find(|(link, _)| is_dialled_by_via(link)).unwrap();
-        let (sender, frame) = (DeviceId([sender; 16]).to_bytes(), Some(pb::FromDevice { kind: Some(kind) }));
-        let forward = pb::peer_request::Kind::Forward(pb::Forward { session: session.0, sender, frame });
-        member.deliver(now, link, &pb::PeerRequest { kind: Some(forward) });
+        member.deliver(now, link, &pb::PeerRequest { kind: Some(request) });
     }
 
     /// What is written to the device from now on stays in the relay's socket for that many steps.

@@ -5,6 +5,7 @@ use postern_wire::limits::{
     EDGE_RECEIPTS_ASSURED, RECEIPT_VALIDITY_MAX, RECIPIENT_RECEIPTS_MAX, VALIDITY_CLOCK_SLACK,
 };
 use postern_wire::{DeviceId, GrantId, Lane, Partition, Receipt, Time};
+use postern_wire::{NetworkId, PublicKey};
 
 use super::receipts::{Receipts, run_key};
 use super::{MailWriter, record};
@@ -17,10 +18,14 @@ pub(crate) enum Acknowledged {
     /// Covered by one that is here, or for another relay's partition.
     NotNeeded,
     UnknownGrant,
+    /// Its recipient's card has yet to come, or is under a retired key.
+    UnknownKey,
+    /// Its recipient has not signed it.
+    Forged,
 }
 
 impl MailWriter<'_> {
-    /// Whether to take a receipt from its device, which can make up any number. A peer's is always taken.
+    /// Whether to take a receipt from its device, which can make up any number. A peer's needs no room.
     /// One that frees nothing is no loss if it is turned down, and one that would leaves its bundles waiting.
     pub(crate) fn has_room_for(&self, receipt: &Receipt, now_at_latest: Time) -> bool {
         let Some(edge) = self.mail.directory.edges.get(&receipt.grant) else { return false };
@@ -44,19 +49,31 @@ impl MailWriter<'_> {
         queue.is_none_or(|queue| !queue.holds_up_to(&receipt.place) && !queue.is_acknowledged(&receipt.place))
     }
 
-    /// Stores a receipt and frees what it names, if its partition `is_own`.
+    /// Stores a receipt and frees what it names, if its partition `is_own` and its recipient has signed it. `key` is
+    /// the recipient's, if the receipt has come on that one's own link.
     pub(crate) fn acknowledge(
         &mut self,
-        receipt: &Receipt,
-        bytes: &[u8],
+        (receipt, bytes): (&Receipt, &[u8]),
+        (network, key): (NetworkId, Option<PublicKey>),
         is_own: impl FnOnce(Partition) -> bool,
     ) -> Acknowledged {
+        let directory = &self.mail.directory;
+        let Some(edge) = directory.edge(receipt.grant) else { return Acknowledged::UnknownGrant };
+        if !is_own(edge.partition) || edge.queue.as_ref().is_some_and(|it| it.is_acknowledged(&receipt.place))
+        {
+            return Acknowledged::NotNeeded;
+        }
+        match key.or_else(|| directory.card(edge.terms.recipient)?.key) {
+            None => Acknowledged::UnknownKey,
+            Some(key) if Receipt::verify(bytes, network, &key).is_err() => Acknowledged::Forged,
+            Some(_) => self.keep_receipt(receipt, bytes),
+        }
+    }
+
+    fn keep_receipt(&mut self, receipt: &Receipt, bytes: &[u8]) -> Acknowledged {
         let Some(mut open) = self.open_edge(receipt.grant) else { return Acknowledged::UnknownGrant };
         let (partition, recipient) = (open.edge.partition, open.edge.terms.recipient);
-        if is_own(partition)
-            && let Some(freed) =
-                open.take_receipt(receipt, bytes, |store| record::append_receipt(store, bytes))
-        {
+        if let Some(freed) = open.take_receipt(receipt, bytes, |store| record::append_receipt(store, bytes)) {
             freed.into_iter().for_each(|place| self.free_through(receipt.grant, place));
             Acknowledged::New { partition, recipient }
         } else {
@@ -118,7 +135,7 @@ mod tests {
     }
 
     fn is_news(writer: &mut MailWriter, receipt: &Receipt) -> bool {
-        matches!(writer.acknowledge(receipt, &[0], |_| true), Acknowledged::New { .. })
+        matches!(writer.keep_receipt(receipt, &[0]), Acknowledged::New { .. })
     }
 
     #[test]
