@@ -211,6 +211,9 @@ impl Links {
         welcome: &pb::Welcome,
     ) {
         if parts.directory.vouches_for(key, welcome) {
+            if parts.directory.relays().iter().any(|relay| relay.key == key) {
+                self.search.router.confirm(&address);
+            }
             let itself = pb::Contact { address, key: key.to_bytes(), ..Default::default() };
             self.search.router.take_hints(&[&[itself], &welcome.custodians[..]].concat());
             self.search.leave(id);

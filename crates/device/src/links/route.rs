@@ -1,6 +1,6 @@
 //! Chooses where to dial: custodians, nearest first; then any relay ever known; then the authority.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_wire::{BootTime, DeviceId, Hash, PublicKey, pb};
@@ -21,6 +21,8 @@ const INTERCEPTED_MIN: Duration = Duration::from_secs(2);
 const INTERCEPTED_MAX: Duration = Duration::from_secs(30);
 /// Takes the penalties that hold for all addresses but the custodians'.
 const FALLBACKS: &str = "";
+/// Any relay may break off one handshake.
+const REBUILT_STRIKES: u32 = 2;
 
 #[derive(Clone)]
 pub(super) struct Target {
@@ -29,15 +31,23 @@ pub(super) struct Target {
     pub is_custodian: bool,
     /// The custodian that the device would choose if all were well.
     pub is_home: bool,
+    /// Whoever has taken over a custodian's address.
+    pub is_successor: bool,
 }
 
 impl Target {
     pub(super) fn custodian(relay: &Relay, is_home: bool) -> Self {
-        Self { address: relay.address.clone(), key: Some(relay.key), is_custodian: true, is_home }
+        Self {
+            address: relay.address.clone(),
+            key: Some(relay.key),
+            is_custodian: true,
+            is_home,
+            is_successor: false,
+        }
     }
 
     fn fallback(address: &str, key: Option<PublicKey>) -> Self {
-        Self { address: address.into(), key, is_custodian: false, is_home: false }
+        Self { address: address.into(), key, is_custodian: false, is_home: false, is_successor: false }
     }
 }
 
@@ -64,6 +74,8 @@ pub(super) struct Router {
     /// From the last relay or authority node that showed the way. They may be out of date, so they are not stored.
     hints: Vec<Target>,
     penalties: BTreeMap<String, (BootTime, u32)>,
+    /// Addresses at which the last dial for a custodian connected, and its handshake failed.
+    refusing: BTreeSet<String>,
 }
 
 impl Router {
@@ -86,8 +98,10 @@ impl Router {
             .collect();
         // Or the retries of many that are gone would keep the last from its turn.
         fallbacks.sort_by_key(|target| self.strikes(&target.address));
-        let custodians =
-            custodians.iter().enumerate().map(|(rank, relay)| Target::custodian(relay, rank == 0));
+        let custodians = custodians.iter().enumerate().map(|(rank, relay)| {
+            let custodian = Target::custodian(relay, rank == 0);
+            self.successor_of(&custodian).filter(|_| choice != Choice::Custodians).unwrap_or(custodian)
+        });
         let (mut targets, mut next) = (Vec::from_iter(custodians.chain(fallbacks)), None);
         if choice == Choice::InTurn {
             targets.sort_by_key(|target| self.strikes(&target.address) / 2);
@@ -104,6 +118,25 @@ impl Router {
             next = earliest(next, Some(free_at));
         }
         (None, next)
+    }
+
+    /// A relay that was rebuilt has a new key at its old address. So after a refused handshake the address is tried
+    /// with the key that a hint gives it, or else asked the way.
+    fn successor_of(&self, custodian: &Target) -> Option<Target> {
+        let address =
+            self.refusing.get(&custodian.address).filter(|it| self.strikes(it) >= REBUILT_STRIKES)?;
+        let hinted = self.hints.iter().find(|hint| hint.address == *address).and_then(|hint| hint.key);
+        let key = hinted.filter(|key| Some(*key) != custodian.key);
+        Some(Target { key, is_home: false, is_successor: true, ..custodian.clone() })
+    }
+
+    /// For a dial that has failed. Each key at an address gets its turn.
+    pub(super) fn note_failure(&mut self, target: &Target, was_refused: bool) {
+        if was_refused && target.is_custodian && !target.is_successor {
+            self.refusing.insert(target.address.clone());
+        } else {
+            self.refusing.remove(&target.address);
+        }
     }
 
     pub(super) fn penalize(&mut self, tx: &mut Transaction, address: &str, fault: Fault) {
@@ -128,10 +161,16 @@ impl Router {
     /// The device is being served well, so the next failure is a new one.
     pub(super) fn forgive(&mut self) {
         self.penalties.clear();
+        self.refusing.clear();
     }
 
     pub(super) fn strikes(&self, address: &str) -> u32 {
         self.penalties.get(address).map_or(0, |(_, strikes)| *strikes)
+    }
+
+    /// The relay at that address has answered under the key that the device remembers.
+    pub(super) fn confirm(&mut self, address: &str) {
+        self.refusing.remove(address);
     }
 
     pub(super) fn take_hints(&mut self, contacts: &[pb::Contact]) {

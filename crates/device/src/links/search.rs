@@ -192,6 +192,12 @@ impl Search {
             if dial.is_unanswered_call() && matches!(fault, Fault::Intercepted) {
                 self.approaches.note_unanswered(&dial.target.address);
             } else {
+                let was_refused =
+                    dial.way != Way::Noise && dial.link().is_some_and(|link| link.peer.is_none());
+                // A call may be refused for an old pass, so only TLS says anything of the key.
+                if dial.way != Way::Noise || dial.target.is_successor {
+                    self.router.note_failure(&dial.target, was_refused);
+                }
                 self.router.penalize(tx, &dial.target.address, fault);
             }
             self.ended.push(id);

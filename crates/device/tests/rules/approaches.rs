@@ -166,3 +166,40 @@ fn a_relay_that_has_missed_a_retirement_is_told_over_tls() {
     bob.link = bob.newest_link();
     assert!(matches!(&bob.said()[0], Up::Hello(hello) if hello.retirement.is_some()));
 }
+
+#[test]
+fn a_phone_finds_relays_that_were_rebuilt_at_their_old_addresses() {
+    let rebuilt = |address: &str| format!("new {address}");
+    let contacts = ZONES.map(|zone| pb::Contact { address: zone.into(), ..contact(&rebuilt(zone)) });
+    for is_authority_up in [true, false] {
+        let (authority, _, mut bob, _) = pair();
+        bob.set_mode(Mode::Collect);
+        let is_served = (0..1_000).any(|_| {
+            bob.wait(millis(50));
+            let Some(&link) = bob.wires.open.keys().next() else { return false };
+            let (address, expected) =
+                (bob.wires.dialled[link.0 as usize].clone(), bob.wires.expected_keys[link.0 as usize]);
+            let (key, is_authority) = (relay_key(&rebuilt(&address)), address == "authority");
+            let is_up = if is_authority { is_authority_up } else { expected.is_some() || !is_authority_up };
+            if !is_up || expected.is_some_and(|expected| expected != key) {
+                bob.break_link(link);
+                return false;
+            }
+            bob.link = link;
+            bob.device.opened(&mut bob.wires, bob.now, link, postern_wire::Service::Device, key);
+            bob.poll();
+            let directions = Some(sign(&pb::Directions { relays: contacts.to_vec() }).into());
+            let welcome = pb::Welcome {
+                custodians: contacts.to_vec(),
+                ..authority.welcome(&rebuilt(&address), bob.time())
+            };
+            bob.hear(Down::Welcome(if is_authority {
+                pb::Welcome { lease: None, directions, ..welcome }
+            } else {
+                welcome
+            }));
+            expected.is_some()
+        });
+        assert!(is_served, "{:?}", bob.wires.dialled);
+    }
+}

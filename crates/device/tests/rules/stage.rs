@@ -214,6 +214,7 @@ pub(crate) struct Wires {
     /// Every address dialled, by link id.
     pub dialled: Vec<String>,
     pub approaches: Vec<Approach>,
+    pub expected_keys: Vec<Option<PublicKey>>,
     /// The frames that may ride in a call.
     pub early: Vec<Up>,
     /// Links that have yet to greet, and whether they have connected.
@@ -233,6 +234,7 @@ impl Network for Wires {
             "it would tell anyone who it is"
         );
         self.approaches.push(approach);
+        self.expected_keys.push(key);
         let id = LinkId(self.dialled.len() as u64);
         self.dialled.push(address.into());
         self.held.insert(id, false);
