@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use postern_admin::limits::NAME_BYTES_MAX;
+use postern_wire::GrantId;
 use postern_wire::{DeviceId, Signable, pb};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -174,8 +175,10 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         if is_live { state.keys.names.seal_missions(recipient.id, names()) } else { Bytes::new() };
     let tags = named.iter().map(|it| missions.tag(*it)).filter(|tag| !leavings.has_left(grant.sender, *tag));
     let (tags, is_held) = (Vec::from_iter(tags.map(|tag| tag.0)), state.directory.edges().is_held(grant));
-    // The tags and the start of the sealed names are keyed hashes already.
-    let hashes = tags.iter().chain(sealed_missions.first_chunk());
+    let earlier_phones =
+        state.directory.edges().earlier_phones_grant(index).map(GrantId::to_bytes).unwrap_or_default();
+    // The tags, the start of the sealed names and an id are hashes already.
+    let hashes = tags.iter().chain(sealed_missions.first_chunk()).chain(earlier_phones.first_chunk());
     let digest = hashes.fold(u64::from(is_held), |digest, hash| digest ^ u64::from_be_bytes(*hash));
     let version = (grant.number, revocation, digest);
     let message = pb::Grant {
@@ -185,6 +188,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
             .is_by_rule(index)
             .then(|| state.directory.grants().explicit_until(index).0),
         sealed_missions,
+        earlier_phones,
         number: grant.number,
         grant: grant.id.to_bytes(),
         sender: sender.id.to_bytes(),

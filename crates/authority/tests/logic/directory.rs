@@ -358,3 +358,19 @@ fn the_operator_hears_of_an_import_whose_rows_are_still_being_logged() {
     let first = rig.wires.frames.get(&link).and_then(|frames| frames.front()).expect("silence");
     assert_eq!(Exchange::default().take(first).unwrap(), Step::Progress { done: 0, total: 120 * 119 });
 }
+
+#[test]
+fn a_replacements_grant_names_that_of_the_phone_before() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["a", "b"]);
+    rig.grant(&[("a", "b")]);
+    for _ in 0..2 {
+        let request = RequestId(rig.entropy.bytes());
+        ask!(rig, Request::ReplaceDevice { request, name: "a".into(), reason: String::new(), shown: None, is_broken: true } => DeviceReplaced);
+        rig.run(seconds(2));
+    }
+    let mut grants = Vec::from_iter(rig.relays[0].grants.values().map(|(_, grant)| grant));
+    grants.sort_by_key(|grant| grant.not_before);
+    let earlier = Vec::from_iter(grants.iter().map(|grant| &grant.earlier_phones[..]));
+    assert_eq!(earlier, [&[][..], &grants[0].grant, &grants[1].grant]);
+}

@@ -3,6 +3,7 @@
 use postern_wire::{GrantId, Header, RelayId};
 
 use super::Accepting;
+use crate::custody::Edge;
 use crate::effect::Effect;
 
 impl Accepting<'_> {
@@ -22,7 +23,11 @@ impl Accepting<'_> {
     }
 
     pub(super) fn take_vouching(&mut self, peer: RelayId, grant: GrantId, run: u64) {
-        if let Some(edge) = self.custody.directory().edge(grant)
+        // The peer speaks of this edge alone. A new phone's first mail also waits for all that the last one had sent.
+        let is_begun = |edge: &&Edge| {
+            edge.earlier_phones.is_none() || edge.queue.as_ref().is_some_and(|it| it.receipts.len() > 0)
+        };
+        if let Some(edge) = self.custody.directory().edge(grant).filter(is_begun)
             && self.view.is_surely_co_custodian(edge.partition, peer)
             && self.replicas.openings_mut(edge.partition).is_some_and(|openings| openings.vouch(grant, run))
         {

@@ -95,6 +95,9 @@ pub(super) struct Stream {
     /// Since when it has written nothing because of the disk.
     pub(super) waiting_since: Option<BootTime>,
     blocked: Vec<GrantId>,
+    /// Edges that wait for the mail of their senders' earlier phones, and whether that may have gone by now.
+    behind: Vec<GrantId>,
+    may_be_ahead: bool,
     retry_at: BootTime,
     reading: ReadAhead<Piece>,
     prefetch: Prefetch,
@@ -193,6 +196,8 @@ impl Stream {
             is_in_line: false,
             waiting_since: None,
             blocked: Vec::new(),
+            behind: Vec::new(),
+            may_be_ahead: false,
             retry_at: BootTime::default(),
             reading: ReadAhead::default(),
             prefetch: Prefetch::default(),
@@ -253,7 +258,7 @@ impl Stream {
 
     /// Returns whether there is anything to try again.
     pub(super) fn retry_blocked(&mut self, now: BootTime) -> bool {
-        if self.blocked.is_empty() || now < self.retry_at {
+        if self.blocked.is_empty() && self.behind.is_empty() || now < self.retry_at {
             return false;
         }
         self.retry_at = now + BLOCKED_RETRY_INTERVAL;
@@ -263,6 +268,8 @@ impl Stream {
 
     pub(super) fn unblock(&mut self) {
         self.unblocking.append(&mut self.blocked);
+        self.may_be_ahead = true;
+        self.look_behind();
         self.unblock_some();
     }
 
@@ -297,7 +304,10 @@ impl Stream {
                 && let Some((piece, records)) = self.reading.pop()
             {
                 self.write(context, &piece, records);
-                self.waiting_since = None;
+                (self.waiting_since, self.may_be_ahead) = (None, true);
+            }
+            if self.rotation.is_empty() {
+                self.look_behind();
             }
             if self.rotation.is_empty()
                 || self.reading.bytes() as u64 >= context.fence.credit_left(context.link)
@@ -364,6 +374,10 @@ impl Stream {
             self.wants_comparison |= at <= context.view.now;
             return self.block(grant, Reason::NotWhole);
         }
+        if edge.earlier_phones.is_some() && self.waits_for_earlier_phone(context, edge) {
+            return;
+        }
+        let flow = self.flows.entry(grant).or_default();
         let is_edges_last = edge.queue.as_ref().and_then(|queue| flow.order(queue).end(queue)) == Some(rank);
         let body = entry
             .body()
@@ -406,6 +420,49 @@ impl Stream {
         if !(is_last && is_edges_last) {
             flow.is_in_rotation = true;
             self.rotation.push(grant, flow.prompt_reads > 0);
+        }
+    }
+
+    /// An edge runs between two names, so what a name's earlier phones have sent goes first. Mail that an operator has
+    /// to free, such as that in quarantine, holds nothing up.
+    fn waits_for_earlier_phone(&mut self, context: &Context, edge: &Edge) -> bool {
+        for earlier in context.custody.directory().earlier_edges(edge) {
+            let Some(queue) = earlier.queue.as_deref().filter(|queue| queue.bundles > 0) else { continue };
+            let Some(flow) = self.flows.get_mut(&earlier.terms.grant) else {
+                if self.has_looked_at_all() {
+                    continue;
+                } else {
+                    self.behind.push(edge.terms.grant);
+                    return true;
+                }
+            };
+            let is_due = flow.pieces > 0
+                || flow.next(queue).is_some_and(|(_, entry)| match context.obstacle(earlier, &entry) {
+                    Some(Reason::GrantLapsed) => !context.has_current_directory,
+                    obstacle => obstacle.is_none_or(|reason| reason.concerns_relay()),
+                });
+            match flow
+                .stopped_by()
+                .filter(|reason| reason.concerns_relay() || *reason == Reason::UpdateNeeded)
+            {
+                _ if !is_due => continue,
+                Some(reason) => self.block(edge.terms.grant, reason),
+                None => self.behind.push(edge.terms.grant),
+            }
+            return true;
+        }
+        false
+    }
+
+    /// Gives the edges that wait for earlier phones another look.
+    fn look_behind(&mut self) {
+        if std::mem::take(&mut self.may_be_ahead) {
+            self.behind.sort_unstable();
+            self.behind.dedup();
+            for grant in work::counted(std::mem::take(&mut self.behind).into_iter()) {
+                let planned = self.flows.entry(grant).or_default().planned;
+                self.include(grant, planned);
+            }
         }
     }
 

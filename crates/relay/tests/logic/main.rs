@@ -19,6 +19,7 @@ mod merges;
 mod missions;
 mod packing;
 mod receipts;
+mod replaced;
 mod restores;
 mod retirement;
 mod rig;

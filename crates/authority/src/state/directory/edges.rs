@@ -166,6 +166,18 @@ impl<'a> Edges<'a> {
         ended.filter(|(number, _)| *number < end).max()
     }
 
+    /// The latest grant to the same recipient from a phone that had the sender's name before.
+    pub(crate) fn earlier_phones_grant(self, index: GrantIndex) -> Option<GrantId> {
+        let Grant { sender, recipient, not_before, .. } = self.grants[index];
+        let others = self.grants_between(sender, recipient).map(|other| (&self.grants[other], other));
+        let earlier = others.filter(|(grant, other)| {
+            grant.sender != sender
+                && grant.recipient == recipient
+                && (grant.not_before, *other) < (not_before, index)
+        });
+        earlier.max_by_key(|(grant, other)| (grant.not_before, *other)).map(|(grant, _)| grant.id)
+    }
+
     /// With those of phones that had the same name before or after.
     pub(crate) fn grants_from_name(self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
         self.grants.between_lines(self.devices[device].line, 0..=u32::MAX)

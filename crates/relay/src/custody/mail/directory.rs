@@ -14,6 +14,8 @@ use crate::work::{self, counted};
 
 /// A paper is decoded, and encoded again.
 const PAPER_STEPS: usize = 16;
+/// Only planted grants could name each other in a circle.
+const EARLIER_PHONES_MAX: usize = 1_024;
 
 /// Names a card or a grant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +27,8 @@ pub(crate) enum Paper {
 pub(crate) struct Edge {
     pub(crate) terms: Terms,
     pub(crate) missions: Missions,
+    /// See [`pb::Grant::earlier_phones`]. Few edges have one.
+    pub(crate) earlier_phones: Option<Box<GrantId>>,
     pub(crate) number: u64,
     pub(crate) sender_partition: Partition,
     /// The recipient's, where the queue belongs.
@@ -191,6 +195,12 @@ impl Directory {
         counted(grants).map(|grant| &self.edges[grant])
     }
 
+    /// The edges from the earlier phones of this one's sender, the latest first.
+    pub(crate) fn earlier_edges<'a>(&'a self, edge: &'a Edge) -> impl Iterator<Item = &'a Edge> {
+        let earlier = |edge: &&Edge| self.edge(**edge.earlier_phones.as_ref()?);
+        counted(std::iter::successors(earlier(&edge), earlier).take(EARLIER_PHONES_MAX))
+    }
+
     pub(crate) fn shelved(&self, partition: Partition) -> &[GrantId] {
         self.shelves.get(&partition).map_or(&[], |shelf| &shelf.edges)
     }
@@ -211,6 +221,7 @@ impl Directory {
             not_after: Time(if self.is_in_force(signed) { grant.not_after } else { 0 }),
         };
         self.highest_number = self.highest_number.max(grant.number);
+        let earlier_phones = GrantId::parse(&grant.earlier_phones).ok().map(Box::new);
         match self.edges.get_mut(&terms.grant) {
             Some(edge)
                 if !supersedes(self.oldest_signer, (grant.number, signed), (edge.number, &edge.record)) =>
@@ -220,12 +231,22 @@ impl Directory {
             Some(edge) => {
                 let old = std::mem::replace(&mut edge.record, record(store));
                 store.free(old.at);
+                edge.earlier_phones = earlier_phones;
                 (edge.terms, edge.missions, edge.number) = (terms, Missions::of(&grant), grant.number);
             }
             None => {
                 let pb::Grant { number, sender_partition, recipient_partition: partition, .. } = grant;
                 let (missions, record) = (Missions::of(&grant), record(store));
-                let edge = Edge { terms, missions, number, sender_partition, partition, record, queue: None };
+                let edge = Edge {
+                    terms,
+                    missions,
+                    earlier_phones,
+                    number,
+                    sender_partition,
+                    partition,
+                    record,
+                    queue: None,
+                };
                 self.edges.insert(terms.grant, edge);
                 self.devices.entry(terms.sender).or_default().outgoing.push(terms.grant);
                 self.devices.entry(terms.recipient).or_default().incoming.push(terms.grant);
