@@ -364,13 +364,13 @@ fn a_replacements_grant_names_that_of_the_phone_before() {
     let mut rig = Rig::new(1);
     rig.add_devices("m", &["a", "b"]);
     rig.grant(&[("a", "b")]);
+    let mut grants = vec![rig.show("a").grants[0].id];
     for _ in 0..2 {
         let request = RequestId(rig.entropy.bytes());
         ask!(rig, Request::ReplaceDevice { request, name: "a".into(), reason: String::new(), shown: None, is_broken: true } => DeviceReplaced);
         rig.run(seconds(2));
+        grants.extend(rig.relays[0].grants.keys().copied().find(|id| !grants.contains(id)));
     }
-    let mut grants = Vec::from_iter(rig.relays[0].grants.values().map(|(_, grant)| grant));
-    grants.sort_by_key(|grant| grant.not_before);
-    let earlier = Vec::from_iter(grants.iter().map(|grant| &grant.earlier_phones[..]));
-    assert_eq!(earlier, [&[][..], &grants[0].grant, &grants[1].grant]);
+    let earlier = grants.iter().map(|id| GrantId::parse(&rig.relays[0].grants[id].1.earlier_phones).ok());
+    assert_eq!(Vec::from_iter(earlier), [None, Some(grants[0]), Some(grants[1])]);
 }

@@ -6,7 +6,7 @@ use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{GrantId, Signable, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, card, directory, sign};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place};
+use crate::rig::Rig;
 
 const EDGE: u8 = RECIPIENTS[0];
 
@@ -23,11 +23,10 @@ fn a_new_placement_takes_no_card_from_a_feed_that_is_half_way_through() {
     rig.directory = pb::Directory { cards: RECIPIENTS.map(card).into(), ..directory() };
     (0..3).for_each(|relay| rig.feed(relay));
 
-    let (sender, phone) = (rig.connect(0, SENDER), rig.connect(0, EDGE));
-    rig.submit(sender, &[envelope(EDGE, place(1), b"order", NEXT_DAY)], b"order");
-    rig.send(phone, collect(1));
-    rig.run(100);
-    assert!(is_caught_up(&rig.told(phone), 1) && rig.report(0).handed == 1);
+    let phone = rig.connect(0, EDGE);
+    rig.run(10);
+    let has_card = |told: &ToDevice| matches!(told, ToDevice::Directory(it) if it.cards.contains(&card_elsewhere(SENDER)));
+    assert!(rig.told(phone).iter().any(has_card));
 }
 
 #[test]

@@ -168,14 +168,13 @@ impl<'a> Edges<'a> {
 
     /// The latest grant to the same recipient from a phone that had the sender's name before.
     pub(crate) fn earlier_phones_grant(self, index: GrantIndex) -> Option<GrantId> {
-        let Grant { sender, recipient, not_before, .. } = self.grants[index];
-        let others = self.grants_between(sender, recipient).map(|other| (&self.grants[other], other));
-        let earlier = others.filter(|(grant, other)| {
-            grant.sender != sender
-                && grant.recipient == recipient
-                && (grant.not_before, *other) < (not_before, index)
-        });
-        earlier.max_by_key(|(grant, other)| (grant.not_before, *other)).map(|(grant, _)| grant.id)
+        let Grant { sender, recipient, .. } = self.grants[index];
+        // After a restore, indexes are in the order in which cards came back.
+        let rank = |phone: DeviceIndex| (self.devices[phone].holds_name, self.devices[phone].issue.at, phone);
+        let others = self.grants_between(sender, recipient).map(|other| &self.grants[other]);
+        let earlier =
+            others.filter(|grant| grant.recipient == recipient && rank(grant.sender) < rank(sender));
+        earlier.max_by_key(|grant| (rank(grant.sender), grant.not_before)).map(|grant| grant.id)
     }
 
     /// With those of phones that had the same name before or after.
