@@ -32,7 +32,7 @@ EIGHT = [f"phone{n}" for n in range(8)]
 
 
 @heavy
-@open_bug("custody-3")
+@bug("custody-3")
 @pytest.mark.parametrize("move", ["add", "drain", "failover"])
 def test_a_move_in_a_large_network_strands_no_mail(deploy, control, move):
     net, others = deploy(start=False), ["north-1", "north-2", "north-3"]
@@ -72,7 +72,7 @@ def field(number, data):
     return bytes([number << 3 | 2]) + size + data
 
 
-@open_bug("custody-4")
+@bug("custody-4")
 def test_a_peers_made_up_receipt_frees_no_copy(net, control):
     net.pair("hq", "ana")
     net.send("hq", "ana", "hold the bridge")
@@ -95,7 +95,7 @@ def test_a_peers_made_up_receipt_frees_no_copy(net, control):
     assert net.recv("ana").texts == ["hold the bridge"]
 
 
-@open_bug("custody-5")
+@bug("custody-5")
 def test_a_phone_finds_relays_that_were_rebuilt_at_their_old_addresses(deploy, control):
     net = deploy(partitions=16)
     net.pair("hq", "ana")
@@ -111,7 +111,7 @@ def test_a_phone_finds_relays_that_were_rebuilt_at_their_old_addresses(deploy, c
     assert net.recv("ana", "45s").texts == ["order"]
 
 
-@open_bug("custody-6")
+@bug("custody-6")
 def test_a_broken_phones_mail_comes_before_its_successors(net, control):
     net.team("hq", "ana")
     texts, phone = [str(n) for n in range(6)], "ana" if control else "ana2"
