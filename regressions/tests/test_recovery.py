@@ -64,7 +64,7 @@ def test_stored_folders_do_not_open_as_a_new_network(small, control):
     assert not net.recv("ben").texts
 
 
-@open_bug("restore-2")
+@bug("restore-2")
 @pytest.mark.parametrize("how", ["restore", "wipe"])
 def test_a_restore_sends_no_relay_back_to_replaced_nodes(small, control, how):
     net, backup = small, small.backup()
@@ -82,7 +82,7 @@ def test_a_restore_sends_no_relay_back_to_replaced_nodes(small, control, how):
     assert net.recv("ben").texts == ["hello"]
 
 
-@open_bug("restore-2")
+@bug("restore-2")
 def test_a_rollback_brings_no_replaced_node_back(small, control):
     net, others = small, ["authority-south", "authority-west"]
 
@@ -111,7 +111,7 @@ def test_a_rollback_brings_no_replaced_node_back(small, control):
     assert seized.address not in [member["address"] for member in net.op("authority", "list").records]
 
 
-@open_bug("restore-2")
+@bug("restore-2")
 def test_a_restore_onto_one_stored_folder_does_not_split_the_members(small, control):
     net = small
     replaced, backup = net.replace_node("north").address, net.backup()
@@ -128,7 +128,7 @@ def test_a_restore_onto_one_stored_folder_does_not_split_the_members(small, cont
     assert net.recv("ben").texts == ["hello"]
 
 
-@open_bug("restore-2")
+@bug("restore-2")
 def test_a_restore_onto_the_stored_folders_starts_after_a_replacement(small, control):
     net = small
     if not control:
@@ -143,7 +143,7 @@ def test_a_restore_onto_the_stored_folders_starts_after_a_replacement(small, con
     assert net.recv("ben").texts == ["hello"]
 
 
-@open_bug("restore-2")
+@bug("restore-2")
 def test_a_stored_folder_rejoins_after_a_replacement_and_a_restore(small, control):
     net, backup = small, small.backup()
     net.replace_node("north")
@@ -175,7 +175,7 @@ def restore_alone(net, backup, name):
     net.nodes.start(name)
 
 
-@open_bug("restore-3")
+@bug("restore-3")
 def test_restoring_one_node_does_not_deadlock_the_three(small, control):
     net = small
 
@@ -195,7 +195,7 @@ def test_restoring_one_node_does_not_deadlock_the_three(small, control):
     assert net.recv("ben").texts == ["hello"]
 
 
-@open_bug("restore-3")
+@bug("restore-3")
 def test_restoring_one_node_does_not_roll_the_others_back(small, control):
     net, backup = small, backup_of_a_late_term(small)
     if not control:

@@ -12,15 +12,19 @@ use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
 use postern_authority::{Contact, NodeNews};
 use postern_wire::{BootTime, PublicKey, Time};
+use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
 use crate::audience::Rivalry;
 use crate::error::Error;
+use crate::histories::{self, Course, Holding, Standing};
+use crate::membership;
 use crate::node::{Node, Raft};
+use crate::restart::Restart;
 use crate::rpc::{ProbeAnswer, probe};
 use crate::stage::Stage;
-use crate::storage::Position;
-use crate::types::{LogId, Vote, node_id};
+use crate::storage::{self, Position};
+use crate::types::{LogId, Term, Vote, node_id};
 
 const PROBE_TIME_MAX: Duration = Duration::from_millis(1_500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -29,7 +33,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Returns, before Raft starts, once enough nodes have answered.
 pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {
     let mut warned = BootTime::now();
-    let answers = loop {
+    let round = loop {
         let round = ask_all(node).await?;
         let own = node.log.position();
         if !node.log.is_rejoining() && round.answers.iter().any(|answer| own.is_behind(&answer.yours)) {
@@ -38,8 +42,8 @@ pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {
             );
             node.log.set_rejoining(true).await?;
         }
-        if round.is_enough(node) {
-            break round.answers;
+        if round.is_enough(node) && settle_history(node, &round).await? {
+            break round;
         }
         let silent_zones: Vec<_> = round.silent.into_iter().map(|peer| peer.zone).collect();
         if BootTime::now() - warned > Duration::from_secs(10) {
@@ -53,18 +57,69 @@ pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {
         node.set_stage(Stage::Asking { silent_zones });
         sleep(RETRY_AFTER).await;
     };
-    // A restored backup comes with no vote, and no term may start below that of its last entry.
+    let (floor, own) = (round.longest_log(node), node.log.position());
+    // Raft founds a log only on a node that has never voted. Where no log is left, no vote binds anyone.
+    if floor.is_none() && own.last.is_none() {
+        if own.vote.is_some() {
+            return node.restart(Restart::Empty).await;
+        }
+    } else {
+        take_highest_vote(node, &round).await?;
+    }
+    node.set_stage(Stage::CatchingUp { floor });
+    Ok(floor)
+}
+
+async fn take_highest_vote(node: &Node, round: &Round) -> Result<(), Error> {
+    // A snapshot that has outlasted its log comes with no vote, and no term may start below that of its last entry.
     let restored = node.log.position().last.map(|last| last.leader_id);
-    for leader in answers.iter().filter_map(|answer| Some(answer.position.vote?.leader_id)).chain(restored) {
+    for leader in
+        round.answers.iter().filter_map(|answer| Some(answer.position.vote?.leader_id)).chain(restored)
+    {
         // Whether that vote won is for its leader to say.
         let vote = Vote::new(leader.term, leader.node_id);
         if node.log.position().vote < Some(vote) {
             node.log.clone().save_vote(&vote).await?;
         }
     }
-    let floor = longest_log(&answers);
-    node.set_stage(Stage::CatchingUp { floor });
-    Ok(floor)
+    Ok(())
+}
+
+/// Returns whether Raft may start on the node's data as it is.
+async fn settle_history(node: &Node, round: &Round) -> Result<bool, Error> {
+    let (own, roster) = (node.standing(), node.roster());
+    let may_begin = round.silent.is_empty() && roster.is_voter(node.key);
+    match histories::choose(own, &Vec::from_iter(round.standings(node)), may_begin) {
+        Course::Join => Ok(true),
+        Course::Wait => Ok(false),
+        Course::DropBackup => {
+            tracing::info!("another node's log is as new as the backup; going on from that");
+            block_in_place(|| storage::drop_backup(&node.data))?;
+            node.backup.send_replace(None);
+            Ok(true)
+        }
+        Course::DropLog => {
+            tracing::error!(
+                "the other nodes have begun anew since this log ended; setting this node's data aside"
+            );
+            node.restart(Restart::Empty).await
+        }
+        Course::MakeBackup => {
+            tracing::warn!("the log names a node that has been replaced; going on from it as from a backup");
+            node.restart(Restart::FromOwnState).await
+        }
+        Course::Begin => {
+            tracing::info!("no node has anything newer than the backup; going on from that");
+            let positions = || round.answers.iter().map(|answer| answer.position);
+            let backups = node.backup.borrow().and_then(|backup| backup.last);
+            let ids = || positions().filter_map(|it| it.last).chain(backups);
+            let leaders =
+                positions().filter_map(|it| Some(it.vote?.leader_id)).chain(ids().map(|id| id.leader_id));
+            let terms = leaders.map(|leader| leader.term).chain([Term(roster.since.0)]);
+            let first = histories::first_id(node.key, terms, ids().map(|id| id.index).max().unwrap_or(0));
+            node.restart(Restart::Begin(first)).await
+        }
+    }
 }
 
 pub(crate) async fn catch_up(node: &Node, raft: &Raft, mut floor: Option<LogId>) -> Result<(), Error> {
@@ -72,12 +127,19 @@ pub(crate) async fn catch_up(node: &Node, raft: &Raft, mut floor: Option<LogId>)
         // The longest log may have been that of a node that has since been lost.
         let round = ask_all(node).await?;
         if round.is_enough(node) {
-            floor = floor.min(longest_log(&round.answers));
+            floor = floor.min(round.longest_log(node));
+            if floor.is_none() && node.log.position().last.is_none() {
+                return node.restart(Restart::AsItIs).await;
+            }
             node.set_stage(Stage::CatchingUp { floor });
         }
         sleep(RETRY_AFTER).await;
     }
     let roster = node.roster();
+    // The log that it meant to follow is gone.
+    if node.is_log_outdated() {
+        return node.restart(Restart::AsItIs).await;
+    }
     if node.log.position().last.is_none() && roster.is_voter(node.key) {
         if node.log.is_rejoining() {
             tracing::error!(
@@ -138,10 +200,20 @@ impl Round {
         let must_hear_all = node.log.is_rejoining() && node.roster().is_voter(node.key);
         !self.answers.is_empty() && (self.silent.is_empty() || !must_hear_all)
     }
-}
 
-fn longest_log(answers: &[ProbeAnswer]) -> Option<LogId> {
-    answers.iter().filter_map(|answer| answer.position.last).max()
+    fn standings(&self, node: &Node) -> impl Iterator<Item = Standing> {
+        let roster = node.roster();
+        self.answers.iter().zip(&self.answered).map(move |(answer, key)| {
+            // It has yet to learn that its log is outdated.
+            let holding =
+                if answer.roster.is_superseded_by(&roster) { Holding::Outdated } else { answer.holding };
+            Standing { key: *key, holding, checkpoint: answer.checkpoint, last: answer.position.last }
+        })
+    }
+
+    fn longest_log(&self, node: &Node) -> Option<LogId> {
+        self.standings(node).filter(|it| it.holding == Holding::Log).filter_map(|it| it.last).max()
+    }
 }
 
 async fn ask_all(node: &Node) -> Result<Round, Error> {
@@ -167,12 +239,13 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
         } else if answer.is_new {
             node.host.run(|host| host.logic.note_new());
         }
-        if answer.roster.since > node.roster().since {
-            node.set_roster(answer.roster.clone())?;
-        }
+        membership::take_from_peer(node, answer.roster.clone(), answer.durable.is_some()).await?;
     }
     // By the newest roster, which may name nodes that this round did not ask.
-    let mut silent = node.roster().voters;
+    let roster = node.roster();
+    let is_listed = |(key, _): &(PublicKey, _)| roster.all().any(|member| member.key == *key);
+    let (keys, answers): (Vec<_>, Vec<_>) = keys.into_iter().zip(answers).filter(is_listed).unzip();
+    let mut silent = roster.voters;
     silent.retain(|voter| voter.key != node.key && !keys.contains(&voter.key));
     node.probe_rounds.fetch_add(1, Ordering::Relaxed);
     Ok(Round { answers, answered: keys, silent })

@@ -4,13 +4,14 @@ use std::fs::{self, File, TryLockError};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use postern_authority::Genesis;
+use postern_authority::{Genesis, ListNumber};
 use postern_net::{Routes, create_folder, read_key, write_key, write_secret};
 use postern_wire::SigningKey;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, about};
+use crate::notes;
 use crate::roster::Roster;
 
 const CONFIG: &str = "authority.toml";
@@ -38,6 +39,15 @@ pub(crate) struct Config {
     pub routes: Routes,
 }
 
+/// `members.toml`.
+#[derive(Serialize, Deserialize)]
+struct Members {
+    #[serde(flatten)]
+    roster: Roster,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    placement: Option<ListNumber>,
+}
+
 pub(crate) struct Folder {
     pub dir: PathBuf,
     pub config: Config,
@@ -53,7 +63,7 @@ impl Folder {
             config: read_toml(&dir.join(CONFIG))?,
             key: read_key(&dir.join(KEY))?,
             genesis: read_toml(&dir.join(GENESIS))?,
-            roster: read_toml(&dir.join(MEMBERS))?,
+            roster: read_roster(dir)?,
         })
     }
 
@@ -87,8 +97,17 @@ impl Folder {
     }
 }
 
+fn read_roster(dir: &Path) -> Result<Roster, Error> {
+    let Members { roster, placement } = read_toml(&dir.join(MEMBERS))?;
+    // Earlier releases wrote no number, and noted each placement after the nodes that it names.
+    let noted = || notes::placement(dir).map(|noted| noted.as_ref().map(ListNumber::of).unwrap_or_default());
+    Ok(Roster { number: placement.map_or_else(noted, Ok)?, ..roster })
+}
+
 pub(crate) fn write_roster(dir: &Path, roster: &Roster) -> Result<(), Error> {
-    write_toml(&dir.join(MEMBERS), "The authority's nodes. The node keeps this file up to date.", roster)
+    let placement = Some(roster.number).filter(|number| *number != ListNumber::default());
+    let members = Members { roster: roster.clone(), placement };
+    write_toml(&dir.join(MEMBERS), "The authority's nodes. The node keeps this file up to date.", &members)
 }
 
 pub(crate) fn was_in_use(dir: &Path) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use openraft::Instant;
+use openraft::{Instant, RaftMetrics};
 use postern_admin::Extent;
 use postern_monitor::{Monitor, Snapshot};
 use postern_wire::BootTime;
@@ -14,6 +14,7 @@ use postern_wire::BootTime;
 use crate::error::Error;
 use crate::node::{Node, read_metrics};
 use crate::stage::Stage;
+use crate::types::Types;
 
 const ADDRESS_DEFAULT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9470);
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -92,23 +93,20 @@ fn describe_diagnosis(snapshot: &mut Snapshot, logic: &postern_authority::Metric
 
 fn describe_raft(snapshot: &mut Snapshot, node: &Node) {
     let voting = match node.stage() {
+        Stage::Asking { silent_zones } if silent_zones.is_empty() => {
+            Err("settling which log to go on from".into())
+        }
         Stage::Asking { silent_zones } => Err(format!("waiting to hear from the nodes in {silent_zones:?}")),
         Stage::CatchingUp { .. } => Err("catching up".into()),
         Stage::Member if !node.roster().is_voter(node.key) => Err("not one of the authority's voters".into()),
         Stage::Member => Ok(()),
     };
-    let (term, applied, silence) = node.raft.get().map_or((0, 0, None), |raft| {
+    let (term, applied, in_touch) = node.raft.get().map_or((0, 0, false), |raft| {
         read_metrics(raft, |metrics| {
-            let heard = if metrics.state.is_leader() {
-                metrics.last_quorum_acked
-            } else {
-                metrics.last_leader_contact
-            };
             let applied = metrics.last_applied.map_or(0, |applied| applied.index);
-            (metrics.current_term.count(), applied, heard.map(|heard| heard.elapsed()))
+            (metrics.current_term.count(), applied, is_in_touch(metrics))
         })
     });
-    let in_touch = silence.is_some_and(|silence| silence < SILENCE_MAX);
     snapshot
         .gauge("voting", "1 once the node has caught up and has a vote", voting.is_ok().into())
         .gauge("raft_term", "Rises with each election", term as f64)
@@ -122,4 +120,11 @@ fn describe_raft(snapshot: &mut Snapshot, node: &Node) {
         )
         .check("voting", voting)
         .check("quorum", if in_touch { Ok(()) } else { Err("no leader with a majority is in reach".into()) });
+}
+
+/// With a leader, or as one with a majority.
+pub(crate) fn is_in_touch(metrics: &RaftMetrics<Types>) -> bool {
+    let heard =
+        if metrics.state.is_leader() { metrics.last_quorum_acked } else { metrics.last_leader_contact };
+    heard.is_some_and(|heard| heard.elapsed() < SILENCE_MAX)
 }

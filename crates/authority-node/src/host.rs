@@ -6,13 +6,15 @@ use std::sync::mpsc as std_mpsc;
 use std::time::Duration;
 
 use postern_admin::NodeRequest;
-use postern_authority::{Authority, Command};
+use postern_authority::{Authority, Command, NodeList};
 use postern_net::{Reactor, Waker};
 use postern_wire::{BootTime, LinkId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::audience::Audience;
+use crate::inquiry::Inquiry;
 use crate::raft_links::{Caller, Links};
+use crate::roster::Roster;
 
 /// Raft's links are checked for silence this often.
 const IDLE_MAX: Duration = Duration::from_millis(250);
@@ -24,6 +26,7 @@ pub(crate) struct Host {
     pub logic: Authority,
     pub links: Links,
     pub audience: Audience,
+    pub inquiry: Inquiry,
     /// Operators' links with a node request under way, and how to tell its task that they have closed.
     pub watched: BTreeMap<LinkId, oneshot::Sender<()>>,
     tasks: std_mpsc::Receiver<Task>,
@@ -37,6 +40,8 @@ pub(crate) struct Outputs {
     /// Each with a channel that ends when the operator's link does.
     pub requests: mpsc::UnboundedReceiver<(LinkId, NodeRequest, oneshot::Receiver<()>)>,
     pub callers: mpsc::UnboundedReceiver<Caller>,
+    /// Those that are later than the roster.
+    pub lists: mpsc::UnboundedReceiver<NodeList>,
 }
 
 #[derive(Clone)]
@@ -46,23 +51,25 @@ pub(crate) struct Handle {
 }
 
 impl Host {
-    pub(crate) fn new(reactor: Reactor, logic: Authority) -> (Self, Handle, Outputs) {
+    pub(crate) fn new(reactor: Reactor, logic: Authority, roster: Roster) -> (Self, Handle, Outputs) {
         let (task_sender, tasks) = std_mpsc::channel();
         let (proposal_sender, proposals) = mpsc::unbounded_channel();
         let (request_sender, requests) = mpsc::unbounded_channel();
         let (caller_sender, callers) = mpsc::unbounded_channel();
+        let (list_sender, lists) = mpsc::unbounded_channel();
         let handle = Handle { tasks: task_sender, waker: reactor.waker() };
         let host = Self {
             reactor,
             logic,
             links: Links::new(caller_sender),
             audience: Audience::default(),
+            inquiry: Inquiry::new(roster, list_sender),
             watched: BTreeMap::new(),
             tasks,
             proposals: proposal_sender,
             requests: request_sender,
         };
-        (host, handle, Outputs { proposals, requests, callers })
+        (host, handle, Outputs { proposals, requests, callers, lists })
     }
 
     /// Runs until every [`Handle`] is gone.
@@ -76,7 +83,9 @@ impl Host {
                     self.watched.remove(&link);
                 }
                 self.audience.observe(&event, &self.logic);
-                event.give_to(&mut self.logic, &mut self.reactor);
+                if let Some(event) = self.inquiry.take(&mut self.reactor, &mut self.logic, event) {
+                    event.give_to(&mut self.logic, &mut self.reactor);
+                }
             }
             loop {
                 match self.tasks.try_recv() {
@@ -89,7 +98,10 @@ impl Host {
             // Raft's frames leave before the logic's poll, which may be long.
             self.reactor.flush();
             due = self.reactor.settle(&mut self.logic);
-            self.pass_on();
+            self.inquiry.check_log(&self.logic);
+            if !self.inquiry.is_halted {
+                self.pass_on();
+            }
         }
     }
 

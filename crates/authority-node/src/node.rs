@@ -2,21 +2,26 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
+use postern_authority::{Contact, Reach};
 use postern_wire::{BootTime, PublicKey};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::error::Error;
 use crate::folder::{Folder, was_in_use, write_in_use, write_roster};
+use crate::histories::{Holding, Standing};
 use crate::host::Handle;
+use crate::restart::Restart;
 use crate::roster::Roster;
 use crate::stage::Stage;
-use crate::storage::{Damage, LogStore, Machine, SnapshotFile};
+use crate::storage::{BackupSummary, Damage, LogStore, Machine, SnapshotFile};
 use crate::types::Types;
+
+const UNPOISONED: &str = "nothing panics while it holds the roster";
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 
@@ -32,14 +37,21 @@ pub(crate) struct Node {
     pub snapshots: SnapshotFile,
     /// Empty until the node has heard from the others.
     pub raft: OnceLock<Raft>,
-    /// Rung when the leader's log contradicts what this node has applied.
-    pub forked: Notify,
+    /// What `restore` has put beside the log, until it is used or dropped.
+    pub backup: watch::Sender<Option<BackupSummary>>,
+    pub restarts: watch::Sender<Option<Restart>>,
+    /// Of the whole log at the start, or of what has been applied since.
+    reach: watch::Sender<Reach>,
+    /// Whether the roster may be older than what relays know.
+    is_in_doubt: AtomicBool,
     pub damage: Damage,
     pub probe_rounds: AtomicU64,
     was_in_use: AtomicBool,
     pub dir: PathBuf,
+    pub data: PathBuf,
     stage: watch::Sender<Stage>,
-    roster: watch::Sender<Roster>,
+    roster: Mutex<Roster>,
+    roster_file: Mutex<()>,
 }
 
 impl Node {
@@ -49,6 +61,8 @@ impl Node {
         log: LogStore,
         snapshots: SnapshotFile,
         damage: Damage,
+        backup: Option<BackupSummary>,
+        reach: Reach,
     ) -> Self {
         let node = Self {
             key: folder.key.public(),
@@ -56,16 +70,21 @@ impl Node {
             log,
             snapshots,
             raft: OnceLock::new(),
-            forked: Notify::new(),
+            backup: watch::Sender::new(backup),
+            restarts: watch::Sender::new(None),
+            reach: watch::Sender::new(reach),
+            is_in_doubt: true.into(),
+            data: folder.data(),
             damage,
             started: BootTime::now(),
             probe_rounds: 0.into(),
             was_in_use: false.into(),
             dir: folder.dir.clone(),
             stage: watch::Sender::new(Stage::Asking { silent_zones: Vec::new() }),
-            roster: watch::Sender::new(folder.roster.clone()),
+            roster_file: Mutex::new(()),
+            roster: Mutex::new(folder.roster.clone()),
         };
-        node.announce_roster();
+        node.announce(folder.roster.clone());
         if was_in_use(&node.dir) {
             node.note_use();
         }
@@ -81,15 +100,74 @@ impl Node {
     }
 
     pub(crate) fn roster(&self) -> Roster {
-        self.roster.borrow().clone()
+        self.roster.lock().expect(UNPOISONED).clone()
     }
 
-    pub(crate) fn set_roster(&self, roster: Roster) -> Result<(), Error> {
-        if self.roster.send_replace(roster.clone()) != roster {
-            self.announce_roster();
-            block_in_place(|| write_roster(&self.dir, &roster))?;
+    pub(crate) fn change_roster(&self, change: impl FnOnce(Roster) -> Roster) -> Result<(), Error> {
+        let mut roster = self.roster.lock().expect(UNPOISONED);
+        let changed = change(roster.clone());
+        if changed == *roster {
+            return Ok(());
         }
-        Ok(())
+        *roster = changed.clone();
+        self.announce(changed);
+        drop(roster);
+        // A slow disk must not hold up those who only read it.
+        block_in_place(|| {
+            let _writing = self.roster_file.lock().expect(UNPOISONED);
+            write_roster(&self.dir, &self.roster())
+        })
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_doubt(&self, is_in_doubt: bool) {
+        if self.is_in_doubt.swap(is_in_doubt, Ordering::Relaxed) != is_in_doubt {
+            self.host.run(move |host| host.inquiry.is_in_doubt = is_in_doubt);
+        }
+    }
+
+    pub(crate) fn note_reach(&self, applied: Reach) {
+        self.reach.send_modify(|reach| {
+            // A member's log is the leader's, which may have replaced the end of its own.
+            if applied.checkpoint >= reach.checkpoint || !self.is_in_doubt() {
+                *reach = applied;
+            }
+        });
+    }
+
+    /// Whether the log ends before the roster's placement, and names other nodes.
+    pub(crate) fn is_log_outdated(&self) -> bool {
+        let roster = self.roster();
+        let membership = self.log.last_membership().or_else(|| self.snapshots.membership());
+        let logged = membership.and_then(|membership| Roster::of(&membership, roster.number));
+        self.reach.borrow().placement_epoch < roster.number.epoch
+            && logged.is_some_and(|logged| !Contact::are_same(&logged.voters, &roster.voters))
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        let (key, last, backup) = (self.key, self.log.position().last, *self.backup.borrow());
+        let (holding, checkpoint) = match backup {
+            Some(backup) => (Holding::Backup, backup.checkpoint),
+            None if self.raft.get().is_none() && self.is_log_outdated() => {
+                (Holding::Outdated, self.reach.borrow().checkpoint)
+            }
+            None => (Holding::Log, self.reach.borrow().checkpoint),
+        };
+        Standing { key, holding, checkpoint, last }
+    }
+
+    /// The first wish counts.
+    pub(crate) fn wish_restart(&self, restart: Restart) {
+        self.restarts.send_modify(|wished| _ = wished.get_or_insert(restart));
+    }
+
+    /// Never returns.
+    pub(crate) async fn restart<T>(&self, restart: Restart) -> T {
+        self.wish_restart(restart);
+        std::future::pending().await
     }
 
     pub(crate) fn was_in_use(&self) -> bool {
@@ -109,12 +187,12 @@ impl Node {
         }
     }
 
-    fn announce_roster(&self) {
-        let roster = self.roster();
+    fn announce(&self, roster: Roster) {
         let keys: BTreeSet<_> = roster.all().map(|member| member.key).collect();
         self.host.run(|host| {
             host.links.set_members(&mut host.reactor, keys);
-            host.logic.set_members(roster.voters);
+            host.logic.set_members(roster.voters.clone());
+            host.inquiry.roster = roster;
         });
     }
 }

@@ -36,15 +36,18 @@ fn oldest_signer(dir: &Path) -> Result<u32, Error> {
     if path.exists() { Ok(read_toml::<Retired>(&path)?.oldest_signer) } else { Ok(1) }
 }
 
+pub(crate) fn placement(dir: &Path) -> Result<Option<pb::Signed>, Error> {
+    let path = dir.join(RELAYS);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let Relays { placement } = read_toml(&path)?;
+    pb::Signed::decode(&placement[..]).map(Some).map_err(|error| Error::bad_file(&path, error))
+}
+
 pub(crate) fn recall(dir: &Path, logic: &mut Authority) -> Result<(), Error> {
     logic.note_retirement(oldest_signer(dir)?);
-    let path = dir.join(RELAYS);
-    if path.exists() {
-        let Relays { placement } = read_toml(&path)?;
-        logic.note_placement(
-            pb::Signed::decode(&placement[..]).map_err(|error| Error::bad_file(&path, error))?,
-        );
-    }
+    placement(dir)?.into_iter().for_each(|signed| logic.note_placement(signed));
     Ok(())
 }
 

@@ -21,6 +21,7 @@ use crate::types::{Peer, node_id};
 const CHUNK_BYTES: u64 = 128 << 10;
 const BACKLOG_BYTES_MAX: usize = 2 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(10);
+const SAVE_TIME_MAX: Duration = Duration::from_secs(10);
 const NEWCOMER_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) async fn answer(
@@ -107,7 +108,22 @@ async fn replace(node: &Node, raft: &Raft, new: Contact) -> Result<Response, Err
         .collect();
     let changes = vec![ChangeMembers::RemoveNodes(abandoned), ChangeMembers::ReplaceAllVoters(voters)];
     raft.change_membership(ChangeMembers::Batch(changes), false).await.map_err(unavailable)?;
+    let pending =
+        |_| unavailable("the node is replaced, but that is pending until most relays have saved it");
+    timeout(SAVE_TIME_MAX, await_relays(node, new)).await.map_err(pending)??;
     Ok(members(raft))
+}
+
+/// Until then a restore could bring the old node back.
+async fn await_relays(node: &Node, new: Contact) -> Result<(), Error> {
+    loop {
+        let new = new.clone();
+        match node.host.ask(move |host| host.logic.have_relays_saved(&new)).await.map_err(unavailable)? {
+            Some(true) => return Ok(()),
+            Some(false) => sleep(RETRY_AFTER).await,
+            None => return Err(unavailable("the leader changed")),
+        }
+    }
 }
 
 async fn back_up(node: &Node, raft: &Raft, link: LinkId) -> io::Result<()> {

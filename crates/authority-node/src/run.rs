@@ -1,13 +1,12 @@
 //! Starts a node's parts, and ends the node when one of them fails.
 
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, io, process, thread};
+use std::{io, thread};
 
 use openraft::SnapshotPolicy;
-use postern_authority::Authority;
+use postern_authority::{Authority, Reach};
 use postern_monitor::Monitor;
 use postern_net::Reactor;
 use postern_wire::{Entropy, Service};
@@ -19,10 +18,9 @@ use crate::folder::Folder;
 use crate::host::{Host, Outputs};
 use crate::leadership::{ELECTION_TIMEOUT_MAX, ELECTION_TIMEOUT_MIN};
 use crate::node::{Node, Raft, read_metrics};
-use crate::roster::Roster;
 use crate::storage::{self, Machine};
 use crate::types::node_id;
-use crate::{admission, health, leadership, notes, operations, rpc, timekeeping};
+use crate::{admission, health, leadership, membership, notes, operations, restart, rpc, timekeeping};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A snapshot is due when the log has grown by this much, and by half the last snapshot's size.
@@ -31,7 +29,7 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs the node in `dir` until the process is ended or the disk fails. A node that must start again
-/// from nothing runs the process's own command line anew, under the same process id.
+/// runs the process's own command line anew, under the same process id.
 pub fn run(dir: &Path) -> Result<(), Error> {
     let folder = Folder::read(dir)?;
     let _lock = folder.lock()?;
@@ -40,10 +38,13 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         .map_err(|error| Error::bad_file(dir, format!("genesis.toml: {error}")))?;
     // If no thread can be had, the job is dropped and its request fails.
     logic.set_worker(|job| drop(std::thread::Builder::new().name("worker".into()).spawn(job)));
-    let storage::Opened { log, snapshots, restored, damage } = storage::open(&data, folder.genesis.root)?;
+    let storage::Opened { log, snapshots, restored, damage, backup } =
+        storage::open(&data, folder.genesis.root)?;
     if let Some(restored) = restored {
         logic.restore(restored);
     }
+    let reach = log.commands_after(snapshots.last_id()).iter().try_fold(logic.reach(), Reach::after);
+    let reach = reach.map_err(|error| io::Error::other(format!("in a log entry: {error}")))?;
     notes::recall(dir, &mut logic)?;
     timekeeping::recall(dir, &mut logic);
 
@@ -55,8 +56,8 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let monitor = health::open(config.metrics)?;
     tracing::info!(%address, %key, "authority node started");
 
-    let (host, handle, outputs) = Host::new(reactor, logic);
-    let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage));
+    let (host, handle, outputs) = Host::new(reactor, logic, folder.roster.clone());
+    let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage, backup, reach));
     let (host_ended, host_outcome) = oneshot::channel();
     thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;
 
@@ -66,35 +67,20 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         .enable_time()
         .build()?;
     let outcome = runtime.block_on(async {
-        tokio::select! {
-            outcome = serve(node.clone(), outputs, monitor) => outcome,
-            outcome = host_outcome => Ok(outcome.map_err(|_| Error::stopped("the network thread failed"))??),
-            () = node.forked.notified() => {
-                tracing::error!("the other nodes were restored to an older state; setting this node's data aside");
-                if let Some(raft) = node.raft.get() {
-                    raft.shutdown().await.map_err(Error::stopped)?;
-                }
-                // Queued behind any write that could bring the log's file back.
-                node.log.set_rejoining(true).await?;
-                storage::abandon(&data)?;
-                Err(start_again().into())
-            }
-        }
+        let mut restarts = node.restarts.subscribe();
+        let restart = tokio::select! {
+            outcome = serve(node.clone(), outputs, monitor) => return outcome,
+            outcome = host_outcome => return Ok(outcome.map_err(|_| Error::stopped("the network thread failed"))??),
+            wished = restarts.wait_for(Option::is_some) => wished.map_err(Error::stopped)?.clone(),
+        };
+        restart::carry_out(&node, &data, folder.genesis.root, restart.expect("it was waited for")).await
     });
     runtime.shutdown_background();
     outcome
 }
 
-fn start_again() -> io::Error {
-    let mut arguments = env::args_os();
-    let name = arguments.next().unwrap_or_default();
-    let error =
-        env::current_exe().map(|program| process::Command::new(program).arg0(name).args(arguments).exec());
-    about("cannot start again")(error.unwrap_or_else(|error| error))
-}
-
 async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> Result<(), Error> {
-    let Outputs { proposals, mut requests, mut callers } = outputs;
+    let Outputs { proposals, mut requests, mut callers, lists } = outputs;
     let mut tasks = JoinSet::new();
     if let Some(monitor) = monitor {
         tasks.spawn(health::publish(node.clone(), monitor));
@@ -110,13 +96,18 @@ async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> R
     // It outlives this function, whose caller may still write to the log.
     tokio::spawn(machine.clone().mend_snapshots(node.damage.clone()));
     tasks.spawn(watch_files(node.clone()));
-    let floor = admission::hear_peers(&node).await?;
+    tasks.spawn(membership::take_from_relays(node.clone(), lists));
+    let floor = tokio::select! {
+        floor = admission::hear_peers(&node) => floor?,
+        Some(ended) = tasks.join_next() => return ended.map_err(Error::stopped)?,
+    };
     let raft =
         Raft::new(node_id(node.key), raft_config()?, rpc::Connector(node.clone()), node.log.clone(), machine);
     let raft = raft.await.map_err(Error::stopped)?;
     node.raft.get_or_init(|| raft.clone());
     tasks.spawn(leadership::follow_and_lead(node.clone(), raft.clone(), proposals));
     tasks.spawn(keep_house(node.clone(), raft.clone()));
+    tasks.spawn(membership::follow_log(node.clone(), raft.clone()));
     tasks.spawn(notes::keep_up(node.clone()));
     tasks.spawn(timekeeping::take_notes(node.clone()));
     let (joiner, joining) = (node.clone(), raft.clone());
@@ -166,19 +157,11 @@ fn raft_config() -> Result<Arc<openraft::Config>, Error> {
     config.validate().map(Arc::new).map_err(Error::stopped)
 }
 
-/// Follows Raft's membership, asks for snapshots, and ends the node if Raft has stopped.
+/// Asks for snapshots, and ends the node if Raft has stopped.
 async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
     for round in 0_u64.. {
         let metrics = read_metrics(&raft, Clone::clone);
         metrics.running_state.map_err(Error::stopped)?;
-        // An old membership that a node meets while it catches up must not shut the leader out.
-        let is_current =
-            metrics.last_applied.is_some_and(|applied| applied.leader_id == metrics.vote.leader_id);
-        if let Some(roster) = Roster::of(&metrics.membership_config)
-            && (is_current || roster.since > node.roster().since)
-        {
-            node.set_roster(roster)?;
-        }
         if !node.was_in_use() && node.host.ask(|host| host.logic.has_witnesses()).await? {
             node.note_use();
         }

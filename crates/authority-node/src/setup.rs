@@ -10,7 +10,7 @@ use postern_authority::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 use postern_wire::{Entropy, SigningKey};
 
 use crate::error::Error;
-use crate::folder::{Config, Folder};
+use crate::folder::{Config, Folder, write_roster};
 use crate::roster::Roster;
 use crate::storage;
 
@@ -73,7 +73,12 @@ pub fn init(founding: &Founding) -> Result<Founded, Error> {
     let mut genesis =
         Genesis::new(&root, &founding.operator, operator.public(), authorities.clone(), &mut entropy);
     genesis.partitions = partitions;
-    let roster = Roster { since: (0, 0), voters: authorities.clone(), learners: Vec::new() };
+    let roster = Roster {
+        number: Default::default(),
+        since: (0, 0),
+        voters: authorities.clone(),
+        learners: Vec::new(),
+    };
     for ((node, config), key) in nodes.iter().zip(configs).zip(keys) {
         create(&Folder {
             dir: node.dir.clone(),
@@ -106,7 +111,11 @@ pub fn restore(dir: &Path, backup: &Path) -> Result<(), Error> {
     let file = File::open(backup).map_err(|error| Error::bad_file(backup, error))?;
     let checked =
         storage::check_backup(file, folder.genesis.root).map_err(|error| Error::bad_file(backup, error))?;
-    Ok(storage::restore(&folder.data(), checked, &folder.roster)?)
+    // A node may have been replaced since the backup was taken, or since the folder was copied.
+    if let Some(backups) = checked.roster() {
+        write_roster(dir, &folder.roster.clone().or_newer(backups))?;
+    }
+    Ok(storage::restore(&folder.data(), checked)?)
 }
 
 fn create(folder: &Folder) -> Result<(), Error> {

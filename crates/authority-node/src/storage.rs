@@ -1,5 +1,6 @@
 //! A node's `data/` folder: one log and one snapshot, both made of checksummed records.
 
+mod backup;
 mod damage;
 mod files;
 mod log;
@@ -19,8 +20,11 @@ use postern_authority::Restored;
 use postern_net::create_folder;
 use postern_wire::PublicKey;
 
+pub(crate) use self::backup::{
+    BackupSummary, begin_history, check_backup, drop_backup, keep_as_backup, restore,
+};
 pub(crate) use self::damage::Damage;
-use self::files::{DRAFT_PREFIX, LOG, SNAPSHOT, set_aside};
+use self::files::{BACKUP, DRAFT_PREFIX, LOG, SNAPSHOT, set_aside};
 pub(crate) use self::log::LogStore;
 pub(crate) use self::log_file::Position;
 use self::log_file::{Change, Log};
@@ -29,14 +33,13 @@ pub(crate) use self::machine::Machine;
 pub(crate) use self::record::{read_record, write_record};
 pub(crate) use self::snapshot_file::SnapshotFile;
 use crate::error::about;
-use crate::roster::Roster;
-use crate::types::{Membership, SnapshotMeta};
 
 pub(crate) struct Opened {
     pub log: LogStore,
     pub snapshots: SnapshotFile,
     pub restored: Option<Restored>,
     pub damage: Damage,
+    pub backup: Option<BackupSummary>,
 }
 
 /// The data of a node that has never run, which unlike a wiped one can have forgotten nothing.
@@ -65,8 +68,18 @@ pub(crate) fn open(data: &Path, root: PublicKey) -> io::Result<Opened> {
         Ok(())
     };
 
+    let backup = match backup::summary(data, root) {
+        Ok(backup) => backup,
+        Err(error) => report(BACKUP, error).and_then(|()| drop_backup(data)).map(|()| None)?,
+    };
+    // A crash has cut the making or the use of the backup short.
+    if backup.is_some() && data.join(SNAPSHOT).exists() {
+        set_aside(data, &[SNAPSHOT])?;
+    }
     let mut log = Log::default();
-    if let Err(error) = log_file::read(data, &mut log) {
+    if backup.is_some() {
+        log.rejoining = true;
+    } else if let Err(error) = log_file::read(data, &mut log) {
         // A crash leaves half a record too, so that alone need not wait for both other nodes.
         log.rejoining |= error.kind() != io::ErrorKind::UnexpectedEof;
         report(LOG, error)?;
@@ -93,33 +106,16 @@ pub(crate) fn open(data: &Path, root: PublicKey) -> io::Result<Opened> {
     }
     let snapshots = SnapshotFile::new(data, root, meta);
     let writer = LogWriter::new(data.to_owned(), log, snapshots.clone(), damage.clone());
-    Ok(Opened { log: LogStore::start(writer.map_err(about(data.display()))?)?, snapshots, restored, damage })
+    Ok(Opened {
+        log: LogStore::start(writer.map_err(about(data.display()))?)?,
+        snapshots,
+        restored,
+        damage,
+        backup,
+    })
 }
 
 /// After this the node starts as if wiped.
 pub(crate) fn abandon(data: &Path) -> io::Result<()> {
-    set_aside(data, &[LOG, SNAPSHOT])
-}
-
-pub(crate) struct Backup {
-    snapshot: postern_authority::Snapshot,
-    root: PublicKey,
-    meta: SnapshotMeta,
-}
-
-pub(crate) fn check_backup(file: File, root: PublicKey) -> io::Result<Backup> {
-    let (meta, restored) = snapshot_file::load(&file, root)?;
-    Ok(Backup { snapshot: restored.into_backup(), root, meta })
-}
-
-pub(crate) fn restore(
-    data: &Path,
-    Backup { snapshot, root, mut meta }: Backup,
-    roster: &Roster,
-) -> io::Result<()> {
-    // The nodes may have been replaced since the backup was taken.
-    meta.last_membership = Membership::new(*meta.last_membership.log_id(), roster.voters_by_id().into());
-    abandon(data)?;
-    log_file::replace(data, &Log { rejoining: true, ..Log::default() })?;
-    SnapshotFile::new(data, root, None).save(&meta, |to| snapshot.write(to))
+    set_aside(data, &[LOG, SNAPSHOT, BACKUP])
 }

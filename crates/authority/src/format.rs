@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::FormatError;
 use crate::state::{Entry, Image, State, released};
+use crate::{FormatError, ListNumber, Reach};
 
 /// Postcard has no field names. So log entries only ever gain variants, at the ends of enums, and [`released`]
 /// keeps the layouts of earlier snapshots.
@@ -68,6 +68,16 @@ impl Snapshot {
 }
 
 impl Restored {
+    pub fn reach(&self) -> Reach {
+        Reach::of(&self.0)
+    }
+
+    /// Its nodes are those of that placement, or later ones.
+    pub fn list_number(&self) -> ListNumber {
+        let signed = self.0.roster.placed.as_ref().map(|placed| &placed.signed.0);
+        signed.map_or_else(ListNumber::default, ListNumber::of)
+    }
+
     /// For a backup that takes the place of a node's data. Its next leader then knows that later entries are lost.
     pub fn into_backup(mut self) -> Snapshot {
         self.0.restore.is_from_backup = true;

@@ -18,8 +18,10 @@ mod genesis;
 mod guide;
 mod leader;
 mod metrics;
+mod node_list;
 mod nodes;
 mod proto;
+mod reach;
 mod state;
 
 use std::collections::BTreeMap;
@@ -38,8 +40,10 @@ pub use genesis::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 pub use leader::Job;
 use leader::{Leader, Turn, View};
 pub use metrics::Metrics;
+pub use node_list::{ListNumber, NodeList};
 pub use nodes::NodeNews;
 use nodes::Nodes;
+pub use reach::Reach;
 use state::State;
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
@@ -201,7 +205,54 @@ impl Authority {
     /// The voting nodes. The leader passes them on to relays and devices.
     pub fn set_members(&mut self, mut members: Vec<Contact>) {
         Contact::sort(&mut members);
-        self.members = Some(members).filter(|members| !members.is_empty());
+        if Contact::are_settled(&members) {
+            self.members = Some(members);
+        }
+    }
+
+    /// Whether most relays have saved a placement that names this node, so that no restore forgets it.
+    /// `None` unless this node leads.
+    pub fn have_relays_saved(&self, node: &Contact) -> Option<bool> {
+        let (leader, roster) = (self.leader.as_ref()?, &self.state.roster);
+        let is_named = |placement: &pb::Placement| placement.authorities.contains(&node.into());
+        Some(roster.placement().is_none_or(|it| is_named(it) && leader.is_placement_saved(&self.state)))
+    }
+
+    /// The nodes that the log's placement names.
+    pub fn node_list(&self) -> Option<NodeList> {
+        let (State { roster, keys, restore, .. }, placed) = (&self.state, self.state.roster.placed.as_ref()?);
+        // Only an open log signs its placement anew.
+        NodeList::of(
+            if restore.is_closed { placed.signed.0.signer } else { keys.epoch() },
+            roster.placement()?,
+        )
+    }
+
+    /// The nodes that a relay's placement names, if a key in force has signed it and the relay is to be believed.
+    /// A stranger is, about a placement that names it, if this node knows no relay at all.
+    pub fn node_list_in(&self, relay: PublicKey, recalled: &pb::Recalled) -> Option<NodeList> {
+        let (mut ring, signed) = (self.state.keys.ring().clone(), recalled.placement.as_ref()?);
+        ring.retire_before(self.oldest_signer());
+        // Stopping at the first bad one bounds the signature checks that a stranger can cause.
+        recalled.signers.iter().try_for_each(|card| ring.add_signer(card).map(drop)).ok()?;
+        let placement: pb::Placement = ring.open(signed).ok()?;
+        let names_relay = |it: &pb::Placement| it.relays.iter().any(|card| card.key == relay.0[..]);
+        let (roster, (noted_epoch, noted)) = (&self.state.roster, &self.noted_placement);
+        let is_believed = match roster.by_key(relay) {
+            Some(known) => roster.refusal(known).is_none(),
+            None if roster.placed.is_none() && *noted_epoch == 0 => names_relay(&placement),
+            None => pb::Placement::unverified(noted).is_ok_and(|noted| names_relay(&noted)),
+        };
+        NodeList::of(signed.signer, &placement).filter(|_| is_believed)
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach::of(&self.state)
+    }
+
+    /// Whether the log is known to be old, and has yet to take back what it lacks.
+    pub fn is_closed(&self) -> bool {
+        self.state.restore.is_closed
     }
 
     /// Whether this is the TLS key of a relay that a leader would give leases to.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use postern_admin::{AddRelay, ErrorKind, RelayInvite, RelayState, Request, Status};
 use postern_operator::Profile;
+use postern_wire::PublicKey;
 
 use crate::folder::Folder;
 use crate::ports::Ports;
@@ -92,6 +93,21 @@ impl Cluster {
         self.node(&node.name)
     }
 
+    /// Makes the folder of a node that could replace that zone's, from the folder of the node `from`. It is not started.
+    pub fn prepare_authority(&self, zone: &str, from: &str) -> Result<(Node, PublicKey)> {
+        let (from, mut state) = (self.node(from)?, self.state());
+        let name = format!("{}-{}", Node::authority_name(zone), state.nodes.len());
+        let mut node = Node::new(name, Role::Authority, zone, &mut state.ports)?;
+        node.settle(self.dir(), &self.program);
+        let mut prepare = Command::new(&self.program);
+        prepare.args(["--json", "authority", "prepare", "--zone", zone, "--from"]).arg(from.dir());
+        prepare.arg("--dir").arg(node.dir()).arg(format!("--address={}", node.address));
+        let mut printed: serde_json::Value =
+            serde_json::from_slice(&run(prepare.arg(format!("--metrics={}", node.metrics)))?)?;
+        state.nodes.push(node.clone());
+        Ok((node, serde_json::from_value(printed["key"].take())?))
+    }
+
     fn relays_in(&self, zone: &str) -> usize {
         self.state().nodes.iter().filter(|node| node.role == Role::Relay && node.zone == zone).count()
     }
@@ -172,11 +188,12 @@ fn init(program: &Path, folder: &Folder, authorities: &[Node], partitions: Optio
         init.arg(format!("--authority={}={}", node.zone, node.address))
             .arg(format!("--metrics={}", node.metrics));
     }
-    run(init.args(partitions.map(|count| format!("--partitions={count}"))))
+    run(init.args(partitions.map(|count| format!("--partitions={count}")))).map(drop)
 }
 
-fn run(command: &mut Command) -> Result<()> {
+/// Returns what it printed.
+fn run(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.output().context("starting postern")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
+    Ok(output.stdout)
 }

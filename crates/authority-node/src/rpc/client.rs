@@ -13,7 +13,9 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
+use openraft::vote::RaftTerm;
 use postern_authority::Contact;
+use postern_wire::PublicKey;
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 
@@ -22,14 +24,17 @@ use crate::host::Handle;
 use crate::node::Node;
 use crate::raft_links::Lane;
 use crate::storage::read_record;
-use crate::types::{Peer, Snapshot, Types, Vote};
+use crate::types::{Peer, Snapshot, Types, Vote, node_id};
 
 /// Requests under way on one link, so that a long round trip does not limit the rate.
 const WINDOW: usize = 32;
 
 pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnswer> {
     match call(host, peer, Lane::Probe, &Request::Probe).await? {
-        Response::Probed(answer) => Ok(*answer),
+        Response::Probed(mut answer) => {
+            answer.roster.number = answer.list_number;
+            Ok(*answer)
+        }
         _ => Err(unexpected()),
     }
 }
@@ -51,6 +56,14 @@ fn call(
             response => Ok(response),
         }
     }
+}
+
+/// A peer from another history may name this node as the leader of a term that it has not reached. Raft would take that
+/// vote for its own, and neither lead nor make way. Any higher vote has it step down.
+fn disown(node: &Node, peer: PublicKey, vote: Vote) -> Vote {
+    let own = node.log.position().vote.map(|own| own.leader_id);
+    let is_foreign = vote.leader_id.node_id == node_id(node.key) && own < Some(vote.leader_id);
+    if is_foreign { Vote::new(vote.leader_id.term.next(), node_id(peer)) } else { vote }
 }
 
 fn unexpected() -> io::Error {
@@ -96,14 +109,15 @@ impl Client {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> + use<> {
-        let response = self.call(self.lane, &Request::Append(request));
+        let (response, node, peer) =
+            (self.call(self.lane, &Request::Append(request)), self.node.clone(), self.peer.key);
         async move {
             Ok(match response.await.map_err(unreachable::<RPCError<Types>>)? {
                 Response::Appended(last) => Ok(last),
                 Response::Conflict { at, hint } => {
                     Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
                 }
-                Response::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+                Response::HigherVote(vote) => Err(AppendError::HigherVote(disown(&node, peer, vote))),
                 _ => return Err(unreachable(unexpected())),
             })
         }
@@ -119,7 +133,7 @@ impl Client {
     async fn send_snapshot(&self, vote: Vote, Snapshot { meta, snapshot }: Snapshot) -> io::Result<Vote> {
         let records = self.send_records(snapshot).await?;
         match self.call(Lane::Snapshot, &Request::InstallSnapshot { vote, meta, records }).await? {
-            Response::Installed(vote) => Ok(vote),
+            Response::Installed(vote) => Ok(disown(&self.node, self.peer.key, vote)),
             _ => Err(unexpected()),
         }
     }

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use postern_authority::KeptTime;
+use postern_authority::{KeptTime, ListNumber};
 use postern_wire::Time;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::histories::Holding;
 use crate::roster::Roster;
 use crate::storage::Position;
 use crate::types::{LogId, SnapshotMeta, Types, Vote};
@@ -67,6 +68,14 @@ pub(crate) struct ProbeAnswer {
     /// The root key has said that the network is new. Release 0.3.0 ends its answer before this.
     #[serde(deserialize_with = "or_default")]
     pub is_new: bool,
+    /// The roster's.
+    #[serde(deserialize_with = "or_default")]
+    pub list_number: ListNumber,
+    #[serde(deserialize_with = "or_default")]
+    pub holding: Holding,
+    /// The last in what it holds.
+    #[serde(deserialize_with = "or_default")]
+    pub checkpoint: u64,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {

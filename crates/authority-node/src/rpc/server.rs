@@ -11,6 +11,7 @@ use tokio::task::block_in_place;
 use super::messages::{ProbeAnswer, Request, Response, encode};
 use crate::node::{Node, Raft, read_metrics};
 use crate::raft_links::Caller;
+use crate::restart::Restart;
 use crate::stage::Stage;
 use crate::storage::write_record;
 use crate::types::{LogId, Snapshot, Types, Vote, node_id};
@@ -75,12 +76,15 @@ impl Session<'_> {
             .host
             .ask(|host| (host.audience.size(), host.logic.kept_time(BootTime::now()), host.logic.is_new()));
         let (audience, kept_time, is_new) = known.await?;
-        let log = &self.node.log;
+        let (log, roster, standing) = (&self.node.log, self.node.roster(), self.node.standing());
         Ok(ProbeAnswer {
             position: log.position(),
             durable: (self.node.stage() == Stage::Member).then(|| log.durable_position()),
             yours: log.remembered(self.caller),
-            roster: self.node.roster(),
+            list_number: roster.number,
+            roster,
+            holding: standing.holding,
+            checkpoint: standing.checkpoint,
             was_in_use: self.node.was_in_use(),
             wall_clock: Time::wall_clock(),
             kept_time,
@@ -130,7 +134,10 @@ impl Session<'_> {
                 || (id.index < committed.index && self.node.log.id_at(id.index).is_some_and(|own| own != id))
         };
         if ids.into_iter().any(contradicts) {
-            self.node.forked.notify_one();
+            tracing::error!(
+                "the other nodes were restored to an older state; setting this node's data aside"
+            );
+            self.node.wish_restart(Restart::Empty);
             return Err(io::Error::other("the node's history differs from the leader's"));
         }
         Ok(())

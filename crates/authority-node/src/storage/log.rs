@@ -5,12 +5,14 @@ use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::{io, thread};
 
+use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use postern_authority::Command;
 use tokio::sync::{oneshot, watch};
 
 use super::log_file::{Change, Log, Position};
 use super::log_writer::{Job, LogWriter};
-use crate::types::{Entry, LogId, Types, Vote, entry_bytes};
+use crate::types::{Entry, LogId, Membership, Proposal, Types, Vote, entry_bytes};
 
 /// One replication request carries this much, unless a single entry is larger.
 const REQUEST_BYTES_MAX: usize = 1 << 20;
@@ -53,6 +55,22 @@ impl LogStore {
         let log = self.lock();
         let start = id.map_or(0, |id| log.offset(id.index + 1));
         log.entries.range(start..).map(|entry| entry_bytes(entry) as u64).sum()
+    }
+
+    pub(crate) fn commands_after(&self, id: Option<LogId>) -> Vec<Command> {
+        let log = self.lock();
+        let command = |entry: &Entry| match &entry.payload {
+            EntryPayload::Normal(Proposal(command)) => Some(command.clone()),
+            _ => None,
+        };
+        log.entries.range(id.map_or(0, |id| log.offset(id.index + 1))..).filter_map(command).collect()
+    }
+
+    pub(crate) fn last_membership(&self) -> Option<Membership> {
+        self.lock().entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => Some(Membership::new(Some(entry.log_id), members.clone())),
+            _ => None,
+        })
     }
 
     pub(crate) fn is_rejoining(&self) -> bool {

@@ -12,7 +12,7 @@ use postern_wire::PublicKey;
 use super::files::{SNAPSHOT, Stamp, draft, publish};
 use super::record::{damaged, read_format, read_record, read_value, write_format, write_record, write_value};
 use crate::error::about;
-use crate::types::{Snapshot, SnapshotMeta};
+use crate::types::{LogId, Membership, Snapshot, SnapshotMeta};
 
 const FORMAT: &str = "Postern authority snapshot";
 const VERSION: u32 = 1;
@@ -42,6 +42,14 @@ impl SnapshotFile {
 
     pub(super) fn meta(&self) -> Option<SnapshotMeta> {
         self.lock().meta.clone()
+    }
+
+    pub(crate) fn last_id(&self) -> Option<LogId> {
+        self.meta()?.last_log_id
+    }
+
+    pub(crate) fn membership(&self) -> Option<Membership> {
+        Some(self.meta()?.last_membership)
     }
 
     /// False if something else has removed, replaced or brought in the file.
@@ -85,19 +93,10 @@ impl SnapshotFile {
         meta: &SnapshotMeta,
         body: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<()> {
-        let draft = draft(&self.data)?;
-        let mut file = draft.as_file();
-        write_format(&mut file, FORMAT, VERSION)?;
-        write_value(&mut file, &(self.root, meta))?;
-        let mut blocks = BufWriter::with_capacity(BLOCK_BYTES, BlockWriter { file, unsynced: 0 });
-        body(&mut blocks)?;
-        blocks.into_inner()?;
-        write_record(&mut file, &[])?;
-        file.sync_data()?;
-
+        let draft = write(&self.data, self.root, meta, body)?;
         let mut current = self.lock();
         if current.meta.as_ref().is_none_or(|current| current.last_log_id <= meta.last_log_id) {
-            let stamp = Some(Stamp::of(&file.metadata()?));
+            let stamp = Some(Stamp::of(&draft.as_file().metadata()?));
             publish(draft, &self.data, SNAPSHOT)?;
             *current = Current { meta: Some(meta.clone()), stamp, saves: current.saves + 1 };
         }
@@ -107,6 +106,25 @@ impl SnapshotFile {
     fn lock(&self) -> MutexGuard<'_, Current> {
         self.current.lock().expect("nothing panics while it holds the snapshot")
     }
+}
+
+/// Returns a draft that is on the disk.
+pub(super) fn write(
+    data: &Path,
+    root: PublicKey,
+    meta: &SnapshotMeta,
+    body: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<tempfile::NamedTempFile> {
+    let draft = draft(data)?;
+    let mut file = draft.as_file();
+    write_format(&mut file, FORMAT, VERSION)?;
+    write_value(&mut file, &(root, meta))?;
+    let mut blocks = BufWriter::with_capacity(BLOCK_BYTES, BlockWriter { file, unsynced: 0 });
+    body(&mut blocks)?;
+    blocks.into_inner()?;
+    write_record(&mut file, &[])?;
+    file.sync_data()?;
+    Ok(draft)
 }
 
 pub(super) fn load(file: &File, root: PublicKey) -> io::Result<(SnapshotMeta, Restored)> {

@@ -22,7 +22,8 @@ fn start(data: &Path) -> (LogStore, Machine, u64) {
     let (root, mut entropy) = (root(), Entropy::from_seed(1));
     let genesis = Genesis::new(&root, "first", root.public(), Vec::new(), &mut entropy);
     let logic = Authority::new(&genesis, root.public(), entropy).unwrap();
-    let (host, handle, _) = Host::new(Reactor::new(&root, Default::default()).unwrap(), logic);
+    let (host, handle, _) =
+        Host::new(Reactor::new(&root, Default::default()).unwrap(), logic, Default::default());
     std::thread::spawn(|| host.run());
     let opened = open(data, root.public()).unwrap();
     (opened.log, Machine::new(handle, opened.snapshots), opened.damage.files())

@@ -84,7 +84,7 @@ impl Chores {
     }
 
     pub(super) fn announce_members(&mut self, turn: &Turn, log: &mut Proposer) {
-        if let Some(members) = turn.members.filter(|members| *members != turn.state.roster.authorities)
+        if let Some(members) = turn.unlogged_members()
             && log.is_applied(self.announcing)
         {
             let nodes: Vec<_> =

@@ -71,6 +71,12 @@ impl Leader {
         self.reign.timekeeping().is_lost()
     }
 
+    /// By most relays.
+    pub(crate) fn is_placement_saved(&self, state: &State) -> bool {
+        let holders = &self.reign.relays().holders;
+        state.roster.short_of_majority(|relay| holders.saved(relay).epoch >= state.roster.epoch()) == 0
+    }
+
     pub(crate) fn take_proposals(&mut self) -> Vec<Command> {
         self.reign.log.take()
     }

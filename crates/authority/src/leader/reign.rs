@@ -128,6 +128,9 @@ impl Reign {
         self.admitting().admit(turn);
         if self.opening.is_informed() {
             self.relays.rotation.use_announced(turn, &mut self.log);
+            if !turn.state.restore.is_closed {
+                self.chores.announce_members(turn, &mut self.log);
+            }
         }
         if self.opening.is_open() {
             return self.serve(turn, self.timekeeping.time(turn));
@@ -153,7 +156,6 @@ impl Reign {
         chores.commit(turn, log, holders, time);
         leases.propose(turn, log, holders, time);
         chores.log_clearances(turn, log);
-        chores.announce_members(turn, log);
         tracker.place(turn, log, leases, time.late);
         chores.propose_bulk(turn, log);
         chores.enrol(turn, log, feeds, time.late);

@@ -111,6 +111,7 @@ impl RelayTracker {
         {
             self.since = now;
         } else if log.is_applied(self.proposed)
+            && turn.unlogged_members().is_none()
             && let Some(mut next) = self.plan(state, leases, now, time)
         {
             number_by_time(&mut next, time);

@@ -58,6 +58,11 @@ impl Turn<'_> {
         self.past != Past::New && self.state.roster.placed.is_none()
     }
 
+    /// The voting nodes, if the log names others. No placement is signed meanwhile: relays would leave the true nodes.
+    pub(super) fn unlogged_members(&self) -> Option<&[Contact]> {
+        self.members.filter(|members| *members != self.state.roster.authorities)
+    }
+
     /// The wall clocks of a majority of the nodes.
     pub(super) fn agreed_wall(&self) -> Option<TimeBounds> {
         self.clocks.wall(self.members.unwrap_or(&self.state.roster.authorities).len() / 2 + 1, self.now)

@@ -8,6 +8,7 @@ mod dossiers;
 mod founding;
 mod holds;
 mod joinings;
+mod members;
 
 use postern_admin::*;
 use postern_authority::{Command, FormatError, Snapshot};

@@ -4,6 +4,7 @@ mod authority_failures;
 mod authority_upkeep;
 mod custody;
 mod detours;
+mod recovery;
 mod restores;
 mod scene;
 mod support;

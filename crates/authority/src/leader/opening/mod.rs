@@ -143,7 +143,7 @@ impl Opening {
         self.phase = Phase::Informed;
         if !is_closed {
             // A lost log may have used the announced key. Its checkpoints would pass for later than this reign's.
-            if !state.keys.is_announcing() {
+            if !state.keys.is_announcing() && turn.unlogged_members().is_none() {
                 self.phase = Phase::Open;
             }
         } else if !was_informed {

@@ -1,0 +1,104 @@
+//! Keeps the roster the newest that is known: from the log, from the other nodes, and from relays.
+//!
+//! Raft trusts its log to say who votes, but a restore or a rollback may have brought a replaced node back there.
+//! So a node that learns of other nodes from a later placement starts again, and `histories` sees to its log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use postern_authority::NodeList;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::sleep;
+
+use crate::error::Error;
+use crate::health::is_in_touch;
+use crate::node::{Node, Raft, read_metrics};
+use crate::restart::Restart;
+use crate::roster::Roster;
+use crate::stage::Stage;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Also ends the node's doubt, once a leader that has heard the relays signs checkpoints. The doubt is back whenever
+/// the node is out of touch, since it may then miss a replacement.
+pub(crate) async fn follow_log(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
+    // The last checkpoint when the node was last out of touch.
+    let mut doubted_at = u64::MAX;
+    loop {
+        let asked =
+            node.host.ask(|host| (host.logic.node_list(), host.logic.reach(), host.logic.is_closed()));
+        let (list, reach, is_closed) = asked.await?;
+        node.note_reach(reach);
+        if !is_current(&node, &raft) {
+            doubted_at = reach.checkpoint;
+            node.set_doubt(true);
+        } else if reach.checkpoint > doubted_at && !is_closed {
+            node.set_doubt(false);
+        }
+        take_from_log(&node, &raft)?;
+        if let Some(NodeList { number, .. }) = list.filter(|_| !is_closed) {
+            // Without doubt, a higher number than the log's is a seized node's or a lost log's.
+            let floor = |roster: &Roster| if node.is_in_doubt() { roster.number } else { number };
+            node.change_roster(|roster| Roster { number: number.max(floor(&roster)), ..roster })?;
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Whether the node has applied an entry of a leader that it is in touch with.
+fn is_current(node: &Node, raft: &Raft) -> bool {
+    node.stage() == Stage::Member
+        && read_metrics(raft, |metrics| {
+            let is_of_term =
+                metrics.last_applied.is_some_and(|applied| applied.leader_id == metrics.vote.leader_id);
+            is_of_term && is_in_touch(metrics)
+        })
+}
+
+fn take_from_log(node: &Node, raft: &Raft) -> Result<(), Error> {
+    let (is_current, membership) =
+        (is_current(node, raft), read_metrics(raft, |it| it.membership_config.clone()));
+    let own = node.roster();
+    // An old membership that a node meets while it catches up must not shut the leader out.
+    match Roster::of(&membership, own.number) {
+        Some(logged) if is_current || (logged.since > own.since && !node.is_log_outdated()) => {
+            node.change_roster(|roster| Roster { number: roster.number, ..logged })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// `is_member` says whether the other node has caught up since its start. If so, and this one has no doubt either, they
+/// share a log, which tells more exactly.
+pub(crate) async fn take_from_peer(node: &Node, mut theirs: Roster, is_member: bool) -> Result<(), Error> {
+    let own = node.roster();
+    if !node.is_in_doubt() && (is_member || !own.is_superseded_by(&theirs)) {
+        theirs.number = theirs.number.min(own.number);
+    }
+    take(node, theirs).await
+}
+
+pub(crate) async fn take_from_relays(
+    node: Arc<Node>,
+    mut lists: UnboundedReceiver<NodeList>,
+) -> Result<(), Error> {
+    while let Some(NodeList { number, nodes }) = lists.recv().await {
+        // A placement can come moments after the replacement that it tells of.
+        node.raft.get().map_or(Ok(()), |raft| take_from_log(&node, raft))?;
+        take(&node, Roster { number, since: (0, 0), voters: nodes, learners: Vec::new() }).await?;
+        let is_last = lists.is_empty();
+        node.host.run(move |host| host.inquiry.is_halted &= !is_last);
+    }
+    Ok(())
+}
+
+async fn take(node: &Node, other: Roster) -> Result<(), Error> {
+    if node.roster().is_superseded_by(&other) {
+        let nodes: Vec<_> = other.voters.iter().map(|it| format!("{} at {}", it.zone, it.address)).collect();
+        tracing::warn!(?nodes, "a later placement names other authority nodes");
+        if node.raft.get().is_some() {
+            return node.restart(Restart::With(other)).await;
+        }
+    }
+    node.change_roster(|roster| roster.or_newer(other))
+}
