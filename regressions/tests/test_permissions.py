@@ -24,7 +24,7 @@ def passes(net, sender, to):
     return net.recv(to).texts
 
 
-@open_bug("permit-1")
+@bug("permit-1")
 def test_a_missions_later_end_holds_under_an_old_lease(net, control):
     net.add("hq", "ana")
     end = int(time.time()) + 10
@@ -39,7 +39,7 @@ def test_a_missions_later_end_holds_under_an_old_lease(net, control):
 
 
 @heavy
-@open_bug("permit-1")
+@bug("permit-1")
 def test_a_missions_end_is_not_missed_in_an_outage(net, control):
     net.import_devices(*(f"p{n:05},m{n // 25:04}" for n in range(10_000)))
     net.op("mission", "set", *(f"m{n:04}" for n in range(400)), "--talk", "all", "--timeout", "250s")
@@ -60,7 +60,7 @@ def test_a_missions_end_is_not_missed_in_an_outage(net, control):
     assert not Answer(0, heard.read_text()).texts
 
 
-@open_bug("permit-2")
+@bug("permit-2")
 def test_grant_sync_withdraws_an_edge_of_a_mission_that_is_over(net, control):
     net.add("hq", "ana", "ben")
     sync_grants(net, "hq,ana,300d", "hq,ben,300d")
@@ -71,7 +71,7 @@ def test_grant_sync_withdraws_an_edge_of_a_mission_that_is_over(net, control):
     assert not passes(net, "hq", "ana")
 
 
-@open_bug("permit-2")
+@bug("permit-2")
 def test_grant_sync_withdraws_an_edge_that_is_held(net, control):
     staff = ["Employee ID,Name,Department", "E101,Base,ridge", "E102,Ben Okoro,ridge", "E103,Cy Tran,depot"]
     net.enrol(*staff, "E104,Ana Silva,ridge")
@@ -85,7 +85,7 @@ def test_grant_sync_withdraws_an_edge_that_is_held(net, control):
     assert not passes(net, "Base", "Ana Silva")
 
 
-@open_bug("permit-2")
+@bug("permit-2")
 def test_grant_sync_withdraws_an_explicit_grant_that_a_rule_covers(net, control):
     net.team("hq", "ana", "ben")
     sync_grants(net, "hq,ana,300d", "hq,ben,300d")
@@ -95,7 +95,7 @@ def test_grant_sync_withdraws_an_explicit_grant_that_a_rule_covers(net, control)
     assert not passes(net, "hq", "ana")
 
 
-@open_bug("permit-2")
+@bug("permit-2")
 def test_grant_sync_takes_an_earlier_end(net, control):
     net.add("hq", "ana", "ben")
     end = time.time() + 10
@@ -118,7 +118,7 @@ def repeat_while_a_relay_is_cut_off(net, control, paths, words, recipient):
     assert not net.recv(recipient).texts
 
 
-@open_bug("permit-3")
+@bug("permit-3")
 def test_a_repeated_grant_sync_waits_for_the_first_ones_commit(net, control):
     paths = route_to_authority(net, "north-0")
     net.add("hq", "ana", "ben", zone="north")
@@ -130,7 +130,7 @@ def test_a_repeated_grant_sync_waits_for_the_first_ones_commit(net, control):
     repeat_while_a_relay_is_cut_off(net, control, paths, words, "ben")
 
 
-@open_bug("permit-3")
+@bug("permit-3")
 def test_a_repeated_revoke_by_issuer_waits_for_the_first_ones_commit(net, control):
     paths = route_to_authority(net, "north-0")
     net.add("hq", zone="north")
@@ -149,7 +149,7 @@ def test_a_repeated_revoke_by_issuer_waits_for_the_first_ones_commit(net, contro
     repeat_while_a_relay_is_cut_off(net, control, paths, ("revoke", "--issued-by", "kim", "--yes"), "mole")
 
 
-@open_bug("permit-4")
+@bug("permit-4")
 def test_a_new_term_lifts_no_suspension_of_the_rule(net, control):
     net.enrol("device,mission,lead", "hq,ridge,yes", "ana,ridge,no")
     net.op("mission", "set", "ridge", "--talk", "leads")
@@ -163,7 +163,7 @@ def test_a_new_term_lifts_no_suspension_of_the_rule(net, control):
     assert not passes(net, "ana", "ben")
 
 
-@open_bug("permit-4")
+@bug("permit-4")
 def test_a_new_term_does_not_undo_a_narrowing_beside_it(net, control):
     net.add("ana", "ben")
     commands = [("mission", "set", "ridge", "--talk", "none"), ("mission", "set", "ridge", "--term", "7d")]
@@ -176,7 +176,7 @@ def test_a_new_term_does_not_undo_a_narrowing_beside_it(net, control):
     assert not net.recv("ben").texts
 
 
-@open_bug("permit-4")
+@bug("permit-4")
 def test_a_new_term_reopens_nothing_after_a_restore(net, control):
     paths = route_to_authority(net, *net.nodes.relays)
     net.team("hq", "ana")
@@ -203,7 +203,7 @@ def test_a_new_term_reopens_nothing_after_a_restore(net, control):
     assert not net.recv("ana").texts
 
 
-@open_bug("permit-5")
+@bug("permit-5")
 @pytest.mark.parametrize("renewal", ["renew", "import"])
 def test_a_renewal_does_not_undo_a_move(net, control, renewal):
     net.add("hq", "ana")
@@ -224,7 +224,7 @@ FORTY = [f"ana {number:02}" for number in range(40)]
 
 
 @heavy
-@open_bug("permit-6")
+@bug("permit-6")
 def test_an_import_undoes_no_leaving_beside_it(net, control):
     net.import_devices(*(f"{name},depot" for name in CROWD))
     net.add("hq")
@@ -247,7 +247,7 @@ def test_an_import_undoes_no_leaving_beside_it(net, control):
 
 
 @heavy
-@open_bug("permit-6")
+@bug("permit-6")
 def test_no_replacement_escapes_a_grant_sync_beside_it(net, control):
     net.import_devices(*(f"{name},depot" for name in CROWD + FORTY))
     net.add("hq")
@@ -271,7 +271,7 @@ def release_ana(net, must=True):
     return net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", must=must)
 
 
-@open_bug("permit-7")
+@bug("permit-7")
 def test_a_release_does_not_reach_a_demoted_lead(net, control):
     net.enrol("device,mission,lead", "hq,ridge,yes", "max,ridge,yes", "ana,ridge,no")
     net.op("mission", "set", "ridge", "--talk", "leads")
@@ -285,7 +285,7 @@ def test_a_release_does_not_reach_a_demoted_lead(net, control):
     assert net.recv("hq").texts == ["for leads only"]
 
 
-@open_bug("permit-7")
+@bug("permit-7")
 def test_the_runbook_releases_no_earlier_thiefs_mail(net, control):
     net.team("hq", "ana", "ben")
     net.send("ana", "hq", "forged", "--valid-for", "30d")
@@ -301,7 +301,7 @@ def test_the_runbook_releases_no_earlier_thiefs_mail(net, control):
     assert net.recv("hq").texts == ["report"]
 
 
-@open_bug("permit-8")
+@bug("permit-8")
 @pytest.mark.parametrize("by_rule", [False, True], ids=["explicit", "rule"])
 def test_a_renewal_reaches_a_broken_phones_mail(net, control, by_rule):
     net.add("hq", "ana")
@@ -320,7 +320,7 @@ def test_a_renewal_reaches_a_broken_phones_mail(net, control, by_rule):
     assert sorted(net.recv("hq").texts) == ["later", "report"]
 
 
-@open_bug("permit-8")
+@bug("permit-8")
 def test_a_release_delivers_though_the_revoked_phones_term_is_over(net, control):
     net.add("hq", "ana")
     net.grant("ana", "hq", "30d" if control else "15s")
@@ -338,7 +338,7 @@ def test_a_release_delivers_though_the_revoked_phones_term_is_over(net, control)
     assert net.recv("hq").texts == ["report"]
 
 
-@open_bug("permit-8")
+@bug("permit-8")
 def test_why_counts_a_replaced_phones_mail(net, control):
     net.pair("ana", "hq")
     for text in "abc":
@@ -349,7 +349,7 @@ def test_why_counts_a_replaced_phones_mail(net, control):
     assert "No bundle waits" not in net.op("why", "ana", "hq", must=False, plain=True).text
 
 
-@open_bug("permit-9")
+@bug("permit-9")
 def test_a_suspension_by_issuer_destroys_no_order(net, control):
     net.enrol("device,mission,lead", "hq,harbour; ridge,yes", "ana,harbour,no")
     net.op("mission", "set", "harbour", "ridge", "--talk", "leads")
@@ -364,7 +364,7 @@ def test_a_suspension_by_issuer_destroys_no_order(net, control):
     assert (net.recv("ana").texts, net.recv("hq").texts) == (["order"], ["report"])
 
 
-@open_bug("permit-10")
+@bug("permit-10")
 def test_resuming_a_key_lifts_no_phones_own_suspension(net, control):
     kim = net.add_operator("kim", "issuer")
     net.add("hq")
@@ -378,7 +378,7 @@ def test_resuming_a_key_lifts_no_phones_own_suspension(net, control):
     assert not net.recv("ana", "4s").texts
 
 
-@open_bug("permit-11")
+@bug("permit-11")
 def test_a_release_outlasts_its_recipients_leaving_of_another_mission(net, control):
     net.enrol("device,mission,lead", "hq,flood; ridge,yes", "ana,flood,no", "ben,ridge,no")
     net.op("mission", "set", "flood", "ridge", "--talk", "leads")
@@ -393,7 +393,7 @@ def test_a_release_outlasts_its_recipients_leaving_of_another_mission(net, contr
     assert net.recv("hq").texts == ["last report"]
 
 
-@open_bug("permit-12")
+@bug("permit-12")
 def test_a_repeated_replacement_does_not_revoke_the_new_phone(net, control):
     net.pair("hq", "ana", zone="south")
     net.nodes.kill("north-0")
@@ -486,7 +486,7 @@ def test_an_outsiders_bundle_does_not_pass_for_a_members_order(net, control):
     assert "ridge" not in [bundle.get("mission") for bundle in net.dev("ana", "recv").bundles]
 
 
-@open_bug("permit-18")
+@bug("permit-18")
 def test_an_edge_that_an_explicit_grant_keeps_is_listed_and_renewed_by_its_end(net, control):
     net.add("doc", "ben")
     if not control:
@@ -502,7 +502,7 @@ def test_an_edge_that_an_explicit_grant_keeps_is_listed_and_renewed_by_its_end(n
     assert net.recv("ben").texts == ["advice"]
 
 
-@open_bug("permit-19")
+@bug("permit-19")
 def test_the_audit_finds_an_invite_however_its_device_was_named(net, control):
     net.sync("name,team,employee id", "Bea Lund,ridge,1005")
     net.sync("name,team,employee id", "Bea Costa,ridge,1005")

@@ -1,6 +1,6 @@
 use std::ops::Not;
 
-use postern_wire::{DeviceId, Partition, Time};
+use postern_wire::{DeviceId, Partition, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{GrantInfo, MembersChanged, MembershipInfo, Paging};
@@ -144,6 +144,18 @@ pub struct DeviceDetail {
     /// The first [`crate::limits::LISTED_MAX`] grants from or to it.
     pub grants: Vec<GrantInfo>,
     pub grant_count: usize,
+    /// Only in the preview of a replacement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slow_replacement: Option<SlowReplacement>,
+}
+
+/// The recent replacement that gave a name its present phone, and whose operator may have stopped waiting for the commit.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct SlowReplacement {
+    pub revocation: u64,
+    pub request: RequestId,
+    /// It is the caller's own, and nobody has been told that it is committed.
+    pub is_unfinished: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Paging;
 
-/// Grants or renews all of the edges or none. Renewal only ever extends a grant.
+/// Grants or renews all of the edges or none. Only a sync ever shortens a grant.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct AddGrants {
@@ -15,7 +15,7 @@ pub struct AddGrants {
     /// The rows were typed, and come from no file. Only such rows open an edge that a leaving has closed.
     pub is_by_hand: bool,
     /// Also withdraws every open edge that is not listed, and that no mission's rule permits. What waits there is
-    /// held. Random, and the same when repeated.
+    /// held. No explicit grant outlasts what the rows say. Random, and the same when repeated.
     pub sync: Option<RequestId>,
     /// How many edges a sync may withdraw. If absent, as many as on an ordinary day.
     pub ended_max: Option<usize>,
@@ -56,6 +56,10 @@ pub struct GrantsAdded {
     pub regranted: usize,
     pub unchanged: usize,
     pub withdrawn: usize,
+    /// Explicit grants that a sync ends sooner: at the file's end, or now if it leaves out an edge that is held or
+    /// that a rule permits.
+    #[serde(default)]
+    pub shortened: usize,
     /// Listed edges that are suspended, and stay so.
     pub suspended: usize,
     /// The bundles on the withdrawn edges, if the custodians have answered.
@@ -94,6 +98,7 @@ pub enum ChangeKind {
     Regranted,
     Unchanged,
     Withdrawn,
+    Shortened,
 }
 
 /// Extends explicit grants, at a pace that leaves the relays to their work. It makes none.
@@ -113,6 +118,9 @@ pub struct GrantsRenewed {
     pub renewed: usize,
     /// Those of them that had lapsed.
     pub lapsed: usize,
+    /// Those that were passed over, since one end has left the mission that both were in.
+    #[serde(default)]
+    pub parted: usize,
     pub expires_at: Time,
 }
 

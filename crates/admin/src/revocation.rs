@@ -62,6 +62,11 @@ pub struct Restricted {
     /// The leavers and the ended edges among those of a resumption, which does not bring them back.
     #[serde(default)]
     pub ended: usize,
+    /// What a resumption or a release leaves closed for another reason: how many, and the first of them in words.
+    #[serde(default)]
+    pub still_closed: usize,
+    #[serde(default)]
+    pub still_closed_names: Vec<String>,
     /// Stands for all that is selected.
     pub fingerprint: Hash,
     /// The first [`crate::limits::LISTED_MAX`] of each.
@@ -209,6 +214,10 @@ pub struct ReleaseQuarantine {
     #[serde(default)]
     pub grant: Option<GrantId>,
     pub before: Time,
+    /// A phone that was cut off before `before` is left out if that time dates a later loss: if another of the phones
+    /// was cut off since, or, for the names of a list, if any phone or operator's key was.
+    #[serde(default)]
+    pub is_list: bool,
     pub reason: String,
     pub preview: bool,
     /// As [`Restrict::shown`].

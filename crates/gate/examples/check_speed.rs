@@ -39,6 +39,7 @@ fn random_terms(devices: &[DeviceId], entropy: &mut Entropy) -> Terms {
         recipient,
         not_before: Time(0),
         not_after: Time(u64::MAX),
+        after_revocation: 0,
     }
 }
 

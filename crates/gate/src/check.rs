@@ -21,7 +21,10 @@ pub struct Terms {
     pub sender: DeviceId,
     pub recipient: DeviceId,
     pub not_before: Time,
+    /// As this edition has it. [`Gate::end`] has the end that counts.
     pub not_after: Time,
+    /// As in [`pb::Grant`].
+    pub after_revocation: u64,
 }
 
 /// What a grant says of orders.
@@ -197,6 +200,13 @@ impl Gate {
         self.lease.as_ref().is_some_and(|lease| end <= lease.over_through(lease.time(now)))
     }
 
+    /// When the grant ends, which a revocation may have brought forward since this edition.
+    pub fn end(&self, terms: &Terms) -> Time {
+        let limit = self.revocations.sets.limits.get(&terms.grant);
+        let limit = limit.filter(|(number, _)| *number > terms.after_revocation);
+        limit.map_or(terms.not_after, |(_, end)| terms.not_after.min(*end))
+    }
+
     /// Whether anything at all may be released.
     pub fn open(&self, now: BootTime) -> Result<TimeBounds, Reason> {
         let lease = self.lease.as_ref().ok_or(Reason::Starting)?;
@@ -323,6 +333,11 @@ impl Gate {
                 || !is_released && self.revocations.has_left(terms.sender, mission)
         });
 
+        let has_suspended_end = |mission| {
+            let is_suspended = |end| sets.suspended_memberships.contains(&(end, mission));
+            is_suspended(terms.recipient) || !is_released && is_suspended(terms.sender)
+        };
+
         let returned_at = |mission| {
             let ends = [terms.sender, terms.recipient].into_iter();
             ends.filter_map(|end| sets.returned_at.get(&(end, mission))).max().copied()
@@ -335,16 +350,18 @@ impl Gate {
             returned_at: stamp.mission.filter(|_| until.is_none()).and_then(returned_at),
             gate: PhantomData,
         };
-        let latest = time.late + EXPIRY_MARGIN;
+        let (latest, not_after) = (time.late + EXPIRY_MARGIN, self.end(terms));
         let over_through = self.lease.as_ref().map_or(Time(0), |lease| lease.over_through(time));
-        if terms.not_after <= over_through || time.late < terms.not_before {
+        if not_after <= over_through || time.late < terms.not_before {
             Verdict::Wait(Reason::GrantLapsed)
-        } else if (is_for_leaving || stamp.expires_at <= over_through) && latest < terms.not_after {
+        } else if (is_for_leaving || stamp.expires_at <= over_through) && latest < not_after {
             Verdict::Notice(permit(None))
-        } else if latest >= stamp.expires_at.min(terms.not_after) {
+        } else if stamp.mission.is_some_and(has_suspended_end) {
+            Verdict::Wait(Reason::Suspended)
+        } else if latest >= stamp.expires_at.min(not_after) {
             Verdict::Wait(Reason::TimeUncertain)
         } else {
-            Verdict::Release(permit(Some(stamp.expires_at.min(terms.not_after))))
+            Verdict::Release(permit(Some(stamp.expires_at.min(not_after))))
         }
     }
 }

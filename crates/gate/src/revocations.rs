@@ -27,7 +27,10 @@ pub(crate) struct Sets {
     pub(crate) released_before: IdMap<GrantId, Time>,
     /// Each with the time before which an operator has released what it holds.
     pub(crate) held_grants: IdMap<GrantId, Time>,
+    /// Each with the last revocation that limited it, and the end that this has set.
+    pub(crate) limits: IdMap<GrantId, (u64, Time)>,
     pub(crate) left_missions: IdSet<(DeviceId, MissionTag)>,
+    pub(crate) suspended_memberships: IdSet<(DeviceId, MissionTag)>,
     /// When each last came back.
     pub(crate) returned_at: IdMap<(DeviceId, MissionTag), Time>,
     revoked_relays: IdSet<RelayId>,
@@ -107,7 +110,7 @@ impl RevocationList {
         self.entries.truncate(kept);
         self.entries.append(&mut self.rival);
         for Entry { revocation, .. } in &self.entries[applied..] {
-            revocation.measures.iter().for_each(|it| self.sets.apply(it, Time(revocation.issued_at)));
+            revocation.measures.iter().for_each(|it| self.sets.apply(it, revocation));
         }
         Ok(Some(kept as u64))
     }
@@ -121,8 +124,8 @@ impl RevocationList {
 }
 
 impl Sets {
-    fn apply(&mut self, measure: &pb::Measure, at: Time) {
-        let ids = subjects(measure);
+    fn apply(&mut self, measure: &pb::Measure, revocation: &pb::Revocation) {
+        let (ids, at) = (subjects(measure), Time(revocation.issued_at));
         match measure.kind() {
             MeasureKind::RevokeDevice => self.revoked_devices.extend(ids.map(DeviceId)),
             MeasureKind::RevokeGrant | MeasureKind::DiscardQuarantine => {
@@ -146,12 +149,19 @@ impl Sets {
                     self.held_grants.entry(GrantId(id)).and_modify(release);
                 }
             }
+            MeasureKind::LimitGrant => {
+                let limit = (revocation.number, Time(measure.before));
+                self.limits.extend(ids.filter(|_| !measure.is_withdrawal).map(|id| (GrantId(id), limit)));
+            }
             kind @ (MeasureKind::LeaveMission | MeasureKind::ReturnToMission) => {
                 let Ok(mission) = MissionTag::parse(&measure.mission) else {
                     return self.has_unknown_measure = true;
                 };
                 for membership in ids.map(|id| (DeviceId(id), mission)) {
-                    if kind == MeasureKind::LeaveMission {
+                    self.suspended_memberships.remove(&membership);
+                    if kind == MeasureKind::LeaveMission && measure.is_suspension {
+                        self.suspended_memberships.insert(membership);
+                    } else if kind == MeasureKind::LeaveMission {
                         self.left_missions.insert(membership);
                     } else if self.left_missions.remove(&membership) {
                         self.returned_at.insert(membership, at);

@@ -14,6 +14,7 @@ const EDGE: Terms = Terms {
     recipient: DeviceId([5; 16]),
     not_before: Time(0),
     not_after: Time(2_000_000),
+    after_revocation: 0,
 };
 const CHECKPOINT_TIME: u64 = 1_000_000;
 const LONG_LIVED: Stamp = Stamp { expires_at: Time(1_500_000), received_at: Time(900_000), mission: None };

@@ -11,6 +11,7 @@ mod enrolments;
 mod feeds;
 mod follower;
 mod holders;
+mod lanes;
 mod leases;
 mod opening;
 mod placements;

@@ -1,12 +1,14 @@
 //! Holds the leader's parts, and gives each its turn. Operators' requests may look at the parts, but change only the
 //! log, the tending of rules, and what has a method here.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, TimeBounds, pb};
 
 use super::chores::Chores;
+use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
 use super::proposer::Proposer;
 use super::relays::Relays;
@@ -20,6 +22,9 @@ pub(crate) struct Reign {
     term: u64,
     pub(super) log: Proposer,
     pub(super) tending: Tending,
+    pub(super) lanes: Lanes,
+    /// The revocations of the replacements whose commit no operator has been told of.
+    pub(super) unreported_replacements: BTreeSet<u64>,
     timekeeping: Timekeeping,
     opening: Opening,
     relays: Relays,
@@ -33,6 +38,8 @@ impl Reign {
             term,
             log: Proposer::begin(now, entropy, state.restore.is_from_backup),
             tending: Tending::default(),
+            lanes: Lanes::default(),
+            unreported_replacements: BTreeSet::new(),
             timekeeping: Timekeeping::default(),
             opening: Opening::new(now),
             relays: Relays::new(state, now),

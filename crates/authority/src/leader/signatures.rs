@@ -2,6 +2,7 @@
 //! signatures, and the leader makes each one when a relay first needs it.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
@@ -30,7 +31,7 @@ static SIGNERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 });
 
 /// An item's number and, for a grant, what can change under one number: the revocation that it follows, and
-/// a digest of its missions and its hold.
+/// a digest of its missions, its hold and its term.
 type Version = (u64, u64, u64);
 
 #[derive(Clone, Copy)]
@@ -173,13 +174,16 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let names = || named.iter().map(|it| missions[*it].name.to_string()).collect();
     let sealed_missions =
         if is_live { state.keys.names.seal_missions(recipient.id, names()) } else { Bytes::new() };
-    let tags = named.iter().map(|it| missions.tag(*it)).filter(|tag| !leavings.has_left(grant.sender, *tag));
+    let tags = named.iter().map(|it| missions.tag(*it)).filter(|tag| !leavings.is_out_of(grant.sender, *tag));
     let (tags, is_held) = (Vec::from_iter(tags.map(|tag| tag.0)), state.directory.edges().is_held(grant));
     let earlier_phones =
         state.directory.edges().earlier_phones_grant(index).map(GrantId::to_bytes).unwrap_or_default();
     // The tags, the start of the sealed names and an id are hashes already.
     let hashes = tags.iter().chain(sealed_missions.first_chunk()).chain(earlier_phones.first_chunk());
     let digest = hashes.fold(u64::from(is_held), |digest, hash| digest ^ u64::from_be_bytes(*hash));
+    let after_revocation = state.directory.holds().limits.last_number(grant.id);
+    let term = [grant.not_after.0, state.directory.grants().explicit_until(index).0, after_revocation];
+    let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, term));
     let version = (grant.number, revocation, digest);
     let message = pb::Grant {
         explicit_until: state
@@ -204,6 +208,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         follows_at: state.revocations.get(revocation).map_or(0, |revocation| revocation.issue.at.0),
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
+        after_revocation,
         restored_at: if is_live { state.restore.opened_at.0 } else { 0 },
         left_to_rules_by: state.directory.holds().left_to_rules_by(grant.id),
     };

@@ -1,5 +1,5 @@
 //! Keeps the grants as the missions' rules want them: makes them at once, renews them at a steady pace, and
-//! holds those that outlast their permission. It remembers nothing that a look at the state cannot tell.
+//! holds or limits those that outlast their permission. It remembers nothing that a look at the state cannot tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -96,9 +96,15 @@ impl Tending {
         let directory = &state.directory;
         match change {
             Change::Rearrange { change, .. } => self.unseen.extend(change.devices(directory)),
-            Change::Restrict(order) => {
-                let resumed =
-                    order.measures.iter().filter(|measure| measure.0.kind() == MeasureKind::ResumeGrant);
+            Change::Retime { rules, .. } => {
+                self.unseen.extend(Rearrangement::retiming(rules).devices(directory))
+            }
+            Change::SyncGrants { cuts, .. } => {
+                self.unseen.extend(cuts.iter().map(|cut| directory.grants()[cut.grant].sender))
+            }
+            Change::Restrict(order) | Change::Release(order) => {
+                let kinds = [MeasureKind::ResumeGrant, MeasureKind::ReleaseQuarantine];
+                let resumed = order.measures.iter().filter(|measure| kinds.contains(&measure.0.kind()));
                 let grants = resumed.flat_map(|measure| subjects(&measure.0)).map(GrantId);
                 let grants = grants.filter_map(|id| directory.grants().by_id(id));
                 self.unseen.extend(grants.map(|grant| directory.grants()[grant].sender));

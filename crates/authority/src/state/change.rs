@@ -8,7 +8,7 @@ use postern_wire::{DeviceId, Hash, Partition, PublicKey, RelayId, RequestId, Tim
 use serde::{Deserialize, Serialize};
 
 use super::clearances::Clearance;
-use super::directory::{Batch, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule};
+use super::directory::{Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule};
 use super::keys::NextKey;
 use super::operators::{Issue, Operator};
 use super::revocations::Order;
@@ -209,4 +209,19 @@ pub(crate) enum Change {
         more: bool,
         bytes: Bytes,
     },
+
+    /// As [`Change::Rearrange`], for rules that change only their ends or terms. It confirms nobody's right to talk.
+    Retime {
+        rules: Vec<(Arc<str>, Rule)>,
+        order: Order,
+        now: Time,
+    },
+    /// Takes from explicit grants what a sync's file does not give them, in one revocation.
+    SyncGrants {
+        cuts: Vec<Cut>,
+        order: Order,
+        now: Time,
+    },
+    /// As [`Change::Restrict`], and issues at once the grants that it extends.
+    Release(Order),
 }

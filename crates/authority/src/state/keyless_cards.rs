@@ -81,7 +81,7 @@ impl State {
     }
 
     /// Keyed, so that a relay cannot try names.
-    fn card_id(&self, domain: &[u8], name: &str) -> [u8; 16] {
+    pub(super) fn card_id(&self, domain: &[u8], name: &str) -> [u8; 16] {
         Hash::of(&[domain, self.keys.dossiers.as_bytes(), lowercase(name).as_bytes()]).first_half()
     }
 

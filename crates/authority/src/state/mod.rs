@@ -230,11 +230,13 @@ impl State {
             3 => released::change_of_version_3,
             _ => Self::change,
         };
+        self.directory.is_replaying_release = version < 4;
         for change in &entry.changes {
             let before = (self.directory.devices().len(), self.directory.grants().len());
             apply(self, change);
             self.touched.note(change, &self.directory, before);
         }
+        self.directory.is_replaying_release = false;
         self.directory.write_long_lists(&self.operators);
         true
     }
@@ -335,6 +337,11 @@ impl State {
             }
             Change::EndEdges(ending) => self.end_edges(ending),
             Change::Rearrange { change, order, now } => self.rearrange(change, order, *now),
+            Change::Retime { rules, order, now } => {
+                self.rearrange(&Rearrangement::retiming(rules), order, *now)
+            }
+            Change::SyncGrants { cuts, order, now } => self.sync_grants(cuts, order, *now),
+            Change::Release(order) => self.restrict_and_reissue(order),
             Change::TagGrants => {
                 directory.outdate_live_grants();
                 self.has_tagged_grants = true;

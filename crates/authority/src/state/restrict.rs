@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use postern_admin::AuditEntry;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, Hash, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb};
 
 use super::State;
 use super::change::Ending;
-use super::directory::{Difference, Outlook, Part, Rearrangement};
+use super::directory::{Cut, Difference, Outlook, Part, Rearrangement};
 use super::measures::{describe, measure, subjects};
 use super::operators::Issue;
 use super::revocations::{Order, Revocation};
@@ -20,8 +21,9 @@ use crate::proto::Proto;
 pub(crate) fn closes(measure: &pb::Measure) -> bool {
     use MeasureKind::*;
     match measure.kind() {
-        RevokeDevice | RevokeGrant | RevokeRelay | RevokeOperator | SuspendDevice | SuspendGrant => true,
-        DiscardQuarantine | LeaveMission | HoldGrant | Unspecified => true,
+        RevokeDevice | RevokeGrant | RevokeRelay | RevokeOperator => true,
+        SuspendDevice | SuspendGrant => !measure.lifts_cause,
+        DiscardQuarantine | LeaveMission | HoldGrant | LimitGrant | Unspecified => true,
         ResumeDevice | ResumeGrant | ReleaseQuarantine | ReturnToMission | ReopenGrant | ReleaseHeld => false,
     }
 }
@@ -41,6 +43,8 @@ impl State {
                 self.directory.add_successors(measure);
             }
         }
+        let asked = order.measures.into_iter().map(|measure| measure.0).collect();
+        order.measures = self.directory.holds().causes.settle(asked).into_iter().map(Proto).collect();
         self.append(&order, self.sign_next(&order));
         for Proto(measure) in &order.measures {
             if matches!(measure.kind(), MeasureKind::ResumeGrant | MeasureKind::ReopenGrant) {
@@ -87,6 +91,24 @@ impl State {
             self.restrict(&order);
             self.directory.reissue_since(outdated);
         }
+    }
+
+    pub(super) fn sync_grants(&mut self, cuts: &[Cut], order: &Order, now: Time) {
+        let measures: Vec<_> = self.directory.cut_measures(cuts, now).into_iter().map(Proto).collect();
+        if !measures.is_empty() {
+            self.restrict_and_reissue(&Order { measures, ..order.clone() });
+        }
+    }
+
+    pub(super) fn restrict_and_reissue(&mut self, order: &Order) {
+        let outdated = self.directory.count_outdated();
+        self.restrict(order);
+        self.directory.reissue_since(outdated);
+    }
+
+    /// Stands for a mission or an operator as the cause of a suspension.
+    pub(crate) fn cause(&self, kind: &str, name: &str) -> Bytes {
+        Bytes::copy_from_slice(&self.card_id(format!("postern/1/suspended-{kind}").as_bytes(), name))
     }
 
     pub(super) fn end_edges(&mut self, ending: &Ending) {
@@ -165,8 +187,8 @@ impl State {
         for (number, measure) in kept.iter().flat_map(|(number, all)| all.iter().map(|it| (*number, it))) {
             let at = self.revocations.get(number).map_or(Time(0), |revocation| revocation.issue.at);
             self.directory.recall_holds(measure, number, at, self.revocations.is_recovered(number));
-            // A reopening has ended an explicit term, which is not forgotten here. It must not end a later grant's.
-            if measure.kind() == MeasureKind::ReopenGrant {
+            // These have ended terms, which is not forgotten here. They must not end a later renewal's.
+            if matches!(measure.kind(), MeasureKind::ReopenGrant | MeasureKind::LimitGrant) {
                 continue;
             }
             for subject in subjects(measure).filter(|subject| touched.contains(subject)) {

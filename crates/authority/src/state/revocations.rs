@@ -99,13 +99,17 @@ impl Revocations {
         self.records.committed
     }
 
-    /// The last one that goes with a change of memberships or rules, and is not yet committed.
+    /// The last one that goes with a change of memberships, rules or grants, and is not yet committed.
+    ///
+    /// A repeat finds nothing left to do, and has another id. So it waits for this, which commits after its first attempt.
     pub(crate) fn pending_rearrangement(&self) -> Option<u64> {
-        use MeasureKind::{HoldGrant, LeaveMission, ReopenGrant, ReturnToMission};
-        let is_rearranging =
-            |it: &pb::Measure| matches!(it.kind(), HoldGrant | ReopenGrant | LeaveMission | ReturnToMission);
-        (self.committed() + 1..=self.latest())
-            .rfind(|number| self.get(*number).is_some_and(|it| it.measures().iter().any(is_rearranging)))
+        use MeasureKind::{HoldGrant, LeaveMission, LimitGrant, ReopenGrant, ReturnToMission};
+        self.last_pending(&[HoldGrant, ReopenGrant, LimitGrant, LeaveMission, ReturnToMission])
+    }
+
+    pub(crate) fn last_pending(&self, kinds: &[MeasureKind]) -> Option<u64> {
+        let is_meant = |it: &Revocation| it.measures().iter().any(|measure| kinds.contains(&measure.kind()));
+        (self.committed() + 1..=self.latest()).rfind(|number| self.get(*number).is_some_and(is_meant))
     }
 
     pub(crate) fn get(&self, number: u64) -> Option<&Revocation> {

@@ -61,7 +61,7 @@ impl Touched {
                     let named = rows.iter().filter_map(|row| directory.devices().by_name(&row.name));
                     self.add(batch.issue, Issued::Corrections, named.filter(|it| (*it as usize) < devices));
                 }
-                Rows::Grants { rows, .. } => {
+                Rows::Grants { rows, .. } | Rows::ListedGrants { rows, .. } => {
                     self.add(
                         batch.issue,
                         Issued::Grants,

@@ -10,6 +10,7 @@ mod missions;
 mod model;
 mod operators;
 mod people;
+mod permissions;
 mod reboot;
 mod relay;
 mod reports;

@@ -158,7 +158,7 @@ fn device_cells(device: &DeviceInfo) -> [String; 6] {
     ]
 }
 
-fn describe(DeviceDetail { device, custodians, grants, grant_count }: &DeviceDetail) -> String {
+fn describe(DeviceDetail { device, custodians, grants, grant_count, .. }: &DeviceDetail) -> String {
     let mut text = table(DEVICE_HEADINGS, [device_cells(device)].into_iter());
     text += &format!(
         "\n\nId          {}\nPerson      {}\nJoined      {}\nRevocation  {}\nMailbox     partition {}, kept by {}\n\n{}",

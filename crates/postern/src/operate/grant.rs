@@ -25,7 +25,7 @@ pub(crate) enum Command {
     Add(Add),
     /// Grant or renew all edges of a spreadsheet with the columns from, to, and valid_for or valid_until, or none
     Import(Import),
-    /// Like import, and also withdraw every edge that the file does not list. Their mail is held
+    /// Like import, and also withdraw every edge that the file does not list, and shorten those that it ends sooner
     Sync {
         #[command(flatten)]
         import: Import,
@@ -196,15 +196,21 @@ fn renew(admin: &mut Client, options: Renew, context: &Context) -> Result<()> {
     let Renew { expiring, skip_lapsed, mission, for_ms, until, dry_run } = options;
     let validity = until.map_or(Validity::ForMs(for_ms), Validity::Until);
     let request = RenewGrants { expiring_within_ms: expiring, skip_lapsed, mission, validity, dry_run };
-    let GrantsRenewed { renewed, lapsed, expires_at } =
+    let GrantsRenewed { renewed, lapsed, parted, expires_at } =
         ask_in_bulk(admin, "Renewing", 0, Request::RenewGrants(request))?;
     let verb = if dry_run { "Would renew" } else { "Renewed" };
     let mut text = format!("{verb} {} until {}.", count(renewed, "grant"), human::time(expires_at));
     if lapsed > 0 {
         text += &format!(" Of these, {} had lapsed.", human::number(lapsed as u64));
     }
+    if parted > 0 {
+        text += &format!(
+            " Passed over, since one end has left its mission: {}. `postern grant add` renews such an edge.",
+            count(parted, "grant")
+        );
+    }
     context.out.result(
-        &json!({"dry_run": dry_run, "renewed": renewed, "lapsed": lapsed, "expires_at": expires_at}),
+        &json!({"dry_run": dry_run, "renewed": renewed, "lapsed": lapsed, "parted": parted, "expires_at": expires_at}),
         text,
     )
 }
@@ -244,6 +250,7 @@ fn describe(added: &GrantsAdded, dry_run: bool) -> String {
         (added.renewed, "renewed"),
         (added.regranted, "granted again"),
         (added.withdrawn, "withdrawn"),
+        (added.shortened, "shortened"),
         (added.unchanged, "unchanged"),
     ];
     let total: usize = counts.iter().map(|(edges, _)| edges).sum();

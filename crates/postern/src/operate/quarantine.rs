@@ -98,6 +98,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             })
         }
         Command::Release { mut devices, file, code_page, before, caution } => {
+            let is_list = file.is_some();
             if let Some(file) = file {
                 devices.extend(list_file::devices(&file, &code_page, context)?);
             }
@@ -106,6 +107,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 request: new_request_id(),
                 devices,
                 before,
+                is_list,
                 reason,
                 ..Default::default()
             };

@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use postern_admin::{
-    DeviceDetail, DeviceInfo, DeviceInvite, DeviceReplaced, DeviceState, DevicesAdded, Request,
+    CommitState, DeviceDetail, DeviceInfo, DeviceInvite, DeviceReplaced, DeviceState, DevicesAdded, Request,
+    SlowReplacement,
 };
-use postern_operator::new_request_id;
+use postern_operator::{Client, new_request_id};
 use serde_json::json;
 
 use super::{ask_in_bulk, invites, list_file, revocation};
@@ -30,6 +31,9 @@ pub(crate) struct Options {
     /// The phone is broken and was not stolen, so what it has sent is still delivered
     #[arg(long, conflicts_with = "file")]
     broken: bool,
+    /// Replace it although its name has just had a new phone, so that this looks like a repeat
+    #[arg(long, conflicts_with = "file")]
+    again: bool,
     /// Only say what would happen
     #[arg(long, conflicts_with = "file")]
     dry_run: bool,
@@ -40,7 +44,7 @@ pub(crate) struct Options {
 }
 
 pub(super) fn run(options: Options, context: &Context) -> Result<()> {
-    let Options { name, file, code_page, invites, broken, dry_run, consent, display } = options;
+    let Options { name, file, code_page, invites, broken, again, dry_run, consent, display } = options;
     match file {
         Some(file) => revoked(
             list_file::devices(&file, &code_page, context)?,
@@ -49,12 +53,15 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
             context,
         ),
         None if dry_run => {
-            let DeviceDetail { device, .. } =
+            let DeviceDetail { device, slow_replacement, .. } =
                 context.admin()?.ask(Request::preview_replacement(name.unwrap_or_default(), broken))?;
+            if let Some(earlier) = slow_replacement.filter(|_| !again) {
+                bail!("{}", replaced_already(&device, earlier));
+            }
             let plan = json!({"dry_run": true, "name": device.name, "sent": fate_of_sent(broken), "waiting": "dropped"});
             context.out.result(&plan, format!("{}\nNothing was changed.", consequences(&device, broken)))
         }
-        None => one(name.unwrap_or_default(), broken, consent, &display, context),
+        None => one(name.unwrap_or_default(), (broken, again), consent, &display, context),
     }
 }
 
@@ -78,13 +85,17 @@ fn consequences(DeviceInfo { name, state, .. }: &DeviceInfo, is_broken: bool) ->
 
 fn one(
     name: String,
-    is_broken: bool,
+    (is_broken, again): (bool, bool),
     Consent { reason, yes }: Consent,
     display: &invites::Display,
     context: &Context,
 ) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
-    let DeviceDetail { device, .. } = admin.ask(Request::preview_replacement(name.clone(), is_broken))?;
+    let detail: DeviceDetail = admin.ask(Request::preview_replacement(name.clone(), is_broken))?;
+    if let Some(earlier) = detail.slow_replacement.filter(|_| !again) {
+        return finish(&mut admin, detail, earlier, display, context);
+    }
+    let device = detail.device;
     out.note(consequences(&device, is_broken));
     out.confirm(&format!("Replace {name}'s phone?"), yes)?;
     let DeviceReplaced { invite, revocation, grants, suspended } = admin.ask(Request::ReplaceDevice {
@@ -115,6 +126,54 @@ fn one(
     revocation::require_committed(&status)
 }
 
+fn replaced_already(device: &DeviceInfo, SlowReplacement { revocation, .. }: SlowReplacement) -> String {
+    format!(
+        "{} has just had a new phone, by number {revocation}, so this is taken for a repeat and revokes nothing. \
+         To replace the new phone too, pass --again",
+        device.name
+    )
+}
+
+/// For what may be the repeat of a replacement that exited with 3.
+fn finish(
+    admin: &mut Client,
+    DeviceDetail { device, grant_count, .. }: DeviceDetail,
+    earlier: SlowReplacement,
+    display: &invites::Display,
+    context: &Context,
+) -> Result<()> {
+    let (has_joined, note) = (device.state == DeviceState::Active, replaced_already(&device, earlier));
+    // The new phone may as well be lost in its turn, and then this must not pass for done.
+    ensure!(earlier.is_unfinished || !has_joined, note);
+    context.out.note(format!("{note}."));
+    let name = device.id.to_string();
+    let invite = if has_joined {
+        None
+    } else if earlier.is_unfinished {
+        let (request, reason) = (earlier.request, String::new());
+        let same = Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false };
+        Some(admin.ask::<DeviceReplaced>(same)?.invite)
+    } else {
+        // If the first invite has gone astray, this is as good as a replacement.
+        context.out.note("Its earlier invite stops working.");
+        Some(admin.ask::<DeviceInvite>(Request::Reinvite { name, invite_valid_ms: None })?)
+    };
+    let status = revocation::follow_number(admin, earlier.revocation, context)?;
+    let replaced = json!({
+        "name": device.name, "id": device.id, "invite": invite.as_ref().map(|it| &it.invite),
+        "expires_at": invite.as_ref().map(|it| it.expires_at), "grants": grant_count, "repeat": true,
+        "number": status.number, "state": status.state
+    });
+    match &invite {
+        Some(invite) => {
+            display.show(invite, &replaced, context.out)?;
+            context.out.hint(revocation::verdict(&status));
+        }
+        None => context.out.result(&replaced, revocation::verdict(&status))?,
+    }
+    revocation::require_committed(&status)
+}
+
 fn revoked(
     names: Vec<String>,
     invites_file: &invites::File,
@@ -125,13 +184,22 @@ fn revoked(
     let question = format!("Invite a new phone for each of {} that is revoked?", count(size, "device"));
     context.out.confirm(&question, consent.yes)?;
     let request = Request::ReplaceRevoked { request: new_request_id(), names, reason: consent.reason };
-    let DevicesAdded { added, unchanged, invites, .. } =
-        ask_in_bulk(&mut context.admin()?, "Replacing", size, request)?;
+    let mut admin = context.admin()?;
+    let DevicesAdded { added, unchanged, invites, members, .. } =
+        ask_in_bulk(&mut admin, "Replacing", size, request)?;
     let mut text = format!(
         "Replaced {}; {} not revoked, and unchanged.",
         count(added, "device"),
         human::number(unchanged as u64)
     );
     let saved = invites_file.save(&invites, &mut text)?;
-    context.out.result(&json!({"replaced": added, "unchanged": unchanged, "invites_file": saved}), text)
+    let status = members
+        .revocation
+        .map(|number| revocation::follow_number(&mut admin, number, context))
+        .transpose()?;
+    text.extend(status.iter().map(|status| format!("\n{}", revocation::verdict(status))));
+    let state = status.as_ref().map_or(CommitState::Committed, |status| status.state);
+    let replaced = json!({"replaced": added, "unchanged": unchanged, "invites_file": saved, "state": state});
+    context.out.result(&replaced, text)?;
+    status.as_ref().map_or(Ok(()), revocation::require_committed)
 }

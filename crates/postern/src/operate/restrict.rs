@@ -107,7 +107,7 @@ pub(super) fn carry_out(
     let outcome = json!({
         "number": status.number, "state": status.state, "devices": hit.devices, "edges": hit.edges,
         "already": hit.already, "revoked": hit.revoked, "skipped": hit.skipped_count, "undone": hit.undone,
-        "held": hit.held,
+        "held": hit.held, "still_closed": hit.still_closed,
         "waiting_for": status.waiting_for
     });
     out.result(&outcome, revocation::verdict(&status))?;
@@ -170,6 +170,10 @@ fn describe(hit: &Restricted) -> String {
         text += &format!(
             "\nStill closed afterwards, since they have left or nothing permits them: {ended}. `postern why` says more."
         );
+    }
+    if hit.still_closed > 0 {
+        let names = human::some_of(&hit.still_closed_names, hit.still_closed);
+        text += &format!("\nStill closed afterwards, for another reason:\n  {names}");
     }
     if hit.already > 0 {
         text += &format!("\nIn that state already: {}.", human::number(hit.already as u64));

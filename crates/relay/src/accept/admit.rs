@@ -81,7 +81,7 @@ impl Accepting<'_> {
             check_header(envelope, time)?;
             self.check_mission(edge, envelope)?;
         }
-        if self.view.gate.is_over(edge.terms.not_after, self.view.now) {
+        if self.view.gate.is_over(self.view.gate.end(&edge.terms), self.view.now) {
             return Err(Reason::GrantLapsed);
         }
         match write {

@@ -245,6 +245,8 @@ impl Applying<'_> {
             .map_err(|_| WireError::Malformed("revocation list"))?;
         let Some(kept) = added else { return Ok(()) };
         self.fencing().fence_all(net);
+        // What is still permitted may now end sooner.
+        self.fencing().fence_expiring(net);
 
         self.cut_revocations(kept);
         let news: Vec<_> = self

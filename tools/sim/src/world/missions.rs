@@ -47,6 +47,11 @@ impl Mission {
     pub(crate) fn is_member(&self, phone: HostId) -> bool {
         self.members.contains_key(&phone)
     }
+
+    /// Whether both have been in it, so that one may have left the other there.
+    pub(crate) fn may_have_parted(&self, ends: [HostId; 2]) -> bool {
+        ends.iter().all(|phone| self.veterans.contains(phone))
+    }
 }
 
 impl World {

@@ -108,19 +108,29 @@ impl World {
         let validity = Validity::ForMs(span / MS);
         let rows = vec![GrantRow { line: 0, from: from.clone(), to: to.clone(), validity }];
         self.roster.busy.insert(subject);
-        self.see_granted(AddGrants { rows, regrant, ..AddGrants::default() }, move |world, added| {
-            let expires_at =
-                added.changes.first().map_or(added.at.0 * MS + span, |change| change.expires_at.0 * MS);
-            let at = unix(world.now());
-            world.observer.record(Event::Granted { asked_at, at, edges: vec![[from, to]], expires_at });
-            world.roster.edges[index].until = expires_at.saturating_sub(unix(0)).max(1);
-            world.roster.revoked.remove(&subject);
-            world.roster.busy.remove(&subject);
-        });
+        self.see_granted(
+            [edge.from, edge.to],
+            AddGrants { rows, regrant, ..AddGrants::default() },
+            move |world, added| {
+                let expires_at =
+                    added.changes.first().map_or(added.at.0 * MS + span, |change| change.expires_at.0 * MS);
+                let at = unix(world.now());
+                world.observer.record(Event::Granted { asked_at, at, edges: vec![[from, to]], expires_at });
+                world.roster.edges[index].until = expires_at.saturating_sub(unix(0)).max(1);
+                world.roster.revoked.remove(&subject);
+                world.roster.busy.remove(&subject);
+            },
+        );
     }
 
-    /// A restored authority may not know why an edge is held. It then passes over a file's row, and asks for the grant by hand.
-    fn see_granted(&mut self, order: AddGrants, then: impl FnOnce(&mut Self, GrantsAdded) + 'static) {
+    /// The authority passes over a file's row that would undo a leaving, and asks for the grant by hand. So does one that
+    /// is restored, and does not know why an edge is held.
+    fn see_granted(
+        &mut self,
+        ends: [HostId; 2],
+        order: AddGrants,
+        then: impl FnOnce(&mut Self, GrantsAdded) + 'static,
+    ) {
         let granted = |response| match response {
             Response::GrantsAdded(added) => added,
             other => unreachable!("{other:?} answered a grant"),
@@ -128,10 +138,11 @@ impl World {
         self.demand(Request::AddGrants(order.clone()), move |world, response| {
             let added = granted(response);
             let is_advised = added.skipped.iter().any(|row| row.message.contains("grant add"));
-            if !(is_advised && world.trouble.has_restored_authority) {
+            if !(is_advised && (world.trouble.has_restored_authority || world.mission.may_have_parted(ends)))
+            {
                 return then(world, added);
             }
-            trace::count("held edge granted by hand after a restore");
+            trace::count("edge granted by hand after a leaving or a restore");
             let by_hand = Request::AddGrants(AddGrants { is_by_hand: true, ..order });
             world.demand(by_hand, move |world, response| then(world, granted(response)));
         });

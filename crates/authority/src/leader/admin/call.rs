@@ -9,6 +9,7 @@ use postern_wire::{BootTime, COMMON, LinkId, Partition, RequestId, Time, TimeBou
 
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
+use crate::leader::lanes::Place;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::proto::Proto;
@@ -22,7 +23,7 @@ const FOLLOW_WAIT_A_ROW: Duration = Duration::from_micros(40);
 const SAVE_WAIT: Duration = Duration::from_secs(2);
 /// A sender gives up what it may have queued before a revocation. An edge opens again this long after that,
 /// so that one whose sense of time is no further behind gives up nothing that it sent after the opening.
-const REOPENING_GAP: Duration = Duration::from_secs(1);
+pub(super) const REOPENING_GAP: Duration = Duration::from_secs(1);
 /// While the time is in doubt, the bounds do not show that the gap has passed.
 const REOPENING_WAIT_MAX: Duration = Duration::from_millis(1_500);
 const WORKER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -98,6 +99,7 @@ pub(super) struct SoFar {
     pub is_proven: bool,
     /// Whether it has made or repeated a change, whose answer must wait for [`Call::confirm`].
     pub is_unconfirmed: bool,
+    pub lane: Option<Place>,
 }
 
 pub(super) struct Call<'a, 't> {
@@ -219,7 +221,15 @@ impl<'t> Call<'_, 't> {
         (self.so_far.staging, self.so_far.is_proven) = (None, true);
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
         let ticket = self.reign.log.propose(self.turn.now, changes);
+        self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
         when(move |call| call.reign.log.is_applied(ticket), then)
+    }
+
+    /// For a request whose plan is carried out. No other should wait while it waits for relays.
+    pub(super) fn leave_lane(&mut self) {
+        if self.so_far.lane.take().is_some() {
+            self.go_on();
+        }
     }
 
     /// Goes on with `then` once relays have saved what `is_saved` asks for. After `patience` it is `pending`.
@@ -230,6 +240,7 @@ impl<'t> Call<'_, 't> {
         mut is_saved: impl FnMut(&mut Call) -> bool + Send + 'static,
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
+        self.leave_lane();
         let (deadline, mut report_at) = (self.turn.now + patience, self.turn.now + PROGRESS_INTERVAL);
         let mut then = Some(then);
         repeat(move |call| match then.take_if(|_| is_saved(call)) {

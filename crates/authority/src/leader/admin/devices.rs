@@ -253,7 +253,7 @@ pub(super) fn reinvite(call: &mut Call, name: &str, valid_ms: Option<u64>) -> Ou
     }
     let changes = vec![
         Change::Reinvite { device: index, issue: call.issue(), expires_at },
-        call.audit("device invite", name.to_owned()),
+        call.audit("device invite", call.state().directory.devices()[index].name.to_string()),
     ];
     let partition = call.state().directory.devices()[index].partition;
     let answer = move |call: &mut Call| {

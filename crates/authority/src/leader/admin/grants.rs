@@ -1,6 +1,6 @@
 //! Granting, renewing and syncing edges.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_admin::limits::{GRANT_VALIDITY_MAX, ROWS_MAX};
@@ -8,18 +8,17 @@ use postern_admin::{
     AddGrants, ChangeKind, EdgesChanged, Error, ErrorKind, GrantChange, GrantRow, GrantsAdded, MissionGrant,
     Response, Role, RowError, Validity,
 };
-use postern_wire::pb::MeasureKind;
-use postern_wire::{Hash, Partition, RequestId, Time, pb};
+use postern_wire::{Hash, Partition, RequestId, Time};
 
 use super::call::{Call, Outcome, Step, done, repeat, when};
 use super::check::{self, Faults};
 use super::custodians::{ask_custodians, waiting_on};
 use super::import::import;
-use super::rearrange;
+use super::quarantine::needs_renewals;
 use super::reopening::{Manner, Reopening};
 use super::selection::{check_as_shown, check_subject_count};
 use super::unusual::{self, Allowance, Effects};
-use crate::state::{DeviceIndex, Edge, GrantIndex, NewGrant, Outlook, Rearrangement, Rows, State, measure};
+use crate::state::{Change, Cut, DeviceIndex, Edge, GrantIndex, Loss, NewGrant, Rows, State};
 
 /// A few milliseconds of look-ups.
 const ROWS_A_STEP: usize = 8_192;
@@ -69,6 +68,15 @@ impl GrantRows {
     }
 }
 
+/// What the rows say of one edge.
+#[derive(Clone, Copy)]
+struct Listed {
+    until: Time,
+    /// A grant that ends no later than this agrees with them. A length counts from a time that has two bounds.
+    at_most: Time,
+    is_counted_unchanged: bool,
+}
+
 /// Works out what a request would change.
 #[derive(Default)]
 struct Plan {
@@ -80,7 +88,9 @@ struct Plan {
     sync: Option<RequestId>,
     dry_run: bool,
     /// By their edge keys.
-    listed: BTreeSet<(DeviceIndex, DeviceIndex)>,
+    listed: BTreeMap<(DeviceIndex, DeviceIndex), Listed>,
+    /// The late bound on the time at `added.at`.
+    latest_start: Time,
     new: Vec<NewGrant>,
     /// The last revocation that closed an edge which is now granted again.
     last_reopened: u64,
@@ -88,6 +98,7 @@ struct Plan {
     partitions: BTreeSet<Partition>,
     /// For a sync: the next grant to look for among the listed edges.
     scanned: GrantIndex,
+    cuts: Vec<Cut>,
     withdrawn: BTreeSet<GrantIndex>,
     reopening: Reopening,
     withdrawals: Vec<GrantChange>,
@@ -117,6 +128,7 @@ pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outco
         sync,
         dry_run,
         added,
+        latest_start: call.time().late,
         ..Default::default()
     };
     repeat(move |call| {
@@ -152,11 +164,14 @@ impl Plan {
     /// Returns whether it is complete.
     fn advance(&mut self, state: &State) -> bool {
         for _ in 0..ROWS_A_STEP {
-            if let Some(row) = self.rows.next() {
+            if let Some(mut row) = self.rows.next() {
+                // A name may have had a new phone since its row came.
+                let devices = state.directory.devices();
+                (row.sender, row.recipient) = (devices.holder(row.sender), devices.holder(row.recipient));
                 let leaving = self.manner.check_nobody_has_left(state, (row.sender, row.recipient));
                 if leaving.is_err() {
                     // The row is passed over, but its edge is not left out.
-                    self.listed.insert(state.directory.edges().edge_key(row.sender, row.recipient));
+                    self.list(state, &row, false);
                 }
                 let may_skip = self.sync.is_some() || (leaving.is_err() && !self.manner.is_by_hand);
                 match leaving.and_then(|()| self.take(state, &row)) {
@@ -176,6 +191,18 @@ impl Plan {
         false
     }
 
+    /// Returns whether it is its edge's first row.
+    fn list(&mut self, state: &State, row: &Row, is_counted_unchanged: bool) -> bool {
+        let [until, at_most] = [self.added.at, self.latest_start].map(|start| match row.validity {
+            Validity::ForMs(millis) => Time(start.0.saturating_add(millis)),
+            Validity::Until(end) => end,
+        });
+        let (key, count) = (state.directory.edges().edge_key(row.sender, row.recipient), self.listed.len());
+        let listed = self.listed.entry(key).or_insert(Listed { until, at_most, is_counted_unchanged });
+        (listed.until, listed.at_most) = (listed.until.max(until), listed.at_most.max(at_most));
+        self.listed.len() > count
+    }
+
     fn take(&mut self, state: &State, row: &Row) -> Result<(), Error> {
         let (directory, ends) = (&state.directory, (row.sender, row.recipient));
         let (from, to) = (&directory.devices()[row.sender], &directory.devices()[row.recipient]);
@@ -186,19 +213,22 @@ impl Plan {
             )));
         }
         self.partitions.insert(to.partition);
+        if self.sync.is_some() && matches!(row.validity, Validity::Until(end) if end <= self.added.at) {
+            return Err(check::refused("its end has passed, so it permits nothing"));
+        }
         let not_after = expiry(row.validity, self.added.at)?;
-        let key = directory.edges().edge_key(row.sender, row.recipient);
         if let Some(revoked) = [from, to].into_iter().find(|device| device.restriction.is_revoked()) {
             // A sync lists such an edge to keep it for the next phone.
-            let latest = directory.edges().latest_grant(row.sender, row.recipient);
-            if self.sync.is_none()
-                || latest.is_none_or(|grant| directory.edges().is_closed(&directory.grants()[grant]))
-            {
-                return Err(check::refused(format!("device {:?} is revoked", revoked.name)));
+            let latest = directory.edges().latest_grant(row.sender, row.recipient).filter(|grant| {
+                self.sync.is_some() && !directory.edges().is_closed(&directory.grants()[*grant])
+            });
+            let latest =
+                latest.ok_or_else(|| check::refused(format!("device {:?} is revoked", revoked.name)))?;
+            if !needs_renewals(state, latest) || !directory.edges().is_open(latest) {
+                self.list(state, row, true);
+                self.added.unchanged += 1;
+                return Ok(());
             }
-            self.listed.insert(key);
-            self.added.unchanged += 1;
-            return Ok(());
         }
         let edge = directory.edges().edge(row.sender, row.recipient);
         let (change, overrules, expires_at) = match edge {
@@ -207,7 +237,9 @@ impl Plan {
                 if directory.edges().is_held(&directory.grants()[known]) =>
             {
                 self.reopening.add(state, known, self.manner)?;
-                (ChangeKind::Regranted, 0, not_after.max(directory.grants().explicit_until(known)))
+                let kept =
+                    if self.sync.is_some() { Time(0) } else { directory.grants().explicit_until(known) };
+                (ChangeKind::Regranted, 0, not_after.max(kept))
             }
             Edge::Granted(known) | Edge::Held(known) => match directory.grants().explicit_until(known) {
                 present if present >= not_after => (ChangeKind::Unchanged, 0, present),
@@ -230,8 +262,8 @@ impl Plan {
         if change != ChangeKind::Unchanged {
             self.new.push(NewGrant { sender: row.sender, recipient: row.recipient, not_after, overrules });
         }
+        let is_first = self.list(state, row, change == ChangeKind::Unchanged);
         let added = &mut self.added;
-        let is_first = self.listed.insert(key);
         if let Edge::Granted(known) | Edge::Held(known) = edge {
             added.suspended += usize::from(is_first && directory.grants()[known].restriction.is_suspended());
         }
@@ -240,10 +272,12 @@ impl Plan {
             ChangeKind::Granted => &mut added.granted,
             ChangeKind::Renewed => &mut added.renewed,
             ChangeKind::Regranted => &mut added.regranted,
-            ChangeKind::Unchanged | ChangeKind::Withdrawn => &mut added.unchanged,
+            ChangeKind::Unchanged | ChangeKind::Withdrawn | ChangeKind::Shortened => &mut added.unchanged,
         } += 1;
         // In a long file the rows that change nothing would crowd out those that do.
-        if change != ChangeKind::Unchanged || (self.listed.len() == 1 && self.rows.len() == 0) {
+        if change != ChangeKind::Unchanged
+            || (self.sync.is_none() && self.listed.len() == 1 && self.rows.len() == 0)
+        {
             check::push_listed(&mut added.changes, || describe(state, ends, change, expires_at));
         }
         Ok(())
@@ -255,15 +289,29 @@ impl Plan {
         self.scanned += 1;
         let grant = &directory.grants()[index];
         let ends = (grant.sender, grant.recipient);
-        let is_kept = self.listed.contains(&directory.edges().edge_key(grant.sender, grant.recipient))
-            || Outlook::PRESENT.permits(directory, grant);
-        if !is_kept && directory.edges().is_open(index) {
-            self.withdrawn.extend(directory.edges().grants_in_force(index));
-            self.added.withdrawn += 1;
-            check::push_listed(&mut self.withdrawals, || {
-                describe(state, ends, ChangeKind::Withdrawn, grant.not_after)
-            });
+        let listed = self.listed.get(&directory.edges().edge_key(grant.sender, grant.recipient));
+        if listed.is_some_and(|it| directory.grants().explicit_until(index) <= it.at_most) {
+            return;
         }
+        let cut = Cut { grant: index, until: listed.map(|it| it.until) };
+        let (change, expires_at) = match directory.loss(cut, self.added.at) {
+            Some(Loss::Withdrawal) => {
+                self.withdrawn.extend(directory.edges().grants_in_force(index));
+                self.added.withdrawn += 1;
+                (ChangeKind::Withdrawn, grant.not_after)
+            }
+            Some(Loss::Shortening(until)) => {
+                let was_counted = listed.is_some_and(|it| it.is_counted_unchanged);
+                self.added.unchanged = self.added.unchanged.saturating_sub(usize::from(was_counted));
+                self.added.shortened += 1;
+                (ChangeKind::Shortened, until.max(self.added.at))
+            }
+            None => return,
+        };
+        self.cuts.push(cut);
+        let list =
+            if change == ChangeKind::Withdrawn { &mut self.withdrawals } else { &mut self.added.changes };
+        check::push_listed(list, || describe(state, ends, change, expires_at));
     }
 
     fn regrant_wait(&self, call: &Call) -> Duration {
@@ -273,7 +321,7 @@ impl Plan {
     /// Counts what waits on the edges that would be withdrawn, and refuses a sync that would withdraw unusually much.
     fn review(mut self, call: &mut Call) -> Outcome {
         std::mem::take(&mut self.faults).into_result()?;
-        check_subject_count(self.withdrawn.len())?;
+        check_subject_count(self.withdrawn.len() + 2 * self.added.shortened)?;
         if self.withdrawn.is_empty() {
             return self.carry_out(call);
         }
@@ -297,10 +345,11 @@ impl Plan {
     }
 
     fn carry_out(self, call: &mut Call) -> Outcome {
-        let Self { sync, new, partitions, withdrawn, withdrawals, reopening, mut added, .. } = self;
-        let withdrawn = withdrawn.into_iter().map(|grant| call.state().directory.grants()[grant].id.0);
-        let withdrawal = pb::Measure { is_withdrawal: true, ..measure(MeasureKind::HoldGrant, withdrawn) };
-        added.fingerprint = Hash::of(&[&withdrawal.subjects]);
+        let Self {
+            sync, manner, new, partitions, cuts, withdrawn, withdrawals, reopening, mut added, ..
+        } = self;
+        let withdrawn = withdrawn.into_iter().flat_map(|grant| call.state().directory.grants()[grant].id.0);
+        added.fingerprint = Hash::of(&[&Vec::from_iter(withdrawn)]);
         let mut changes = match (&new[..], added.changes.first()) {
             ([], _) => Vec::new(),
             ([_], Some(only)) => vec![call.audit("grant add", format!("{} to {}", only.from, only.to))],
@@ -310,30 +359,34 @@ impl Plan {
         if self.dry_run {
             return done(Response::GrantsAdded(added));
         }
-        if let Some(request) = sync.filter(|_| added.withdrawn > 0) {
-            check_as_shown(self.shown, added.fingerprint)?;
+        if let Some(request) = sync.filter(|_| !cuts.is_empty()) {
+            check_as_shown(self.shown.filter(|_| added.withdrawn > 0), added.fingerprint)?;
             if call.state().revocations.number_of(request).is_some() {
                 return Err(check::refused("edges have been granted since this sync was done; sync again"));
             }
-            let (subject, reason) = (check::count(added.withdrawn, "edge"), "no longer listed");
-            changes.push(rearrange::with_order(
-                call,
-                Rearrangement::default(),
-                request,
-                vec![withdrawal],
-                reason,
-            ));
+            let reason =
+                if added.withdrawn > 0 { "no longer listed" } else { "no longer listed for so long" };
+            let (subject, order) =
+                (check::count(cuts.len(), "edge"), call.bare_order(request, Vec::new(), reason));
+            changes.push(Change::SyncGrants { cuts, order, now: call.time().early });
             changes.push(call.audit_of_revocation(request, "grant sync", subject, reason));
         }
         let (not_before, total) = (call.time().early, new.len());
         let then = move |call: &mut Call| {
             reopening.log(call, move |call, reopening| {
+                let revocations = &call.state().revocations;
+                let withdrawal = sync.and_then(|request| {
+                    revocations.number_of(request).or_else(|| revocations.pending_rearrangement())
+                });
                 // Commits go in order, so the later of the two speaks for both.
-                let withdrawal = sync.and_then(|request| call.state().revocations.number_of(request));
                 added.revocation = withdrawal.max(reopening);
                 call.spread(partitions, total, |_| done(Response::GrantsAdded(added)))
             })
         };
-        import(call, new, move |rows| Rows::Grants { not_before, rows }, changes, then)
+        let wrap = move |rows| match manner.is_by_hand {
+            true => Rows::Grants { not_before, rows },
+            false => Rows::ListedGrants { not_before, rows },
+        };
+        import(call, new, wrap, changes, then)
     }
 }

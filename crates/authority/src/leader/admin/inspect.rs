@@ -8,7 +8,7 @@ use postern_admin::{
 };
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::pb::Reason;
-use postern_wire::{GrantId, Time, pb};
+use postern_wire::{Time, pb};
 
 use super::call::{Call, Outcome, Step, done, repeat};
 use super::custodians::{Answers, ask_custodians, partition_of, waiting_on};
@@ -17,7 +17,7 @@ use super::quarantine::{has_last_reports, is_quarantined, released_before, stopp
 use super::{check, pages};
 use crate::leader::diagnosis::survey::survey;
 use crate::leader::wording::{argument, problem};
-use crate::state::{Device, Footing, Grant, GrantIndex, State, relay_id};
+use crate::state::{Device, Footing, Grant, GrantIndex, MissionIndex, State, relay_id};
 
 /// A few milliseconds.
 const EDGES_A_STEP: usize = 5_000;
@@ -152,10 +152,43 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         let message = "fewer than two of the mailbox's custodians are whole and fresh";
         obstacles.push(problem("delayed", message, "postern status".to_owned()));
     }
-    ask_custodians(call, &[index], move |call, answers| {
-        let custodians = call.state().roster.custodians(partition_of(call.state(), index));
-        let views = custodians.map(|relay| view(call.state(), relay, info.id, answers));
-        let (custodians, mut obstacles) = (views.collect::<Vec<_>>(), obstacles.clone());
+    let missions = state.directory.missions().memberships(recipient).iter().map(|it| it.mission);
+    let is_suspended = |mission: &MissionIndex| {
+        [sender, recipient]
+            .iter()
+            .any(|end| state.directory.leavings().is_suspended(Footing::Membership(*end, *mission)))
+    };
+    if let Some(mission) = missions.filter(|_| !state.directory.edges().is_held(grant)).find(is_suspended) {
+        let message = format!(
+            "a membership of {:?} is suspended with the key that made it, so its orders wait, and all that is behind them",
+            state.directory.missions()[mission].name
+        );
+        obstacles.push(problem(
+            "membership_suspended",
+            message,
+            "postern revocation list suspend".to_owned(),
+        ));
+    }
+    // What the sender's earlier phones have sent waits under their own grants.
+    let grants = Vec::from_iter(state.directory.edges().grants_in_force(index));
+    let release = format!("postern quarantine list --device {}", argument(from));
+    ask_custodians(call, &grants.clone(), move |call, answers| {
+        let (state, mut obstacles) = (call.state(), obstacles.clone());
+        let custodians = state.roster.custodians(partition_of(state, index));
+        let custodians: Vec<_> =
+            custodians.map(|relay| view(state, relay, (index, &grants), answers)).collect();
+        let waiting = grants.iter().zip(waiting_on(state, &grants, answers));
+        for (&own, bundles) in
+            waiting.filter(|(it, bundles)| *bundles > Some(0) && is_quarantined(state, **it))
+        {
+            let fate = match released_before(state, own) {
+                Some(before) => format!("in quarantine, but for those from before {}", check::date(before)),
+                None => "in quarantine".to_owned(),
+            };
+            let count = check::count(bundles.unwrap_or(0) as usize, "bundle");
+            let message = format!("what a revoked phone of the sender has sent ({count}) is {fate}");
+            obstacles.push(problem("quarantined", message, release.clone()));
+        }
         if custodians.iter().any(|view| view.bundles > 0 && view.blocked.is_none())
             && !custodians.iter().any(|view| view.recipient_connected)
         {
@@ -203,7 +236,10 @@ fn why_held(
                 Some("postern mission list".to_owned()),
             ),
         };
-    problem("edge_ended", format!("{cause}, so the edge's bundles are held until they expire"), mend)
+    let released = directory.holds().on(grant.id).and_then(|hold| hold.released_before);
+    let but = released
+        .map_or_else(String::new, |before| format!(", but for those from before {}", check::date(before)));
+    problem("edge_ended", format!("{cause}, so the edge's bundles are held until they expire{but}"), mend)
 }
 
 fn device_obstacle(device: &Device, now: Time) -> Option<Problem> {
@@ -224,22 +260,30 @@ fn device_obstacle(device: &Device, now: Time) -> Option<Problem> {
     Some(problem(code, format!("device {:?} {fate}", device.name), mend))
 }
 
-fn view(state: &State, relay: &pb::RelayCard, grant: GrantId, answers: &Answers) -> CustodianView {
+/// Positions are those of the `latest` grant, and counts those of all.
+fn view(
+    state: &State,
+    relay: &pb::RelayCard,
+    (latest, all): (GrantIndex, &[GrantIndex]),
+    answers: &Answers,
+) -> CustodianView {
     let answer = answers.get(&relay_id(relay));
-    let edge = answer
-        .and_then(|edges| edges.iter().find(|edge| edge.grant == grant.0[..]))
-        .cloned()
-        .unwrap_or_default();
+    let report =
+        |grant: &GrantIndex| answer?.iter().find(|it| it.grant == state.directory.grants()[*grant].id.0[..]);
+    let (own, reports) = (report(&latest).cloned().unwrap_or_default(), || all.iter().filter_map(report));
+    let first_waiting = reports().find(|it| own.bundles == 0 && it.bundles > 0).unwrap_or(&own);
     CustodianView {
         relay: state.roster.name(relay_id(relay)),
         zone: relay.zone.clone(),
         answered: answer.is_some(),
-        bundles: edge.bundles,
-        bundle_bytes: edge.bundle_bytes,
-        collected: edge.collected,
-        held_through: edge.held_through,
-        acknowledged_through: edge.acknowledged_through,
-        blocked: Some(edge.blocked()).filter(|reason| *reason != Reason::Unspecified).map(Reason::code),
-        recipient_connected: edge.recipient_connected,
+        bundles: reports().map(|it| it.bundles).fold(0, u64::saturating_add),
+        bundle_bytes: reports().map(|it| it.bundle_bytes).fold(0, u64::saturating_add),
+        collected: reports().map(|it| it.collected).fold(0, u64::saturating_add),
+        held_through: own.held_through,
+        acknowledged_through: own.acknowledged_through,
+        blocked: Some(first_waiting.blocked())
+            .filter(|reason| *reason != Reason::Unspecified)
+            .map(Reason::code),
+        recipient_connected: reports().any(|it| it.recipient_connected),
     }
 }

@@ -104,11 +104,14 @@ pub(super) fn devices(call: &mut Call, query: &DeviceQuery) -> Outcome {
 }
 
 pub(super) fn device(call: &Call, name: &str) -> Outcome {
+    done(Response::Device(detail(call, check::device(call.state(), name)?)))
+}
+
+pub(super) fn detail(call: &Call, index: DeviceIndex) -> DeviceDetail {
     let (state, now) = (call.state(), call.time().late);
-    let index = check::device(state, name)?;
     let (directory, device) = (&state.directory, &state.directory.devices()[index]);
     let listed = directory.edges().grants_of(index).take(LISTED_MAX);
-    done(Response::Device(DeviceDetail {
+    DeviceDetail {
         device: device_info(state, index, now),
         custodians: state
             .roster
@@ -117,7 +120,8 @@ pub(super) fn device(call: &Call, name: &str) -> Outcome {
             .collect(),
         grants: listed.map(|grant| grant_info(state, grant, now)).collect(),
         grant_count: directory.edges().grants_of(index).count(),
-    }))
+        slow_replacement: None,
+    }
 }
 
 pub(super) fn grants(call: &mut Call, query: &GrantQuery) -> Outcome {

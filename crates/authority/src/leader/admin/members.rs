@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use postern_admin::limits::{LISTED_MAX, MEMBERSHIPS_MAX};
-use postern_admin::{ChangeMembers, Error, MemberChange, MemberChangeKind, MembersChanged, Response};
+use postern_admin::{
+    ChangeMembers, EdgesChanged, Error, MemberChange, MemberChangeKind, MembersChanged, Response,
+};
 use postern_wire::Hash;
 
 use super::at_stake::Count;
@@ -176,15 +178,24 @@ pub(super) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
         }
         check_as_shown(shown, summary.fingerprint)?;
         log(call, regroupings, (action, &reason), move |call, revocation| {
-            summary.revocation = revocation;
+            let foreseen = std::mem::take(&mut summary.edges);
             let partitions: Vec<_> =
                 devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
-            rules::await_grants(call, devices.into_iter().collect(), move |call| {
-                call.spread(partitions, summary.edges.ended, |call| match count {
-                    Some(count) => count.finish(call, move |_, edges| {
-                        done(Response::MembersChanged(MembersChanged { edges, ..summary }))
-                    }),
-                    None => done(Response::MembersChanged(summary)),
+            let devices = Vec::from_iter(devices);
+            rearrange::count_kept(call, devices.clone(), move |call, kept| {
+                let answer = move |mut edges: EdgesChanged| {
+                    edges.ended = edges.ended.saturating_sub(kept.saturating_sub(edges.kept));
+                    done(Response::MembersChanged(MembersChanged {
+                        edges: EdgesChanged { kept, ..edges },
+                        revocation,
+                        ..summary
+                    }))
+                };
+                rules::await_grants(call, devices, move |call| {
+                    call.spread(partitions, foreseen.ended, |call| match count {
+                        Some(count) => count.finish(call, move |_, edges| answer(edges)),
+                        None => answer(foreseen),
+                    })
                 })
             })
         })

@@ -75,17 +75,30 @@ pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
         check::name("mission", name)?;
         let name = new_missions.open(state, name)?;
         let old = directory.missions().by_name(&name).and_then(|mission| directory.missions()[mission].rule);
-        let rule = Rule {
+        let mut rule = Rule {
             talk: talk.or(old.map(|old| old.talk)).unwrap_or_default(),
             until: until.or(old.and_then(|old| old.until).filter(|_| !open_ended)),
             term: term.or(old.map(|old| old.term)).unwrap_or(RULE_TERM_DEFAULT),
             issue: call.issue(),
         };
-        let info = describe(call, &name, Some(rule));
+        let is_suspended = talk.is_none()
+            && directory
+                .missions()
+                .by_name(&name)
+                .is_some_and(|it| directory.leavings().is_suspended(Footing::Rule(it)));
+        // Whoever gives no more than the rule did must not hide who made it.
+        if let Some(old) = old.filter(|old| is_suspended || (talk.is_none() && !outlasts(&rule, old))) {
+            rule.issue = old.issue;
+        }
+        let info = MissionInfo { rule_suspended: is_suspended, ..describe(call, &name, Some(rule)) };
         rules::check_size(&name, rule.talk, info.devices, info.leads)?;
         answer.missions.extend(new_rules.insert(name, rule).is_none().then_some(info));
     }
-    let change = Rearrangement { rules: new_rules.into_iter().collect(), ..Default::default() };
+    let change = Rearrangement {
+        rules: new_rules.into_iter().collect(),
+        keeps_talk: talk.is_none(),
+        ..Default::default()
+    };
     rearrange::forecast(call, change, dry_run, move |call, forecast| {
         answer.edges = forecast.edges;
         if dry_run {
@@ -98,6 +111,10 @@ pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
             rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
         })
     })
+}
+
+fn outlasts(new: &Rule, old: &Rule) -> bool {
+    old.until.is_some_and(|old| new.until.is_none_or(|new| new > old))
 }
 
 fn deed(mission: &str, rule: &Rule) -> String {

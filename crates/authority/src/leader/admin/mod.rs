@@ -55,6 +55,7 @@ use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
 use postern_wire::{LinkId, PublicKey, Service};
 
+use super::lanes::{Lane, Place};
 use super::proposer::Ticket;
 use super::reign::Reign;
 use super::turn::Turn;
@@ -84,7 +85,7 @@ struct Session {
 
 enum Phase {
     Idle,
-    /// Until the hearing is over.
+    /// Until the hearing is over, and its lane is free.
     Parked(Request),
     Working(OperatorIndex, Task),
     /// An answer from local state waits for proof that this node still led when it looked.
@@ -101,7 +102,13 @@ impl Sessions {
             operator: state.operators.by_key(key),
             frames: Queue::default(),
             phase: Phase::Idle,
-            so_far: SoFar { role: Role::Admin, staging: None, is_proven: false, is_unconfirmed: false },
+            so_far: SoFar {
+                role: Role::Admin,
+                staging: None,
+                is_proven: false,
+                is_unconfirmed: false,
+                lane: None,
+            },
             for_node: None,
             rows: Ok(RowsAhead::default()),
         });
@@ -152,6 +159,9 @@ impl Sessions {
             }
             session.vet(turn, reign);
             session.work(turn, reign, link);
+            if !matches!(session.phase, Phase::Working(..)) && session.so_far.lane.take().is_some() {
+                turn.wake_at(turn.now);
+            }
             self.node_requests.extend(session.for_node.take().map(|request| (link, request)));
             match session.phase {
                 Phase::Idle if session.can_start(turn, link) => turn.wake_at(turn.now),
@@ -218,17 +228,26 @@ impl Session {
             waiting @ (Phase::Proving(..) | Phase::Refusing(..)) => return self.phase = waiting,
         };
         if closed::must_wait(&request, turn, reign) {
-            self.phase = Phase::Parked(request);
-        } else {
-            self.start(turn, reign, link, request);
+            return self.phase = Phase::Parked(request);
+        }
+        match Lane::of(&request).map(|lane| reign.lanes.enter(lane, turn.state, &reign.log)) {
+            Some(None) => self.phase = Phase::Parked(request),
+            lane => self.start(turn, reign, link, request, lane.flatten()),
         }
     }
 
-    fn start(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, request: Request) {
+    fn start(
+        &mut self,
+        turn: &mut Turn,
+        reign: &mut Reign,
+        link: LinkId,
+        request: Request,
+        lane: Option<Place>,
+    ) {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven =
             !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
-        self.so_far = SoFar { role: request.role(), staging: None, is_proven, is_unconfirmed: false };
+        self.so_far = SoFar { role: request.role(), staging: None, is_proven, is_unconfirmed: false, lane };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));

@@ -47,7 +47,7 @@ fn telling(measures: &[pb::Measure]) -> impl Iterator<Item = &pb::Measure> {
     let is_regrouping = measures.iter().any(is_membership);
     let is_revoking = measures.iter().any(|it| it.kind() == MeasureKind::RevokeDevice);
     measures.iter().filter(move |it| match it.kind() {
-        MeasureKind::HoldGrant | MeasureKind::ReopenGrant => !is_regrouping,
+        MeasureKind::HoldGrant | MeasureKind::ReopenGrant | MeasureKind::LimitGrant => !is_regrouping,
         MeasureKind::ReleaseQuarantine => !is_revoking,
         _ => true,
     })
@@ -59,7 +59,9 @@ fn is_membership(measure: &pb::Measure) -> bool {
 
 /// Each once, though a device that leaves two missions is in two measures.
 fn ids(measures: &[pb::Measure]) -> impl Iterator<Item = (MeasureKind, [u8; 16])> {
-    let (may_repeat, mut seen) = (measures.iter().any(is_membership), IdSet::default());
+    let may_overlap =
+        |it: &pb::Measure| is_membership(it) || it.kind() == MeasureKind::LimitGrant || !it.cause.is_empty();
+    let (may_repeat, mut seen) = (measures.len() > 1 && measures.iter().any(may_overlap), IdSet::default());
     let all = telling(measures).flat_map(|measure| subjects(measure).map(|id| (measure.kind(), id)));
     all.filter(move |(_, id)| !may_repeat || seen.insert(*id))
 }

@@ -1,18 +1,24 @@
 //! Releasing what revoked devices had sent, and the last reports of those that have left.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use postern_admin::limits::LISTED_MAX;
 use postern_admin::{Error, ReleaseQuarantine, Response, Restricted};
+use postern_wire::limits::RECEIPT_VALIDITY_MAX;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, Hash, RequestId, Time, pb};
 
 use super::call::{Call, Outcome, done};
 use super::check::{self, Faults};
-use super::custodians::count_waiting;
+use super::custodians::{count_waiting, partition_of};
 use super::restrict::{answer, subject};
-use super::revocations;
 use super::selection::{Selected, check_as_shown, check_subject_count};
-use crate::state::{DeviceIndex, GrantIndex, State, measure, subjects};
+use super::{revocations, rules};
+use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, subjects};
+
+/// A grant that lasts longer gets its renewal in good time.
+const LAPSE_MARGIN: Duration = Duration::from_secs(60);
 
 /// The edges on which a revoked sender's bundles may wait for a recipient that could have them.
 pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
@@ -22,13 +28,49 @@ pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
     sender.is_revoked() && !is_closed && !recipient.is_revoked() && !is_discarded
 }
 
+/// Whether the grant's sender is revoked, and its quarantine may outlast it.
+pub(super) fn needs_renewals(state: &State, index: GrantIndex) -> bool {
+    let grant = &state.directory.grants()[index];
+    let revoked_at = || revoked_at(state, state.directory.devices()[grant.sender].restriction.revoked);
+    is_quarantined(state, index)
+        && revoked_at()
+            .is_some_and(|at| grant.not_after.max(state.lead.time.early) < at + RECEIPT_VALIDITY_MAX)
+}
+
 /// The edges on which a sender's bundles may wait because the sender has left.
 pub(super) fn has_last_reports(state: &State, grant: GrantIndex) -> bool {
-    let (directory, grant) = (&state.directory, &state.directory.grants()[grant]);
-    directory.edges().is_held(grant)
-        && directory.leavings().holds_last_reports(grant)
+    last_reports_until(state, grant).is_some()
+}
+
+fn last_reports_until(state: &State, index: GrantIndex) -> Option<Time> {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let may_wait = directory.edges().is_held(grant)
         && !directory.devices()[grant.recipient].restriction.is_revoked()
-        && !state.revocations.is_discarded(grant.id)
+        && !state.revocations.is_discarded(grant.id);
+    let until = may_wait.then(|| Outlook::PRESENT.last_reports_until(directory, index))?;
+    until.filter(|until| state.lead.time.early < *until)
+}
+
+/// What else keeps the edge's bundles from their recipient, once they are released.
+fn obstacle(state: &State, index: GrantIndex, now: Time) -> Option<String> {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let [edge, sender, recipient] = directory.edges().restrictions(grant);
+    let latest = directory.edges().latest_grant(grant.sender, grant.recipient).unwrap_or(index);
+    let why =
+        if edge.is_suspended() || recipient.is_suspended() || (sender.is_suspended() && !sender.is_revoked())
+        {
+            "suspended"
+        } else if has_last_reports(state, index) {
+            return None;
+        } else if directory.edges().is_held(grant) {
+            "nothing permits the edge"
+        } else if Outlook::PRESENT.permitted_until(directory, latest) <= now {
+            "its grant has lapsed, until `postern grant renew --expiring`"
+        } else {
+            return None;
+        };
+    let [from, to] = [grant.sender, grant.recipient].map(|end| &directory.devices()[end].name);
+    Some(format!("{from}:{to} ({why})"))
 }
 
 /// What a release has freed on an edge, from its quarantine and from its hold alike.
@@ -50,14 +92,19 @@ pub(super) fn stopped_by_number(state: &State, number: u64) -> Result<BTreeSet<D
 }
 
 pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
-    let ReleaseQuarantine { request, devices, grant, before, reason, preview, shown } = release;
+    let ReleaseQuarantine { request, devices, grant, before, is_list, reason, preview, shown } = release;
     check::reason(&reason)?;
     if before > call.time().late {
         return Err(check::bad_input("a release cannot reach into the future"));
     }
     let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
-    for name in &devices {
-        match releasable(state, check::device(state, name)?, grant, before) {
+    let phone = |name: &String| Ok(vouched_for(state, check::device(state, name)?, grant, before));
+    let phones = devices.iter().map(phone).collect::<Result<Vec<_>, Error>>()?;
+    let dates_a_loss = phones.iter().any(|phone| cut_off_at(state, *phone) >= Some(before))
+        || (is_list && has_loss_since(state, before));
+    for phone in phones {
+        let spared = if dates_a_loss { check_not_lost_earlier(state, phone, before) } else { Ok(()) };
+        match spared.and_then(|()| releasable(state, phone, grant, before)) {
             Ok(edges) => grants.extend(edges),
             Err(error) => idle.add(0, error),
         }
@@ -68,11 +115,18 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
             grants.iter().filter(|it| applies(state, **it)).map(|it| state.directory.grants()[*it].id.0);
         pb::Measure { before: before.0, ..measure(kind, ids) }
     };
-    let releases = vec![
+    let mut releases = vec![
         release(MeasureKind::ReleaseQuarantine, is_quarantined),
         release(MeasureKind::ReleaseHeld, has_last_reports),
     ];
+    // The release extends their grants, which must not outlast the mission.
+    let ends = grants.iter().filter_map(|it| Some((*it, last_reports_until(state, *it)?)));
+    releases
+        .extend(state.directory.limit_measures(ends.filter(|(_, end)| *end < before + RECEIPT_VALIDITY_MAX)));
+    let still_closed = Vec::from_iter(grants.iter().filter_map(|it| obstacle(state, *it, call.time().late)));
     let summary = Restricted {
+        still_closed: still_closed.len(),
+        still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
         already: grants.iter().filter(|grant| released_before(state, **grant) >= Some(before)).count(),
         skipped: idle.listed.clone(),
         skipped_count: idle.count,
@@ -107,30 +161,85 @@ impl QuarantineOrder {
         summary: Restricted,
     ) -> Outcome {
         let Self { request, measures, action, reason, preview, shown } = self;
-        count_waiting(call, grants.into_iter().collect(), move |call, waiting| {
+        count_waiting(call, grants.iter().copied().collect(), move |call, waiting| {
             let summary = Restricted { waiting: Some(waiting), ..summary };
             if preview {
                 return done(Response::Restricted(summary));
             }
             check_as_shown(shown, summary.fingerprint)?;
             check::request_id(request)?;
-            let changes = call.order(request, measures, action, subject(&summary), reason);
-            call.log(changes, move |call| answer(call, request, summary))
+            let is_release = measures.iter().all(|it| it.kind() != MeasureKind::DiscardQuarantine);
+            let order = call.bare_order(request, measures, &reason);
+            let change = if is_release { Change::Release(order) } else { Change::Restrict(order) };
+            let audit = call.audit_of_revocation(request, action, subject(&summary), &reason);
+            let ends = |it: GrantIndex| call.state().directory.grants()[it].not_after;
+            let terms = Vec::from_iter(grants.into_iter().filter(|_| is_release).map(|it| (it, ends(it))));
+            call.log(vec![change, audit], move |call| {
+                await_renewals(call, terms, move |call| answer(call, request, summary))
+            })
         })
     }
 }
 
-/// The quarantined or held edges of the one phone that the time vouches for, or why there are none.
-fn releasable(
-    state: &State,
-    holder: DeviceIndex,
-    only: Option<GrantId>,
-    before: Time,
-) -> Result<Vec<GrantIndex>, Error> {
+/// Goes on with `then` once custodians have the new terms of those released grants that would else stop the mail.
+fn await_renewals(
+    call: &mut Call,
+    mut ends_before: Vec<(GrantIndex, Time)>,
+    then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+) -> Outcome {
+    let (state, soon) = (call.state(), call.time().late + LAPSE_MARGIN);
+    ends_before.retain(|(_, end)| *end <= soon);
+    if ends_before.is_empty() {
+        return then(call);
+    }
+    let grants = || ends_before.iter().map(|(grant, _)| *grant);
+    let senders = BTreeSet::from_iter(grants().map(|it| state.directory.grants()[it].sender));
+    let partitions = Vec::from_iter(grants().map(|it| partition_of(state, it)));
+    rules::await_grants(call, senders.into_iter().collect(), move |call| {
+        call.spread(partitions, ends_before.len(), then)
+    })
+}
+
+/// The one phone of the name that the time vouches for, or else the one that has the grant.
+fn vouched_for(state: &State, holder: DeviceIndex, only: Option<GrantId>, before: Time) -> DeviceIndex {
     let directory = &state.directory;
     let mut sent = directory.edges().grants_from_name(holder).map(|grant| &directory.grants()[grant]);
     let chosen = sent.find(|grant| Some(grant.id) == only);
-    let phone = chosen.map_or_else(|| phone_at(state, holder, before), |grant| grant.sender);
+    chosen.map_or_else(|| phone_at(state, holder, before), |grant| grant.sender)
+}
+
+/// Of a revoked phone: when it was revoked, or suspended if that was first.
+fn cut_off_at(state: &State, phone: DeviceIndex) -> Option<Time> {
+    let device = &state.directory.devices()[phone];
+    let suspension = state.directory.holds().causes.first(device.id.0).unwrap_or(u64::MAX);
+    revoked_at(state, device.restriction.revoked.min(suspension))
+}
+
+fn has_loss_since(state: &State, time: Time) -> bool {
+    use MeasureKind::{RevokeDevice, RevokeOperator, SuspendDevice};
+    let all = (1..=state.revocations.latest()).rev().filter_map(|number| state.revocations.get(number));
+    let mut measures = all.take_while(|it| it.issue.at >= time).flat_map(|it| it.measures());
+    measures.any(|it| matches!(it.kind(), RevokeDevice | RevokeOperator | SuspendDevice))
+}
+
+/// That its owner had it at the time of a later loss is not what the operator can mean.
+fn check_not_lost_earlier(state: &State, phone: DeviceIndex, before: Time) -> Result<(), Error> {
+    let Some(at) = cut_off_at(state, phone).filter(|at| *at < before) else { return Ok(()) };
+    Err(check::refused(format!(
+        "device {:?} was cut off earlier, at {}, so what it sent stays in quarantine; release it by itself, with --device",
+        state.directory.devices()[phone].name,
+        check::date(at)
+    )))
+}
+
+/// The phone's quarantined or held edges, or why there are none.
+fn releasable(
+    state: &State,
+    phone: DeviceIndex,
+    only: Option<GrantId>,
+    before: Time,
+) -> Result<Vec<GrantIndex>, Error> {
+    let (directory, holder) = (&state.directory, state.directory.devices().holder(phone));
     let (device, name) = (&directory.devices()[phone], &directory.devices()[holder].name);
     let earlier = || {
         let others = senders(state, holder).filter(|other| *other != phone);

@@ -7,7 +7,7 @@ use super::at_stake::{Carriers, Count};
 use super::call::{Call, Outcome, Step, repeat};
 use super::scope::Scope;
 use super::selection::check_subject_count;
-use crate::state::{Change, Difference, Rearrangement};
+use crate::state::{Change, DeviceIndex, Difference, Rearrangement};
 
 /// A few milliseconds of look-ups.
 const EDGES_A_STEP: usize = 8_192;
@@ -43,12 +43,12 @@ pub(super) fn forecast(
         let Some((difference, carriers, change, then)) = work.take_if(is_known) else {
             return Ok(Step::Wait);
         };
-        let Difference { held, reopened, held_later, kept, .. } = &difference;
-        check_subject_count(held.len() + reopened.len() + change.moves.len())?;
+        let Difference { held, reopened, ending_later, kept, .. } = &difference;
+        check_subject_count(held.len() + reopened.len() + ending_later.len() + change.moves.len())?;
         Scope::of(call).check_overruled(&difference.overruled(directory))?;
         let edges = EdgesChanged {
             ended: held.len(),
-            ending_later: held_later.len(),
+            ending_later: ending_later.len(),
             reopened: reopened.len(),
             kept: kept.len(),
             ..Default::default()
@@ -61,6 +61,22 @@ pub(super) fn forecast(
         }
         count
             .finish(call, move |call, edges| then(call, Forecast { change, edges, count: None, fingerprint }))
+    })
+}
+
+/// Counts the devices' edges that only explicit grants keep open. A forecast knows neither a grant that is ahead of it in
+/// the log, nor what an earlier attempt has kept.
+pub(super) fn count_kept(
+    call: &mut Call,
+    reviewed: Vec<DeviceIndex>,
+    then: impl FnOnce(&mut Call, usize) -> Outcome + Send + 'static,
+) -> Outcome {
+    let change = Rearrangement { reviewed, ..Default::default() };
+    let mut work = Some((Difference::begin(&call.state().directory, &change, call.time().early), then));
+    repeat(move |call| {
+        call.go_on();
+        let counted = work.take_if(|(it, _)| it.advance(&call.state().directory, &change, EDGES_A_STEP));
+        counted.map_or(Ok(Step::Wait), |(difference, then)| then(call, difference.kept.len()))
     })
 }
 
@@ -100,5 +116,9 @@ pub(super) fn with_order(
     measures: Vec<pb::Measure>,
     reason: &str,
 ) -> Change {
-    Change::Rearrange { change, order: call.bare_order(request, measures, reason), now: call.time().early }
+    let (order, now) = (call.bare_order(request, measures, reason), call.time().early);
+    match change.keeps_talk {
+        true => Change::Retime { rules: change.rules, order, now },
+        false => Change::Rearrange { change, order, now },
+    }
 }

@@ -7,6 +7,7 @@ use postern_admin::{GrantsRenewed, RenewGrants, Reply, Response};
 use super::call::{Call, Outcome, Step, done, repeat, when};
 use super::check;
 use super::grants::expiry;
+use super::quarantine::needs_renewals;
 use super::scope::Scope;
 use crate::leader::tending::RENEWALS_AN_ENTRY;
 use crate::state::{Change, GrantIndex, Issue, Part};
@@ -27,18 +28,23 @@ pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
         for index in std::mem::replace(&mut next, end)..end {
             let (grant, until) = (&directory.grants()[index], directory.grants().explicit_until(index));
             let (ends, has_lapsed) = ([grant.sender, grant.recipient], until <= now);
-            // Where a rule has taken over, the explicit grant is gone. A new one would outlast the membership.
-            let exists = !has_lapsed || !(skip_lapsed || directory.grants().is_by_rule(index));
-            let is_chosen = until <= horizon
+            // Where a rule has taken over, a new explicit grant would outlast the membership.
+            let exists = directory.grants().has_explicit_term(index, now) && !(has_lapsed && skip_lapsed);
+            let is_due = until <= horizon
                 && until < expires_at
                 && exists
                 && !directory.edges().is_held(grant)
-                && !ends.iter().any(|end| directory.leavings().is_in_no_mission(*end))
-                && (!directory.edges().is_dead(grant) || directory.edges().is_holding(grant))
+                && (!directory.edges().is_dead(grant)
+                    || directory.edges().is_holding(grant)
+                    || (needs_renewals(call.state(), index) && directory.edges().is_latest(index)))
                 && scope.has_edge(grant.sender, grant.recipient)
                 && mission.is_none_or(|it| ends.iter().any(|end| directory.part(*end, it) != Part::Outsider));
-            chosen.extend(is_chosen.then_some(index));
-            answer.lapsed += usize::from(is_chosen && has_lapsed);
+            if is_due && directory.departed_end(grant.sender, grant.recipient).is_some() {
+                answer.parted += 1;
+            } else if is_due {
+                chosen.push(index);
+                answer.lapsed += usize::from(has_lapsed);
+            }
         }
         call.go_on();
         if (next as usize) < directory.grants().len() {

@@ -1,6 +1,7 @@
 //! Which closed edges a request for grants may open again.
 
 use postern_admin::{Error, ErrorKind};
+use postern_wire::pb::MeasureKind;
 
 use super::call::{Call, Outcome};
 use super::{check, rearrange};
@@ -19,28 +20,22 @@ pub(super) struct Manner {
 }
 
 impl Manner {
-    /// A file of grants is older than the last leaving as often as not. So its rows reopen no edge that a leaving
-    /// has closed, and give nothing to a device that is in no mission. An operator who types a grant means it, but
+    /// A file of grants is older than the last leaving as often as not. So its rows reopen or renew no edge that a
+    /// leaving has closed or left to lapse, and give nothing to a device that is in no mission. An operator who types a grant means it, but
     /// even then only a mission brings a leaver back.
     pub(super) fn check_nobody_has_left(self, state: &State, (from, to): Ends) -> Result<(), Error> {
-        let (directory, leavings) = (&state.directory, state.directory.leavings());
-        let is_held = || {
-            let latest = directory.edges().latest_grant(from, to);
-            latest.is_some_and(|grant| directory.edges().is_held(&directory.grants()[grant]))
+        let directory = &state.directory;
+        let leaver = [from, to].into_iter().find(|end| directory.leavings().is_leaver(*end));
+        let (end, fate) = if let Some(leaver) = leaver {
+            (leaver, "is no longer on the roster; only `device sync` or `mission join` brings it back")
+        } else if !self.is_by_hand
+            && let Some(end) = directory.departed_end(from, to)
+        {
+            (end, "has left its mission, and no file undoes that; `postern grant add` grants this edge")
+        } else {
+            return Ok(());
         };
-        for (end, other) in [(from, to), (to, from)] {
-            let has_left =
-                || leavings.is_in_no_mission(end) || (leavings.parting(end, other).is_some() && is_held());
-            let fate = if leavings.is_leaver(end) {
-                "is no longer on the roster; only `device sync` or `mission join` brings it back"
-            } else if !self.is_by_hand && has_left() {
-                "has left its mission, and no file undoes that; `postern grant add` grants this edge"
-            } else {
-                continue;
-            };
-            return Err(check::refused(format!("device {:?} {fate}", directory.devices()[end].name)));
-        }
-        Ok(())
+        Err(check::refused(format!("device {:?} {fate}", directory.devices()[end].name)))
     }
 
     pub(super) fn check_regrant(self, state: &State, ends: Ends, fate: &str) -> Result<(), Error> {
@@ -80,7 +75,8 @@ impl Reopening {
         then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
     ) -> Outcome {
         match self.0.reviewed.len() + self.0.relisted.len() {
-            0 => then(call, None),
+            // An earlier attempt may have reopened them.
+            0 => then(call, call.state().revocations.last_pending(&[MeasureKind::ReopenGrant])),
             edges => rearrange::log(
                 call,
                 self.0,

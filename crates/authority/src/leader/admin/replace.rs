@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use postern_admin::{DeviceReplaced, DevicesAdded, Error, Reply, Response};
+use postern_admin::{DeviceDetail, DeviceReplaced, DevicesAdded, Error, Reply, Response, SlowReplacement};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, Hash, RequestId, pb};
 
-use super::call::{Call, Outcome, done, when};
+use super::call::{Call, Outcome, REOPENING_GAP, done, when};
 use super::check::{self, Faults};
 use super::devices::{hand_out_invites, invite, invite_expiry};
 use super::selection::check_as_shown;
@@ -19,12 +19,41 @@ use crate::state::{Change, DeviceIndex, Issue, measure};
 const DEVICES_AN_ENTRY: usize = 100;
 /// A relay stamps a bundle by its own late bound, which can be ahead of the leader's.
 const RELAY_CLOCK_LEAD: Duration = Duration::from_secs(10);
+/// For so long after a slow replacement's commit, another may be its repeat, and for so long it surely is.
+const REPEATS_WITHIN: Duration = Duration::from_secs(24 * 3600);
+const UNFINISHED_WITHIN: Duration = Duration::from_secs(600);
 const ID_DOMAIN: &[u8] = b"postern/1/replacement";
 
 pub(super) fn preview(call: &mut Call, name: &str, is_broken: bool) -> Outcome {
     let old = check::device(call.state(), name)?;
     is_broken.then(|| release_all(call, old)).transpose()?;
-    listing::device(call, name)
+    let slow_replacement = slow_replacement(call, old);
+    done(Response::Device(DeviceDetail { slow_replacement, ..listing::detail(call, old) }))
+}
+
+/// Derived from the request, so that a repeat finds the phone that the first attempt made.
+fn new_phone(request: RequestId) -> DeviceId {
+    DeviceId(Hash::of(&[ID_DOMAIN, &request.0]).first_half())
+}
+
+/// A command that is run again has a new request id, and would revoke the phone that it has just invited.
+fn slow_replacement(call: &Call, phone: DeviceIndex) -> Option<SlowReplacement> {
+    let (state, now) = (call.state(), call.time().early);
+    let device = &state.directory.devices()[phone];
+    if device.line == phone || device.restriction.is_revoked() || device.restriction.is_suspended() {
+        return None;
+    }
+    let latest =
+        (1..=state.revocations.latest()).rev().filter_map(|it| Some((it, state.revocations.get(it)?)));
+    let mut recent = latest.take_while(|(_, it)| it.committed_at.is_none_or(|at| now - at <= REPEATS_WITHIN));
+    let (number, revocation) = recent.find(|(_, it)| new_phone(it.request) == device.id)?;
+    // No answer comes sooner, so none can have said *pending* of a quicker commit.
+    let is_slow = revocation.committed_at.is_none_or(|at| at - revocation.issue.at >= REOPENING_GAP);
+    let is_unreported =
+        |at| call.reign.unreported_replacements.contains(&number) && now - at <= UNFINISHED_WITHIN;
+    let is_unfinished =
+        revocation.issue.by == call.operator && revocation.committed_at.is_none_or(is_unreported);
+    is_slow.then_some(SlowReplacement { revocation: number, request: revocation.request, is_unfinished })
 }
 
 pub(super) fn one(
@@ -39,8 +68,7 @@ pub(super) fn one(
     check::request_id(request)?;
     let state = call.state();
     let old = check::device(state, &name)?;
-    // Derived from the request, so that a repeat finds the phone that the first attempt made.
-    let new = DeviceId(Hash::of(&[ID_DOMAIN, &request.0]).first_half());
+    let new = new_phone(request);
     let mut changes = Vec::new();
     if state.revocations.number_of(request).is_none() {
         let present = state.directory.devices()[old].id;
@@ -69,6 +97,7 @@ pub(super) fn one(
         }
         let invite = invite(call, &devices[index])
             .ok_or_else(|| check::refused("another operator has invited its new phone since"))?;
+        call.reign.unreported_replacements.insert(revocation);
         let grants = state.directory.edges().grants_of(index).count();
         let suspended = state.directory.edges().held_edges_of(index);
         // The old phone is being shut out already. A send that follows the answer must reach the new one.
@@ -112,8 +141,12 @@ pub(super) fn revoked(call: &mut Call, request: RequestId, names: &[String], rea
     let names = listed.iter().map(|index| devices[*index].name.clone()).collect();
     let left: Vec<_> =
         listed.iter().copied().filter(|index| devices[*index].restriction.is_revoked()).collect();
-    let added =
+    let mut added =
         DevicesAdded { added: left.len(), unchanged: listed.len() - left.len(), ..Default::default() };
+    // It is not done while a name's earlier phone can still collect.
+    let phones = listed.iter().flat_map(|index| devices.phones_of_name(*index));
+    let last = phones.map(|phone| devices[phone].restriction.revoked).max();
+    added.members.revocation = last.filter(|number| *number > state.revocations.committed());
     let Some(last_revocation) = left.iter().map(|index| devices[*index].restriction.revoked).max() else {
         return hand_out_invites(call, names, added);
     };

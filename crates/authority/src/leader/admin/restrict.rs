@@ -1,9 +1,10 @@
 //! Revoking, suspending and resuming devices and edges.
 
+use bytes::Bytes;
 use postern_admin::limits::LISTED_MAX;
 use postern_admin::{Action, Response, Restrict, Restricted, Target, Waiting};
 use postern_wire::pb::MeasureKind;
-use postern_wire::{Hash, RequestId};
+use postern_wire::{Hash, RequestId, pb};
 
 use super::call::{Call, Outcome, done, when};
 use super::custodians::count_waiting;
@@ -61,7 +62,24 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let [devices, grants] = selected.subjects(state);
     let undoing = Undoing::of(state, &selection, action);
     let undone = undoing.describe(state);
+    let (name, kinds) = match action {
+        Action::Revoke => ("revoke", [MeasureKind::RevokeDevice, MeasureKind::RevokeGrant]),
+        Action::Suspend => ("suspend", [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant]),
+        Action::Resume => ("resume", [MeasureKind::ResumeDevice, MeasureKind::ResumeGrant]),
+    };
+    let mut measures = match action {
+        Action::Revoke => measures_for(kinds, Bytes::new(), [&devices, &grants]).into(),
+        Action::Suspend | Action::Resume => Vec::from_iter(
+            Selected::by_cause(state, &selection)?
+                .into_iter()
+                .flat_map(|(cause, [devices, grants])| measures_for(kinds, cause, [&devices, &grants])),
+        ),
+    };
+    let still_closed =
+        if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
     let mut summary = Restricted {
+        still_closed: still_closed.len(),
+        still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
         undone: undone.len(),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         held: undoing.count_held(call, &grants),
@@ -103,23 +121,22 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     check_as_shown(shown, summary.fingerprint)?;
     let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
     if undoing.is_empty() && restrictions().all(|restriction| restriction.is_revoked()) {
-        let Some(last_revoked) = restrictions().map(|restriction| restriction.revoked).max() else {
-            return Err(check::refused("the selection matches no device and no edge"));
-        };
         // Commits go in order, so the last of them speaks for all.
-        summary.revocation = Some(describe(call, last_revoked)?);
-        return done(Response::Restricted(summary));
+        let last_revoked = restrictions().map(|restriction| restriction.revoked).max();
+        let say_so = move |call: &mut Call| {
+            let number =
+                last_revoked.ok_or_else(|| check::refused("the selection matches no device and no edge"))?;
+            done(Response::Restricted(Restricted { revocation: Some(describe(call, number)?), ..summary }))
+        };
+        // An earlier attempt may have undone what the key did to missions, which leaves no trace to select.
+        let undoing = selection.issued_by.and_then(|_| state.revocations.pending_rearrangement());
+        let Some(undoing) = undoing.filter(|number| Some(*number) > last_revoked) else {
+            return say_so(call);
+        };
+        call.leave_lane();
+        return when(move |call| call.state().revocations.committed() >= undoing, say_so);
     }
 
-    let (name, kinds) = match action {
-        Action::Revoke => ("revoke", [MeasureKind::RevokeDevice, MeasureKind::RevokeGrant]),
-        Action::Suspend => ("suspend", [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant]),
-        Action::Resume => ("resume", [MeasureKind::ResumeDevice, MeasureKind::ResumeGrant]),
-    };
-    // A suspension or a resumption names all: one that is still on its way through the log may undo what holds now.
-    let measures = [(kinds[0], &devices), (kinds[1], &grants)].map(|(kind, subjects)| {
-        measure(kind, subjects.iter().filter(|(_, restriction)| !restriction.is_revoked()).map(|(id, _)| *id))
-    });
     check::request_id(request)?;
     let mut partitions = undoing.partitions(state);
     let mut regranted = Vec::new();
@@ -127,7 +144,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         partitions.extend(selected.held_partitions(state));
         regranted = selected.senders(state);
     }
-    let (mut changes, mut measures) = (Vec::new(), Vec::from(measures));
+    let mut changes = Vec::new();
     if !undoing.is_empty() {
         let change = undoing.rearrangement(state, call.issue());
         regranted.extend(change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume));
@@ -143,6 +160,14 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     };
     call.log(changes, move |call| {
         if changes_cards { call.spread(partitions, rows, |call| call.confirm(then)) } else { then(call) }
+    })
+}
+
+/// A suspension or a resumption names all: one that is still on its way through the log may undo what holds now.
+fn measures_for(kinds: [MeasureKind; 2], cause: Bytes, subjects: [&[Subject]; 2]) -> [pb::Measure; 2] {
+    [0, 1].map(|at| {
+        let unrevoked = subjects[at].iter().filter(|(_, restriction)| !restriction.is_revoked());
+        pb::Measure { cause: cause.clone(), ..measure(kinds[at], unrevoked.map(|(id, _)| *id)) }
     })
 }
 

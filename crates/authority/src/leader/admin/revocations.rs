@@ -31,6 +31,8 @@ fn deed(measure: &pb::Measure) -> (&'static str, &'static str) {
         MeasureKind::RevokeDevice => ("revoke", "device"),
         MeasureKind::RevokeGrant if measure.is_without_cause => ("end", "edge"),
         MeasureKind::RevokeGrant => ("revoke", "edge"),
+        MeasureKind::SuspendDevice if measure.lifts_cause => ("keep", "suspended device"),
+        MeasureKind::SuspendGrant if measure.lifts_cause => ("keep", "suspended edge"),
         MeasureKind::SuspendDevice => ("suspend", "device"),
         MeasureKind::SuspendGrant => ("suspend", "edge"),
         MeasureKind::ResumeDevice => ("resume", "device"),
@@ -46,6 +48,8 @@ fn deed(measure: &pb::Measure) -> (&'static str, &'static str) {
         MeasureKind::ReturnToMission => ("restore", "membership"),
         MeasureKind::HoldGrant => ("hold", "edge"),
         MeasureKind::ReopenGrant => ("reopen", "edge"),
+        MeasureKind::LimitGrant if measure.is_withdrawal => ("shorten", "explicit grant"),
+        MeasureKind::LimitGrant => ("set the end of", "edge"),
         MeasureKind::ReleaseHeld => ("release", "held edge"),
         MeasureKind::RevokeRelay => ("revoke", "relay"),
         MeasureKind::RevokeOperator => ("revoke", "operator"),
@@ -182,7 +186,12 @@ pub(super) fn await_commit(call: &mut Call, number: u64, wait_ms: u64) -> Outcom
     let deadline = call.turn.now + Duration::from_millis(wait_ms).min(WAIT_MAX);
     when(
         move |call| call.state().revocations.committed() >= number || call.has_reached(deadline),
-        move |call| done(Response::Revocation(describe(call, number)?)),
+        move |call| {
+            if call.state().revocations.committed() >= number {
+                call.reign.unreported_replacements.remove(&number);
+            }
+            done(Response::Revocation(describe(call, number)?))
+        },
     )
 }
 

@@ -66,6 +66,7 @@ pub(super) fn await_grants(
     mut devices: Vec<DeviceIndex>,
     then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
+    call.leave_lane();
     devices.retain(|device| call.state().directory.missions().has_rule_for(*device));
     if devices.is_empty() {
         return then(call);

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
 use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
 use postern_wire::pb::MeasureKind;
-use postern_wire::{GrantId, Partition};
+use postern_wire::{GrantId, Partition, pb};
 
 use super::check::{self, Faults};
 use super::lost;
@@ -53,6 +54,49 @@ impl Selected {
         lost::name_the_doubtful(state, selection, &selected.devices, &mut unknown);
         check_subject_count(selected.devices.len() + selected.edges.len())?;
         Ok((selected, unknown))
+    }
+
+    /// The devices and grants that each part of the selection means, with the cause that it gives their suspension.
+    pub(super) fn by_cause(
+        state: &State,
+        selection: &Selection,
+    ) -> Result<BTreeMap<Bytes, [Vec<Subject>; 2]>, Error> {
+        let mut parts = BTreeMap::<_, Self>::new();
+        for target in &selection.targets {
+            let cause = match target {
+                Target::Mission { name, .. } => match check::mission(state, name) {
+                    Ok(mission) => state.cause("mission", &state.directory.missions()[mission].name),
+                    Err(_) => continue,
+                },
+                Target::Device { .. } | Target::Edge { .. } => Bytes::new(),
+            };
+            // The caller has dealt with unknown names.
+            _ = parts.entry(cause).or_default().add(state, target);
+        }
+        if let Some(name) = &selection.issued_by {
+            let first_key = state.operators.named(name).first().copied();
+            let cause = state.cause("operator", first_key.map_or(name, |key| state.operators.name(key)));
+            parts.entry(cause).or_default().add_issued(state, name, selection)?;
+        }
+        let subjects = |(cause, mut part): (Bytes, Self)| {
+            part.leave_out_revoked(state);
+            (cause, part.subjects(state))
+        };
+        Ok(parts.into_iter().map(subjects).collect())
+    }
+
+    /// One line for each device and edge that these resumptions leave suspended.
+    pub(super) fn still_suspended(&self, state: &State, measures: &[pb::Measure]) -> Vec<String> {
+        let (directory, outlasting) = (&state.directory, state.directory.holds().causes.outlasting(measures));
+        let name = |device: DeviceIndex| &directory.devices()[device].name;
+        let devices = self.devices.iter().filter_map(|device| {
+            Some((name(*device).to_string(), outlasting.get(&directory.devices()[*device].id.0)?))
+        });
+        let edges = self.edges.iter().map(|grant| &directory.grants()[*grant]).filter_map(|grant| {
+            let number = outlasting.get(&grant.id.0)?;
+            Some((format!("{}:{}", name(grant.sender), name(grant.recipient)), number))
+        });
+        devices.chain(edges).map(|(name, number)| format!("{name} (suspended by number {number})")).collect()
     }
 
     pub(super) fn of_grants(edges: BTreeSet<GrantIndex>) -> Self {

@@ -133,13 +133,18 @@ fn node_problem(AuthorityNode { zone, address, state, .. }: &AuthorityNode) -> O
 }
 
 /// Release 0.2.0 calls itself 0.1.0. Its relays do not say which checkpoint they have saved, and know no leavings.
+/// Those of 0.3.0 know no limits on grants.
 fn outdated_relays(view: View) -> Option<Problem> {
     let is_outdated = |id: &RelayId| {
-        view.reign.relays().tracker.recent_report(*id, view.now).is_some_and(|it| it.version == "0.1.0")
+        view.reign
+            .relays()
+            .tracker
+            .recent_report(*id, view.now)
+            .is_some_and(|it| ["0.1.0", "0.3.0"].contains(&&*it.version))
     };
     let outdated = Vec::from_iter(view.state.roster.relays.keys().copied().filter(is_outdated));
     let message = format!(
-        "upgrade {}: a relay of an earlier release helps no revocation to commit, and delivers nothing once anyone has left a mission",
+        "upgrade {}: a relay of an earlier release stops delivering at the first kind of revocation that it does not know",
         naming::subject(view, &outdated)
     );
     (!outdated.is_empty()).then(|| problem("relay_outdated", message, None))

@@ -200,9 +200,9 @@ pub(super) fn leavings_behind_cards(
     }
     let part = |(whole, signed): (RequestId, pb::Signed)| {
         let mut revocation = pb::Revocation::unverified(&signed).ok()?;
-        revocation
-            .measures
-            .retain(|it| matches!(it.kind(), MeasureKind::LeaveMission | MeasureKind::HoldGrant));
+        revocation.measures.retain(|it| {
+            matches!(it.kind(), MeasureKind::LeaveMission | MeasureKind::HoldGrant | MeasureKind::LimitGrant)
+        });
         let request = RequestId(*Hash::of(&[b"leavings", &whole.0]).0.first_chunk()?);
         revocation.request = request.to_bytes();
         let unsigned = pb::Signed { payload: revocation.encode_to_vec().into(), ..Default::default() };

@@ -16,12 +16,14 @@ fn keys_in(card: &pb::DeviceCard) -> Option<DeviceKeys> {
 impl Directory {
     /// Copies of a grant are merged by the longest term, but an explicit term can fall. Say that `a` to `b` is granted
     /// for 60 days, withdrawn, and reopened by a rule. A relay that lags still has the 60 days, which would keep the
-    /// edge open once `b` leaves. So a copy that was signed before the reopening has no explicit term.
+    /// edge open once `b` leaves. So a copy that was signed before the reopening has no explicit term. A copy
+    /// from before a limit is cut by that.
     fn term_in(&self, grant: &pb::Grant) -> Term {
-        let reopening = GrantId::parse(&grant.grant).map_or(0, |id| self.holds().left_to_rules_by(id));
-        let is_outdated = grant.left_to_rules_by < reopening;
+        let id = GrantId::parse(&grant.grant).unwrap_or_default();
+        let is_outdated = grant.left_to_rules_by < self.holds().left_to_rules_by(id);
         let explicit_until = if is_outdated { 0 } else { grant.explicit_until.unwrap_or(grant.not_after) };
-        Term { not_after: Time(grant.not_after), explicit_until: Time(explicit_until) }
+        let said = Term { not_after: Time(grant.not_after), explicit_until: Time(explicit_until) };
+        self.holds().limits.cut(id, said, grant.after_revocation)
     }
 
     /// The item, if a relay's copy has a higher number, which would keep this log's version out.

@@ -34,9 +34,16 @@ pub(crate) struct Rearrangement {
     /// but for those that the whole change closes.
     pub undecided: BTreeSet<DeviceIndex>,
     pub closing: Vec<GrantIndex>,
+    /// The rules change only their ends or terms. The log says that by the kind of change.
+    #[serde(skip)]
+    pub keeps_talk: bool,
 }
 
 impl Rearrangement {
+    pub(crate) fn retiming(rules: &[(Arc<str>, Rule)]) -> Self {
+        Self { rules: rules.to_vec(), keeps_talk: true, ..Self::default() }
+    }
+
     /// All whose edges it can change.
     pub(crate) fn devices(&self, directory: &Directory) -> BTreeSet<DeviceIndex> {
         let ruled = self.rules.iter().filter_map(|(name, _)| directory.missions().by_name(name));
@@ -60,13 +67,16 @@ pub(crate) struct Difference {
     pub held: BTreeSet<GrantIndex>,
     pub reopened: BTreeSet<GrantIndex>,
     /// Open edges of the devices that will be held when a mission or an explicit grant runs out.
-    pub held_later: BTreeSet<GrantIndex>,
+    pub ending_later: BTreeSet<GrantIndex>,
+    /// Grants and their new ends: those edges', and any that reopens or is released for longer than is permitted.
+    limited: BTreeMap<GrantIndex, Time>,
     /// Open edges of the devices that no rule permits.
     pub kept: BTreeSet<GrantIndex>,
-    /// Held grants whose release is taken back, since their recipient now leaves as well.
+    /// Held grants whose release is taken back, since the edge would now be closed even if the sender had stayed.
     unreleased: BTreeSet<GrantIndex>,
     /// By the mission, and by whether it is about a suspension.
     left: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
+    left_as_leads: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
     returned: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
     outlook: Outlook,
     /// How many of the moves the outlook has, until it has all.
@@ -84,10 +94,12 @@ impl Difference {
         Self {
             held: change.closing.iter().copied().filter(|it| directory.edges().is_open(*it)).collect(),
             reopened: BTreeSet::new(),
-            held_later: BTreeSet::new(),
+            ending_later: BTreeSet::new(),
+            limited: BTreeMap::new(),
             kept: BTreeSet::new(),
             unreleased: BTreeSet::new(),
             left: BTreeMap::new(),
+            left_as_leads: BTreeMap::new(),
             returned: BTreeMap::new(),
             outlook: Outlook::after(directory, change),
             unseen: change.devices(directory),
@@ -201,7 +213,11 @@ impl Difference {
         ];
         let left = self.left.iter().map(|it| of_phones(MeasureKind::LeaveMission, it));
         let returned = self.returned.iter().map(|it| of_phones(MeasureKind::ReturnToMission, it));
-        edges.into_iter().chain(left).chain(returned).filter(|it| !it.subjects.is_empty()).collect()
+        let leads = self.left_as_leads.iter().map(|it| of_phones(MeasureKind::LeaveMission, it));
+        let left = left.chain(leads.map(|it| pb::Measure { were_leads: true, ..it }));
+        let limits = directory.limit_measures(self.limited.clone());
+        let all = edges.into_iter().chain(limits).chain(left).chain(returned);
+        all.filter(|it| !it.subjects.is_empty()).collect()
     }
 
     /// The edges that a sync of grants has withdrawn, and that a rule now reopens.
@@ -211,14 +227,23 @@ impl Difference {
 
     fn look_at(&mut self, directory: &Directory, index: GrantIndex) {
         let grant = &directory.grants()[index];
+        if !directory.is_replaying_release {
+            self.review_release(directory, index);
+        }
         let (from, to) = directory.edges().edge_key(grant.sender, grant.recipient);
         if self.undecided.contains(&from) || self.undecided.contains(&to) {
             return;
         }
         match self.outlook.shift(directory, index, self.now) {
             Some(Shift::Hold) => _ = self.held.insert(index),
-            Some(Shift::Reopen) => _ = self.reopened.insert(index),
-            Some(Shift::HoldAt(_)) => _ = self.held_later.insert(index),
+            Some(Shift::Reopen) => {
+                self.reopened.insert(index);
+                self.limit(directory, index, self.outlook.permitted_until(directory, index));
+            }
+            Some(Shift::Limit(end) | Shift::HoldAt(end)) => {
+                self.ending_later.insert(index);
+                self.limit(directory, index, end);
+            }
             None => {}
         }
         let is_kept = self.now < directory.grants().explicit_until(index)
@@ -228,12 +253,40 @@ impl Difference {
         self.kept.extend(is_kept.then_some(index));
     }
 
+    fn limit(&mut self, directory: &Directory, edge: GrantIndex, end: Time) {
+        let grants = || directory.edges().grants_in_force(edge);
+        if !directory.is_replaying_release && grants().any(|it| directory.grants()[it].not_after > end) {
+            self.limited.extend(grants().map(|it| (it, end)));
+        }
+    }
+
+    /// A release lasts only as long as the edge would, had its sender stayed.
+    fn review_release(&mut self, directory: &Directory, index: GrantIndex) {
+        let grant = &directory.grants()[index];
+        if directory.holds().on(grant.id).is_none_or(|hold| hold.released_before.is_none()) {
+            return;
+        }
+        let [before, after] =
+            [Outlook::PRESENT, &self.outlook].map(|it| it.last_reports_until(directory, index));
+        match after.filter(|end| self.now < *end) {
+            _ if after >= before => {}
+            Some(end) if end < grant.not_after => _ = self.limited.entry(index).or_insert(end),
+            Some(_) => {}
+            None => _ = self.unreleased.insert(index),
+        }
+    }
+
     /// Earlier phones leave too, since what they sent may yet be released from quarantine.
     fn leave(&mut self, directory: &Directory, device: DeviceIndex, key @ (mission, _): (MissionTag, bool)) {
-        self.left.entry(key).or_default().extend(directory.leavings().phones(device));
+        let leads =
+            directory.missions().by_tag(mission).is_some_and(|it| directory.part(device, it) == Part::Lead);
+        let left =
+            if leads && !directory.is_replaying_release { &mut self.left_as_leads } else { &mut self.left };
+        left.entry(key).or_default().extend(directory.leavings().phones(device));
         self.leaving.push((device, mission));
     }
 
+    /// For the releases that [`Self::review_release`] cannot judge, as when their sender has come back in another part.
     /// Returns how many grants it has looked at.
     fn take_back_releases(
         &mut self,
@@ -241,13 +294,16 @@ impl Difference {
         device: DeviceIndex,
         mission: MissionTag,
     ) -> usize {
-        let is_released = |grant: &Grant| {
+        let is_released = |index: &GrantIndex| {
+            let grant = &directory.grants()[*index];
             directory.holds().on(grant.id).is_some_and(|hold| hold.released_before.is_some())
                 && (mission == ROSTER || directory.leavings().has_left(grant.sender, mission))
+                && (directory.is_replaying_release
+                    || Outlook::PRESENT.last_reports_until(directory, *index).is_none())
         };
         let mut cost = 0;
         let incoming = directory.grants().to(directory.devices().holder(device)).inspect(|_| cost += 1);
-        self.unreleased.extend(incoming.filter(|grant| is_released(&directory.grants()[*grant])));
+        self.unreleased.extend(incoming.filter(is_released));
         cost
     }
 

@@ -215,6 +215,16 @@ impl<'a> Edges<'a> {
             .collect()
     }
 
+    /// Whether its sender is revoked, and what was released on it needs the edge's renewals to arrive.
+    pub(super) fn carries_released_mail(self, index: GrantIndex) -> bool {
+        let grant = &self.grants[index];
+        let [_, sender, recipient] = self.restrictions(grant);
+        sender.is_revoked()
+            && !recipient.is_revoked()
+            && !self.is_closed(grant)
+            && self.grants.ends_before_released_mail(index)
+    }
+
     /// The revocation that ended it without cause.
     pub(crate) fn ended_by(self, grant: &Grant) -> Option<u64> {
         self.grants.ended_by(grant.id)

@@ -41,7 +41,7 @@ impl FirstRelease<'_> {
                     }
                 }
             }
-            Rows::Grants { not_before, rows } => (0..)
+            Rows::Grants { not_before, rows } | Rows::ListedGrants { not_before, rows } => (0..)
                 .zip(rows)
                 .for_each(|(row, new)| self.grant(GrantId(id(row)), *new, batch.issue, *not_before)),
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 
+use postern_wire::limits::RECEIPT_VALIDITY_MAX;
 use postern_wire::{GrantId, Time};
 
 use super::devices::Devices;
@@ -88,6 +89,18 @@ impl Grants {
         self.explicit_until(grant) < self[grant].not_after
     }
 
+    /// Whether it has an explicit term that lasts, or that a renewal would bring back. Where a rule has taken over, the
+    /// explicit grant is gone.
+    pub(crate) fn has_explicit_term(&self, grant: GrantIndex, now: Time) -> bool {
+        now < self.explicit_until(grant) || !self.is_by_rule(grant)
+    }
+
+    /// Whether it ends before all that was released on it has expired.
+    pub(super) fn ends_before_released_mail(&self, grant: GrantIndex) -> bool {
+        let Grant { id, not_after, .. } = self[grant];
+        self.released_before(id).is_some_and(|before| not_after < before + RECEIPT_VALIDITY_MAX)
+    }
+
     pub(crate) fn released_before(&self, grant: GrantId) -> Option<Time> {
         self.released_before.get(&grant).copied()
     }
@@ -121,6 +134,12 @@ impl Grants {
             self.explicit_until[index] = explicit_until.max(term.explicit_until);
         }
         gains
+    }
+
+    pub(super) fn limit(&mut self, grant: GrantIndex, end: Time, is_only_explicit: bool) {
+        let own =
+            if is_only_explicit { &mut self.explicit_until[grant] } else { &mut self.all[grant].not_after };
+        *own = end.min(*own);
     }
 
     /// Ends what operators have granted, so that the edge closes again when the rules no longer permit it.

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
 
+use super::limits::Limits;
+use super::suspensions::Suspensions;
 use crate::state::measures::subjects;
 
 /// Stands for the organization as a whole. A *leaver* is a name that has left this: a roster no longer lists it.
@@ -29,12 +31,23 @@ pub(crate) struct Hold {
     pub released_before: Option<Time>,
 }
 
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Leaving {
+    /// Its revocation, and when that was.
+    pub number: u64,
+    pub since: Time,
+    pub has_led: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Holds {
+    pub limits: Limits,
+    pub causes: Suspensions,
+    /// The last revocation that resumed a membership or a rule, or 0.
+    pub(super) last_resumption: u64,
     grants: BTreeMap<GrantId, Hold>,
     left_to_rules: BTreeMap<GrantId, u64>,
-    /// With the number of the revocation.
-    leavings: BTreeMap<(DeviceId, MissionTag), u64>,
+    leavings: BTreeMap<(DeviceId, MissionTag), Leaving>,
     /// Those of the leavings that only suspend a membership or a rule, which a key in doubt has made.
     suspensions: BTreeSet<(DeviceId, MissionTag)>,
 }
@@ -59,12 +72,12 @@ impl Holds {
 
     /// The revocation by which the phone has left the mission, unless it has returned.
     pub(super) fn leaving(&self, phone: DeviceId, mission: MissionTag) -> Option<u64> {
-        self.leavings.get(&(phone, mission)).copied()
+        self.leavings.get(&(phone, mission)).map(|it| it.number)
     }
 
-    pub(crate) fn leavings_of(&self, phone: DeviceId) -> impl Iterator<Item = (MissionTag, u64)> {
+    pub(crate) fn leavings_of(&self, phone: DeviceId) -> impl Iterator<Item = (MissionTag, Leaving)> {
         let own = self.leavings.range((phone, ROSTER)..=(phone, MissionTag([u8::MAX; 8])));
-        own.map(|((_, mission), number)| (*mission, *number))
+        own.map(|((_, mission), leaving)| (*mission, *leaving))
     }
 
     pub(super) fn is_suspended(
@@ -110,15 +123,24 @@ impl Holds {
                 }
             }
             kind @ (MeasureKind::LeaveMission | MeasureKind::ReturnToMission) => {
+                if kind == MeasureKind::ReturnToMission && measure.is_suspension {
+                    self.last_resumption = number;
+                }
+                let leaving = Leaving { number, since: at, has_led: measure.were_leads };
                 for membership in memberships {
                     self.leavings.remove(&membership);
                     self.suspensions.remove(&membership);
                     if kind == MeasureKind::LeaveMission {
-                        self.leavings.insert(membership, number);
+                        self.leavings.insert(membership, leaving);
                         self.suspensions.extend(measure.is_suspension.then_some(membership));
                     }
                 }
             }
+            MeasureKind::LimitGrant => self.limits.take(measure, number, at, is_recovered),
+            MeasureKind::SuspendDevice
+            | MeasureKind::SuspendGrant
+            | MeasureKind::ResumeDevice
+            | MeasureKind::ResumeGrant => self.causes.take(measure, number),
             _ => {}
         }
     }

@@ -36,11 +36,42 @@ impl Directory {
                 }
             }
             Rows::Grants { not_before, rows } => {
+                rows.iter().for_each(|new| self.grant_explicitly(*new, batch.issue, *not_before))
+            }
+            Rows::ListedGrants { not_before, rows } => {
                 for new in rows {
-                    let (ends, term) = ((new.sender, new.recipient), Term::explicit(new.not_after));
-                    self.grant(ends, term, new.overrules, batch.issue, *not_before);
+                    if self.departed_end(new.sender, new.recipient).is_none() {
+                        self.grant_explicitly(*new, batch.issue, *not_before);
+                    }
                 }
             }
+        }
+    }
+
+    /// See [`Leavings::departed_end`].
+    pub(crate) fn departed_end(&self, sender: DeviceIndex, recipient: DeviceIndex) -> Option<DeviceIndex> {
+        let latest = self.edges().latest_grant(sender, recipient).map(|it| &self.grants[it]);
+        self.leavings()
+            .departed_end((sender, recipient), latest.filter(|it| self.edges().ended_by(it).is_none()))
+    }
+
+    fn grant_explicitly(&mut self, new: NewGrant, issue: Issue, not_before: Time) {
+        let (named, term) = ((new.sender, new.recipient), Term::explicit(new.not_after));
+        if self.is_replaying_release {
+            return self.grant(named, term, new.overrules, issue, not_before);
+        }
+        // Either name may have had a new phone since the row was checked.
+        let ends = (self.devices.holder(named.0), self.devices.holder(named.1));
+        match self.edges().edge(ends.0, ends.1) {
+            // What a revoked sender has in quarantine needs it.
+            Edge::Granted(own)
+                if self.devices[ends.0].restriction.is_revoked()
+                    && !self.devices[ends.1].restriction.is_revoked()
+                    && !self.edges().is_held(&self.grants[own]) =>
+            {
+                self.renew(own, term, issue)
+            }
+            _ => self.grant(ends, term, new.overrules, issue, not_before),
         }
     }
 
@@ -176,10 +207,15 @@ impl Directory {
         (0..).map(id).find(|id| !is_used(id)).expect("only so many ids are used")
     }
 
-    /// Unlike [`Self::grant`], it passes over an edge that has closed since it was chosen.
+    /// Unlike [`Self::grant`], it passes over an edge that has closed since it was chosen, or that a sync or a
+    /// leaving has left to run out.
     pub(in crate::state) fn renew_explicitly(&mut self, chosen: GrantIndex, not_after: Time, issue: Issue) {
         let Grant { sender, recipient, .. } = self.grants()[chosen];
-        if !self.edges().is_closed(&self.grants()[chosen])
+        let is_left_to_run_out = || {
+            self.grants.explicit_until(chosen) == Time(0) || self.departed_end(sender, recipient).is_some()
+        };
+        if (self.is_replaying_release || !is_left_to_run_out())
+            && !self.edges().is_closed(&self.grants()[chosen])
             && !self.edges().is_held(&self.grants[chosen])
             && let Edge::Granted(index) | Edge::Held(index) =
                 self.edges().edge(self.devices().holder(sender), self.devices().holder(recipient))
@@ -189,7 +225,12 @@ impl Directory {
     }
 
     pub(super) fn renew(&mut self, index: GrantIndex, term: Term, issue: Issue) {
-        for index in self.edges().live_twins(index) {
+        let (edges, mut grants) = (self.edges(), self.edges().live_twins(index));
+        if !self.is_replaying_release && edges.is_latest(index) {
+            let earlier = edges.grants_between(self.grants[index].sender, self.grants[index].recipient);
+            grants.extend(earlier.filter(|other| *other != index && edges.carries_released_mail(*other)));
+        }
+        for index in grants {
             if self.grants.extend(index, term) {
                 self.grants.edit(index).issue = issue;
                 self.publish_grant(index);
@@ -259,7 +300,10 @@ impl Directory {
             let earlier =
                 known.map(|known| self.grants()[known].issue).filter(|earlier| earlier.at >= issue.at);
             let term = Term { not_after, explicit_until: Time(0) };
-            self.grant(ends, term, 0, earlier.unwrap_or(issue), now);
+            match known.filter(|_| self.devices[ends.0].restriction.is_revoked()) {
+                Some(released) => self.renew(released, term, earlier.unwrap_or(issue)),
+                None => self.grant(ends, term, 0, earlier.unwrap_or(issue), now),
+            }
         }
     }
 

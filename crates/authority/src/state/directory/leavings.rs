@@ -7,7 +7,7 @@ use postern_wire::{DeviceId, MissionTag};
 use serde::{Deserialize, Serialize};
 
 use super::devices::Devices;
-use super::holds::{Holds, ROSTER, RULE};
+use super::holds::{Holds, Leaving, ROSTER, RULE};
 use super::missions::{LONG_LIST, Missions, Move, Part};
 use super::records::{DeviceIndex, Grant, MissionIndex};
 
@@ -63,26 +63,54 @@ impl Leavings<'_> {
 
     /// The last revocation by which `device` has left the roster, or a mission that `other` is or was in.
     pub(crate) fn parting(self, device: DeviceIndex, other: DeviceIndex) -> Option<u64> {
-        let is_shared = |tag: MissionTag| {
+        self.partings(device, other).map(|leaving| leaving.number).max()
+    }
+
+    /// The end of the edge whose leaving a file's row or a routine renewal would undo.
+    ///
+    /// That is one who is in no mission, or who has left the other's: if the edge is held, or if it was last granted
+    /// before that leaving and the two share no mission now. Such a grant lasts until it lapses, and no longer.
+    pub(crate) fn departed_end(
+        self,
+        (from, to): (DeviceIndex, DeviceIndex),
+        latest: Option<&Grant>,
+    ) -> Option<DeviceIndex> {
+        let has_parted = |end, other, grant: &Grant| match self.holds.on(grant.id) {
+            Some(_) if !grant.restriction.is_revoked() => self.parting(end, other).is_some(),
+            _ => {
+                !self.share_mission(end, other)
+                    && self.partings(end, other).any(|it| it.since >= grant.issue.at)
+            }
+        };
+        let has_left = |&(end, other): &(DeviceIndex, DeviceIndex)| {
+            self.is_in_no_mission(end) || latest.is_some_and(|grant| has_parted(end, other, grant))
+        };
+        [(from, to), (to, from)].into_iter().find(has_left).map(|(end, _)| end)
+    }
+
+    fn partings(self, device: DeviceIndex, other: DeviceIndex) -> impl Iterator<Item = Leaving> {
+        let is_shared = move |tag: MissionTag| {
             let is_member =
                 |mission| self.missions.part(self.devices.holder(other), mission) != Part::Outsider;
             tag == ROSTER || self.has_left(other, tag) || self.missions.by_tag(tag).is_some_and(is_member)
         };
-        self.of(device).into_iter().filter(|(tag, _)| is_shared(*tag)).map(|(_, number)| number).max()
+        self.of(device).into_iter().filter(move |(tag, _)| is_shared(*tag)).map(|(_, leaving)| leaving)
     }
 
-    /// Whether the grant holds a sender's last reports: the sender has left, and the recipient has stayed.
-    ///
-    /// Only such mail may be released. If `ana` leaves `ridge`, her report to `hq` may be, and `hq`'s order to `ana`
-    /// may not. Nor may her message to `ben`, if `ben` has left with her, or if his own leaving had closed their edge before.
-    pub(crate) fn holds_last_reports(self, grant: &Grant) -> bool {
-        let (Some(hold), Some(left)) = (self.holds.on(grant.id), self.parting(grant.sender, grant.recipient))
-        else {
-            return false;
-        };
-        let has_stayed =
-            self.parting(grant.recipient, grant.sender).is_none_or(|number| number < left.min(hold.number));
-        has_stayed && !self.is_leaver(grant.recipient) && !hold.is_withdrawal
+    fn share_mission(self, one: DeviceIndex, other: DeviceIndex) -> bool {
+        let mut ends = [one, other].map(|end| self.devices.holder(end));
+        ends.sort_by_key(|end| self.missions.memberships(*end).len());
+        self.missions
+            .memberships(ends[0])
+            .iter()
+            .any(|it| self.missions.membership(ends[1], it.mission).is_some())
+    }
+
+    /// Whether the phone's grants must not take the mission's orders. They do while its membership is suspended, or
+    /// senders would give theirs up. But relays hold those only for the phones that the suspension has named.
+    pub(crate) fn is_out_of(self, phone: DeviceIndex, mission: MissionTag) -> bool {
+        self.has_left(phone, mission)
+            && !self.holds.is_suspended([self.devices[phone].id].into_iter(), mission)
     }
 
     /// The missions that a grant names: its recipient's, or if those are very many, the ones that its sender shares.
@@ -93,7 +121,8 @@ impl Leavings<'_> {
             of(if of(grant.recipient).len() <= LONG_LIST { grant.recipient } else { grant.sender });
         let is_member = |mission: &MissionIndex| {
             self.missions.part(grant.recipient, *mission) != Part::Outsider
-                && !self.is_suspended(Footing::Membership(grant.recipient, *mission))
+                && !(self.is_suspended(Footing::Membership(grant.recipient, *mission))
+                    && self.is_out_of(grant.recipient, self.missions.tag(*mission)))
         };
         let has_parted =
             self.holds.on(grant.id).is_some() && self.parting(grant.sender, grant.recipient).is_some();
@@ -124,7 +153,7 @@ impl Leavings<'_> {
         self.devices.phones_of_name(device).map(move |phone| self.devices[phone].id)
     }
 
-    fn of(self, device: DeviceIndex) -> BTreeMap<MissionTag, u64> {
+    pub(super) fn of(self, device: DeviceIndex) -> BTreeMap<MissionTag, Leaving> {
         self.phones(device).flat_map(|phone| self.holds.leavings_of(phone)).collect()
     }
 }

@@ -1,10 +1,11 @@
 //! Devices, grants and missions.
 //!
 //! `devices`, `grants`, `missions`, `holds`, `imports`, `numbers` and `history` each keep their own state. `edges`,
-//! `leavings`, `rules` and `difference` only read. What changes several parts at once is a method of [`Directory`]:
+//! `leavings`, `rules`, `last_reports`, `cuts` and `difference` only read. What changes several parts at once is a method of [`Directory`]:
 //! here, or in `issue`, `restrict`, `dossier`, `long_lists` and `adopt`.
 
 mod adopt;
+mod cuts;
 mod devices;
 mod difference;
 mod dossier;
@@ -15,13 +16,16 @@ mod history;
 mod holds;
 mod imports;
 mod issue;
+mod last_reports;
 mod leavings;
+mod limits;
 mod long_lists;
 mod missions;
 mod numbers;
 mod records;
 mod restrict;
 mod rules;
+mod suspensions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,6 +33,7 @@ use std::sync::Arc;
 use postern_seal::NamesKey;
 use postern_wire::{Partition, Time};
 
+pub(crate) use cuts::{Cut, Loss};
 use devices::Devices;
 pub(crate) use difference::{Difference, Rearrangement};
 pub(crate) use dossier::LOST_MISSION;
@@ -56,6 +61,8 @@ pub(crate) struct Directory {
     numbers: Numbers,
     history: History,
     unwritten_lists: BTreeSet<DeviceIndex>,
+    /// While an entry of release 0.3.0 or before is applied, which must do just what it did then.
+    pub(super) is_replaying_release: bool,
     /// The rest is as in [`DirectoryRecords`] and [`DirectoryAdditions`].
     outdated: VecDeque<Item>,
     unmatched: Arc<BTreeMap<[u8; 16], Restriction>>,
@@ -75,6 +82,7 @@ impl Directory {
             missions: Missions::open(&records, &added, names),
             holds: Holds::default(),
             unwritten_lists: BTreeSet::new(),
+            is_replaying_release: false,
             devices: Devices::open(records.devices, records.partitions),
             imports: records.imports,
             numbers: records.numbers,

@@ -132,7 +132,14 @@ pub(crate) struct Rule {
     pub issue: Issue,
 }
 
-/// How long a grant lasts, and how much of that operators have granted. Both only rise.
+impl Rule {
+    /// Between two members, of whom one may be a lead.
+    pub(super) fn lets_talk(&self, with_lead: bool) -> bool {
+        self.talk == Talk::All || (self.talk == Talk::Leads && with_lead)
+    }
+}
+
+/// How long a grant lasts, and how much of that operators have granted. Only a revocation lowers them.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Term {
     pub not_after: Time,
@@ -192,8 +199,19 @@ pub(crate) struct Batch {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Rows {
-    Devices { invite_expiry: Time, rows: Vec<NewDevice> },
-    Grants { not_before: Time, rows: Vec<NewGrant> },
+    Devices {
+        invite_expiry: Time,
+        rows: Vec<NewDevice>,
+    },
+    Grants {
+        not_before: Time,
+        rows: Vec<NewGrant>,
+    },
+    /// From a file. A row that would undo a leaving is passed over, even if that came after the row was checked.
+    ListedGrants {
+        not_before: Time,
+        rows: Vec<NewGrant>,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

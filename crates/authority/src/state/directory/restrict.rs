@@ -8,7 +8,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, MissionTag, Partition, Time, pb};
 
 use super::missions::LONG_LIST;
-use super::{DeviceIndex, Directory, GrantIndex, Item, MissionIndex, Move, Part, Restriction, Term};
+use super::{DeviceIndex, Directory, Grant, GrantIndex, Item, MissionIndex, Move, Part, Restriction, Term};
 use crate::state::measures::subjects;
 
 pub(super) const REISSUES_A_STEP: usize = 256;
@@ -40,8 +40,16 @@ impl Directory {
         match measure.kind() {
             ReleaseQuarantine => {
                 self.grants.release(GrantId(subject), Time(measure.before));
+                self.catch_up_with_edge(self.grants.by_id(GrantId(subject))?);
                 return None;
             }
+            LimitGrant => {
+                let grant = self.grants.by_id(GrantId(subject))?;
+                self.grants.limit(grant, Time(measure.before), measure.is_withdrawal);
+                self.outdated.push_back(Item::Grant(grant));
+                return None;
+            }
+            SuspendDevice | SuspendGrant if measure.lifts_cause => return None,
             HoldGrant | ReopenGrant => {
                 let grant = self.grants.by_id(GrantId(subject))?;
                 if measure.kind() == ReopenGrant && measure.is_withdrawal {
@@ -83,6 +91,18 @@ impl Directory {
             }
         }
         None
+    }
+
+    /// Renewals have passed an earlier phone's grant by while nothing on it was released.
+    fn catch_up_with_edge(&mut self, released: GrantIndex) {
+        let Grant { sender, recipient, .. } = self.grants[released];
+        if !self.is_replaying_release
+            && self.edges().carries_released_mail(released)
+            && let Some(latest) = self.edges().latest_grant(sender, recipient)
+            && self.grants.extend(released, self.grants.term(latest))
+        {
+            self.outdated.push_back(Item::Grant(released));
+        }
     }
 
     /// Undoes all that [`Self::restrict`] has done to the subject, so that its measures can be applied anew.

@@ -6,11 +6,12 @@ use std::time::Duration;
 use postern_admin::Talk;
 use postern_wire::Time;
 
+use super::limits::Limit;
 use super::missions::LONG_LIST;
 use super::*;
 use crate::state::operators::{Issue, UNKNOWN_OPERATOR};
 
-const NEVER: Time = Time(u64::MAX);
+pub(super) const NEVER: Time = Time(u64::MAX);
 
 /// One mission's leave for one edge.
 struct Permit {
@@ -30,7 +31,7 @@ impl Permit {
 
 /// What the rules ask for on one device's edges.
 pub(crate) struct Needs {
-    /// Edges to grant, to renew, and to hold or reopen now.
+    /// Edges to grant, to renew, and to hold, limit or reopen now.
     pub missing: usize,
     pub renewals: usize,
     pub shifts: usize,
@@ -43,6 +44,9 @@ pub(crate) struct Needs {
 /// What an edge is due for.
 pub(super) enum Shift {
     Hold,
+    /// Its grant is to end then, which relays must be told now.
+    Limit(Time),
+    /// Relays stop then by themselves. The hold tells senders and operators why.
     HoldAt(Time),
     Reopen,
 }
@@ -52,6 +56,8 @@ pub(crate) struct Outlook {
     /// Each list is sorted by mission.
     memberships: BTreeMap<DeviceIndex, Vec<Membership>>,
     rules: BTreeMap<MissionIndex, Rule>,
+    /// Whether the rules say anew who may talk, and do not only change their ends or terms.
+    sets_talk: bool,
     /// Whether each is a leaver.
     leavers: BTreeMap<DeviceIndex, bool>,
     relisted: BTreeSet<GrantIndex>,
@@ -63,6 +69,7 @@ impl Outlook {
     pub(crate) const PRESENT: &Self = &Self {
         memberships: BTreeMap::new(),
         rules: BTreeMap::new(),
+        sets_talk: false,
         leavers: BTreeMap::new(),
         relisted: BTreeSet::new(),
         suspensions: BTreeMap::new(),
@@ -78,9 +85,11 @@ impl Outlook {
         let rules: BTreeMap<_, _> = rules.collect();
         let mut suspensions = BTreeMap::from_iter(change.suspensions.iter().copied());
         // What an operator sets anew no longer rests on the key that is in doubt.
-        suspensions.extend(rules.keys().map(|mission| (Footing::Rule(*mission), false)));
+        let sets_talk = !change.keeps_talk;
+        suspensions
+            .extend(rules.keys().filter(|_| sets_talk).map(|mission| (Footing::Rule(*mission), false)));
         let relisted = change.relisted.iter().copied().collect();
-        Self { memberships: BTreeMap::new(), rules, leavers, relisted, suspensions }
+        Self { memberships: BTreeMap::new(), rules, sets_talk, leavers, relisted, suspensions }
     }
 
     /// Takes the moves of one device.
@@ -116,21 +125,53 @@ impl Outlook {
         self.permits_between(directory, grant.sender, grant.recipient).next().is_some()
     }
 
+    /// The latest end of the rules that speak for the grant's edge.
+    pub(crate) fn ruled_until(&self, directory: &Directory, grant: &Grant) -> Option<Time> {
+        self.permits_between(directory, grant.sender, grant.recipient).map(|permit| permit.until).max()
+    }
+
+    pub(super) fn is_leaver(&self, directory: &Directory, device: DeviceIndex) -> bool {
+        let changed = self.leavers.get(&directory.devices().holder(device)).copied();
+        changed.unwrap_or_else(|| directory.leavings().is_leaver(device))
+    }
+
+    pub(super) fn is_suspended(&self, directory: &Directory, footing: Footing) -> bool {
+        self.suspensions.get(&footing).copied().unwrap_or_else(|| directory.leavings().is_suspended(footing))
+    }
+
+    pub(super) fn rule<'a>(&'a self, directory: &'a Directory, mission: MissionIndex) -> Option<&'a Rule> {
+        self.rules.get(&mission).or(directory.missions()[mission].rule.as_ref())
+    }
+
+    /// Of a phone that holds its name.
+    pub(super) fn membership<'a>(
+        &'a self,
+        directory: &'a Directory,
+        device: DeviceIndex,
+        mission: MissionIndex,
+    ) -> Option<&'a Membership> {
+        match self.memberships.get(&device) {
+            Some(own) => Some(&own[own.binary_search_by_key(&mission, |it| it.mission).ok()?]),
+            None => directory.missions().membership(device, mission),
+        }
+    }
+
     /// An edge is held exactly while its grant outlasts all that permits it: the rules, and explicit grants unless one
-    /// end is a leaver. Nothing remembers why an edge was held, so whatever permits the edge again reopens it: a
+    /// end is a leaver. If that is yet to run out, the grant is limited to it first. Nothing remembers why an edge was held, so whatever permits the edge again reopens it: a
     /// corrected roster, a wider rule, a later end. Suspensions and revocations are kept apart, and stay as they are.
     /// A hold that a restore has brought back asks for more: see [`Self::permits_anew`].
     pub(super) fn shift(&self, directory: &Directory, index: GrantIndex, now: Time) -> Option<Shift> {
         let grant = &directory.grants()[index];
-        let is_leaver = |end| {
-            let changed = self.leavers.get(&directory.devices().holder(end)).copied();
-            changed.unwrap_or_else(|| directory.leavings().is_leaver(end))
+        let has_leaver = [grant.sender, grant.recipient].iter().any(|end| self.is_leaver(directory, *end));
+        let permitted_until = if has_leaver {
+            Some(Time(0))
+        } else {
+            self.overhang(directory, index).or_else(|| self.final_limit(directory, index))
         };
-        let has_leaver = is_leaver(grant.sender) || is_leaver(grant.recipient);
-        let permitted_until = if has_leaver { Some(Time(0)) } else { self.overhang(directory, index) };
         let shift = match (directory.holds().on(grant.id), permitted_until) {
             (None, None) => return None,
             (None, Some(end)) if end <= now => Shift::Hold,
+            (None, Some(end)) if end < grant.not_after => Shift::Limit(end),
             (None, Some(end)) => Shift::HoldAt(end),
             // A new leader's time may be a little behind that of the one who held the edge.
             (Some(hold), Some(end)) if end <= now.max(hold.since) => return None,
@@ -154,13 +195,14 @@ impl Outlook {
     /// A hold commits without waiting for cards, so a restore can bring the hold back and lose its cause. Say that
     /// `red` goes from `--talk all` to `--talk none`, and only the hold has reached the relays. The restored log then
     /// has `red` at `all`, and that rule must not reopen the edge. Which of the log's rules, memberships and grants
-    /// are outdated cannot be told, so none counts. Only this very change does: it must set the rule, bring a permit
+    /// are outdated cannot be told, so none counts. Only this very change does: it must say who may talk, bring a permit
     /// about, grant the edge again, or bring back a leaver who has an explicit grant.
     fn permits_anew(&self, directory: &Directory, index: GrantIndex, now: Time) -> bool {
         let Grant { sender, recipient, .. } = directory.grants()[index];
         let is_new = |mission| {
             let mut earlier = Self::PRESENT.permits_between(directory, sender, recipient);
-            self.rules.contains_key(&mission) || earlier.all(|permit| permit.mission != mission)
+            (self.sets_talk && self.rules.contains_key(&mission))
+                || earlier.all(|permit| permit.mission != mission)
         };
         let mut permits = self.permits_between(directory, sender, recipient);
         let returns = |end| {
@@ -194,17 +236,32 @@ impl Outlook {
         directory.holds().is_withdrawn(directory.grants()[index].id) && !self.relisted.contains(&index)
     }
 
-    /// From when a grant lasts longer than anything permits. Relays cannot be trusted to hear of a shorter
-    /// one, so it must be held then.
+    /// From when a grant lasts longer than anything permits.
     fn overhang(&self, directory: &Directory, index: GrantIndex) -> Option<Time> {
-        let (grant, explicit_until) = (&directory.grants()[index], directory.grants().explicit_until(index));
-        let explicit_until = if self.is_withdrawn(directory, index) { Time(0) } else { explicit_until };
-        if explicit_until >= grant.not_after {
+        let not_after = directory.grants()[index].not_after;
+        if self.explicit_until(directory, index) >= not_after {
             return None;
         }
-        let permits = self.permits_between(directory, grant.sender, grant.recipient);
-        Some(permits.map(|permit| permit.until).fold(explicit_until, Time::max))
-            .filter(|end| *end < grant.not_after)
+        Some(self.permitted_until(directory, index)).filter(|end| *end < not_after)
+    }
+
+    /// The end to which the grant is limited, unless something permits more or a routine renewal may extend it.
+    fn final_limit(&self, directory: &Directory, index: GrantIndex) -> Option<Time> {
+        let grant = &directory.grants()[index];
+        let limit = directory.holds().limits.on(grant.id).filter(|it| it.end == grant.not_after)?;
+        let is_final = directory.grants().is_by_rule(index)
+            || directory.departed_end(grant.sender, grant.recipient).is_some();
+        (is_final && self.permitted_until(directory, index) <= limit.end).then_some(limit.end)
+    }
+
+    /// An explicit grant and each rule keep their own terms, and the latest counts.
+    pub(crate) fn permitted_until(&self, directory: &Directory, index: GrantIndex) -> Time {
+        let ruled = self.ruled_until(directory, &directory.grants()[index]);
+        ruled.unwrap_or_default().max(self.explicit_until(directory, index))
+    }
+
+    fn explicit_until(&self, directory: &Directory, index: GrantIndex) -> Time {
+        if self.is_withdrawn(directory, index) { Time(0) } else { directory.grants().explicit_until(index) }
     }
 
     fn permits_between<'a>(
@@ -221,19 +278,11 @@ impl Outlook {
             ends.reverse();
         }
         list(ends[0]).iter().filter_map(move |from| {
-            let to = match self.memberships.get(&ends[1]) {
-                Some(own) => &own[own.binary_search_by_key(&from.mission, |it| it.mission).ok()?],
-                None => directory.missions().membership(ends[1], from.mission)?,
-            };
-            let rule = self.rules.get(&from.mission).or(directory.missions()[from.mission].rule.as_ref())?;
-            let may_talk = rule.talk == Talk::All || (rule.talk == Talk::Leads && (from.leads || to.leads));
+            let to = self.membership(directory, ends[1], from.mission)?;
+            let rule = self.rule(directory, from.mission)?;
+            let may_talk = rule.lets_talk(from.leads || to.leads);
             let issue = [rule.issue, from.issue, to.issue].into_iter().max_by_key(|issue| issue.at)?;
-            let is_suspended = |footing| {
-                self.suspensions
-                    .get(&footing)
-                    .copied()
-                    .unwrap_or_else(|| directory.leavings().is_suspended(footing))
-            };
+            let is_suspended = |footing| self.is_suspended(directory, footing);
             let mut footings = ends
                 .into_iter()
                 .map(|end| Footing::Membership(end, from.mission))
@@ -269,7 +318,7 @@ impl Directory {
         for grant in self.edges().grants_of_name(device) {
             needs.cost += 1;
             match Outlook::PRESENT.shift(self, grant, now) {
-                Some(Shift::Hold | Shift::Reopen) => needs.shifts += 1,
+                Some(Shift::Hold | Shift::Limit(_) | Shift::Reopen) => needs.shifts += 1,
                 Some(Shift::HoldAt(due)) => soonest = soonest.min(due),
                 None => {}
             }
@@ -285,7 +334,7 @@ impl Directory {
 
     pub(super) fn ruled_edges(&self, device: DeviceIndex, now: Time) -> impl Iterator<Item = RuledEdge> {
         let device = self.devices().holder(device);
-        let is_live = |end: DeviceIndex| !self.devices()[end].restriction.is_revoked();
+        let is_live = move |end: DeviceIndex| !self.devices()[end].restriction.is_revoked();
         let partners =
             self.missions().memberships(device).iter().filter(|_| is_live(device)).filter_map(|own| {
                 let members = self.missions().members(own.mission);
@@ -297,7 +346,20 @@ impl Directory {
             });
         let partners: BTreeSet<_> = partners.flatten().filter(|it| **it != device && is_live(**it)).collect();
         let edges = partners.into_iter().flat_map(move |&partner| [(device, partner), (partner, device)]);
+        // Of a revoked phone's edges, rules renew only those on which its mail is released.
+        let sent =
+            (!is_live(device) && !self.is_replaying_release).then(|| self.edges().grants_from_name(device));
+        let released = sent.into_iter().flatten().filter(move |grant| {
+            self.grants[*grant].sender == device && self.edges().carries_released_mail(*grant)
+        });
+        let edges = edges.chain(released.map(move |grant| (device, self.grants[grant].recipient)));
         edges.filter_map(move |ends| self.ruled_edge(ends, now))
+    }
+
+    /// A restore can bring a limit back and lose its cause, as it can a hold. Only a later permit passes such a one.
+    fn recovered_limit(&self, grant: &Grant) -> Option<Limit> {
+        let limit = self.holds.limits.on(grant.id).filter(|it| it.is_recovered)?;
+        (grant.not_after <= limit.end && limit.number > self.holds.last_resumption).then_some(limit)
     }
 
     fn ruled_edge(&self, ends: (DeviceIndex, DeviceIndex), now: Time) -> Option<RuledEdge> {
@@ -311,7 +373,12 @@ impl Directory {
         };
         let not_after = known.map_or(Time(0), |known| self.grants()[known].not_after);
         let mut edge = RuledEdge { ends, known, due: None, next: NEVER };
-        for permit in Outlook::PRESENT.permits_between(self, ends.0, ends.1).filter(|it| now < it.until) {
+        let limit = known.and_then(|known| self.recovered_limit(&self.grants[known]));
+        let permits = Outlook::PRESENT.permits_between(self, ends.0, ends.1).map(|permit| {
+            let limit = limit.filter(|it| permit.issue.at <= it.since);
+            Permit { until: limit.map_or(permit.until, |it| it.end.min(permit.until)), ..permit }
+        });
+        for permit in permits.filter(|it| now < it.until) {
             let offer = ((now + permit.term).min(permit.until), permit.issue);
             match permit.renewal(not_after) {
                 Some(due) if due > now => edge.next = edge.next.min(due),

@@ -48,7 +48,7 @@ impl Mailboxes {
                 assert_eq!(fate, due, "what {from:?} sent to {to:?} after step {sent} gets {verdict:?}");
                 asked += 1;
                 open.extend(
-                    (due == Fate::Collected && *sent == step).then_some(((from.0, to.0), terms.not_after)),
+                    (due == Fate::Collected && *sent == step).then_some(((from.0, to.0), gate.end(terms))),
                 );
             }
             assert!(
@@ -116,12 +116,13 @@ fn custodians(network: &Network) -> Vec<Custodian> {
     custodians.collect()
 }
 
-fn terms(id: GrantId, grant: &pb::Grant) -> Terms {
+pub(crate) fn terms(id: GrantId, grant: &pb::Grant) -> Terms {
     Terms {
         grant: id,
         sender: DeviceId::parse(&grant.sender).unwrap(),
         recipient: DeviceId::parse(&grant.recipient).unwrap(),
         not_before: Time(grant.not_before),
         not_after: Time(grant.not_after),
+        after_revocation: grant.after_revocation,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Talk};
 
-use super::command::{Ends, Name, Step};
+use super::command::{Ends, MISSIONS, Name, Step};
 use super::rules::Issue;
 
 /// What a name leaves when a roster does not list it.
@@ -19,6 +19,8 @@ pub(super) struct Missions {
     rules: BTreeMap<Name, (Talk, u64, Issue)>,
     /// By name and mission, until it returns.
     left: BTreeMap<(Name, Name), Step>,
+    /// Of those, the ones that it led.
+    led: BTreeSet<(Name, Name)>,
     /// By name and mission. A suspended member counts as having left, too.
     suspended: BTreeSet<(Name, Name)>,
 }
@@ -43,10 +45,19 @@ impl Missions {
     }
 
     pub(super) fn leave(&mut self, name: Name, mission: Name, step: Step) -> bool {
+        self.note_part(name, mission);
         let was_member = self.members.remove(&(name, mission)).is_some();
         self.left.extend(was_member.then_some(((name, mission), step)));
         self.suspended.remove(&(name, mission));
         was_member
+    }
+
+    fn note_part(&mut self, name: Name, mission: Name) {
+        match self.members.get(&(name, mission)) {
+            Some((true, _)) => _ = self.led.insert((name, mission)),
+            None if self.has_left(name, mission) => {}
+            _ => _ = self.led.remove(&(name, mission)),
+        }
     }
 
     pub(super) fn strike_off(&mut self, name: Name, step: Step) {
@@ -59,11 +70,50 @@ impl Missions {
 
     /// A leaving counts even for a name that was no member.
     pub(super) fn keep_out(&mut self, name: Name, mission: Name, step: Step) {
+        self.note_part(name, mission);
         self.left.entry((name, mission)).or_insert(step);
     }
 
     pub(super) fn has_left(&self, name: Name, mission: Name) -> bool {
         self.left.contains_key(&(name, mission))
+    }
+
+    pub(super) fn is_suspended(&self, name: Name, mission: Name) -> bool {
+        self.suspended.contains(&(name, mission))
+    }
+
+    pub(super) fn suspended_since(&self, name: Name, mission: Name) -> Option<Step> {
+        self.left.get(&(name, mission)).copied().filter(|_| self.is_suspended(name, mission))
+    }
+
+    pub(super) fn is_out_of(&self, name: Name, mission: Name) -> bool {
+        self.has_left(name, mission) && !self.is_suspended(name, mission)
+    }
+
+    /// Whether either has left the other's mission since that step, and they share none now.
+    pub(super) fn have_parted_since(&self, (from, to): Ends, step: Step) -> bool {
+        self.of(from).iter().all(|mission| !self.of(to).contains(mission))
+            && self.parting(from, to).max(self.parting(to, from)) >= Some(step)
+    }
+
+    /// Until when the edge would be open, had its sender left nothing since it was `held`.
+    pub(super) fn had_sender_stayed(&self, (from, to): Ends, held: Step, was_explicit: bool) -> Option<u64> {
+        let has_left = |name, mission| self.left.get(&(name, mission)).is_some_and(|step| *step >= held);
+        let left = || MISSIONS.into_iter().filter(|mission| has_left(from, mission));
+        let permit = |mission| {
+            let (&(talk, until_day, _), &(leads, _)) =
+                (self.rules.get(mission)?, self.members.get(&(to, mission))?);
+            let may_talk =
+                talk == Talk::All || (talk == Talk::Leads && (leads || self.led.contains(&(from, mission))));
+            (may_talk && !self.is_suspended(RULE, mission) && !self.is_suspended(to, mission))
+                .then_some(until_day)
+        };
+        let has_followed = left().any(|mission| has_left(to, mission) && self.is_out_of(to, mission));
+        match was_explicit && has_left(from, ROSTER) && !has_followed {
+            _ if self.is_leaver(to) => None,
+            true => Some(u64::MAX),
+            false => left().filter_map(permit).max(),
+        }
     }
 
     pub(super) fn is_leaver(&self, name: Name) -> bool {
@@ -86,10 +136,21 @@ impl Missions {
         self.left.iter().filter(|(it, _)| it.0 == name && is_shared(it.1)).map(|(_, step)| *step).max()
     }
 
+    /// As if the name had neither left nor returned since `before`.
+    pub(super) fn with_leavings_of(&self, name: Name, before: &Self) -> Self {
+        let mut mixed = self.clone();
+        mixed.left.retain(|it, _| it.0 != name);
+        mixed.left.extend(before.left.iter().filter(|(it, _)| it.0 == name));
+        mixed.led.retain(|it| it.0 != name);
+        mixed.led.extend(before.led.iter().filter(|it| it.0 == name));
+        mixed
+    }
+
     pub(super) fn only(&self, mission: Name) -> Self {
         let mut only = self.clone();
         only.members.retain(|it, _| it.1 == mission);
         only.left.retain(|it, _| it.1 == mission);
+        only.led.retain(|it| it.1 == mission);
         only.suspended.retain(|it| it.1 == mission);
         only.rules.retain(|it, _| *it == mission);
         only
@@ -120,7 +181,10 @@ impl Missions {
                     self.set_rule(mission, Talk::None, self.rules[mission].1, self.rules[mission].2)
                 }
                 Action::Revoke => _ = self.leave(name, mission, step),
-                Action::Suspend if self.suspended.insert(it) => _ = self.left.insert(it, step),
+                Action::Suspend if self.suspended.insert(it) => {
+                    self.note_part(name, mission);
+                    self.left.insert(it, step);
+                }
                 Action::Suspend => {}
                 Action::Resume => _ = (self.suspended.remove(&it), self.left.remove(&it)),
             }

@@ -17,6 +17,7 @@ use rayon::prelude::*;
 
 use command::{Command, Dice, LIMITED};
 use gates::Mailboxes;
+pub(crate) use gates::terms;
 use network::Network;
 use rules::{Model, Refusal};
 

@@ -19,9 +19,24 @@ pub(super) struct Issue {
 #[derive(Clone, Copy, PartialEq, Debug)]
 enum Status {
     Good,
-    Suspended,
+    /// By a set of causes, one bit each.
+    Suspended(Causes),
     Revoked(Step),
 }
+
+type Causes = u32;
+
+fn cause(selector: Selector) -> Causes {
+    let names = MISSIONS.into_iter().chain(OPERATORS.map(|(name, _)| name));
+    match selector {
+        Selector::Device(_) | Selector::Edge(_) => BY_NAME,
+        Selector::Mission(name) | Selector::IssuedBy { operator: name, .. } => {
+            2 << names.take_while(|other| *other != name).count()
+        }
+    }
+}
+
+const BY_NAME: Causes = 1;
 
 #[derive(Clone)]
 struct Phone {
@@ -46,6 +61,8 @@ struct Edge {
     held_since: Option<Step>,
     /// A sync of grants has left it out.
     is_withdrawn: bool,
+    /// A sync has ended its explicit grant since it is held.
+    was_explicit: bool,
     issue: Issue,
 }
 
@@ -92,11 +109,16 @@ impl Status {
         matches!(self, Self::Revoked(_))
     }
 
-    fn take(&mut self, action: Action, step: Step) {
+    /// A resumption by name lifts every cause.
+    fn take(&mut self, action: Action, causes: Causes, step: Step) {
+        let before = if let Self::Suspended(before) = *self { before } else { 0 };
         *self = match action {
             _ if self.is_revoked() => *self,
             Action::Revoke => Self::Revoked(step),
-            Action::Suspend => Self::Suspended,
+            Action::Suspend => Self::Suspended(before | causes),
+            Action::Resume if causes & BY_NAME == 0 && before & !causes != 0 => {
+                Self::Suspended(before & !causes)
+            }
             Action::Resume => Self::Good,
         };
     }
@@ -104,7 +126,20 @@ impl Status {
 
 impl Edge {
     fn new(until_day: u64, explicit_day: u64, issue: Issue) -> Self {
-        Self { status: Status::Good, until_day, explicit_day, held_since: None, is_withdrawn: false, issue }
+        Self {
+            status: Status::Good,
+            until_day,
+            explicit_day,
+            held_since: None,
+            is_withdrawn: false,
+            was_explicit: false,
+            issue,
+        }
+    }
+
+    fn last_reports_until(&self, ends: Ends, missions: &Missions) -> Option<u64> {
+        let held = self.held_since.filter(|_| !self.is_withdrawn)?;
+        missions.had_sender_stayed(ends, held, self.explicit_day > 0 || self.was_explicit)
     }
 
     fn is_closed(&self) -> bool {
@@ -142,15 +177,21 @@ impl Model {
 
     /// On an edge that takes bundles.
     pub(super) fn takes_order(&self, (from, to): Ends, mission: Name) -> bool {
+        let is_newer_than_suspension = |name: Name| {
+            let since = self.people[name].phones.last().map(|phone| phone.issue.step);
+            self.missions.suspended_since(name, mission).is_some_and(|step| Some(step) < since)
+        };
         self.missions.of(to).contains(&mission)
-            && ![from, to].iter().any(|end| self.missions.has_left(end, mission))
+            && !self.missions.is_out_of(from, mission)
+            && ![from, to].into_iter().any(is_newer_than_suspension)
     }
 
     pub(super) fn fate(&self, bundle: usize) -> Fate {
         let Bundle { from, to, mission, is_purged, is_released, passes_hold, .. } = self.bundles[bundle];
         let (edge, has_left) = (&self.edges[&(from.0, to.0)], |end: PhoneId| {
-            mission.is_some_and(|it| self.missions.has_left(end.0, it))
+            mission.is_some_and(|it| self.missions.is_out_of(end.0, it))
         });
+        let is_suspended = |end: PhoneId| mission.is_some_and(|it| self.missions.is_suspended(end.0, it));
         let may_flow = edge.status == Status::Good
             && (edge.held_since.is_none() || passes_hold)
             && self.status(to) == Status::Good
@@ -159,6 +200,7 @@ impl Model {
             () if is_purged || self.status(to).is_revoked() => Fate::Destroyed,
             () if !may_flow => Fate::Kept,
             () if has_left(to) || (has_left(from) && !passes_hold) => Fate::Notice,
+            () if is_suspended(to) || (is_suspended(from) && !passes_hold) => Fate::Kept,
             () => Fate::Collected,
         }
     }
@@ -242,11 +284,23 @@ impl Model {
             let reopens = is_permitted && edge.held_since.is_some() && !edge.status.is_revoked();
             self.reopenings.extend(reopens.then_some(((from, to), issue)));
             edge.held_since = (!is_permitted).then(|| edge.held_since.unwrap_or(step));
+            if is_permitted {
+                let ruled = missions.permit((from, to)).map_or(0, |(until_day, _)| until_day);
+                (edge.until_day, edge.was_explicit) =
+                    (edge.until_day.min(ruled.max(edge.explicit_day)), false);
+            }
         }
         for Bundle { from, to, passes_hold, .. } in self.bundles.iter_mut().filter(|it| it.passes_hold) {
+            let (ends, edge) = ((from.0, to.0), &self.edges[&(from.0, to.0)]);
             let follows_sender =
                 missions.left_at(to.0, step).any(|it| Missions::is_roster(it) || before.has_left(from.0, it));
-            *passes_hold = self.edges[&(from.0, to.0)].held_since.is_some() && !follows_sender;
+            let is_taken_back = match edge.last_reports_until(ends, before) {
+                Some(_) => {
+                    edge.last_reports_until(ends, &missions.with_leavings_of(from.0, before)).is_none()
+                }
+                None => follows_sender,
+            };
+            *passes_hold = edge.held_since.is_some() && !is_taken_back;
         }
     }
 
@@ -290,7 +344,8 @@ impl Model {
                 for (ends, edge) in self.edges.clone() {
                     let is_due = (1..=*within_days).contains(&edge.explicit_day)
                         && edge.explicit_day < *until_day
-                        && ![ends.0, ends.1].iter().any(|end| self.missions.of(end).is_empty());
+                        && ![ends.0, ends.1].iter().any(|end| self.missions.of(end).is_empty())
+                        && !self.missions.have_parted_since(ends, edge.issue.step);
                     let both = [ends.0, ends.1];
                     let is_own = both.iter().all(|end| self.missions.of(end).contains(&MISSIONS[0]))
                         && both.iter().any(|end| !self.missions.of(end).contains(&MISSIONS[1]));
@@ -364,7 +419,7 @@ impl Model {
     }
 
     fn replace(&mut self, old: PhoneId, issue: Issue) {
-        self.phone_mut(old).status.take(Action::Revoke, issue.step);
+        self.phone_mut(old).status.take(Action::Revoke, BY_NAME, issue.step);
         self.people.get_mut(old.0).unwrap().phones.push(Phone { status: Status::Good, issue });
     }
 
@@ -387,7 +442,9 @@ impl Model {
             let has_outsider = missions.of(ends.0).is_empty() || missions.of(ends.1).is_empty();
             let has_parted = missions.parting(ends.0, ends.1).or(missions.parting(ends.1, ends.0)).is_some();
             let is_held = known.is_some_and(|edge| edge.held_since.is_some() && !edge.status.is_revoked());
-            let undoes_leaving = has_outsider || (has_parted && is_held);
+            let is_left_to_lapse =
+                known.is_some_and(|edge| missions.have_parted_since(ends, edge.issue.step));
+            let undoes_leaving = has_outsider || if is_held { has_parted } else { is_left_to_lapse };
             if missions.is_leaver(ends.0) || missions.is_leaver(ends.1) || (undoes_leaving && !is_by_hand) {
                 require(!is_by_hand)?;
                 continue;
@@ -411,14 +468,21 @@ impl Model {
             };
             self.edges.insert(ends, Edge { is_withdrawn: false, ..edge });
         }
-        for (ends, edge) in self.edges.iter_mut().filter(|(ends, _)| is_sync && !listed.contains(ends)) {
-            edge.is_withdrawn |= !edge.is_closed() && self.missions.permit(*ends).is_none();
+        for (ends, edge) in self.edges.iter_mut().filter(|(_, edge)| is_sync && !edge.status.is_revoked()) {
+            if listed.contains(ends) {
+                edge.explicit_day = edge.explicit_day.min(until_day);
+            } else if !edge.is_closed() && self.missions.permit(*ends).is_none() {
+                edge.is_withdrawn = true;
+            } else if !edge.is_withdrawn {
+                edge.was_explicit |= std::mem::take(&mut edge.explicit_day) > 0;
+            }
         }
         Ok(())
     }
 
     fn restrict(&mut self, action: Action, selectors: &[Selector], step: Step) -> Result<(), Refusal> {
         let (mut phones, mut edges, mut has_undone) = (BTreeSet::new(), BTreeSet::new(), false);
+        let (mut phone_causes, mut edge_causes) = (BTreeMap::new(), BTreeMap::new());
         let mut missions = self.missions.clone();
         for selector in selectors {
             match *selector {
@@ -445,18 +509,26 @@ impl Model {
                     has_undone |= missions.undo(action, is_hit, is_invited, step);
                 }
             }
+            while let Some(phone) = phones.pop_first() {
+                *phone_causes.entry(phone).or_default() |= cause(*selector);
+            }
+            while let Some(ends) = edges.pop_first() {
+                *edge_causes.entry(ends).or_default() |= cause(*selector);
+            }
         }
-        let statuses = phones.iter().map(|phone| self.status(*phone));
-        let mut statuses = statuses.chain(edges.iter().map(|ends| self.edges[ends].status));
+        let statuses = phone_causes.keys().map(|phone| self.status(*phone));
+        let mut statuses = statuses.chain(edge_causes.keys().map(|ends| self.edges[ends].status));
         require(has_undone || statuses.any(|status| action == Action::Revoke || !status.is_revoked()))?;
         self.missions = missions;
-        phones.into_iter().for_each(|phone| self.phone_mut(phone).status.take(action, step));
-        edges.into_iter().for_each(|ends| self.restrict_edge(ends, action, step));
+        phone_causes
+            .into_iter()
+            .for_each(|(phone, causes)| self.phone_mut(phone).status.take(action, causes, step));
+        edge_causes.into_iter().for_each(|(ends, causes)| self.restrict_edge(ends, action, causes, step));
         Ok(())
     }
 
-    fn restrict_edge(&mut self, ends: Ends, action: Action, step: Step) {
-        self.edges.get_mut(&ends).unwrap().status.take(action, step);
+    fn restrict_edge(&mut self, ends: Ends, action: Action, causes: Causes, step: Step) {
+        self.edges.get_mut(&ends).unwrap().status.take(action, causes, step);
         for bundle in self.bundles.iter_mut().filter(|bundle| (bundle.from.0, bundle.to.0) == ends) {
             bundle.is_purged |= action == Action::Revoke;
         }
@@ -472,10 +544,7 @@ impl Model {
         for bundle in self.bundles.iter_mut().filter(|it| it.from == phone && it.sent < before) {
             let (to, edge) = (bundle.to.0, &self.edges[&(name, bundle.to.0)]);
             bundle.is_released |= is_revoked;
-            if let Some((held, left)) = edge.held_since.zip(missions.parting(name, to)) {
-                let has_stayed = missions.parting(to, name).is_none_or(|step| step < held.min(left));
-                bundle.passes_hold |= has_stayed && !missions.is_leaver(to) && !edge.is_withdrawn;
-            }
+            bundle.passes_hold |= edge.last_reports_until((name, to), missions).is_some();
         }
         Ok(())
     }

@@ -88,6 +88,15 @@ fn a_hold_outlasts_the_loss_of_a_missions_end() {
 }
 
 #[test]
+fn a_term_or_an_end_alone_confirms_no_lost_rule() {
+    let mut rig = silenced_pair();
+    let untold = SetMissions { talk: None, ..rule("red", Talk::None) };
+    set(&mut rig, SetMissions { term_ms: Some(20 * DAY_MS), ..untold.clone() });
+    set(&mut rig, SetMissions { open_ended: true, ..untold });
+    assert!(is_closed(&mut rig));
+}
+
+#[test]
 fn a_hold_outlasts_the_loss_of_a_leads_stepping_down() {
     let mut rig = pair();
     lose_cards_of(&mut rig, |rig| join(rig, "red", "a", false));

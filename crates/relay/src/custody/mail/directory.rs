@@ -219,6 +219,7 @@ impl Directory {
             recipient: DeviceId::parse(&grant.recipient)?,
             not_before: Time(grant.not_before),
             not_after: Time(if self.is_in_force(signed) { grant.not_after } else { 0 }),
+            after_revocation: grant.after_revocation,
         };
         self.highest_number = self.highest_number.max(grant.number);
         let earlier_phones = GrantId::parse(&grant.earlier_phones).ok().map(Box::new);

@@ -1,0 +1,71 @@
+//! Keeps requests apart whose plans would outdate each other, so that they end as one of their orders would.
+//!
+//! A request takes its lane before it reads the state, and leaves it once its changes are applied. Revoking and
+//! suspending by name take none, so that they wait for nothing. What crosses lanes is judged when it is applied: a
+//! file's row against leavings, and a sync of grants against rules and replacements.
+
+use std::sync::{Arc, Weak};
+
+use postern_admin::Request;
+
+use super::proposer::{Proposer, Ticket};
+use crate::state::State;
+
+#[derive(Clone, Copy)]
+pub(super) enum Lane {
+    /// What changes rules and memberships, or decides by them whose mail to release.
+    Missions,
+    /// These only extend grants, so any number go together.
+    Grants,
+    GrantSync,
+}
+
+/// Holds a lane until it is dropped.
+pub(super) struct Place {
+    lane: Lane,
+    _token: Arc<()>,
+}
+
+/// For each lane: who is in it, and what they last proposed. That outlives a request whose link ends.
+#[derive(Default)]
+pub(super) struct Lanes([(Weak<()>, Ticket); 3]);
+
+impl Lane {
+    pub(super) fn of(request: &Request) -> Option<Self> {
+        let (lane, only_looks) = match request {
+            Request::SetMissions(it) => (Self::Missions, it.dry_run),
+            Request::ChangeMembers(it) => (Self::Missions, it.dry_run),
+            Request::SyncRoster(it) => (Self::Missions, it.dry_run),
+            Request::ReleaseQuarantine(it) => (Self::Missions, it.preview),
+            Request::Restrict(it) if it.selection.issued_by.is_some() => (Self::Missions, it.preview),
+            Request::AddGrants(it) if it.sync.is_some() => (Self::GrantSync, it.dry_run),
+            Request::AddGrants(it) => (Self::Grants, it.dry_run),
+            _ => return None,
+        };
+        (!only_looks).then_some(lane)
+    }
+}
+
+impl Lanes {
+    pub(super) fn enter(&mut self, lane: Lane, state: &State, log: &Proposer) -> Option<Place> {
+        let is_clear = |lane: Lane| {
+            let (token, proposal) = &self.0[lane as usize];
+            token.strong_count() == 0 && log.is_applied(*proposal)
+        };
+        // An import goes on being issued after its request, or its leader, is gone.
+        let (issued, activated) = state.directory.imports.progress();
+        let may_enter = match lane {
+            Lane::Missions => is_clear(Lane::Missions),
+            Lane::Grants => is_clear(Lane::GrantSync),
+            Lane::GrantSync => is_clear(Lane::GrantSync) && is_clear(Lane::Grants) && issued == activated,
+        };
+        let shared = &mut self.0[lane as usize].0;
+        let token = may_enter.then(|| shared.upgrade().unwrap_or_default())?;
+        *shared = Arc::downgrade(&token);
+        Some(Place { lane, _token: token })
+    }
+
+    pub(super) fn note_proposal(&mut self, place: &Place, proposal: Ticket) {
+        self.0[place.lane as usize].1 = proposal;
+    }
+}

@@ -1,0 +1,79 @@
+//! The ends that revocations have set to grants.
+//!
+//! A grant's editions travel slowly, and a relay may keep a longer one. So an earlier end is a revocation, which
+//! commits. It cuts every edition that was signed before it, and a later renewal passes it.
+
+use std::collections::BTreeMap;
+
+use postern_wire::pb::MeasureKind;
+use postern_wire::{GrantId, Time, pb};
+
+use super::records::Term;
+use super::{Directory, GrantIndex};
+use crate::state::measures::{measure, subjects};
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Limit {
+    pub end: Time,
+    /// The revocation that set it, and when.
+    pub number: u64,
+    pub since: Time,
+    /// A restore has brought it back from a relay, perhaps without the rule that says why it was set.
+    pub is_recovered: bool,
+}
+
+/// The last of each kind for each grant.
+#[derive(Default)]
+pub(crate) struct Limits {
+    whole: BTreeMap<GrantId, Limit>,
+    explicit: BTreeMap<GrantId, Limit>,
+}
+
+impl Limits {
+    pub(crate) fn on(&self, grant: GrantId) -> Option<Limit> {
+        self.whole.get(&grant).copied()
+    }
+
+    pub(crate) fn on_explicit_term(&self, grant: GrantId) -> Option<Limit> {
+        self.explicit.get(&grant).copied()
+    }
+
+    /// The last revocation that limited the grant, or 0.
+    pub(crate) fn last_number(&self, grant: GrantId) -> u64 {
+        self.on(grant).into_iter().chain(self.on_explicit_term(grant)).map(|it| it.number).max().unwrap_or(0)
+    }
+
+    /// What is left of the term of an edition that was signed after that revocation.
+    pub(super) fn cut(&self, grant: GrantId, term: Term, after_revocation: u64) -> Term {
+        let cut = |end: Time, limit: Option<Limit>| {
+            limit.filter(|it| it.number > after_revocation).map_or(end, |it| it.end.min(end))
+        };
+        Term {
+            not_after: cut(term.not_after, self.on(grant)),
+            explicit_until: cut(term.explicit_until, self.on_explicit_term(grant)),
+        }
+    }
+
+    pub(super) fn take(&mut self, measure: &pb::Measure, number: u64, since: Time, is_recovered: bool) {
+        let limit = Limit { end: Time(measure.before), number, since, is_recovered };
+        let limits = if measure.is_withdrawal { &mut self.explicit } else { &mut self.whole };
+        limits.extend(subjects(measure).map(|grant| (GrantId(grant), limit)));
+    }
+}
+
+impl Directory {
+    /// One measure for each of the ends.
+    pub(crate) fn limit_measures(
+        &self,
+        ends: impl IntoIterator<Item = (GrantIndex, Time)>,
+    ) -> impl Iterator<Item = pb::Measure> {
+        let mut by_end = BTreeMap::<_, Vec<_>>::new();
+        for (grant, end) in ends {
+            by_end.entry(end).or_default().push(self.grants()[grant].id.0);
+        }
+        by_end.into_iter().map(|(end, grants)| pb::Measure {
+            before: end.0,
+            ..measure(MeasureKind::LimitGrant, grants.into_iter())
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! Relays know an earlier end as soon as it is set.
+
+use super::*;
+
+/// Relays keep the editions that they have now, and hear of `change` only by its revocation. Then the leader stops.
+fn ends_without_feed_or_leader(rig: &mut Rig, change: impl FnOnce(&mut Rig)) {
+    let (mail, before) = (rig.mail("hq", "ana"), rig.relays.clone());
+    change(rig);
+    rig.stuck = true;
+    rig.relays.iter_mut().zip(before).for_each(|(relay, old)| relay.grants = old.grants);
+    assert!(rig.hands_over(mail));
+    rig.run(seconds(4));
+    assert!(!rig.hands_over(mail));
+}
+
+#[test]
+fn a_missions_later_set_end_needs_no_leader() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    ends_without_feed_or_leader(&mut rig, |rig| {
+        rig.set(SetMissions { until: Some(rig.true_time() + seconds(5)), ..of("ridge") })
+    });
+}
+
+#[test]
+fn an_explicit_grant_that_outlives_its_rule_ends_without_a_leader() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    ends_without_feed_or_leader(&mut rig, |rig| {
+        rig.ask(Request::AddGrants(rows_for(&[("hq", "ana")], 5_000))).unwrap();
+        rig.set(rule("ridge", Talk::None));
+    });
+}
+
+#[test]
+fn a_sync_brings_an_end_forward() {
+    let mut rig = ridge();
+    rig.sync_grants(rows_for(&[("hq", "ana")], 300 * DAY_MS));
+    ends_without_feed_or_leader(&mut rig, |rig| rig.sync_grants(rows_for(&[("hq", "ana")], 5_000)));
+}
+
+#[test]
+fn a_later_end_passes_an_earlier_one() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    rig.set(SetMissions { until: Some(rig.true_time() + seconds(5)), ..of("ridge") });
+    rig.set(SetMissions { open_ended: true, ..of("ridge") });
+    rig.run(seconds(5));
+    assert!(rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn an_end_outlasts_a_restore_that_loses_its_rule() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let (backup, before) = (rig.backup(), rig.relays.clone());
+    rig.set(SetMissions { until: Some(rig.true_time() + seconds(20)), ..of("ridge") });
+    for (relay, old) in rig.relays.iter_mut().zip(before) {
+        (relay.cards, relay.grants, relay.cursors) = (old.cards, old.grants, old.cursors);
+    }
+    rig.take_over(Some(&backup));
+    rig.run(seconds(25));
+    assert!(!rig.is_open("hq", "ana"));
+    rig.set(rule("ridge", Talk::All));
+    assert!(rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_sync_withdraws_an_edge_whose_mission_is_over() {
+    let mut rig = ridge();
+    rig.set(SetMissions { until: Some(rig.true_time() + seconds(3)), ..rule("ridge", Talk::All) });
+    rig.sync_grants(rows_for(&[("hq", "ana"), ("hq", "ben")], DAY_MS));
+    rig.sync_grants(rows_for(&[("hq", "ben")], DAY_MS));
+    assert!(!rig.is_open("hq", "ana") && rig.is_open("hq", "ben"));
+}
+
+#[test]
+fn a_sync_ends_an_explicit_grant_behind_a_rule() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    rig.sync_grants(rows_for(&[("hq", "ana"), ("hq", "ben")], 300 * DAY_MS));
+    rig.sync_grants(rows_for(&[("hq", "ben")], 300 * DAY_MS));
+    assert!(rig.is_open("hq", "ana"));
+    rig.set(rule("ridge", Talk::None));
+    assert!(!rig.is_open("hq", "ana") && rig.is_open("hq", "ben"));
+}
+
+#[test]
+fn a_sync_ends_a_leavers_explicit_grant_and_spares_her_last_reports() {
+    let mut rig = ridge();
+    rig.sync_grants(rows_for(&[("hq", "ana"), ("ana", "hq"), ("hq", "ben")], DAY_MS));
+    let report = rig.mail("ana", "hq");
+    let stayers = [("hq", "ridge", false), ("ben", "ridge", false)];
+    rig.obey(roster(&stayers));
+    rig.sync_grants(rows_for(&[("hq", "ben")], DAY_MS));
+    rig.release("ana");
+    assert!(rig.hands_over(report));
+    rig.obey(roster(&[stayers[0], stayers[1], ("ana", "depot", false)]));
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_sync_withdraws_a_row_whose_end_has_passed() {
+    let mut rig = ridge();
+    let mut rows = rows_for(&[("hq", "ana"), ("hq", "ben")], DAY_MS);
+    rig.sync_grants(rows.clone());
+    rows.rows[0].validity = Validity::Until(Time(rig.true_time().0 - 1_000));
+    rig.sync_grants(rows);
+    assert!(!rig.is_open("hq", "ana") && rig.is_open("hq", "ben"));
+}
+
+#[test]
+fn an_explicit_grant_that_outlives_its_rule_is_listed_and_renewed() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let end =
+        ask!(rig, Request::AddGrants(rows_for(&[("hq", "ana")], 5_000)) => GrantsAdded).changes[0].expires_at;
+    rig.set(rule("ridge", Talk::None));
+    assert_eq!(rig.explain("hq", "ana").grant.unwrap().expires_at, end);
+    rig.run(seconds(5));
+    rig.obey(renewal());
+    assert!(rig.is_open("hq", "ana"));
+}

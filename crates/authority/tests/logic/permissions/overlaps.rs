@@ -1,0 +1,85 @@
+//! Two commands that overlap end as one of their two orders would.
+
+use super::*;
+
+/// Both are planned before either is applied, unless one waits for the other.
+fn overlap(rig: &mut Rig, requests: [Request; 2]) -> [Response; 2] {
+    rig.stuck = true;
+    let links = requests.map(|request| {
+        let link = rig.send(rig.operator, request);
+        rig.run(seconds(1) / 2);
+        link
+    });
+    rig.stuck = false;
+    let answers = links.map(|link| match rig.answer(link, seconds(30)) {
+        Some(Step::Finished(Ok(response))) => response,
+        other => panic!("unexpected answer {other:?}"),
+    });
+    rig.run(seconds(2));
+    answers
+}
+
+#[test]
+fn a_new_term_undoes_no_narrowing() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let term = SetMissions { term_ms: Some(7 * DAY_MS), ..of("ridge") };
+    overlap(&mut rig, [rule("ridge", Talk::None), term].map(Request::SetMissions));
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn an_import_undoes_no_leaving() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    overlap(
+        &mut rig,
+        [regroup("ana", Some("ridge"), None), Request::AddGrants(grant_rows(&[("hq", "ana")]))],
+    );
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_renewal_undoes_no_leaving() {
+    let mut rig = ridge();
+    rig.obey(Request::AddGrants(rows_for(&[("hq", "ana")], 1_000)));
+    overlap(&mut rig, [regroup("ana", Some("ridge"), None), renewal()]);
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_leaving_tells_of_a_grant_that_is_just_ahead_of_it() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let requests = [Request::AddGrants(grant_rows(&[("hq", "ana")])), regroup("ana", Some("ridge"), None)];
+    let [_, Response::MembersChanged(left)] = overlap(&mut rig, requests) else { panic!() };
+    assert_eq!((left.edges.ended, left.edges.kept), (3, 1));
+}
+
+#[test]
+fn a_new_phone_escapes_no_sync() {
+    let mut rig = ridge();
+    rig.grant(&[("hq", "ana"), ("hq", "ben")]);
+    let requests = [rig.replacement("ana", false), rig.sync_of(grant_rows(&[("hq", "ben")]))];
+    overlap(&mut rig, requests);
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_new_phone_gets_what_its_name_is_granted() {
+    let mut rig = ridge();
+    let requests = [rig.replacement("ana", false), Request::AddGrants(grant_rows(&[("hq", "ana")]))];
+    overlap(&mut rig, requests);
+    assert!(rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_release_reaches_nobody_who_leaves_meanwhile() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let report = rig.mail("ana", "hq");
+    rig.obey(regroup("ana", Some("ridge"), None));
+    let release = Request::ReleaseQuarantine(rig.release_of(&["ana"], rig.true_time()));
+    overlap(&mut rig, [regroup("hq", Some("ridge"), None), release]);
+    assert!(!rig.hands_over(report));
+}
