@@ -204,7 +204,7 @@ def is_full(net, name):
     return wait_for(lambda: net.relay(name)["disk_full"], 20)
 
 
-@open_bug("custody-9")
+@bug("custody-9")
 def test_one_full_disk_stops_no_sender(deploy, control):
     net = deploy(partitions=64, disks=dict.fromkeys(RELAYS, 400))
     net.add("hq", "away", "online", *EIGHT, zone="south")

@@ -16,6 +16,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, Envelope, GrantId, Partition, Place, TimeBounds};
 
 use super::Accepting;
+use crate::custody::Objection;
 use crate::custody::{BodyKey, Budget, Claim, Edge, Queue, RECORD_OVERHEAD_BYTES};
 use crate::fence::Sockets;
 
@@ -165,18 +166,25 @@ impl Accepting<'_> {
         Budget { held: budget.held - uploaded, ..budget }.allow(mail.bytes_of(key.0) - uploaded, claim)
     }
 
+    /// Two zones are enough, so a disk that is short for everyone has a say only if no other can take the second copy.
     fn check_co_custodians_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
-        let is_over = |usage: &pb::Usage| {
-            let listed = usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..]);
-            listed.is_some_and(|pb::Holding { bytes, loose_bytes, .. }| {
-                let held = usage.held_bytes.saturating_sub(*loose_bytes);
-                let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held };
-                budget.vetoes(bytes.saturating_sub(*loose_bytes), claim)
-            })
+        let objection = |usage: &pb::Usage| {
+            let pb::Holding { bytes, loose_bytes, .. } =
+                usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..])?;
+            let held = usage.held_bytes.saturating_sub(*loose_bytes);
+            let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held };
+            budget.objection(bytes.saturating_sub(*loose_bytes), claim)
         };
-        let mut usages =
-            self.view.co_custodians(edge.partition).filter_map(|co_custodian| self.peers.usage(co_custodian));
-        if usages.any(is_over) { Err(Reason::QuotaExceeded) } else { Ok(()) }
+        let (mut is_crowding, mut has_second) = (false, false);
+        for peer in self.view.co_custodians(edge.partition).filter(|peer| !self.peers.is_full(*peer)) {
+            match self.peers.usage(peer).map(objection) {
+                Some(Some(Objection::OverShare)) => return Err(Reason::QuotaExceeded),
+                Some(Some(Objection::Crowding)) => is_crowding = true,
+                Some(None) => has_second = true,
+                None => {}
+            }
+        }
+        if is_crowding && !has_second { Err(Reason::QuotaExceeded) } else { Ok(()) }
     }
 
     fn uploaded(&self, key: BodyKey) -> u64 {

@@ -54,6 +54,7 @@ pub(crate) struct Outbound {
     pings: [Duration; 2],
     placement_epoch: u64,
     is_refusing: bool,
+    is_full: bool,
     usage: Option<pb::Usage>,
     has_skipped: bool,
 }
@@ -183,6 +184,10 @@ impl Peers {
         self.outbound(relay)?.usage.as_ref()
     }
 
+    pub(crate) fn is_full(&self, relay: RelayId) -> bool {
+        self.outbound(relay).is_some_and(|link| link.is_full)
+    }
+
     /// The round trip to a peer that takes copies.
     pub(crate) fn distance(&self, relay: RelayId) -> Option<Duration> {
         self.outbound(relay).filter(|link| !link.is_refusing).map(|link| link.round_trip)
@@ -258,6 +263,7 @@ impl Peers {
                 pings: [ROUND_TRIP_GUESS; 2],
                 placement_epoch: 0,
                 is_refusing: false,
+                is_full: false,
                 usage: None,
                 has_skipped: true,
             });
@@ -389,6 +395,7 @@ impl Peers {
         link.round_trip =
             (now - link.pinged_at).min(link.round_trip + link.round_trip / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
+        link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
         (link.usage, link.awaits_pong) = (pong.usage, false);
         if !std::mem::replace(&mut link.is_ready, true) {

@@ -207,6 +207,23 @@ fn a_sender_keeps_to_its_share_of_the_smallest_custodian() {
 }
 
 #[test]
+fn one_custodian_that_is_full_or_nearly_so_stops_no_sender() {
+    for is_full in [true, false] {
+        let mut rig = rig_with_disks(10 * DISK_BYTES);
+        let sender = rig.connect(0, SENDER);
+        (1..=26).for_each(|seq| assert_eq!(send(&mut rig, sender, EDGE, seq, VIDEO_BYTES), Ok(())));
+        if is_full {
+            rig.fill_disk_and_restart(2)
+        } else {
+            rig.restart_with_disk(2, DISK_BYTES * 3 / 4)
+        }
+        rig.run(200);
+        assert_eq!(send(&mut rig, sender, EDGE, 27, ORDER_BYTES), Ok(()));
+        assert_eq!(send(&mut rig, sender, OTHER_EDGE, 1, VIDEO_BYTES), Ok(()));
+    }
+}
+
+#[test]
 fn copies_of_one_senders_bundles_do_not_fill_crowded_custodians() {
     for bytes in [VIDEO_BYTES, ORDER_BYTES] {
         let mut rig = rig_with_disks(10 * DISK_BYTES);

@@ -36,6 +36,14 @@ pub(crate) struct Claim {
     pub(crate) fills_gap: bool,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Objection {
+    /// The disk has room for others.
+    OverShare,
+    /// The disk is short for everyone, and the copies of a sender who holds much of it would take its reserve.
+    Crowding,
+}
+
 impl Claim {
     /// An edge's own bytes count a second time, so one edge stops at a third of the disk, and leaves its
     /// sender room for the others.
@@ -62,12 +70,12 @@ impl Budget {
         }
     }
 
-    /// Whether this disk's want of room stops a sender at another custodian. Two zones are enough, so a crowded
-    /// disk stops only those who hold much of it: what they send is copied there, and would take its reserve.
-    pub(crate) fn vetoes(&self, sender_bytes: u64, claim: Claim) -> bool {
-        self.allow(sender_bytes, claim).is_err_and(|reason| {
-            reason == Reason::QuotaExceeded || claim.charge(sender_bytes) > self.disk / CROWDED_PART
-        })
+    /// What this disk's want of room means for a sender at another custodian.
+    pub(crate) fn objection(&self, sender_bytes: u64, claim: Claim) -> Option<Objection> {
+        match self.allow(sender_bytes, claim).err()? {
+            Reason::QuotaExceeded => Some(Objection::OverShare),
+            _ => (claim.charge(sender_bytes) > self.disk / CROWDED_PART).then_some(Objection::Crowding),
+        }
     }
 
     /// Whether an operator should hear of it. A sliver of a large disk can still be ample.

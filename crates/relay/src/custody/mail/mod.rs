@@ -31,7 +31,7 @@ use postern_wire::{
 use super::record::{self, BodyKey, Form};
 use crate::work;
 pub(crate) use acknowledge::Acknowledged;
-pub(crate) use allowance::{Budget, Claim};
+pub(crate) use allowance::{Budget, Claim, Objection};
 use bodies::Bodies;
 pub(crate) use dates::TIMES_A_FRAME;
 pub(crate) use directory::{Directory, Edge, Paper};

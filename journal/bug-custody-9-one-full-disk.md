@@ -1,0 +1,16 @@
+# One full disk stopped a sender at the two healthy custodians
+
+**Found by** an independent tester of custody.
+
+**How it showed.** Another program filled one relay's disk. A dispatch server that held a tenth of a disk then got `quota_exceeded` for eight bytes. Stopping the full relay cured it.
+
+**Cause.** A disk that is short for everyone vetoed each sender who held over a sixteenth of it, so that this sender's copies would not take its reserve. That is right when the
+disk is needed for the second copy, but the rule did not ask whether it was.
+
+**Fix.** Such a disk has a say only if the third custodian cannot take the copy either. A custodian that says it is full has none. A small disk that still has room for others holds a sender to its share, as before.
+
+**Test.** `admission::one_custodian_that_is_full_or_nearly_so_stops_no_sender` in the relay.
+
+**Wrong guess.** We meant to drop the veto altogether. An older test showed why it is there: with two crowded custodians, one sender's copies would fill both, and nothing would be accepted for anyone.
+
+**Cost.** A nearly full relay now fills up sooner, and what it cannot take has two copies until it has room again.
