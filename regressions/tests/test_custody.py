@@ -125,7 +125,7 @@ def test_a_broken_phones_mail_comes_before_its_successors(net, control):
     assert net.recv("hq").texts == texts
 
 
-@open_bug("custody-7")
+@bug("custody-7")
 def test_a_write_off_ends_the_delay_of_two_restarted_survivors(deploy, control):
     net = deploy(partitions=64)
     net.pair("hq", "ana")
@@ -143,7 +143,7 @@ def test_a_write_off_ends_the_delay_of_two_restarted_survivors(deploy, control):
     assert (got.code, got.texts) == (0, ["a", "b", "c"])
 
 
-@open_bug("custody-7")
+@bug("custody-7")
 def test_two_restarted_survivors_deliver_what_both_hold(net, control):
     net.pair("hq", "ana")
     net.send("hq", "ana", "before")

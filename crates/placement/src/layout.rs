@@ -49,6 +49,8 @@ pub(crate) struct Share {
     pub vacancy: Option<pb::Vacancy>,
     /// By zone: reported whole, by a custodian that knew of the newest change.
     pub whole: [bool; ZONES],
+    /// By zone: reported as paired in the present vacancy.
+    pub paired: [bool; ZONES],
     pub bytes: u64,
     rate: u64,
 }
@@ -62,7 +64,7 @@ impl Share {
         [self.custodians[(zone + 1) % ZONES], self.custodians[(zone + 2) % ZONES]]
     }
 
-    fn newest(&self) -> u64 {
+    pub(crate) fn newest(&self) -> u64 {
         self.since.into_iter().fold(0, u64::max)
     }
 
@@ -130,6 +132,9 @@ impl<'a> Layout<'a> {
                     continue;
                 };
                 share.whole[zone] = partition.whole && report.placement_epoch >= share.newest();
+                let knows_vacancy = |it: pb::Vacancy| (it.from..self.epoch).contains(&report.placement_epoch);
+                share.paired[zone] =
+                    share.whole[zone] && partition.paired && share.vacancy.is_some_and(knows_vacancy);
                 share.bytes = share.bytes.max(partition.bundle_bytes.min(REPORTED_MAX));
             }
             let Ok(id) = RelayId::parse(&member.relay.card.relay) else { continue };
@@ -239,7 +244,7 @@ impl<'a> Layout<'a> {
         if let Some(vacancy) = share.vacancy.as_mut().filter(|vacancy| vacancy.zone as usize == zone) {
             vacancy.until.get_or_insert(self.epoch);
         }
-        share.whole = [false; ZONES];
+        (share.whole, share.paired) = Default::default();
         share.former.retain(|former| *former != receiver);
         if self.members[replaced].relay.duty != Duty::WrittenOff {
             share.former.push(replaced);
@@ -256,7 +261,7 @@ impl<'a> Layout<'a> {
             listed[*member] = true;
         }
         let (mut relays, mut renumbered) = (Vec::new(), Vec::new());
-        for (member, listed) in self.members.iter().zip(listed) {
+        for (member, listed) in self.members.iter().zip(&listed) {
             renumbered.push(relays.len() as u32);
             relays.extend(listed.then(|| member.relay.card.clone()));
         }
@@ -268,9 +273,12 @@ impl<'a> Layout<'a> {
             follows: if share.follows == [0; ZONES] { Vec::new() } else { share.follows.to_vec() },
             vacancy: share.vacancy,
         });
+        let is_written_off =
+            |member: &usize| listed[*member] && self.members[*member].relay.duty == Duty::WrittenOff;
         pb::Placement {
             epoch: self.epoch,
             relays,
+            written_off: renumber(&Vec::from_iter((0..listed.len()).filter(is_written_off))),
             partitions: partitions.collect(),
             authorities: authorities.to_vec(),
             ..Default::default()

@@ -103,6 +103,7 @@ pub fn plan(situation: &Situation) -> Option<pb::Placement> {
     let next = layout.write(situation.authorities);
     let same = next.partitions == present.partitions
         && next.relays == present.relays
+        && next.written_off == present.written_off
         && next.authorities == present.authorities;
     (!same).then_some(next)
 }

@@ -20,10 +20,16 @@ pub(crate) fn update(layout: &mut Layout) {
             {
                 Some(pb::Vacancy { until: Some(layout.epoch), ..open })
             }
+            Some(open @ pb::Vacancy { zone, until: None, paired, .. })
+                if paired <= share.newest()
+                    && (0..ZONES).all(|it| it == zone as usize || share.paired[it]) =>
+            {
+                Some(pb::Vacancy { paired: layout.epoch, ..open })
+            }
             _ if !layout.counts_all(share) => continue,
             earlier => (0..ZONES)
                 .find(|zone| leaves_two_survivors(layout, share, *zone))
-                .map(|zone| pb::Vacancy { zone: zone as u32, from: layout.epoch, until: None })
+                .map(|zone| pb::Vacancy { zone: zone as u32, from: layout.epoch, until: None, paired: 0 })
                 .or(earlier),
         };
     }

@@ -4,6 +4,7 @@
 //! between them, every bundle that counted that zone's copy. So two covered zones have every accepted bundle.
 //! `tests/survivors` explores these rules.
 
+use postern_wire::Time;
 use postern_wire::{Partition, RelayId, pb};
 
 use crate::layout::{Custodian, Layout, ZONES_NEEDED};
@@ -20,17 +21,19 @@ pub(crate) struct Coverage {
     pub(crate) paired_in: Option<u64>,
     /// It was whole when it was replaced, having been a custodian since this epoch.
     pub(crate) left_whole: Option<u64>,
+    /// Its disk shows that it was whole at this time. An old disk shows an earlier one, and an empty disk none.
+    pub(crate) whole_at: Time,
 }
 
 impl Coverage {
     pub(crate) fn read(end: &pb::MergeEnd) -> Self {
-        let pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, .. } = *end;
-        Self { whole, unbroken_from, vacancy, paired_in, left_whole }
+        let pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at, .. } = *end;
+        Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at) }
     }
 
     pub(crate) fn write(self) -> pb::MergeEnd {
-        let Self { whole, unbroken_from, vacancy, paired_in, left_whole } = self;
-        pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, ..Default::default() }
+        let Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at) } = self;
+        pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at, ..Default::default() }
     }
 }
 
@@ -45,7 +48,7 @@ pub(crate) struct Heard<'a> {
 impl Heard<'_> {
     /// Whether they have every accepted bundle between them.
     pub(crate) fn is_conclusive(&self) -> bool {
-        self.covered().count() >= ZONES_NEEDED || self.unheard().next().is_none()
+        self.covered().count() >= ZONES_NEEDED || self.unheard().next().is_none() || self.has_both_survivors()
     }
 
     pub(crate) fn makes_whole(&self) -> bool {
@@ -54,7 +57,35 @@ impl Heard<'_> {
 
     /// If none is left, the one zone that may have lost a bundle has not lost its other copy.
     pub(crate) fn unheard(&self) -> impl Iterator<Item = RelayId> {
-        self.layout.sources(self.partition, self.own.0).filter(|source| self.coverage(*source).is_none())
+        let is_awaited = |relay: &RelayId| self.layout.members.get(relay).is_none_or(|it| !it.is_written_off);
+        self.layout
+            .sources(self.partition, self.own.0)
+            .filter(move |source| self.coverage(*source).is_none() && is_awaited(source))
+    }
+
+    /// Short of a conclusion: they have every bundle that was accepted before this time. `None` if a cancellation,
+    /// which every custodian had, could be missing too.
+    pub(crate) fn complete_before(&self) -> Option<Time> {
+        let whole_at = |custodian: &Custodian| match self.covered().any(|covered| covered == custodian) {
+            true => Time(u64::MAX),
+            false => self.coverage(custodian.relay).unwrap_or_default().whole_at,
+        };
+        let mut times = Vec::from_iter(self.layout.custodians(self.partition).iter().map(whole_at));
+        times.sort_unstable();
+        times.into_iter().nth_back(ZONES_NEEDED - 1).filter(|_| self.unheard().count() <= 1)
+    }
+
+    /// Two survivors that had merged each had all that was accepted until the vacancy ended. If one has lost its disk
+    /// since, the other has not. So together they stand in for the vacant zone of that time.
+    fn has_both_survivors(&self) -> bool {
+        let Some(vacancy) = self.layout.vacancy(self.partition) else { return false };
+        let (custodians, end) =
+            (self.layout.custodians(self.partition), vacancy.until.unwrap_or(self.layout.epoch + 1));
+        let mut survivors = custodians.iter().filter(|it| it.relay != vacancy.relay);
+        let is_unbroken = |it: Coverage| it.whole || it.unbroken_from.is_some_and(|from| from < end);
+        let has_later_ones = survivors.clone().all(|it| self.coverage(it.relay).is_some_and(is_unbroken))
+            || custodians.iter().all(|it| it.since <= end && self.coverage(it.relay).is_some());
+        has_later_ones && survivors.all(|it| it.since < vacancy.paired)
     }
 
     fn all(&self) -> impl Iterator<Item = &(RelayId, Coverage)> {

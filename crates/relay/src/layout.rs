@@ -9,6 +9,8 @@ pub(crate) struct Member {
     pub(crate) zone: String,
     pub(crate) address: String,
     pub(crate) key: PublicKey,
+    /// Nobody waits for its copies.
+    pub(crate) is_written_off: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub(crate) struct Vacancy {
     pub(crate) relay: RelayId,
     pub(crate) from: u64,
     pub(crate) until: Option<u64>,
+    /// See [`pb::Vacancy::paired`].
+    pub(crate) paired: u64,
 }
 
 #[derive(Default)]
@@ -49,16 +53,17 @@ impl Layout {
         let (mut ids, mut members) = (Vec::new(), IdMap::default());
         for pb::RelayCard { relay, zone, address, key } in placement.relays {
             let id = RelayId::parse(&relay)?;
+            let is_written_off = placement.written_off.contains(&(ids.len() as u32));
             ids.push(id);
-            members.insert(id, Member { zone, address, key: PublicKey::parse(&key)? });
+            members.insert(id, Member { zone, address, key: PublicKey::parse(&key)?, is_written_off });
         }
         let id = |index: &u32| ids.get(*index as usize).copied().ok_or(WireError::Malformed("placement"));
         let parse = |custody: &pb::Custody| -> Result<Custodians, WireError> {
             let follows = custody.follows.iter().copied().chain(std::iter::repeat(0));
             let custodians = custody.custodians.iter().zip(&custody.since).zip(follows);
-            let vacancy = |pb::Vacancy { zone, from, until }| {
+            let vacancy = |pb::Vacancy { zone, from, until, paired }| {
                 let index = custody.custodians.get(zone as usize).ok_or(WireError::Malformed("placement"))?;
-                id(index).map(|relay| Vacancy { relay, from, until })
+                id(index).map(|relay| Vacancy { relay, from, until, paired })
             };
             Ok(Custodians {
                 present: custodians

@@ -172,7 +172,7 @@ fn describe(state: &State, placement: &pb::Placement) -> String {
     }
     let gains = gains.into_iter().map(|(relay, count)| format!(", {} +{count}", state.roster.name(relay)));
     let vacancies = placement.partitions.iter().filter_map(|custody| {
-        let pb::Vacancy { zone, from, until } = custody.vacancy?;
+        let pb::Vacancy { zone, from, until, .. } = custody.vacancy?;
         let relay = relay_id(&placement.relays[custody.custodians[zone as usize] as usize]);
         let is_back = until == Some(placement.epoch) && custody.since[zone as usize] < placement.epoch;
         let news = if is_back { "counts again" } else { "does not count" };
@@ -200,7 +200,8 @@ fn duty(relay: &Relay, time: Time) -> postern_placement::Duty {
 fn number_by_time(placement: &mut pb::Placement, time: Time) {
     let (planned, epoch) = (placement.epoch, placement.epoch.max(time.0));
     for pb::Custody { since, vacancy, .. } in &mut placement.partitions {
-        let ends = vacancy.iter_mut().flat_map(|it| it.until.iter_mut().chain([&mut it.from]));
+        let ends =
+            vacancy.iter_mut().flat_map(|it| it.until.iter_mut().chain([&mut it.from, &mut it.paired]));
         since.iter_mut().chain(ends).filter(|named| **named == planned).for_each(|named| *named = epoch);
     }
     placement.epoch = epoch;

@@ -306,3 +306,15 @@ fn no_move_begins_beside_a_custodian_that_has_just_fallen_silent() {
     let moved: Vec<_> = before.iter().zip(world.custodians()).filter(|(old, new)| *old != new).collect();
     assert!(!moved.is_empty() && moved.iter().all(|(old, _)| !old.contains(&silent)), "{moved:?}");
 }
+
+#[test]
+fn the_placement_records_a_pairing_and_a_write_off() {
+    let mut world = World::new(1, 4);
+    (world.has_survivors, world.relays[2].alive) = (true, false);
+    world.settle();
+    let vacancies = world.placement().partitions.iter().map(|custody| custody.vacancy.unwrap());
+    assert!(vacancies.into_iter().all(|it| (it.from, it.paired) == (2, 3)) && world.placement().epoch == 3);
+    world.relays[2].duty = Duty::WrittenOff;
+    world.settle();
+    assert_eq!(world.placement().written_off, [2]);
+}

@@ -27,6 +27,8 @@ pub(crate) struct World {
     pub rates: Vec<u64>,
     pub moves: usize,
     pub effective_after: u64,
+    /// Survivors stay whole beside a dead custodian, and pair in its vacancy.
+    pub has_survivors: bool,
     now: u64,
     taken: Vec<u64>,
     /// When each epoch was made, from epoch 1.
@@ -158,7 +160,7 @@ impl World {
     fn is_whole(&self, placement: &pb::Placement, custody: &pb::Custody) -> bool {
         let made = self.epochs[*custody.since.iter().max().unwrap() as usize - 1];
         let alive = numbers(placement, &custody.custodians).iter().all(|relay| self.relays[*relay].alive);
-        alive && made + COPY_SECONDS <= self.now
+        (alive || self.has_survivors) && made + COPY_SECONDS <= self.now
     }
 
     fn report(&mut self) {
@@ -169,7 +171,13 @@ impl World {
             let dead = custodians.iter().map(|relay| &self.relays[*relay]).filter(|relay| !relay.alive);
             for relay in &custodians {
                 reports[*relay].unreachable.extend(dead.clone().map(|dead| dead.card.relay.clone()));
+                let alive = custodians
+                    .iter()
+                    .map(|relay| &self.relays[*relay])
+                    .filter(|relay| relay.alive && self.has_survivors);
+                reports[*relay].in_touch.extend(alive.map(|relay| relay.card.relay.clone()));
                 reports[*relay].partitions.push(pb::PartitionReport {
+                    paired: custody.vacancy.is_some_and(|it| it.until.is_none()),
                     partition: partition as u32,
                     whole: self.is_whole(self.placement(), custody),
                     bundle_bytes: self.bytes[partition],

@@ -165,7 +165,10 @@ impl Delivering<'_> {
             .values_mut()
             .filter(|session| session.served().is_some_and(|(_, own)| own == partition));
         for session in sessions {
-            session.stream.iter_mut().for_each(|stream| stream.is_paused = true);
+            session
+                .stream
+                .iter_mut()
+                .for_each(|stream| (stream.is_paused, stream.complete_before) = (true, None));
             session.request.iter_mut().for_each(|request| request.restart(self.view.now));
         }
     }

@@ -85,7 +85,8 @@ impl Delivering<'_> {
         stream: &mut Stream,
     ) -> Finding {
         let heard = self.replicas.get(partition).map(|it| it.hearing(self.view, partition, &round.answers));
-        let mut is_conclusive = heard.is_some_and(|heard| heard.is_conclusive());
+        let mut is_conclusive = heard.as_ref().is_some_and(|heard| heard.is_conclusive());
+        let complete_before = heard.and_then(|heard| heard.complete_before());
         let mut has_hope = round.awaited.iter().any(|peer| self.peers.is_healthy(*peer, self.view.now));
         if !is_conclusive && !has_hope && !round.is_outdated && self.replicas.is_paired(self.view, partition)
         {
@@ -101,6 +102,10 @@ impl Delivering<'_> {
         }
         if is_conclusive {
             self.release_what_is_compared(link, (device, partition), round.began, stream);
+        } else if !has_hope && complete_before > stream.complete_before {
+            stream.complete_before = complete_before;
+            stream.unblock();
+            self.sessions.wake(link);
         }
         if round.is_outdated {
             if has_hope && round.answers.is_empty() { Finding::Awaited } else { Finding::Outdated }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_gate::{Stamp, Verdict};
 use postern_store::Prefetch;
+use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::Reason;
 use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, LinkId, Place, Time, TimeBounds};
@@ -17,6 +18,7 @@ use super::Delivering;
 use super::cutoffs::Care;
 use super::order::{Order, Rank};
 use super::rotation::Rotation;
+use crate::custody::run_key;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
 use crate::effect::Effect;
 use crate::evidence::Evidence;
@@ -107,6 +109,8 @@ pub(super) struct Stream {
     pub(super) partials: BTreeMap<BundleId, u32>,
     /// A custodian that is not whole may lack what is due first, and so waits for a conclusive comparison.
     pub(super) is_paused: bool,
+    /// Set by a comparison that fell short of that: this relay has all that was accepted before this time.
+    pub(super) complete_before: Option<Time>,
     /// A new run waits, and no peer has vouched for it.
     pub(super) wants_comparison: bool,
     /// The newest that the device can read.
@@ -205,6 +209,7 @@ impl Stream {
             filled_at: None,
             partials: BTreeMap::new(),
             is_paused: true,
+            complete_before: None,
             wants_comparison: false,
             envelope_version: 1,
             care,
@@ -370,9 +375,17 @@ impl Stream {
             }
             None => {}
         }
-        if let Some(at) = context.openings.compare_at(grant, rank.place.run) {
-            self.wants_comparison |= at <= context.view.now;
-            return self.block(grant, Reason::NotWhole);
+        // What is missing may be a restored sender's earlier branch. That cannot be due before a bundle from when
+        // nothing was missing, nor before a run that the recipient has begun.
+        if self.complete_before.is_none_or(|time| time <= entry.sent_at() + CHECKPOINT_WIDTH_MAX) {
+            if let Some(at) = context.openings.compare_at(grant, rank.place.run) {
+                self.wants_comparison |= at <= context.view.now;
+                return self.block(grant, Reason::NotWhole);
+            }
+            let is_begun = |queue: &Queue| queue.receipts.get(run_key(&rank.place)).is_some();
+            if self.is_paused && !edge.queue.as_deref().is_some_and(is_begun) {
+                return self.block(grant, Reason::NotWhole);
+            }
         }
         if edge.earlier_phones.is_some() && self.waits_for_earlier_phone(context, edge) {
             return;
@@ -683,7 +696,7 @@ impl Delivering<'_> {
         let cleared_until = self.evidence.cleared_until(self.view, device, partition);
         stream.is_in_line = false;
         stream.go_on_looking(self.custody, self.view);
-        if !stream.is_paused {
+        if !stream.is_paused || stream.complete_before.is_some() {
             let (line, before) = (&mut self.sessions.line, stream.ahead_bytes(net, link));
             let may_drain = is_called
                 || (stream.rotation.has_backlog()

@@ -19,6 +19,7 @@ impl Relay {
             Effect::BundleKept(grant, place) => {
                 self.deliver().stream(grant, place);
                 self.wake().bundle_kept(grant);
+                self.merges.bundle_kept(self.now);
             }
             Effect::Reordered(grant) => self.deliver().reorder(grant),
             Effect::RunVouchedFor(device) => self.sessions.unblock(device),

@@ -106,6 +106,7 @@ impl Relay {
                 Some(format!("the store was written by a newer release, or for another network: {error}"));
         } else {
             relay.repair().take_up_replicas();
+            relay.repair().recall_milestone(recovered.damaged > 0);
             relay.evidence.testifier().summon_again(now, relay.ledger.view(now).gate);
         }
         Ok(relay)

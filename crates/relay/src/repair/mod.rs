@@ -3,6 +3,7 @@
 
 mod hand_off;
 mod merge;
+mod milestones;
 mod schedule;
 mod serve;
 
@@ -38,6 +39,7 @@ pub(crate) struct Merges {
     /// Summaries whose answers take more than a slice to plan.
     questions: VecDeque<Question>,
     hand_off: HandOff,
+    milestones: milestones::Milestones,
     /// Bundles, since the boot.
     repaired: u64,
 }
@@ -73,6 +75,7 @@ impl Repairing<'_> {
         self.merges.wake();
         self.ask_for_receipts_if_full(net);
         self.hand_off(net);
+        self.note_milestone();
     }
 
     pub(crate) fn peer_lost(&mut self, peer: RelayId) {
@@ -97,6 +100,7 @@ impl Repairing<'_> {
 
     pub(crate) fn distrust_copy(&mut self, partition: Partition) {
         self.replicas.distrust_copy(self.view, partition);
+        self.void_milestone();
         self.merges.wake();
     }
 }

@@ -5,6 +5,7 @@ mod openings;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use postern_wire::Time;
 use postern_wire::{BootTime, Header, Partition, RelayId};
 
 pub(crate) use self::openings::Openings;
@@ -42,6 +43,8 @@ pub(crate) struct Replica {
     /// The epoch that was named by its first lease since the boot, or since it was last `damaged_at`.
     unbroken_from: Option<u64>,
     damaged_at: Option<BootTime>,
+    /// See [`Coverage::whole_at`]. It is read at the boot.
+    whole_at: Time,
     /// The vacancy in which it has merged from the other survivor.
     paired_in: Option<u64>,
     /// Until whole: whom it has merged from.
@@ -87,9 +90,9 @@ impl Replica {
     }
 
     fn coverage(&self, view: View, partition: Partition) -> Coverage {
-        let Self { whole, unbroken_from, paired_in, .. } = *self;
+        let Self { whole, unbroken_from, paired_in, whole_at, .. } = *self;
         let vacancy = view.layout.vacancy(partition).map(|vacancy| vacancy.from);
-        Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None }
+        Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None, whole_at }
     }
 
     fn note_lease(&mut self, view: View) {
@@ -254,6 +257,14 @@ impl Replicas {
         self.generations != generations
     }
 
+    /// At the boot: every partition that it had in that epoch was whole at that time.
+    pub(crate) fn recall_whole(&mut self, epoch: u64, at: Time) {
+        self.own
+            .values_mut()
+            .filter(|replica| replica.since <= epoch)
+            .for_each(|replica| replica.whole_at = at);
+    }
+
     /// Returns whether an epoch has taken effect.
     pub(crate) fn lease_taken(&mut self, view: View) -> bool {
         let effective_epoch = view.effective_epoch();
@@ -279,7 +290,7 @@ impl Replicas {
     pub(crate) fn distrust_copy(&mut self, view: View, partition: Partition) {
         if let Some(replica) = self.get_mut(partition) {
             (replica.whole, replica.unbroken_from, replica.paired_in) = (false, None, None);
-            replica.damaged_at = Some(view.now);
+            (replica.damaged_at, replica.whole_at) = (Some(view.now), Time(0));
         }
         self.left_whole.remove(&partition);
         self.start_merges_afresh(view, partition);

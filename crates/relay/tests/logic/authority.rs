@@ -83,6 +83,8 @@ pub(crate) struct Authority {
     pub vacancy: Option<pb::Vacancy>,
     /// The placement has a second partition, which no relay keeps, and its epoch is this much later.
     pub elsewhere: Option<u64>,
+    /// Each makes an epoch.
+    pub written_off: Vec<u32>,
 }
 
 /// The same paper under the second key.
@@ -155,11 +157,13 @@ impl Authority {
             address: relay.to_string(),
             key: key(relay).public().to_bytes(),
         };
-        let epoch = self.vacancy.map_or(1, |vacancy| vacancy.until.unwrap_or(vacancy.from));
-        let epoch = epoch + self.elsewhere.unwrap_or(0);
+        let epoch =
+            self.vacancy.map_or(1, |vacancy| vacancy.until.unwrap_or(vacancy.from.max(vacancy.paired)));
+        let epoch = epoch + self.elsewhere.unwrap_or(0) + self.written_off.len() as u64;
         let mut placement = pb::Placement {
             epoch: epoch + self.outbids_by,
             relays: (0..RELAYS).map(member).collect(),
+            written_off: self.written_off.clone(),
             partitions: vec![pb::Custody {
                 custodians: vec![0, 1, 2],
                 since: vec![1; 3],

@@ -8,7 +8,7 @@ use crate::rig::{Device, NEXT_DAY, Rig, collect, envelope, is_caught_up, place};
 
 const EDGE: u8 = RECIPIENTS[0];
 const BODY: &[u8] = b"orders";
-const OPEN: pb::Vacancy = pb::Vacancy { zone: 2, from: 2, until: None };
+const OPEN: pb::Vacancy = pb::Vacancy { zone: 2, from: 2, until: None, paired: 0 };
 /// Long enough for the peers to count as silent, and for a lease to be given up on.
 const STEPS_TO_ANSWER: u64 = 300;
 

@@ -28,4 +28,5 @@ mod sample;
 mod slow_peers;
 mod stopping;
 mod testimony;
+mod two_survivors;
 mod waking;

@@ -3,13 +3,15 @@
 
 mod model;
 
-use model::Change::{Move, Return, Vacate};
+use model::Change::{Move, Record, Return, Vacate};
 use model::{Change, Model, Reach, SPARE, Safeguard, State};
 use postern_wire::IdSet;
 
 const RETURNS: &[Change] = &[Vacate(2), Return];
 const IS_REPLACED: &[Change] = &[Vacate(2), Move { zone: 2, relay: SPARE }];
 const SURVIVOR_IS_REPLACED: &[Change] = &[Vacate(2), Move { zone: 0, relay: SPARE }];
+const RETURNS_AFTER_RECORD: &[Change] = &[Vacate(2), Record, Return];
+const IS_REPLACED_AFTER_RECORD: &[Change] = &[Vacate(2), Record, Move { zone: 2, relay: SPARE }];
 const MOVES: &[Change] = &[Move { zone: 0, relay: SPARE }];
 const DIES_DURING_A_MOVE: &[Change] = &[Move { zone: 0, relay: SPARE }, Vacate(2)];
 const MOVES_AFTERWARDS: &[Change] = &[Vacate(2), Return, Move { zone: 0, relay: SPARE }];
@@ -48,12 +50,17 @@ fn assert_safe(changes: &[Change], reach: Reach) {
 
 #[test]
 fn no_order_of_faults_loses_a_bundle_in_a_vacancy_or_a_move() {
-    [RETURNS, MOVES].into_iter().for_each(|changes| assert_safe(changes, Reach::Everything));
+    [RETURNS, RETURNS_AFTER_RECORD, MOVES]
+        .into_iter()
+        .for_each(|changes| assert_safe(changes, Reach::Everything));
 }
 
 #[test]
 fn no_restart_loses_a_bundle_among_several_changes() {
-    TWO_CHANGES.into_iter().chain([ANOTHER_DIES]).for_each(|changes| assert_safe(changes, Reach::OneRestart));
+    TWO_CHANGES
+        .into_iter()
+        .chain([ANOTHER_DIES, IS_REPLACED_AFTER_RECORD])
+        .for_each(|changes| assert_safe(changes, Reach::OneRestart));
 }
 
 #[test]
@@ -113,6 +120,8 @@ fn a_bundle_is_lost_without_any_one_safeguard() {
         (Safeguard::ReplacedIsFenced, MOVES, Reach::Everything),
         (Safeguard::TwoHaveConfirmed, MOVES, Reach::Everything),
         (Safeguard::AloneOncePaired, RETURNS, Reach::Everything),
+        (Safeguard::RecordOncePaired, RETURNS_AFTER_RECORD, Reach::Everything),
+        (Safeguard::BothUnbroken, RETURNS_AFTER_RECORD, Reach::Everything),
         (Safeguard::AloneInOpenVacancy, RETURNS, Reach::Everything),
         (Safeguard::AloneAfterNewLease, RETURNS, Reach::Everything),
     ] {

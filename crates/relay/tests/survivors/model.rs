@@ -28,13 +28,20 @@ pub(crate) enum Safeguard {
     AloneOncePaired,
     AloneInOpenVacancy,
     AloneAfterNewLease,
+    RecordOncePaired,
+    BothUnbroken,
 }
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Change {
     Vacate(usize),
+    /// Records that the survivors have paired.
+    Record,
     Return,
-    Move { zone: usize, relay: usize },
+    Move {
+        zone: usize,
+        relay: usize,
+    },
 }
 
 /// How much may go wrong in one run.
@@ -50,6 +57,7 @@ struct Vacancy {
     zone: usize,
     from: u8,
     until: Option<u8>,
+    paired: u8,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -145,7 +153,10 @@ impl Model {
                 ended.for_each(|vacancy| _ = vacancy.until.get_or_insert(epoch));
             };
             match *change {
-                Change::Vacate(zone) => next.vacancy = Some(Vacancy { zone, from: epoch, until: None }),
+                Change::Vacate(zone) => {
+                    next.vacancy = Some(Vacancy { zone, from: epoch, until: None, paired: 0 })
+                }
+                Change::Record => next.vacancy.iter_mut().for_each(|it| it.paired = epoch),
                 Change::Return => end_vacancy(None),
                 Change::Move { zone, relay } => {
                     end_vacancy(Some(zone));
@@ -256,7 +267,13 @@ impl Model {
         let has_returned = present.vacancy.is_none_or(|it| it.until.is_some_and(|at| at <= state.effective));
         let may_move = next.version() == present.version() || present.version() <= state.effective;
         state.logged += 1;
-        (may_move && (!is_opening || has_returned)).then_some(state)
+        let has_paired = |it: Vacancy| {
+            (0..3)
+                .all(|zone| zone == it.zone || state.relays[next.custodians[zone]].paired_in == Some(it.from))
+        };
+        let may_record = next.vacancy.filter(|it| it.paired == state.logged).is_none_or(has_paired)
+            || self.lacks(Safeguard::RecordOncePaired);
+        (may_move && may_record && (!is_opening || has_returned)).then_some(state)
     }
 
     /// Only a change of custodians waits for any relay.
@@ -397,6 +414,24 @@ impl Model {
     fn has_heard_all(&self, state: &State, asker: usize, heard: Relays) -> bool {
         let placement = self.placement(&state.relays[asker]);
         (0..RELAYS).all(|relay| !placement.keeps(relay) || heard.contains(relay))
+            || self.has_both_survivors(state, asker, heard)
+    }
+
+    fn has_both_survivors(&self, state: &State, asker: usize, heard: Relays) -> bool {
+        let placement = self.placement(&state.relays[asker]);
+        placement.vacancy.is_some_and(|vacancy| {
+            let end = vacancy.until.unwrap_or(state.relays[asker].epoch + 1);
+            let survivors = || (0..3).filter(|zone| *zone != vacancy.zone);
+            let is_heard = |zone: usize| heard.contains(placement.custodians[zone]);
+            let is_unbroken = |zone: usize| {
+                let relay = &state.relays[placement.custodians[zone]];
+                is_heard(zone)
+                    && (relay.whole || relay.unbroken_from < end || self.lacks(Safeguard::BothUnbroken))
+            };
+            survivors().all(|zone| placement.since[zone] < vacancy.paired)
+                && (survivors().all(is_unbroken)
+                    || (0..3).all(|zone| is_heard(zone) && placement.since[zone] <= end))
+        })
     }
 
     /// Whether those that were heard have between them every bundle that counted this zone's copy.

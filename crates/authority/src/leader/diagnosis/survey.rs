@@ -108,12 +108,14 @@ pub(in crate::leader) fn survey(state: &State, reign: &Reign, now: BootTime) -> 
         roster
             .formers(partition)
             .for_each(|card| survey.relays.entry(relay_id(card)).or_default().former += 1);
-        if let Some(pb::Vacancy { zone, until: None, .. }) = custody.vacancy
+        if let Some(pb::Vacancy { zone, until: None, paired, .. }) = custody.vacancy
             && let Some(card) = roster.custodians(partition).nth(zone as usize)
         {
             let share = survey.relays.entry(relay_id(card)).or_default();
             share.vacant += 1;
-            share.survived += usize::from(copies.iter().filter(|(_, _, copy)| copy.paired).count() == 2);
+            let is_on_record = custody.since.iter().all(|since| *since < paired);
+            share.survived +=
+                usize::from(is_on_record && copies.iter().filter(|(_, _, copy)| copy.paired).count() == 2);
         }
         let whole = || copies.iter().filter(|(_, _, copy)| copy.whole);
         for (relay, _, copy) in whole() {

@@ -1,0 +1,88 @@
+//! Relay 2 is away, and the other two restart together.
+
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{Place, pb};
+
+use crate::authority::{RECIPIENTS, SENDER};
+use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place};
+
+const EDGE: u8 = RECIPIENTS[0];
+const OPEN: pb::Vacancy = pb::Vacancy { zone: 2, from: 2, until: None, paired: 0 };
+
+fn run_of(seq: u64) -> Place {
+    Place { first: seq, run: 6 + seq, seq, parent: if seq > 1 { 5 + seq } else { 0 } }
+}
+
+fn store(rig: &mut Rig, place: Place) {
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[envelope(EDGE, place, b"order", NEXT_DAY)], b"order");
+    rig.run(30);
+}
+
+fn without_the_third() -> Rig {
+    let mut rig = Rig::new();
+    rig.apart = vec![(0, 2), (1, 2)];
+    store(&mut rig, run_of(1));
+    rig.run(400);
+    rig
+}
+
+fn restart_both(rig: &mut Rig) {
+    (0..2).for_each(|relay| rig.restart(relay));
+    rig.run(200);
+}
+
+/// How many parcels come, and whether the phone is caught up.
+fn ask(rig: &mut Rig, relay: usize) -> (usize, bool) {
+    let phone = rig.connect(relay, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(300);
+    let told = rig.told(phone);
+    (told.iter().filter(|it| matches!(it, ToDevice::Parcel(_))).count(), is_caught_up(&told, 1))
+}
+
+#[test]
+fn they_are_enough_once_their_merge_is_on_record_even_if_one_has_lost_its_disk() {
+    let mut rig = without_the_third();
+    rig.authority.vacancy = Some(pb::Vacancy { paired: 3, ..OPEN });
+    rig.run(100);
+    rig.wipe(1);
+    restart_both(&mut rig);
+    store(&mut rig, run_of(2));
+    assert!(rig.is_whole(0) && rig.is_whole(1));
+    assert_eq!(ask(&mut rig, 1), (2, true));
+}
+
+#[test]
+fn but_not_if_the_third_may_have_counted_again_before_they_restarted() {
+    let mut rig = without_the_third();
+    rig.authority.vacancy = Some(pb::Vacancy { paired: 3, until: Some(4), ..OPEN });
+    rig.run(100);
+    restart_both(&mut rig);
+    assert!(!rig.is_whole(0) && !ask(&mut rig, 0).1);
+}
+
+#[test]
+fn otherwise_they_give_what_is_surely_in_order_and_the_rest_after_a_write_off() {
+    let mut rig = without_the_third();
+    restart_both(&mut rig);
+    store(&mut rig, run_of(2));
+    assert_eq!(ask(&mut rig, 0), (1, false));
+    rig.authority.written_off = vec![2];
+    rig.run(100);
+    assert_eq!(ask(&mut rig, 0), (2, true));
+}
+
+#[test]
+fn an_empty_disk_shows_nothing_to_be_in_order_but_a_run_that_the_phone_has_begun() {
+    let mut rig = without_the_third();
+    rig.wipe(1);
+    restart_both(&mut rig);
+    assert_eq!(ask(&mut rig, 0), (0, false));
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, acknowledge(EDGE, place(1)));
+    store(&mut rig, place(2));
+    rig.restart(0);
+    rig.run(200);
+    assert_eq!(ask(&mut rig, 0), (1, false));
+}

@@ -1,0 +1,22 @@
+# With one relay dead and the others restarted, phones got nothing
+
+**Found by** two independent testers. The delay was a stated limit, but the docs promised "all other bundles" meanwhile, and an end to it by a write-off. Neither was true.
+
+**How it showed.** Accepted bundles that both running relays held expired while their recipient was connected.
+
+**Cause.** A restarted relay is not whole, and one that is not whole streamed nothing before a conclusive comparison. That needed the dead relay. The placement never said that a custodian was written off, only who replaced it, so
+without a successor the wait went on.
+
+**Fix.** There are three parts.
+
+- The placement records that two survivors have merged. Their two disks are then enough, on the same ground as all three: at most one is old. The model in `tests/survivors` has the rule, and loses a bundle without either of its two safeguards.
+- The placement names written-off custodians, and nobody waits for them.
+- A relay notes on its disk, once a second while mail comes, that it is whole. After a restart such a note proves nothing about the present, but even an old disk has all that came before its own note. So two relays
+  that cannot conclude still release what is older than both notes, and any run that the phone has begun, and say *delayed*. They do so only while a single source is unheard, or a cancellation could be missing too.
+
+**Tests.** `two_survivors::` in the relay, the model, and `the_placement_records_a_pairing_and_a_write_off` in the planner.
+
+**What cannot be mended.** If a survivor restarts before the two have merged, a *new* run still waits for the dead relay or its write-off. From what the running relays can see, this cannot be told from the case in which one has an old disk, and
+a restored sender's earlier branch is only at the dead one. We thought of releasing it anyway. That trades a promise of order for one of time, and a write-off lets the operator make that trade.
+
+**Cost.** One more placement in each vacancy. A record of 30 bytes a second on a busy relay, of a kind that 0.3.0 does not know, so a relay cannot go back to 0.3.0 with its disk.
