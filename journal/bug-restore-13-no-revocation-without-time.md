@@ -9,8 +9,11 @@ started deliveries, and the phone collected before the operator could repeat the
 
 **Fix.** A leader that lacks nothing but the time now takes revocations and suspensions, and answers questions. A restored log also takes back its devices
 meanwhile, since the stolen phone may be newer than the backup. It numbers their cards from just after the last time that any relay knows.
-Such a revocation is dated by the wall clocks if the nodes' and the relays' agree, and else as of that last time.
+Such a revocation is dated as of that last time.
+
+**Two mistakes in the first fix,** both found by a reviewer. It dated the revocation by the wall clocks. With those five hours ahead, senders gave up mail that they queued for the
+replacement phone. And it left all other changes waiting in silence, so that an operator could not tell a logged revocation from a leaving that was dropped. Those now fail with the reason, and say what to do first.
 
 **Test.** `reboot::a_phone_is_cut_off_while_the_time_is_unknown`.
 
-**What is left.** `--issued-by` still waits for the time, since it rewrites grants. And a leader that has not heard half of the relays takes nothing: it cannot tell whether the operator's own key is revoked.
+**What is left.** `--issued-by`, leavings, rosters and replacements still need the time, since they issue grants. And a leader that has not heard half of the relays takes nothing: it cannot tell whether the operator's own key is revoked.

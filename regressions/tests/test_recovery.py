@@ -261,7 +261,7 @@ def test_a_retirement_that_exits_with_3_finishes_by_itself(deploy, control):
     assert net.dev("thief", "join", invite, must=False).code
 
 
-@open_bug("restore-6")
+@bug("restore-6")
 def test_a_wiped_relay_returns_after_all_nodes_were_replaced(small, control):
     net = small
     for zone in ZONES[:2] if control else ZONES:
@@ -274,7 +274,7 @@ def test_a_wiped_relay_returns_after_all_nodes_were_replaced(small, control):
     assert net.becomes_well(90)
 
 
-@open_bug("restore-7")
+@bug("restore-7")
 def test_the_root_key_can_end_a_restore_whose_backup_lacks_the_operator(small, control):
     net, backup, first = small, small.backup(), small.admin
     net.admin = net.add_operator("kim", "admin")
@@ -292,7 +292,7 @@ def test_the_root_key_can_end_a_restore_whose_backup_lacks_the_operator(small, c
     assert any(net.op(*way, "--root-key", net.root_key, "--timeout", "15", must=False).code == 0 for way in ways)
 
 
-@open_bug("restore-8")
+@bug("restore-8")
 def test_a_backup_of_0_1_0_revives_no_invite_and_no_role(deploy, control):
     net = deploy(released("0.1.0"), partitions=16)
     leaked, kim, backup = net.invite("ana"), net.add_operator("kim", "admin"), net.backup()
@@ -311,7 +311,7 @@ def test_a_backup_of_0_1_0_revives_no_invite_and_no_role(deploy, control):
     assert net.op("authority", "backup", net.root / "kims", key=kim, must=False).code
 
 
-@open_bug("restore-8")
+@bug("restore-8")
 def test_a_restore_does_not_move_the_time_of_a_commit_by_0_2_0(deploy, control):
     net = deploy(CURRENT if control else released("0.2.0"))
     net.add("ana")
@@ -352,20 +352,28 @@ def joining_that_one_relay_knows(net, paths, loss):
     net.settle()
 
 
-@open_bug("restore-9")
-@pytest.mark.parametrize(("loss", "edge"), [("rollback", "hq:ben"), ("restore", "ben:hq")])
-def test_no_order_under_a_lost_joining_passes_a_roster(net, control, loss, edge):
-    paths, (sender, recipient) = route_to_authority(net, *RELAYS[1:]), edge.split(":")
+def order_under_a_lost_joining(net, control, loss, sender, recipient):
+    paths = route_to_authority(net, *RELAYS[1:])
     net.enrol(*ROSTER)
     net.grant(sender, recipient)
     net.recv(sender)
     with joining_that_one_relay_knows(net, paths, None if control else loss):
         net.order(sender, "ridge", "ridge's orders", "--timeout", "10s")
     net.sync(*ROSTER)
-    assert not net.recv(recipient).texts
+    return net.recv(recipient).texts
+
+
+@bug("restore-9")
+def test_no_order_under_a_recipients_lost_joining_passes_a_roster(net, control):
+    assert not order_under_a_lost_joining(net, control, "rollback", "hq", "ben")
 
 
 @open_bug("restore-9")
+def test_no_order_under_a_senders_lost_joining_passes_a_roster(net, control):
+    assert not order_under_a_lost_joining(net, control, "restore", "ben", "hq")
+
+
+@bug("restore-9")
 def test_an_order_under_a_lost_joining_does_not_hold_its_edge(net, control):
     paths = route_to_authority(net, *RELAYS[1:])
     net.enrol(*ROSTER)
@@ -378,7 +386,7 @@ def test_an_order_under_a_lost_joining_does_not_hold_its_edge(net, control):
     assert "by name" in net.recv("ben").texts
 
 
-@open_bug("restore-9")
+@bug("restore-9")
 def test_a_65th_mission_after_a_restore_drops_no_order(net, control):
     net.enrol("device,mission", "dispatch,ridge", *(f"dispatch,area {n:02}" for n in range(63)), "scout,harbour")
     net.grant("scout", "dispatch")
@@ -419,7 +427,7 @@ def pose_as_the_leader(node, member):
     threading.Thread(target=accept, args=(socket.create_server(host_and_port(node.address)),), daemon=True).start()
 
 
-@open_bug("restore-10")
+@bug("restore-10")
 def test_a_replaced_node_cannot_say_committed(net, control):
     net.pair("hq", "ana")
     net.send("hq", "ana", "last night's orders")
@@ -434,7 +442,7 @@ def test_a_replaced_node_cannot_say_committed(net, control):
     assert revoked.code or not net.recv("ana", "30s").texts
 
 
-@open_bug("restore-11")
+@bug("restore-11")
 def test_grants_deliver_after_the_time_is_set_back(deploy, control):
     net = deploy(partitions=16, start=False)
     machines = Machines(net, *net.nodes, *RELAYS)
@@ -454,7 +462,7 @@ def test_grants_deliver_after_the_time_is_set_back(deploy, control):
     assert net.recv("ben").texts == ["hello"]
 
 
-@open_bug("restore-12")
+@bug("restore-12")
 @pytest.mark.parametrize("asked", ["report", "cancel"])
 def test_a_rollback_of_the_only_witness_clears_no_bundle(net, control, asked):
     net.pair("hq", "ana", zone="north")
@@ -498,7 +506,7 @@ def test_a_revocation_is_taken_while_the_time_is_unknown(small, control):
     assert not net.recv("ben").texts
 
 
-@open_bug("restore-14")
+@bug("restore-14")
 def test_since_finds_a_grant_of_0_1_0_that_relays_gave_back(deploy, control):
     net = deploy(released("0.1.0"), partitions=16)
     net.add("ana", "thief")
@@ -519,3 +527,22 @@ def test_since_finds_a_grant_of_0_1_0_that_relays_gave_back(deploy, control):
     net.op("grant", "add", "thief", "ana", key=kim)
     net.op("revoke", "--issued-by", "kim", "--since", since, "--yes", must=False)
     assert not net.recv("thief").texts
+
+
+@bug("restore-15")
+@pytest.mark.parametrize("relays", ["wiped", "gone"])
+def test_a_backup_from_before_a_retirement_opens_though_the_relays_are_lost(small, control, relays):
+    net, backup, root = small, small.backup(), ("--root-key", small.root_key)
+    net.op("authority", "rotate-key", *root, "--retire-older")
+    backup = net.backup("after") if control else backup
+    net.nodes.wipe(*RELAYS)
+    net.restore(backup)
+    if relays == "wiped":
+        net.nodes.start(*RELAYS)
+    time.sleep(7)
+    if relays == "gone":
+        net.op("relay", "write-off", *RELAYS, *root, "--yes", "--timeout", "4", must=False)
+    if "restoring" in net.problems():
+        net.op("authority", "rotate-key", *root, "--timeout", "15", must=False)
+    time.sleep(5)
+    assert "restoring" not in net.problems()

@@ -87,9 +87,10 @@ impl Cluster {
         self.folder.admin_file()
     }
 
-    /// A new client that acts as the first operator.
+    /// A new client that acts as the first operator, with the nodes that `authority replace` last saved.
     pub fn admin(&self) -> Client {
-        Client::new(self.profile.clone())
+        let listed = Profile::load(&self.admin_file()).unwrap_or_else(|_| self.profile.clone());
+        Client::new(listed.with_key(&self.profile.key()))
     }
 
     /// Authority nodes first.

@@ -37,7 +37,6 @@ fn random_terms(devices: &[DeviceId], entropy: &mut Entropy) -> Terms {
         grant: GrantId(entropy.bytes()),
         sender,
         recipient,
-        not_before: Time(0),
         not_after: Time(u64::MAX),
         after_revocation: 0,
     }

@@ -14,13 +14,15 @@ use crate::{Lease, LeaseError, RevocationList};
 /// Releases stop this long before an expiry, which leaves the fence half a second before the dead-man timer.
 pub const EXPIRY_MARGIN: Duration = EXIT_TIME_MAX.saturating_add(Duration::from_millis(500));
 
-/// What a grant allows.
+/// An edition of a grant has reached every custodian in reach by then.
+const EDITION_LAG_MAX: Duration = Duration::from_secs(5);
+
+/// What a grant allows. It counts from when it was made, so its `not_before` can be ahead only if the time has been set back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Terms {
     pub grant: GrantId,
     pub sender: DeviceId,
     pub recipient: DeviceId,
-    pub not_before: Time,
     /// As this edition has it. [`Gate::end`] has the end that counts.
     pub not_after: Time,
     /// As in [`pb::Grant`].
@@ -32,12 +34,14 @@ pub struct Terms {
 pub struct Missions {
     /// Those that both ends are in.
     tags: Box<[MissionTag]>,
+    listing: pb::Listing,
     restored_at: Time,
 }
 
 impl Missions {
     pub fn of(grant: &pb::Grant) -> Self {
-        Self { tags: MissionTag::list(grant.missions()).collect(), restored_at: Time(grant.restored_at) }
+        let tags = MissionTag::list(grant.missions()).collect();
+        Self { tags, listing: grant.listing(), restored_at: Time(grant.restored_at) }
     }
 
     pub fn listed(&self) -> impl Iterator<Item = MissionTag> {
@@ -267,13 +271,25 @@ impl Gate {
         }
     }
 
+    /// Whether an order that its grant does not list is stored all the same, so that [`Self::check_order`] can end it as
+    /// a notice. A sender that still has the order after this long may have its edition of the grant from a lost log,
+    /// and would submit the order, ahead of all that follows, until it expires.
+    pub fn stores_unlisted_order(&self, missions: &Missions, queued_after: Time) -> bool {
+        missions.listing == pb::Listing::All && self.has_checkpoint_after(queued_after + EDITION_LAG_MAX)
+    }
+
+    fn has_checkpoint_after(&self, time: Time) -> bool {
+        self.lease().is_some_and(|lease| Time(lease.checkpoint().time_early) > time)
+    }
+
     /// As [`Self::check`], for a stored order. `is_current` says whether the relay has all the grants that its checkpoint names.
     ///
     /// A restore of the authority can lose the joining under which the order was admitted. No roster then makes a
     /// leaving, since the log knows of no member. Say that `ben` joins `ridge`, one relay hears of that and takes an order
     /// for him, and that relay's disk is lost with the authority's. Another relay has the second copy, under a grant that
     /// does not list `ridge`. So an order that its grant does not list waits until that grant is known to be the latest,
-    /// and ends as a notice if it is from before a restore. What an operator has released is exempt, since the
+    /// and ends as a notice if that lists all of the recipient's missions, or the order is from before a restore. If the
+    /// grant is too short to tell, such an order goes on waiting. What an operator has released is exempt, since the
     /// grant of a sender that is gone lists nothing.
     pub fn check_order(
         &self,
@@ -294,10 +310,18 @@ impl Gate {
             Verdict::Release(permit)
         } else if !(is_current && is_settled) {
             Verdict::Wait(Reason::DirectoryBehind)
-        } else if stamp.received_at < missions.restored_at {
-            Verdict::Notice(Permit { until: None, is_for_leaving: true, ..permit })
         } else {
-            Verdict::Release(permit)
+            match (missions.listing, stamp.received_at < missions.restored_at) {
+                // Another custodian may have admitted it under an edition that only the next checkpoint names.
+                (pb::Listing::All, false) if !self.has_checkpoint_after(stamp.received_at) => {
+                    Verdict::Wait(Reason::DirectoryBehind)
+                }
+                (pb::Listing::All, _) | (pb::Listing::Unsaid, true) => {
+                    Verdict::Notice(Permit { until: None, is_for_leaving: true, ..permit })
+                }
+                (pb::Listing::Shared, true) => Verdict::Wait(Reason::DirectoryBehind),
+                (pb::Listing::Shared | pb::Listing::Unsaid, false) => Verdict::Release(permit),
+            }
         }
     }
 
@@ -352,7 +376,7 @@ impl Gate {
         };
         let (latest, not_after) = (time.late + EXPIRY_MARGIN, self.end(terms));
         let over_through = self.lease.as_ref().map_or(Time(0), |lease| lease.over_through(time));
-        if not_after <= over_through || time.late < terms.not_before {
+        if not_after <= over_through {
             Verdict::Wait(Reason::GrantLapsed)
         } else if (is_for_leaving || stamp.expires_at <= over_through) && latest < not_after {
             Verdict::Notice(permit(None))

@@ -18,6 +18,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 const PROBE_TIME_MAX: Duration = Duration::from_secs(10);
 /// Nodes that know no leader for longer than this are not electing one. They may have been replaced.
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(5);
+const UNCONFIRMED: &str = "and most of the nodes in your admin.toml do not confirm that; if some have been \
+    replaced, check what `postern authority list` shows, and keep it with `--save`";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A blocking admin client. It connects on first use.
@@ -37,12 +39,16 @@ pub struct Client {
 struct Link {
     contact: Contact,
     socket: postern_net::Client,
+    /// By most of the listed nodes.
+    is_confirmed: bool,
 }
 
 #[allow(clippy::large_enum_variant)]
 enum Probed {
     /// It says that it leads. A leader ends the link of a key that it does not accept.
     Claims(Result<(Link, Vec<Member>), Error>),
+    /// It says that it leads, and cannot yet tell whether the key is valid.
+    Doubts(Error),
     Follows(Option<Leader>),
     Failed(io::Error),
 }
@@ -57,6 +63,10 @@ struct Call<'a> {
     /// Why the latest attempt gave no answer.
     trouble: String,
     refusal: Option<Error>,
+    /// Whether the answer may come from a leader that most listed nodes do not confirm.
+    takes_lone_word: bool,
+    /// What a leader has said of a key that it does not know yet.
+    doubt: Option<Error>,
 }
 
 impl Client {
@@ -73,6 +83,11 @@ impl Client {
     /// Includes any authority node that a redirect has named since.
     pub fn profile(&self) -> &Profile {
         &self.profile
+    }
+
+    /// Whether most of the listed nodes have confirmed the node that gave the last answer.
+    pub fn is_leader_confirmed(&self) -> bool {
+        self.leader.is_some()
     }
 
     pub fn act_as(&mut self, key: &SigningKey) {
@@ -121,10 +136,21 @@ impl Client {
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
+        let takes_lone_word = request == Request::Node(NodeRequest::List);
         let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames());
         let deadline = Instant::now() + self.timeout;
         let trouble = "no authority node answered".into();
-        let mut call = Call { frames, deadline, progress, part, chunks: Vec::new(), trouble, refusal: None };
+        let mut call = Call {
+            frames,
+            deadline,
+            progress,
+            part,
+            chunks: Vec::new(),
+            trouble,
+            refusal: None,
+            takes_lone_word,
+            doubt: None,
+        };
         let (mut has_reason, mut may_be_half_done) = (false, false);
         while Instant::now() < call.deadline {
             let Some(link) = self.leader.take().or_else(|| self.find_leader(None, &mut call)) else {
@@ -147,13 +173,19 @@ impl Client {
                     );
                     return Err(Error { kind: ErrorKind::Unavailable, message, ..error });
                 }
-                Ok(outcome) => return outcome.map(|response| (response, call.chunks)),
+                Ok(outcome) => {
+                    self.leader.take_if(|link| !link.is_confirmed);
+                    return outcome.map(|response| (response, call.chunks));
+                }
                 // The leader's own reason says more than a repeat that the deadline cut short.
                 Err(_) if has_reason && is_too_late_to_tell => {}
                 Err(error) => call.trouble = error.to_string(),
             }
             may_be_half_done = goes_in_parts;
             std::thread::sleep(RETRY_PAUSE);
+        }
+        if let Some(doubt) = call.doubt {
+            return Err(doubt);
         }
         let message =
             format!("not finished within {:.1?}, and safe to ask again: {}", self.timeout, call.trouble);
@@ -209,7 +241,8 @@ impl Client {
     /// Asks all nodes at once, so that a frozen one costs nothing.
     ///
     /// A replaced node may still be listed, and in a thief's hands. So one that says that it leads is believed
-    /// once most listed nodes agree, or else if none of those that answer says otherwise.
+    /// only once most listed nodes agree. For the list of nodes, with which an operator mends a profile that has too
+    /// few of them left, it is enough that none of those that answer says otherwise.
     fn find_leader(&mut self, except: Option<&Contact>, call: &mut Call) -> Option<Link> {
         let (results, probes) = mpsc::channel();
         for contact in self.profile.authorities.iter().filter(|contact| Some(*contact) != except) {
@@ -224,15 +257,18 @@ impl Client {
         let count =
             |votes: &[Option<PublicKey>], key| votes.iter().filter(|vote| **vote == Some(key)).count();
         let mut unheard: BTreeSet<_> = self.voters.iter().copied().collect();
-        let mut needed = self.voters.len() / 2 + 1;
+        let majority = self.voters.len() / 2 + 1;
+        let mut needed = majority;
         while claims.iter().all(|(key, _)| count(&votes, *key) < needed) {
             // A claim that nobody has denied waits for every other node to answer or fail.
-            let is_undenied = claims.iter().any(|(key, _)| count(&votes, *key) == votes.len());
+            let is_undenied =
+                call.takes_lone_word && claims.iter().any(|(key, _)| count(&votes, *key) == votes.len());
             let wait =
                 if is_undenied { call.deadline } else { until }.saturating_duration_since(Instant::now());
             let (contact, probed) = match probes.recv_timeout(wait) {
                 Ok(answer) => answer,
                 Err(mpsc::RecvTimeoutError::Timeout) => return None,
+                Err(mpsc::RecvTimeoutError::Disconnected) if !call.takes_lone_word => return None,
                 Err(mpsc::RecvTimeoutError::Disconnected) => {
                     let is_doubted = !claims.is_empty() && votes.contains(&None);
                     self.doubted_since = is_doubted.then(|| self.doubted_since.unwrap_or_else(Instant::now));
@@ -246,11 +282,18 @@ impl Client {
             let vote = match probed {
                 Probed::Claims(outcome) => {
                     claims.push((contact.key, outcome));
-                    call.trouble = format!("no other node confirms that {} leads", contact.address);
+                    call.trouble = format!("{} says that it leads, {UNCONFIRMED}", contact.address);
+                    Some(contact.key)
+                }
+                Probed::Doubts(doubt) => {
+                    call.doubt = Some(doubt);
                     Some(contact.key)
                 }
                 Probed::Follows(leader) => {
-                    call.trouble = "the authority has no leader in reach: two of its nodes must be up".into();
+                    if claims.is_empty() {
+                        call.trouble =
+                            "the authority has no leader in reach: two of its nodes must be up".into();
+                    }
                     let named = leader.map(|Leader { address, key }| Contact { address, key });
                     let known = &mut self.profile.authorities;
                     known.extend(named.clone().filter(|named| !known.contains(named)));
@@ -268,11 +311,14 @@ impl Client {
             // The one that is still out may be frozen, and the others about to elect.
             until = until.min(Instant::now() + SILENCE);
         }
-        let (_, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed)?;
+        let (key, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed)?;
+        let is_confirmed = count(&votes, key) >= majority;
         let (link, members) = outcome.map_err(|refusal| call.refusal = Some(refusal)).ok()?;
-        self.doubted_since = None;
-        self.take_members(members);
-        Some(link)
+        (self.doubted_since, call.doubt) = (None, None);
+        if is_confirmed {
+            self.take_members(members);
+        }
+        Some(Link { is_confirmed, ..link })
     }
 
     fn take_members(&mut self, mut members: Vec<Member>) {
@@ -304,10 +350,11 @@ fn probe(contact: &Contact, key: &SigningKey) -> io::Result<Probed> {
     Ok(match Exchange::default().take(&socket.receive()?)? {
         Step::Redirect(leader) => Probed::Follows(leader),
         Step::Finished(Err(error)) if error.kind == ErrorKind::Forbidden => Probed::Claims(Err(error)),
+        Step::Finished(Err(error)) if error.kind == ErrorKind::Unavailable => Probed::Doubts(error),
         answer => {
             let members =
                 if let Step::Finished(Ok(Response::Members(all))) = answer { all } else { Vec::new() };
-            Probed::Claims(Ok((Link { contact: contact.clone(), socket }, members)))
+            Probed::Claims(Ok((Link { contact: contact.clone(), socket, is_confirmed: false }, members)))
         }
     })
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_admin::{Leader, Reply, Request, Response};
+use postern_admin::{Leader, NodeRequest, Reply, Request, Response};
 use postern_net::{Event, Reactor, Routes};
 use postern_operator::{Client, Contact, Profile};
 use postern_wire::{BootTime, Network, Service, SigningKey};
@@ -39,9 +39,13 @@ fn follower_of(seed: u8, leader: Option<&Contact>) -> Contact {
 }
 
 fn answer(listed: Vec<Contact>, timeout: Duration) -> Option<Response> {
+    answer_to(Request::WhoAmI, listed, timeout)
+}
+
+fn answer_to(request: Request, listed: Vec<Contact>, timeout: Duration) -> Option<Response> {
     let mut client = Client::new(Profile::new(key(0).public(), &key(9), listed));
     client.set_timeout(timeout);
-    client.ask(Request::WhoAmI).ok()
+    client.ask(request).ok()
 }
 
 #[test]
@@ -60,11 +64,12 @@ fn a_replaced_node_that_says_it_leads_is_not_believed_against_the_others() {
 }
 
 #[test]
-fn one_listed_node_is_enough_while_the_others_are_gone() {
+fn one_listed_node_is_enough_only_to_list_the_nodes() {
     let leader = node(1, 0, Reply::Done(Response::Done));
     let gone = Contact { key: key(7).public(), ..leader.clone() };
     let replaced = [follower_of(3, None), follower_of(4, None), follower_of(2, Some(&leader))];
     for listed in [[gone.clone(), gone, leader], replaced] {
-        assert_eq!(answer(listed.into(), TIMEOUT), Some(Response::Done));
+        assert_eq!(answer(listed.to_vec(), ELECTION), None);
+        assert_eq!(answer_to(Request::Node(NodeRequest::List), listed.into(), TIMEOUT), Some(Response::Done));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Arguments;
 use std::io::{Write, stderr};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
@@ -21,6 +22,8 @@ pub(crate) struct Shared {
     pub crew: Crew,
     pub meeting: Meeting,
     profile: Profile,
+    /// Where `authority replace` saves the present nodes.
+    admin_file: PathBuf,
     verbose: bool,
     recorder: Mutex<Recorder>,
     warnings: Mutex<Vec<String>>,
@@ -40,7 +43,7 @@ impl Shared {
         share: Share,
         crew: Crew,
         meeting: Meeting,
-        profile: Profile,
+        (profile, admin_file): (Profile, PathBuf),
         recorder: Recorder,
         verbose: bool,
     ) -> Self {
@@ -50,6 +53,7 @@ impl Shared {
             crew,
             meeting,
             profile,
+            admin_file,
             verbose,
             recorder: Mutex::new(recorder),
             warnings,
@@ -59,7 +63,7 @@ impl Shared {
     }
 
     pub(crate) fn admin(&self) -> Client {
-        Client::new(self.profile.clone())
+        Client::new(Profile::load(&self.admin_file).unwrap_or_else(|_| self.profile.clone()))
     }
 
     /// What all shares see alike is recorded by share 0 alone.

@@ -147,7 +147,7 @@ impl Clock {
 
 impl Walls {
     /// These hold the true time unless both sets are wrong by the same amount.
-    pub(crate) fn agreed(self) -> Option<TimeBounds> {
+    fn agreed(self) -> Option<TimeBounds> {
         named(self.nodes?.covering(self.relays?))
     }
 }

@@ -31,7 +31,10 @@ impl Proposer {
         let mut proposer = Self { reign, applied: 0, in_flight: VecDeque::new(), outbox: Vec::new() };
         proposer.propose(
             now,
-            [Change::Upgrade].into_iter().chain(is_from_backup.then_some(Change::Close)).collect(),
+            [Change::Upgrade, Change::WitnessCommits]
+                .into_iter()
+                .chain(is_from_backup.then_some(Change::Close))
+                .collect(),
         );
         proposer
     }

@@ -12,7 +12,7 @@ use postern_wire::{DeviceId, Signable, pb};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::state::{DeviceIndex, GrantIndex, State};
+use crate::state::{DeviceIndex, GrantIndex, LONG_LIST, State};
 
 const CHUNK: usize = 256;
 /// What encoding an item costs on one core, in microseconds or so, and what signing it adds.
@@ -176,11 +176,17 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         if is_live { state.keys.names.seal_missions(recipient.id, names()) } else { Bytes::new() };
     let tags = named.iter().map(|it| missions.tag(*it)).filter(|tag| !leavings.is_out_of(grant.sender, *tag));
     let (tags, is_held) = (Vec::from_iter(tags.map(|tag| tag.0)), state.directory.edges().is_held(grant));
+    let listing = match missions.memberships(grant.recipient).len() {
+        count if count > LONG_LIST => pb::Listing::Shared,
+        count if count == tags.len() && is_live && !is_held => pb::Listing::All,
+        _ => pb::Listing::Unsaid,
+    };
     let earlier_phones =
         state.directory.edges().earlier_phones_grant(index).map(GrantId::to_bytes).unwrap_or_default();
     // The tags, the start of the sealed names and an id are hashes already.
     let hashes = tags.iter().chain(sealed_missions.first_chunk()).chain(earlier_phones.first_chunk());
-    let digest = hashes.fold(u64::from(is_held), |digest, hash| digest ^ u64::from_be_bytes(*hash));
+    let digest = hashes
+        .fold(u64::from(is_held) + 2 * listing as u64, |digest, hash| digest ^ u64::from_be_bytes(*hash));
     let after_revocation = state.directory.holds().limits.last_number(grant.id);
     let term = [grant.not_after.0, state.directory.grants().explicit_until(index).0, after_revocation];
     let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, term));
@@ -193,6 +199,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
             .then(|| state.directory.grants().explicit_until(index).0),
         sealed_missions,
         earlier_phones,
+        listing: listing.into(),
         number: grant.number,
         grant: grant.id.to_bytes(),
         sender: sender.id.to_bytes(),

@@ -24,7 +24,8 @@ pub(super) struct Timekeeping {
     /// Set once half of the relays are heard.
     clock: Option<Clock>,
     is_unknown: bool,
-    /// While the time is unknown: the likeliest, to date revocations by.
+    /// While the time is unknown: the last that is known, to date revocations by. A date that is ahead would have
+    /// senders give up later mail.
     presumed: Time,
     is_lost: bool,
     wall_distance: Option<Duration>,
@@ -120,7 +121,7 @@ impl Timekeeping {
             self.ask(turn);
             turn.wake_at(turn.now + WALL_CHECK_INTERVAL);
             self.is_unknown = self.is_at_a_loss(turn);
-            self.presumed = walls.agreed().map_or(logged.late, |walls| walls.late.max(logged.late));
+            self.presumed = logged.late;
         }
         clock
     }

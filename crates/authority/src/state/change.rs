@@ -224,4 +224,6 @@ pub(crate) enum Change {
     },
     /// As [`Change::Restrict`], and issues at once the grants that it extends.
     Release(Order),
+    /// Gives a card to each commit that has none.
+    WitnessCommits,
 }

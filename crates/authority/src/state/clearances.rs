@@ -39,8 +39,8 @@ pub(crate) struct Lapse {
 
 /// A time in which most of the nodes were down. They may instead have run, cleared a lone relay, and been rolled back.
 ///
-/// That relay has a later checkpoint than the log's on its disk, along with its clearances. So each relay that shows
-/// an earlier checkpoint rules itself out. A relay that has lost its disk never can, and the doubt about it stays.
+/// That relay has had a later checkpoint than the log's. So each relay that has run through the outage, and has had none,
+/// rules itself out. One that has restarted never can, since its disk may be as old as the log, and the doubt about it stays.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Outage {
     lapse: Lapse,

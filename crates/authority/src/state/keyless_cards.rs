@@ -124,6 +124,39 @@ impl State {
         }
     }
 
+    /// Releases before 0.3.0 made no such cards.
+    pub(super) fn witness_commits(&mut self) {
+        for number in 1..=self.revocations.committed() {
+            let commit = self
+                .revocations
+                .get(number)
+                .and_then(|it| Some((commit_card_id(it.request), it.committed_at?)));
+            if let Some((id, at)) = commit.filter(|(id, _)| self.directory.keyless_card(*id).is_none()) {
+                self.witness(id, Kind::CommittedAt(at.0));
+            }
+        }
+    }
+
+    /// Release 0.1.0 counted no revisions. So a backup from then, once upgraded, gives an old fact the revision that the
+    /// true upgrade gave a later one.
+    pub(crate) fn is_later_at_same_revision(&self, card: &pb::DeviceCard) -> bool {
+        let Ok(id) = DeviceId::parse(&card.device) else { return false };
+        let (directory, said) =
+            (&self.directory, || self.keys.dossiers.open_dossier(id, &card.sealed_dossier).ok());
+        if let Some(index) = directory.devices().by_id(id) {
+            let known = &directory.devices()[index];
+            let is_reinvited = |said: pb::Dossier| matches!(said.kind, Some(Kind::Device(it)) if Time(it.issued_at) > known.issue.at);
+            return known.keys.is_none()
+                && directory.revision(index) == card.revision
+                && said().is_some_and(is_reinvited);
+        }
+        directory.keyless_card(id.0).is_some_and(|known| {
+            matches!(known.dossier.0.kind, Some(Kind::Operator(_) | Kind::Relay(_)))
+                && known.revision == card.revision
+                && said().is_some_and(|said| said != known.dossier.0)
+        })
+    }
+
     fn witness(&mut self, id: [u8; 16], kind: Kind) {
         let dossier = pb::Dossier { kind: Some(kind) };
         let is_news = self.directory.keyless_card(id).is_none_or(|known| known.dossier.0 != dossier);

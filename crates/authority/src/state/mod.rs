@@ -377,6 +377,7 @@ impl State {
                 directory.withhold_numbers();
                 released::upgrade(self);
             }
+            Change::WitnessCommits => self.witness_commits(),
             Change::Close => restore.close(),
             Change::Believe { key, at } => restore.believe(*key, *at),
             Change::Misled => restore.is_misled = true,

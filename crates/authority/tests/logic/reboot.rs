@@ -219,7 +219,14 @@ fn a_phone_is_cut_off_while_the_time_is_unknown() {
         let restrict = rig.restriction(action, vec![device("ben")]);
         ask!(rig, Request::Restrict(Restrict { preview: true, ..restrict.clone() }) => Restricted);
         let logged = ask!(rig, Request::Restrict(restrict) => Restricted).revocation.unwrap();
-        assert!(logged.issued_at + seconds(1) > rig.true_time(), "it is dated as of the outage's start");
+        assert!(
+            logged.issued_at + seconds(7_000) < rig.true_time(),
+            "it is dated by clocks that nobody believes"
+        );
+        let (request, name, reason) = (postern_wire::RequestId([1; 16]), "hq".into(), String::new());
+        let replacing =
+            rig.ask(Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false });
+        assert!(replacing.unwrap_err().message.contains("by name"));
         assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
         assert_eq!(confirm(&mut rig), Ok(Response::Done));
         assert_serves_by_the_true_time(&mut rig);

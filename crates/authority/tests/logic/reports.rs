@@ -256,7 +256,7 @@ fn after_an_unnoticed_rollback_nothing_is_never_handed_that_a_lost_disk_may_have
             rig.relays[0].ask_feed(feed_request::Kind::Clear(clear));
             rig.run(seconds(2));
             rig.relays[..usize::from(is_wiped)].iter_mut().for_each(|relay| relay.wipe());
-            rig.relays.iter_mut().for_each(|relay| relay.restart());
+            rig.relays.iter_mut().filter(|_| was_alone).for_each(|relay| relay.restart());
             rig.relays.iter_mut().enumerate().for_each(|(at, relay)| relay.silent = at == 0 && is_late);
             rig.take_over(Some(&folder));
             rig.run(seconds(3));
@@ -272,21 +272,26 @@ fn after_an_unnoticed_rollback_nothing_is_never_handed_that_a_lost_disk_may_have
     }
 }
 
+/// A disk that is as old as the log looks just like one that has been through a power cut.
 #[test]
-fn a_relay_that_returns_from_an_outage_with_its_disk_leaves_no_doubt_though_it_missed_a_retirement() {
-    let mut rig = revoked(|rig| {
-        rig.run(seconds(20));
-        rig.relays[0].silent = true;
-        rig.take_over(Some(&rig.backup()));
-        rig.run(seconds(3));
-        let retire = rig.rotation(true);
-        assert_eq!(rig.ask(retire), Ok(Response::Done));
-        rig.relays[0].restart();
-        rig.relays[0].silent = false;
-        rig.run(seconds(3));
-    });
-    (0..3).for_each(|relay| testify(&mut rig, relay, relay > 0, 2, ten_bundles()));
-    assert_eq!(counts(&mut rig), [2, 0, 0, 8]);
+fn only_a_relay_that_ran_through_an_outage_leaves_no_doubt_though_it_missed_a_retirement() {
+    for (has_restarted, expected) in [(false, [2, 0, 0, 8]), (true, [2, 0, 8, 0])] {
+        let mut rig = revoked(|rig| {
+            rig.run(seconds(20));
+            rig.relays[0].silent = true;
+            rig.take_over(Some(&rig.backup()));
+            rig.run(seconds(3));
+            let retire = rig.rotation(true);
+            assert_eq!(rig.ask(retire), Ok(Response::Done));
+            if has_restarted {
+                rig.relays[0].restart();
+            }
+            rig.relays[0].silent = false;
+            rig.run(seconds(3));
+        });
+        (0..3).for_each(|relay| testify(&mut rig, relay, relay > 0, 2, ten_bundles()));
+        assert_eq!(counts(&mut rig), expected);
+    }
 }
 
 #[test]

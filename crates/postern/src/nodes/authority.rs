@@ -148,6 +148,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         Command::RotateKey { root_key, retire_older } => {
             let mut admin = context.admin()?;
             let root = read_root(&root_key, &admin)?;
+            // A restored authority may have lost the operator's own key.
+            admin.act_as(&root);
             let epoch = rotate(&mut admin, &root, retire_older)?;
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
@@ -171,9 +173,15 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 fn rotate(admin: &mut Client, root: &SigningKey, retire_older: bool) -> Result<u32> {
     // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
     admin.ask::<OperatorInfo>(Request::WhoAmI)?;
-    let epoch = admin.status()?.signer;
+    let (status, plain) =
+        (admin.status()?, |epoch, key: &SigningKey| Request::rotate_signer(root, epoch, key, false));
+    let mut epoch = status.signer;
+    // Epochs have no gaps, and the nodes' folders may remember a retirement whose cards no relay has any more.
+    while Some(epoch + 1) < status.oldest_signer {
+        epoch = add_key(admin, epoch, plain)?;
+    }
     if !retire_older {
-        return add_key(admin, epoch, |epoch, key| Request::rotate_signer(root, epoch, key, false));
+        return add_key(admin, epoch, plain);
     }
     // The first key retires all that the authority knows of, so the command may be cut short after that request.
     let epoch = add_key(admin, epoch, |epoch, key| Request::begin_retirement(root, epoch, key))?;
@@ -250,6 +258,12 @@ fn stakes(stands: &Resumption) -> String {
 fn members(request: NodeRequest, save: bool, context: &Context) -> Result<()> {
     let mut admin = context.admin()?;
     let members: Vec<Member> = admin.ask(Request::Node(request))?;
+    if !admin.is_leader_confirmed() {
+        context.out.note(
+            "Most of the nodes in your admin.toml do not confirm this list, and a replaced node could have made it up. \
+             Compare the keys with those that `postern authority replace` printed.",
+        );
+    }
     if save {
         let mut profile = admin.profile().clone();
         profile.authorities =

@@ -21,6 +21,9 @@ pub(crate) struct Options {
 
 pub(super) fn run(Options { relays, root_key, caution }: Options, context: &Context) -> Result<()> {
     let mut admin = context.admin()?;
+    let root = root_key.map(|path| read_root(&path, &admin)).transpose()?;
+    // A restored authority may not know the operator's own key until it has heard the relays that are gone.
+    root.iter().for_each(|root| admin.act_as(root));
     let mut request =
         WriteOff { relays, reason: caution.consent.reason, preview: true, ..Default::default() };
     let preview: WrittenOff = admin.ask(Request::WriteOff(request.clone()))?;
@@ -46,9 +49,8 @@ pub(super) fn run(Options { relays, root_key, caution }: Options, context: &Cont
     }
     context.out.note(stakes);
     if preview.needs_root {
-        let path =
-            root_key.context("most relays are dead, so this needs the root key: pass --root-key FILE")?;
-        request.root_order = Some(Attested::by_root(&preview.order, &read_root(&path, &admin)?));
+        let root = root.context("most relays are dead, so this needs the root key: pass --root-key FILE")?;
+        request.root_order = Some(Attested::by_root(&preview.order, &root));
     }
     let relays = count(request.relays.len(), "relay");
     context.out.confirm(&format!("Write off {relays} for good?"), caution.consent.yes)?;

@@ -72,12 +72,18 @@ fn one_node_from_an_earlier_history_rolls_nothing_back_however_high_its_terms() 
     }
 }
 
+#[test]
+fn a_relay_that_knows_only_replaced_nodes_learns_the_way_from_its_peers() {
+    play([Step::ReplaceAllWithout(WEST), Step::WipeRelay(SOUTH)]);
+}
+
 fn draw(dice: &mut Entropy, site: &Site) -> Step {
     let mut below = |bound: usize| dice.below(bound as u64) as usize;
-    match below(12) {
+    match below(13) {
         0..3 => Step::Replace(below(3), [Old::Dead, Old::Returns, Old::RunsOn][below(3)]),
         3 => [Step::Retire, Step::Rotate][below(2)],
         4 => Step::Revoke,
+        12 => Step::WipeRelay(below(3)),
         _ => {
             let (spared, is_alike) = ([3, 3, 0, 1, 2][below(5)], below(2) == 0);
             let is_alone = below(4) == 0;

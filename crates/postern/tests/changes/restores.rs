@@ -112,6 +112,57 @@ fn a_retirement_that_outlasts_its_command_is_shown_and_then_finished() {
 }
 
 #[test]
+fn a_retirement_whose_cards_are_lost_with_the_relays_does_not_keep_the_authority_closed() {
+    let (cluster, _dir) = idle_cluster();
+    postern(&cluster, "authority backup backup");
+    postern(&cluster, "authority rotate-key --root-key root.key --retire-older");
+    let noted = |zone| std::fs::read_to_string(cluster.dir().join(format!("authority-{zone}/retired.toml")));
+    eventually("the notes", || ZONES.iter().all(|zone| noted(zone).is_ok_and(|it| it.contains("= 3"))));
+    let relays = ZONES.map(|zone| cluster.relay(zone, 0).unwrap().name);
+    relays.iter().for_each(|relay| cluster.wipe(relay).unwrap());
+    restore(&cluster, "backup");
+    relays.iter().for_each(|relay| cluster.start(relay).unwrap());
+    assert_eq!(postern(&cluster, "authority rotate-key --root-key root.key")[0]["signer"], 3);
+    assert_eq!(await_status(&cluster, "service", is_at_rest).oldest_signer, Some(3));
+}
+
+#[test]
+fn the_root_key_ends_a_restore_that_has_lost_the_operators_key() {
+    let (cluster, _dir) = idle_cluster();
+    postern(&cluster, "authority backup backup");
+    postern(&cluster, "operator add kim --role admin --out kim.toml");
+    let lost = ["south", "west"].map(|zone| cluster.relay(zone, 0).unwrap().name);
+    lost.iter().for_each(|relay| cluster.kill(relay).unwrap());
+    restore(&cluster, "backup");
+    let mut kim = postern_operator::Client::open(&cluster.dir().join("kim.toml")).unwrap();
+    kim.set_timeout(std::time::Duration::from_secs(1));
+    eventually("the leader's doubt", || kim.status().is_err_and(|it| it.message.contains("--root-key")));
+
+    postern(
+        &cluster,
+        &format!("--admin kim.toml relay write-off {} --root-key root.key --yes", lost.join(" ")),
+    );
+    assert_eq!(postern(&cluster, "--admin kim.toml operator list").last().unwrap()["name"], "kim");
+}
+
+/// A replaced node that a thief runs looks just like this to someone whose profile still lists it.
+#[test]
+fn a_leader_that_most_listed_nodes_do_not_confirm_is_believed_only_about_the_nodes() {
+    let (cluster, _dir) = idle_cluster();
+    postern(&cluster, "device add ana --mission flood");
+    let [leader, ..] = authorities(&cluster);
+    let mut profile = postern_operator::Profile::load(&cluster.admin_file()).unwrap();
+    for node in profile.authorities.iter_mut().filter(|node| node.address != leader.address.to_string()) {
+        (node.address, node.key.0[0]) =
+            (postern_cluster::reserve_address().unwrap().to_string(), !node.key.0[0]);
+    }
+    profile.save(&cluster.admin_file()).unwrap();
+    assert_eq!(exit_code(&cluster, "revoke --device ana --yes"), Some(3));
+    assert_eq!(postern(&cluster, "authority list --save").len(), 3);
+    assert_eq!(postern(&cluster, "revoke --device ana --yes")[0]["state"], "committed");
+}
+
+#[test]
 fn a_new_key_is_taken_straight_after_the_restore_of_a_retired_one() {
     let (cluster, _dir) = idle_cluster();
     postern(&cluster, "authority backup backup");

@@ -5,6 +5,7 @@ mod mail;
 mod missions;
 mod operators;
 mod phones;
+mod restores;
 mod site;
 
 use serde_json::Value;

@@ -97,7 +97,13 @@ impl Accepting<'_> {
         let Some(mission) = envelope.header().mission.filter(|_| envelope.wrapped_key().is_some()) else {
             return Ok(());
         };
-        self.view.gate.admit_order(&edge.terms, mission, edge.missions.listed())
+        let (gate, queued_after) = (self.view.gate, envelope.header().queued_after);
+        match gate.admit_order(&edge.terms, mission, edge.missions.listed()) {
+            Err(Reason::DirectoryBehind) if gate.stores_unlisted_order(&edge.missions, queued_after) => {
+                Ok(())
+            }
+            verdict => verdict,
+        }
     }
 
     /// Its first custodian has made the whole check. To turn it down here would only leave it to a merge.

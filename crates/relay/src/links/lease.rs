@@ -10,6 +10,7 @@ use postern_wire::{BootTime, Entropy, LinkId, PublicKey, Service, Time, pb};
 use super::challenges::Challenges;
 use super::feed::Feed;
 use super::followed::Followed;
+use super::guidance::Guidance;
 use super::trust::Trust;
 use crate::custody::{Custody, SignedKind};
 use crate::effect::Effects;
@@ -39,6 +40,7 @@ pub(crate) struct Uplink {
     pub(super) feed: Feed,
     pub(super) trust: Trust,
     pub(crate) challenges: Challenges,
+    pub(crate) guidance: Guidance,
     dial_at: BootTime,
     attempts: usize,
     slow_answers_passed: u8,
@@ -168,6 +170,7 @@ impl Uplink {
 impl Following<'_> {
     pub(crate) fn poll(&mut self, net: &mut Sockets, confirmation: Confirmation) {
         self.go_on_recalling(net);
+        self.uplink.guidance.poll(net, self.view.now);
         match &self.uplink.lease {
             Some(lease) if self.view.now >= lease.give_up_at && !lease.is_amid_frame(net, self.view.now) => {
                 self.reset_lease(net)
@@ -239,6 +242,7 @@ impl Following<'_> {
     pub(crate) fn renew(&mut self, net: &mut Sockets) {
         self.uplink.lease.iter_mut().for_each(|link| link.has_given_lease = true);
         self.uplink.slow_answers_passed = 0;
+        self.uplink.guidance.note_lease(self.view.now);
         self.ask_for_lease(net);
     }
 
@@ -270,7 +274,9 @@ impl Following<'_> {
         let hint = self.uplink.leader_hint.take().filter(|node| !self.uplink.trust.is_replaced(node));
         let leader = hint.unwrap_or_else(|| {
             self.uplink.attempts += 1;
-            known[self.uplink.attempts % known.len()].clone()
+            let told = self.uplink.guidance.nodes().iter().filter(|node| !known.contains(node));
+            let nodes = Vec::from_iter(known.iter().chain(told));
+            nodes[self.uplink.attempts % nodes.len()].clone()
         });
         let Ok(key) = PublicKey::parse(&leader.key) else { return };
         let renewal = self.uplink.challenges.draw(self.entropy, self.view.now);
@@ -325,6 +331,7 @@ impl Following<'_> {
     /// Ends the link, if it is one to the authority.
     pub(crate) fn reset(&mut self, net: &mut Sockets, link: LinkId) {
         self.uplink.parting.take_if(|parting| *parting == link);
+        self.uplink.guidance.end(net, link);
         if self.uplink.is_lease(link) {
             self.reset_lease(net);
         } else if self.uplink.is_feed(link) {

@@ -4,6 +4,7 @@
 mod challenges;
 mod feed;
 mod followed;
+mod guidance;
 mod lease;
 mod peers;
 mod trust;

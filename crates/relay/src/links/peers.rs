@@ -380,6 +380,21 @@ impl Peers {
         reply(net, link, Reply::Pong(pong));
     }
 
+    /// Tells a peer that has lost the authority who its nodes are.
+    pub(crate) fn guide(
+        &mut self,
+        net: &mut Sockets,
+        view: View,
+        custody: &Custody,
+        relay: RelayId,
+        epoch: u64,
+    ) {
+        if let Some(link) = self.link(relay).filter(|_| view.layout.epoch > epoch) {
+            let placement = custody.signed_records().newest(SignedKind::Placement);
+            link.ask(net, Request::Guidance(pb::Guidance { signers: view.keys.signers_after(0), placement }));
+        }
+    }
+
     /// For every frame on a link that this relay has dialled.
     pub(crate) fn heard(&mut self, now: BootTime, relay: RelayId) {
         let Some(Peer { link: Some(link), failures, silent_since, .. }) = self.all.get_mut(&relay) else {

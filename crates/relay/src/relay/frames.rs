@@ -30,6 +30,12 @@ impl Relay {
             self.lease_reply(net, Message::decode(frame)?)
         } else if self.uplink.is_feed(link) {
             self.feed_reply(net, Message::decode(frame)?)
+        } else if let Some(key) = self.uplink.guidance.kept(link) {
+            if let Some(PeerRequest::Guidance(told)) = pb::PeerRequest::decode(frame)?.kind {
+                self.uplink.guidance.take(self.ledger.view(self.now), key, &told);
+                self.follow().reset(net, link);
+            }
+            Ok(())
         } else {
             Ok(())
         }
@@ -60,7 +66,14 @@ impl Relay {
         let Some(request) = request.kind else { return Ok(()) };
         match request {
             PeerRequest::Ping(ping) => {
-                self.peers.take_ping(net, self.ledger.view(self.now), &self.custody, caller.link, ping)
+                self.peers.take_ping(net, self.ledger.view(self.now), &self.custody, caller.link, ping);
+                self.uplink.guidance.ask(net, self.ledger.view(self.now), caller.link);
+            }
+            PeerRequest::Guidance(told) => {
+                let view = self.ledger.view(self.now);
+                if let Some(member) = view.layout.members.get(&caller.relay) {
+                    self.uplink.guidance.take(view, member.key, &told);
+                }
             }
             PeerRequest::Forward(forward) => self.forwarded(net, caller, forward)?,
             PeerRequest::Copy(copy) => self.accept().take_copy(net, caller, copy)?,
@@ -107,7 +120,10 @@ impl Relay {
         peer: RelayId,
         reply: pb::PeerReply,
     ) -> Result<(), WireError> {
-        self.peers.heard(self.now, peer);
+        // A peer that says only this serves nobody.
+        if !matches!(reply.kind, Some(PeerReply::Lost(_))) {
+            self.peers.heard(self.now, peer);
+        }
         let Some(reply) = reply.kind else { return Ok(()) };
         match reply {
             PeerReply::Pong(pong) => self.peers.take_pong(self.now, peer, pong, &mut self.effects),
@@ -116,6 +132,9 @@ impl Relay {
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
             PeerReply::Statement(statement) => self.record().take_statement(peer, statement),
+            PeerReply::Lost(epoch) => {
+                self.peers.guide(net, self.ledger.view(self.now), &self.custody, peer, epoch)
+            }
             PeerReply::Retirement(told) => self.apply().take_retirement(net, &told)?,
         }
         Ok(())

@@ -290,6 +290,11 @@ impl Node for Relay {
                 self.sessions.open(link, peer, net.caller(link), now);
             }
             (Service::Peer, _) if self.peers.dialled(link).is_some() => {}
+            (Service::Peer, Some(link))
+                if self.ledger.booted_by().is_none() && self.uplink.guidance.is_lost(now) =>
+            {
+                self.uplink.guidance.ask_and_keep(net, self.ledger.view(now), link, peer)
+            }
             (Service::Peer, Some(link)) => {
                 self.peers.connected(net, self.ledger.view(now), link, peer, &mut self.effects)
             }

@@ -56,6 +56,14 @@ pub(crate) fn after_restore(grant: &pb::Signed) -> pb::Signed {
     sign(pb::Grant { number: grant.number + 1, missions: None, restored_at: u64::MAX, ..grant })
 }
 
+/// The grant's next edition, with a change.
+pub(crate) fn reissued(grant: &pb::Signed, change: impl FnOnce(&mut pb::Grant)) -> pb::Signed {
+    let mut grant = pb::Grant::unverified(grant).unwrap();
+    grant.number += 1;
+    change(&mut grant);
+    sign(grant)
+}
+
 pub(crate) fn directory() -> pb::Directory {
     pb::Directory {
         cards: [SENDER].into_iter().chain(RECIPIENTS).map(card).collect(),

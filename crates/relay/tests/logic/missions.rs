@@ -5,7 +5,7 @@ use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, MeasureKind, Reason};
 use postern_wire::{Envelope, Header, MissionTag, Time};
 
-use crate::authority::{MISSION, RECIPIENTS, SENDER, after_restore, taking_orders};
+use crate::authority::{MISSION, RECIPIENTS, SENDER, after_restore, reissued, taking_orders};
 use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place, signed};
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -98,6 +98,47 @@ fn an_order_whose_joining_a_restore_has_lost_is_not_handed_over_and_holds_up_not
     (0..3).for_each(|relay| rig.feed(relay));
     rig.run(100);
     assert_handed(&mut rig, &["not a member", "whole"]);
+}
+
+fn reissue(rig: &mut Rig, change: impl FnOnce(&mut pb::Grant)) {
+    rig.directory.grants[0] = reissued(&rig.directory.grants[0], change);
+    (0..3).for_each(|relay| rig.feed(relay));
+    rig.run(100);
+}
+
+#[test]
+fn an_order_whose_joining_an_unnoticed_rollback_has_lost_is_not_handed_over_and_holds_up_nothing() {
+    let mut rig = rig();
+    assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
+    reissue(&mut rig, |grant| (grant.missions, grant.listing) = (None, pb::Listing::All.into()));
+    // Its sender still goes by the lost edition.
+    assert_eq!(submit(&mut rig, bundle(2, Some(MISSION))), Ok(()));
+    assert_eq!(submit(&mut rig, bundle(3, None)), Ok(()));
+    rig.run(1_000);
+    assert_handed(&mut rig, &["not a member", "not a member", "whole"]);
+}
+
+#[test]
+fn an_order_from_before_a_restore_is_kept_while_its_grant_is_too_short_to_tell() {
+    let mut rig = rig();
+    assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
+    rig.directory.grants[0] = after_restore(&rig.directory.grants[0]);
+    reissue(&mut rig, |grant| grant.listing = pb::Listing::Shared.into());
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, collect(1));
+    rig.run(200);
+    let told = rig.told(recipient);
+    assert!(!is_caught_up(&told, 1) && !told.iter().any(|frame| matches!(frame, ToDevice::Parcel(_))));
+    reissue(&mut rig, |grant| grant.missions = Some(MISSION.to_bytes()));
+    assert_handed(&mut rig, &["whole"]);
+}
+
+#[test]
+fn a_grant_from_before_the_time_was_set_back_delivers() {
+    let mut rig = rig();
+    reissue(&mut rig, |grant| grant.not_before = NEXT_DAY.0);
+    assert_eq!(submit(&mut rig, bundle(1, None)), Ok(()));
+    assert_handed(&mut rig, &["whole"]);
 }
 
 #[test]

@@ -40,19 +40,20 @@ impl<'w> Run<'w> {
         let (share, layout, mut setup) = (options.share(), &workload.layout, Setup::default());
 
         let began = Instant::now();
-        let (nodes, mut admin, meet) = match &options.stage {
+        let (nodes, mut admin, admin_file, meet) = match &options.stage {
             Stage::Own { program } => {
                 say(
                     options.verbose,
                     format_args!("starting 3 authority nodes and {} relays", 3 * layout.relays_per_zone),
                 );
                 let nodes = Nodes::launch(&options, program, layout, &foresight)?;
-                let admin = nodes.cluster.admin();
-                (Some(nodes), admin, None)
+                let (admin, admin_file) = (nodes.cluster.admin(), nodes.cluster.admin_file());
+                (Some(nodes), admin, admin_file, None)
             }
             Stage::Running { admin, meet, .. } => (
                 None,
                 Client::open(admin).with_context(|| format!("reading {}", admin.display()))?,
+                admin.clone(),
                 meet.as_deref(),
             ),
         };
@@ -75,8 +76,14 @@ impl<'w> Run<'w> {
         let mut recorder = Recorder::create(&history.join(format!("operator-{}.jsonl", share.index)))?;
         recorder.record::<&str>(postern_history::Event::Outcomes { at: clock::now(), receipts });
         let crew = Crew::start(&options, workload, receipts, &relays, devices)?;
-        let shared =
-            Arc::new(Shared::new(share, crew, meeting, admin.profile().clone(), recorder, options.verbose));
+        let shared = Arc::new(Shared::new(
+            share,
+            crew,
+            meeting,
+            (admin.profile().clone(), admin_file),
+            recorder,
+            options.verbose,
+        ));
         let own = nodes.map(|nodes| OwnCluster {
             cluster: nodes.cluster.clone(),
             sampler: Sampler::start(&nodes.cluster, shared.crew.worker_pids()),

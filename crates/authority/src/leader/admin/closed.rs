@@ -13,6 +13,10 @@ use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
 
+const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
+    deliveries at once, so first suspend or revoke by name any phone that must not collect";
+const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
+
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
 /// every relay in reach is over in moments, so most requests wait for that too.
 pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bool {
@@ -27,7 +31,7 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
     let has_taken_back = reign.opening().is_informed()
         && state.restore.is_closed
         && !reign.opening().is_taking_back(turn, &reign.log);
-    let lacks_time = reign.opening().is_informed() && reign.timekeeping().clock().is_none();
+    let lacks_time = lacks_time(reign);
     match request {
         _ if needs_no_hearing(request) => false,
         // It is told why it cannot be served.
@@ -38,8 +42,8 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         Request::RevokeRelay { .. } | Request::RevocationStatus { .. } | Request::WriteOff(_) => {
             !reign.opening().is_informed()
         }
-        // Confirming the time starts deliveries, so whatever must precede them is served before that.
-        _ if lacks_time && !state.restore.is_closed => !needs_no_time(request),
+        // Confirming the time starts deliveries, so the operator must first hear what is logged and what is not.
+        _ if lacks_time && !state.restore.is_closed => false,
         // Such a revocation is then in the log before the first lease.
         Request::Restrict(restrict) if is_by_name(state, restrict) => !has_taken_back,
         Request::ResumeAuthority { .. } => !is_stuck || !reign.opening().is_settled(&reign.log),
@@ -55,13 +59,21 @@ fn needs_no_hearing(request: &Request) -> bool {
     )
 }
 
+fn lacks_time(reign: &Reign) -> bool {
+    reign.opening().is_informed() && reign.timekeeping().clock().is_none()
+}
+
 /// Whether it only looks or takes permission away, and issues no card or grant.
 fn needs_no_time(request: &Request) -> bool {
     match request {
         Request::Restrict(restrict) => {
             restrict.action != Action::Resume && restrict.selection.issued_by.is_none()
         }
-        Request::RevokeOperator { .. } => true,
+        Request::RevokeOperator { .. }
+        | Request::RevokeRelay { .. }
+        | Request::WriteOff(_)
+        | Request::Found
+        | Request::ConfirmClocks { .. } => true,
         _ => request.role() == Role::Viewer && !is_report(request),
     }
 }
@@ -82,6 +94,9 @@ fn is_unfounded(turn: &Turn) -> bool {
 pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error> {
     if is_unfounded(call.turn) && !needs_no_hearing(request) {
         return Err(Error::new(ErrorKind::Unavailable, UNFOUNDED));
+    }
+    if lacks_time(call.reign) && !call.state().restore.is_closed && !needs_no_time(request) {
+        return Err(Error::new(ErrorKind::Unavailable, NO_TIME));
     }
     let is_allowed = match request {
         Request::Restrict(restrict) => is_by_name(call.state(), restrict),
@@ -146,7 +161,8 @@ pub(super) fn qualify_refusal(
     {
         return error;
     }
-    let message = format!("{}, unless the relays know better, who are yet to be heard", error.message);
+    let message =
+        format!("{}, unless the relays know better, who are yet to be heard; {ROOT_HINT}", error.message);
     Error::new(ErrorKind::Unavailable, message)
 }
 

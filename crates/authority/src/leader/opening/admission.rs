@@ -330,7 +330,8 @@ impl Admitting<'_> {
         }
         // Logged ahead of its next checkpoint, after which it could no longer show what it had.
         let checkpoint = evidence::number_on_disk(&hello, turn.state.keys.ring());
-        if turn.state.clearances.can_rule_out(relay, checkpoint) {
+        // A relay that has restarted may have been rolled back along with the nodes.
+        if hello.booted_by > 0 && turn.state.clearances.can_rule_out(relay, checkpoint) {
             self.log.propose(turn.now, vec![Change::RuleOut { relay, checkpoint }]);
         }
         // It may be back on an older disk.

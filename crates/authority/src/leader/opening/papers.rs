@@ -9,7 +9,7 @@ use postern_wire::{COMMON, Signable, pb};
 
 use super::evidence::{audit_directory, believe};
 use crate::leader::proposer::{Proposer, Ticket};
-use crate::leader::turn::{Turn, audit};
+use crate::leader::turn::{Turn, audit, rough_time};
 use crate::proto::Proto;
 use crate::state::{Change, Clearance, State};
 
@@ -100,6 +100,11 @@ impl Papers {
             let Ok(card) = pb::DeviceCard::unverified(signed) else { continue };
             if directory.lacks_card(&card) {
                 lacked.extend(ring.open(signed).map(|card| (signed.signer, Change::AdoptCard(Proto(card)))));
+            } else if state.is_later_at_same_revision(&card) {
+                let later = |card: pb::DeviceCard| pb::DeviceCard { revision: card.revision + 1, ..card };
+                lacked.extend(
+                    ring.open(signed).map(|card| (signed.signer, Change::AdoptCard(Proto(later(card))))),
+                );
             } else {
                 outnumbered.extend(directory.outnumbered(&card.device, card.number));
             }
@@ -107,7 +112,9 @@ impl Papers {
         for signed in &grants {
             let Ok(grant) = pb::Grant::unverified(signed) else { continue };
             if directory.lacks_grant(&grant) {
-                lacked.extend(ring.open(signed).map(|it| (signed.signer, Change::AdoptGrant(Proto(it)))));
+                lacked.extend(
+                    ring.open(signed).map(|it| (signed.signer, Change::AdoptGrant(Proto(dated(turn, it))))),
+                );
             } else {
                 outnumbered.extend(directory.outnumbered(&grant.grant, grant.number));
             }
@@ -128,4 +135,9 @@ impl Papers {
             turn.wake_at(turn.now);
         }
     }
+}
+
+/// Release 0.1.0 gave grants no date. One may have been renewed at any time until now, and `--since` must not miss it.
+fn dated(turn: &Turn, grant: pb::Grant) -> pb::Grant {
+    if grant.issued_at == 0 { pb::Grant { issued_at: rough_time(turn).0, ..grant } } else { grant }
 }

@@ -159,7 +159,7 @@ impl Directory {
         self.numbers.skip_to(grant.number);
         let (not_before, term) = (Time(grant.not_before), self.term_in(grant));
         let issue = match grant.issued_at {
-            // It may have been renewed at any time until now, and `--since` must not miss it.
+            // Only in released logs: a leader now dates it first.
             0 => Issue { by: operators.reserve(&grant.issuer), at: now },
             at => Issue { by: operators.reserve(&grant.issuer), at: Time(at) },
         };

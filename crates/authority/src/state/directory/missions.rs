@@ -16,7 +16,7 @@ use crate::state::table::Table;
 /// So many of a mission's devices share a partition before the mission goes on in another.
 const RUN_MAX: u32 = 256;
 /// A device in more missions, such as a dispatch server, has its memberships indexed, and its grants do not name all.
-pub(super) const LONG_LIST: usize = 64;
+pub(crate) const LONG_LIST: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Part {

@@ -47,7 +47,7 @@ use imports::Imports;
 pub(crate) use leavings::Footing;
 use leavings::Leavings;
 use missions::Missions;
-pub(crate) use missions::{Move, Part};
+pub(crate) use missions::{LONG_LIST, Move, Part};
 use numbers::Numbers;
 pub(crate) use records::*;
 pub(crate) use rules::Outlook;

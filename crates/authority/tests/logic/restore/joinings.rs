@@ -69,6 +69,7 @@ fn a_restore_outnumbers_the_grant_that_told_of_a_lost_joining() {
     let (rig, lost) = lose_joining();
     for present in (0..3).map(|relay| edition(&rig, relay)) {
         assert_ne!(present.missions, lost.missions);
+        assert_eq!(present.listing(), pb::Listing::All);
         assert!(present.number > lost.number && present.restored_at > lost.restored_at);
     }
 }

@@ -26,6 +26,9 @@ pub(super) enum Step {
     Rotate,
     Retire,
     Revoke,
+    WipeRelay(usize),
+    /// Stops a relay for as long as it takes to replace the three nodes.
+    ReplaceAllWithout(usize),
     /// By zone.
     Lose([Option<Loss>; 3]),
 }
@@ -146,6 +149,17 @@ impl Site {
                 self.run(&format!("--home hq send orders --to {name}"));
                 assert_eq!(self.run(&format!("revoke --device {name} --yes"))[0]["state"], "committed");
                 self.revoked.push(name);
+            }
+            Step::WipeRelay(zone) => {
+                let relay = self.cluster.relay(ZONES[zone], 0).unwrap().name;
+                self.cluster.wipe(&relay).unwrap();
+                self.cluster.start(&relay).unwrap();
+            }
+            Step::ReplaceAllWithout(zone) => {
+                let relay = self.cluster.relay(ZONES[zone], 0).unwrap().name;
+                self.cluster.kill(&relay).unwrap();
+                ALL.into_iter().for_each(|zone| self.replace(zone, Old::Dead));
+                self.cluster.start(&relay).unwrap();
             }
             Step::Lose(losses) => {
                 let hit = || self.nodes.iter().zip(losses).filter_map(|(node, loss)| Some((node, loss?)));

@@ -48,7 +48,8 @@ fn announce(call: &mut Call, signer: NewSigner, retire_older: bool, invite_keys:
             )));
         }
         let invite_key = invite_keys.of(outgoing_before).map(|key| (outgoing_before, key));
-        let voids_invites = outgoing_before > keys.epoch();
+        // A key that is retired already only fills the gap that lost cards have left, and signs for no open log.
+        let voids_invites = (keys.epoch() + 1..=epoch).contains(&outgoing_before);
         if (retire_older && outgoing_before < epoch) || (voids_invites && invite_key.is_none()) {
             return Err(check::bad_input("a retirement needs this release's `postern authority rotate-key`"));
         }

@@ -1,0 +1,16 @@
+# After a rollback of the authority and one relay, a read bundle was *never handed*
+
+**Found by** reading the journal's admitted limits, and shown by an independent tester.
+
+**How it showed.** Two relays were down, and the third delivered under a clearance in the authority's log. Those four machines went back to disk snapshots. The report then vouched for *never handed*, and the sender heard `withheld` or `cancelled`.
+
+**Cause.** After an outage of the nodes, a relay cleared itself by showing a checkpoint no later than the log's. It took that from its disk, which the rollback had reset too.
+
+**Fix.** Only a relay that has run through the outage clears itself, by what it has in memory.
+
+**What was tried.** Asking the other custodians does not help: if they stopped or were cut off when the snapshots were taken, they show exactly what they would after a power cut.
+
+**Test.** `only_a_relay_that_ran_through_an_outage_leaves_no_doubt_though_it_missed_a_retirement`. It took the place of a test that demanded an exact report from a relay that had restarted.
+
+**Cost.** It is a real one. If most nodes and one of a mailbox's custodians are down together, as in a power cut, what was queued until a minute afterwards is *unknown* in later reports, and cannot be cancelled for certain.
+Lone survivors still deliver. Snapshots that include memory still fool it.
