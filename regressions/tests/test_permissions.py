@@ -8,6 +8,7 @@ import pytest
 
 from harness.command import CURRENT, Answer, need, released, sleep_until, utc, wait_for
 from harness.links import route_to_authority
+from harness.machines import Machines
 from harness.network import side_by_side
 
 bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
@@ -406,7 +407,7 @@ def test_a_repeated_replacement_does_not_revoke_the_new_phone(net, control):
     assert net.recv("ana2").texts == ["orders"]
 
 
-@open_bug("permit-13")
+@bug("permit-13")
 def test_a_non_members_leaving_asks_before_it_destroys_orders(net, control):
     net.add("hq", mission="ridge" if control else "dispatch")
     net.add("ana")
@@ -424,7 +425,7 @@ def miss_ana_and_mend(net, sender):
     assert net.recv("ana").texts == ["advice"]
 
 
-@open_bug("permit-14")
+@bug("permit-14")
 def test_a_missions_key_mends_its_roster_for_someone_who_was_transferred(net, control):
     net.enrol("device,mission", "ana,ridge" if control else "ana,training", "ben,ridge")
     net.sync("device,mission", "ana,ridge", "ben,ridge")
@@ -432,7 +433,7 @@ def test_a_missions_key_mends_its_roster_for_someone_who_was_transferred(net, co
     miss_ana_and_mend(net, "ben")
 
 
-@open_bug("permit-14")
+@bug("permit-14")
 def test_a_missions_key_ends_no_outside_edge_for_good(net, control):
     net.enrol("device,mission", "doc,clinic", "ana,ridge", "ben,ridge")
     net.op("mission", "set", "ridge", "--talk", "all")
@@ -441,7 +442,7 @@ def test_a_missions_key_ends_no_outside_edge_for_good(net, control):
     miss_ana_and_mend(net, sender)
 
 
-@open_bug("permit-15")
+@bug("permit-15")
 def test_a_new_phone_on_a_suspended_edge_misses_no_mail(net, control):
     net.team("hq", "ana", "ben")
     steps = [
@@ -474,7 +475,7 @@ def test_an_order_from_0_2_0_does_not_reach_a_leaver(net, control):
     assert not net.recv("ana").texts
 
 
-@open_bug("permit-17")
+@bug("permit-17")
 def test_an_outsiders_bundle_does_not_pass_for_a_members_order(net, control):
     net.add("hq", "ana")
     net.add("driver", mission="depot")
@@ -512,7 +513,7 @@ def test_the_audit_finds_an_invite_however_its_device_was_named(net, control):
     assert [entry["action"] for entry in net.op("audit", device["name"]).records].count("device invite") == 2
 
 
-@open_bug("permit-20")
+@bug("permit-20")
 def test_the_timeout_holds_for_the_whole_command(net, control):
     net.add("ana")
     net.nodes.freeze("south-0")
@@ -524,7 +525,7 @@ def test_the_timeout_holds_for_the_whole_command(net, control):
     assert time.monotonic() - began < 6.5
 
 
-@open_bug("permit-21")
+@bug("permit-21")
 def test_adding_an_operator_can_be_repeated(net, control):
     kim, down = net.root / "kim.toml", [] if control else net.nodes.authorities[1:]
     words = ("operator", "add", "kim", "--role", "revoker", "--out", kim, "--timeout", "4")
@@ -537,3 +538,32 @@ def test_adding_an_operator_can_be_repeated(net, control):
         tried = net.op(*words, must=False)
     assert tried.code == 0
     assert net.op("device", "list", key=kim, must=False).code == 0
+
+
+@bug("permit-22")
+def test_no_admin_revokes_the_root_key(net, control):
+    net.op("operator", "revoke", "(root key)" if control else "(ROOT KEY)", "--yes", must=False)
+    rescue = ("operator", "add", "rescue", "--role", "admin", "--out", net.root / "rescue.toml")
+    assert net.op(*rescue, "--root-key", net.root_key, must=False).code == 0
+
+
+@bug("permit-23")
+def test_the_operators_clock_does_not_decide_what_is_released(net, control):
+    net.pair("ana", "hq")
+    net.send("ana", "hq", "forged")
+    net.op("revoke", "--device", "ana", "--yes")
+    time.sleep(2)
+    Machines(net, "operator").shift_clocks(0 if control else 3600)
+    net.op("quarantine", "release", "--device", "ana", "--before", "1h", "--yes")
+    assert not net.recv("hq").texts
+
+
+@bug("permit-24")
+def test_the_command_promises_nothing_that_an_older_authority_will_not_do(deploy, control):
+    net = deploy(CURRENT if control else released("0.2.0"))
+    net.team("hq", "ana")
+    net.send("hq", "ana", "orders")
+    for change in ("leave", "join"):
+        words = ["--admin", net.admin, "--json", "mission", change, "ridge", "ana", "--yes"]
+        net.call("operator", words, control, CURRENT)
+    assert net.recv("ana").texts == ["orders"]

@@ -78,6 +78,9 @@ pub struct MembersChanged {
     pub joined: usize,
     pub left: usize,
     pub recast: usize,
+    /// Devices that leave a mission which they were not in. That stops their orders for it all the same.
+    #[serde(default)]
+    pub kept_out: usize,
     /// Devices that lose a mission without gaining one.
     pub leavers: usize,
     /// The first [`crate::limits::LISTED_MAX`], departures first.

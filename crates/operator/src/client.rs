@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use postern_admin::{Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step};
 use postern_wire::{PublicKey, Service, SigningKey};
 
-use crate::Answer;
-use crate::{Contact, Profile};
+use crate::{Answer, Budget, Contact, Profile, release};
 
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 /// After this much silence the other nodes are asked whether one of them leads now.
@@ -20,6 +19,8 @@ const PROBE_TIME_MAX: Duration = Duration::from_secs(10);
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(5);
 const UNCONFIRMED: &str = "and most of the nodes in your admin.toml do not confirm that; if some have been \
     replaced, check what `postern authority list` shows, and keep it with `--save`";
+/// Even a command whose time is up gets its request to the authority.
+const REQUEST_TIME_LEAST: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A blocking admin client. It connects on first use.
@@ -33,6 +34,10 @@ pub struct Client {
     /// Since when some node has claimed to lead while others know no leader.
     doubted_since: Option<Instant>,
     timeout: Duration,
+    /// Without one, each request has the whole timeout.
+    pub(crate) budget: Option<Budget>,
+    /// The latest that a leader was seen to run.
+    release: [u32; 3],
     leader: Option<Link>,
 }
 
@@ -72,7 +77,15 @@ struct Call<'a> {
 impl Client {
     pub fn new(profile: Profile) -> Self {
         let voters = profile.authorities.iter().map(|node| node.key).collect();
-        Self { voters, doubted_since: None, profile, timeout: TIMEOUT_DEFAULT, leader: None }
+        Self {
+            voters,
+            doubted_since: None,
+            profile,
+            timeout: TIMEOUT_DEFAULT,
+            budget: None,
+            release: [0; 3],
+            leader: None,
+        }
     }
 
     /// From an `admin.toml`.
@@ -98,8 +111,14 @@ impl Client {
         self.timeout
     }
 
+    /// For each request.
     pub fn set_timeout(&mut self, timeout: Duration) {
-        self.timeout = timeout;
+        (self.timeout, self.budget) = (timeout, None);
+    }
+
+    /// For all requests together. Progress on a long one sets the budget back to `timeout`.
+    pub fn share_timeout(&mut self, timeout: Duration, budget: Budget) {
+        (self.timeout, self.budget) = (timeout.max(REQUEST_TIME_LEAST), Some(budget));
     }
 
     /// `T` is what the request's [`Response`] holds, such as `Status` for [`Request::Status`].
@@ -136,9 +155,14 @@ impl Client {
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
+        if let Some(needed) = release::needed_for(&request).filter(|needed| self.release < *needed) {
+            self.release = release::of_leader(&self.status()?);
+            release::check(self.release, needed)?;
+        }
         let takes_lone_word = request == Request::Node(NodeRequest::List);
         let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames());
-        let deadline = Instant::now() + self.timeout;
+        let (began, left) = (Instant::now(), self.budget.as_ref().map(Budget::left));
+        let deadline = began + left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
         let trouble = "no authority node answered".into();
         let mut call = Call {
             frames,
@@ -151,17 +175,26 @@ impl Client {
             takes_lone_word,
             doubt: None,
         };
+        let response = self.repeat(&mut call, goes_in_parts);
+        if let Some((budget, left)) = self.budget.as_ref().zip(left) {
+            let end = if call.deadline == deadline { began + left } else { call.deadline };
+            budget.set(end.saturating_duration_since(Instant::now()));
+        }
+        Ok((response?, call.chunks))
+    }
+
+    fn repeat(&mut self, call: &mut Call, goes_in_parts: bool) -> Result<Response, Error> {
         let (mut has_reason, mut may_be_half_done) = (false, false);
         while Instant::now() < call.deadline {
-            let Some(link) = self.leader.take().or_else(|| self.find_leader(None, &mut call)) else {
-                if let Some(refusal) = call.refusal {
+            let Some(link) = self.leader.take().or_else(|| self.find_leader(None, call)) else {
+                if let Some(refusal) = call.refusal.take() {
                     return Err(refusal);
                 }
                 std::thread::sleep(RETRY_PAUSE);
                 continue;
             };
             let is_too_late_to_tell = Instant::now() + SILENCE > call.deadline;
-            match self.attempt(link, &mut call) {
+            match self.attempt(link, call) {
                 Ok(Err(error)) if error.kind == ErrorKind::Unavailable => {
                     (call.trouble, has_reason) = (error.message, true)
                 }
@@ -175,7 +208,7 @@ impl Client {
                 }
                 Ok(outcome) => {
                     self.leader.take_if(|link| !link.is_confirmed);
-                    return outcome.map(|response| (response, call.chunks));
+                    return outcome;
                 }
                 // The leader's own reason says more than a repeat that the deadline cut short.
                 Err(_) if has_reason && is_too_late_to_tell => {}
@@ -184,7 +217,7 @@ impl Client {
             may_be_half_done = goes_in_parts;
             std::thread::sleep(RETRY_PAUSE);
         }
-        if let Some(doubt) = call.doubt {
+        if let Some(doubt) = call.doubt.take() {
             return Err(doubt);
         }
         let message =

@@ -1,14 +1,17 @@
 //! An operator's side of Postern: the admin client, and the files and times that operators write.
 
+mod budget;
 mod client;
 mod date;
 mod duration;
 mod lists;
 mod name;
 mod profile;
+mod release;
 pub mod sheet;
 mod tasks;
 
+pub use budget::Budget;
 pub use client::Client;
 pub use date::{DateOrder, authority_time, parse_date};
 pub use duration::{millis, parse_duration};

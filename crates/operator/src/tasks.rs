@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use postern_admin::{CommitState, Error, ErrorKind, Page, Paging, Request, RevocationStatus, Status};
-use postern_wire::{Entropy, RequestId};
+use postern_wire::{Entropy, RequestId, Time, TimeBounds};
 
-use crate::{Answer, Client};
+use crate::{Answer, Client, authority_time};
 
 /// Shorter than the silence after which the client looks for another leader.
 const COMMIT_WAIT: Duration = Duration::from_millis(250);
@@ -26,6 +26,13 @@ impl Client {
         self.ask(Request::Status)
     }
 
+    /// This machine's time if the authority's bounds allow it, and else the nearer of those.
+    pub fn now(&mut self) -> Result<Time, Error> {
+        let asked = Instant::now();
+        let TimeBounds { early, late } = self.status()?.time;
+        Ok(authority_time(jiff::Timestamp::now()).min(late + asked.elapsed()).max(early))
+    }
+
     /// Returns the first status that is `wanted`, or the last one within `patience`.
     pub fn await_status(
         &mut self,
@@ -34,6 +41,8 @@ impl Client {
     ) -> Result<Status, Error> {
         let deadline = Instant::now() + patience;
         loop {
+            // `patience` bounds this, and may be far longer.
+            self.budget.iter().for_each(|budget| budget.set(self.timeout()));
             let status = self.status()?;
             if wanted(&status) || Instant::now() >= deadline {
                 return Ok(status);
@@ -50,7 +59,8 @@ impl Client {
         patience: Duration,
         mut watch: impl FnMut(&RevocationStatus),
     ) -> Result<RevocationStatus, Error> {
-        let (deadline, timeout) = (Instant::now() + patience, self.timeout());
+        let (timeout, budget) = (self.timeout(), self.budget.clone());
+        let deadline = Instant::now() + budget.as_ref().map_or(patience, |it| it.left().min(patience));
         while revocation.state == CommitState::Pending && Instant::now() < deadline {
             watch(&revocation);
             let left = deadline.saturating_duration_since(Instant::now());
@@ -59,6 +69,8 @@ impl Client {
             let answer = self
                 .ask::<RevocationStatus>(Request::RevocationStatus { number: revocation.number, wait_ms });
             self.set_timeout(timeout);
+            self.budget.clone_from(&budget);
+            budget.iter().for_each(|it| it.set(deadline.saturating_duration_since(Instant::now())));
             match answer {
                 Ok(status) if status.request == revocation.request => revocation = status,
                 Err(error) if error.kind == ErrorKind::Unavailable => break,

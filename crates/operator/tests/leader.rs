@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use postern_admin::{Leader, NodeRequest, Reply, Request, Response};
+use postern_admin::{
+    AuthorityNode, ErrorKind, Leader, NodeRequest, NodeState, Reply, Request, Response, Status,
+};
 use postern_net::{Event, Reactor, Routes};
-use postern_operator::{Client, Contact, Profile};
-use postern_wire::{BootTime, Network, Service, SigningKey};
+use postern_operator::{Budget, Client, Contact, Profile};
+use postern_wire::{BootTime, Network, Service, SigningKey, Time, TimeBounds};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const ELECTION: Duration = Duration::from_secs(3);
@@ -72,4 +74,39 @@ fn one_listed_node_is_enough_only_to_list_the_nodes() {
         assert_eq!(answer(listed.to_vec(), ELECTION), None);
         assert_eq!(answer_to(Request::Node(NodeRequest::List), listed.into(), TIMEOUT), Some(Response::Done));
     }
+}
+
+fn client_of(reply: Reply) -> Client {
+    Client::new(Profile::new(key(0).public(), &key(9), vec![node(1, 0, reply)]))
+}
+
+#[test]
+fn a_commands_requests_share_its_timeout() {
+    let mut client = client_of(Reply::NotLeader(None));
+    let budget = Budget::new(Duration::from_secs(1));
+    client.share_timeout(Duration::from_secs(3_600), budget.clone());
+    assert_eq!(client.status().unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(budget.left(), Duration::ZERO);
+}
+
+#[test]
+fn a_wrong_clock_gives_way_to_the_authoritys() {
+    let time = TimeBounds { early: Time(1_000_000), late: Time(1_000_200) };
+    let now = client_of(Reply::Done(Response::Status(Status { time, ..Default::default() }))).now().unwrap();
+    assert!(time.early <= now && now < time.late + TIMEOUT, "{now:?}");
+}
+
+#[test]
+fn an_earlier_release_is_not_asked_what_it_would_misunderstand() {
+    let ask = |version: &str, request| {
+        let (zone, address, version) = (String::new(), String::new(), Some(version.to_owned()));
+        let authority = vec![AuthorityNode { zone, address, state: NodeState::Leading, version }];
+        let reply = Reply::Done(Response::Status(Status { authority, ..Default::default() }));
+        client_of(reply).ask::<Response>(request).is_ok()
+    };
+    assert!(!ask("0.1.0", Request::ChangeMembers(Default::default())));
+    assert!(ask("0.3.0", Request::ChangeMembers(Default::default())));
+    assert!(!ask("0.3.0", Request::SyncRoster(Default::default())));
+    assert!(ask(env!("CARGO_PKG_VERSION"), Request::SyncRoster(Default::default())));
+    assert!(ask("0.1.0", Request::Restrict(Default::default())));
 }

@@ -1,18 +1,17 @@
 //! The options that every command takes.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
-use postern_operator::{Client, parse_duration};
+use postern_operator::{Budget, Client, parse_duration};
 
 use crate::exit::bad_input;
 use crate::output::Output;
 
 /// Long enough to wait out a silent relay after a change of leader.
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
-/// Even `--timeout 0` gets its request to the authority.
-const REQUEST_TIME_LEAST: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options of all commands")]
@@ -31,6 +30,8 @@ pub(crate) struct Context {
     /// How long to wait before exiting with 3, such as 90s or 5m [default: 30s]
     #[arg(long = "timeout", global = true, value_name = "TIME", value_parser = seconds_or_duration)]
     pub(crate) chosen_timeout: Option<Duration>,
+    #[arg(skip)]
+    budget: OnceLock<Budget>,
 }
 
 impl Context {
@@ -46,7 +47,7 @@ impl Context {
 
     pub(crate) fn admin(&self) -> Result<Client> {
         let mut client = Client::open(self.admin_file()?).map_err(bad_input)?;
-        client.set_timeout(self.timeout().max(REQUEST_TIME_LEAST));
+        client.share_timeout(self.timeout(), self.budget.get_or_init(|| Budget::new(self.timeout())).clone());
         Ok(client)
     }
 

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use jiff::Timestamp;
 use postern_operator::{authority_time, millis, parse_date, parse_duration};
 use postern_wire::Time;
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
+
+use crate::context::Context;
 
 /// For what cannot be undone.
 #[derive(clap::Args)]
@@ -43,13 +44,28 @@ pub(crate) fn moment(text: &str) -> Result<Time, String> {
 }
 
 /// A date, `now`, or a length such as `12h` for that long ago.
-pub(crate) fn past_moment(text: &str) -> Result<Time, String> {
-    let ago = |length: Duration| Time(authority_time(Timestamp::now()).0.saturating_sub(millis(length)));
+#[derive(Clone, Copy)]
+pub(crate) enum Past {
+    At(Time),
+    Ago(Duration),
+}
+
+pub(crate) fn past_moment(text: &str) -> Result<Past, String> {
     match parse_duration(text) {
-        _ if text.eq_ignore_ascii_case("now") => Ok(ago(Duration::ZERO)),
+        _ if text.eq_ignore_ascii_case("now") => Ok(Past::Ago(Duration::ZERO)),
         // "18:00" would read as eighteen hours.
-        Ok(length) if !text.contains(':') => Ok(ago(length)),
-        _ => moment(text),
+        Ok(length) if !text.contains(':') => Ok(Past::Ago(length)),
+        _ => moment(text).map(Past::At),
+    }
+}
+
+impl Past {
+    /// By the authority's clock, since this machine's may be wrong.
+    pub(crate) fn time(self, context: &Context) -> Result<Time> {
+        match self {
+            Self::At(time) => Ok(time),
+            Self::Ago(length) => Ok(Time(context.admin()?.now()?.0.saturating_sub(millis(length)))),
+        }
     }
 }
 

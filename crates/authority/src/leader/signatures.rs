@@ -189,7 +189,14 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         .fold(u64::from(is_held) + 2 * listing as u64, |digest, hash| digest ^ u64::from_be_bytes(*hash));
     let after_revocation = state.directory.holds().limits.last_number(grant.id);
     let term = [grant.not_after.0, state.directory.grants().explicit_until(index).0, after_revocation];
-    let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, term));
+    let outside_of = named.iter().filter(|it| leavings.was_never_in(grant.sender, **it));
+    let outside_of = Bytes::from_iter(outside_of.flat_map(|it| missions.tag(*it).0));
+    let is_from_outsider = leavings.is_from_outsider(grant);
+    let latest =
+        grant.is_dormant().then(|| state.directory.edges().latest_grant(grant.sender, grant.recipient));
+    let dormant_until = latest.flatten().map(|it| state.directory.grants()[it].not_after.0);
+    let rest = (term, &outside_of, is_from_outsider, dormant_until);
+    let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, rest));
     let version = (grant.number, revocation, digest);
     let message = pb::Grant {
         explicit_until: state
@@ -216,6 +223,9 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
         after_revocation,
+        outside_of,
+        is_from_outsider,
+        dormant_until,
         restored_at: if is_live { state.restore.opened_at.0 } else { 0 },
         left_to_rules_by: state.directory.holds().left_to_rules_by(grant.id),
     };

@@ -73,6 +73,8 @@ pub(crate) struct State {
     pub people: people::People,
     /// See [`Change::TagGrants`].
     pub has_tagged_grants: bool,
+    /// Whether the grants of release 0.3.0 have been issued again where their senders are outsiders.
+    has_marked_outsiders: bool,
     pub audit: Audit,
     pub touched: Touched,
     is_replaying_release: bool,
@@ -113,6 +115,7 @@ pub(crate) struct Image {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Version4 {
     testimony_parts: Vec<bytes::Bytes>,
+    has_marked_outsiders: bool,
 }
 
 impl Image {
@@ -143,6 +146,7 @@ impl State {
     pub(crate) fn from_image(mut image: Image) -> Result<Self, FormatError> {
         image.directory.check(&image.directory_additions)?;
         image.operators.limits = image.operator_limits;
+        image.operators.reinstate_root();
         let audit = Audit { entries: image.audit, order: image.audit_order };
         audit.is_sound().then_some(()).ok_or(FormatError::Dangling)?;
         let mut keys = Keys::open(image.keys, image.invite_epoch, image.next_key)?;
@@ -167,6 +171,7 @@ impl State {
             people: people::People::open(directory.keyless_dossiers()),
             directory,
             has_tagged_grants: image.has_tagged_grants,
+            has_marked_outsiders: image.version_4.has_marked_outsiders,
             audit,
             touched,
             is_replaying_release: false,
@@ -206,7 +211,10 @@ impl State {
             }),
             clearances: self.clearances.clone(),
             restore: self.restore.clone(),
-            version_4: Version4 { testimony_parts: self.revocations.testimony_parts.clone() },
+            version_4: Version4 {
+                testimony_parts: self.revocations.testimony_parts.clone(),
+                has_marked_outsiders: self.has_marked_outsiders,
+            },
         }
     }
 
@@ -375,6 +383,10 @@ impl State {
             }
             Change::Upgrade => {
                 directory.withhold_numbers();
+                if !directory.is_replaying_release && !std::mem::replace(&mut self.has_marked_outsiders, true)
+                {
+                    directory.outdate_outsiders_grants();
+                }
                 released::upgrade(self);
             }
             Change::WitnessCommits => self.witness_commits(),

@@ -133,8 +133,15 @@ impl Operators {
 
     pub(super) fn revoke(&mut self, id: OperatorId, number: u64) {
         let index = self.by_id(&id.0);
-        if index != UNKNOWN_OPERATOR {
+        if ![UNKNOWN_OPERATOR, ROOT_OPERATOR].contains(&index) {
             self.all[index].revoked.get_or_insert(number);
+        }
+    }
+
+    /// Release 0.3.0 let an admin revoke the root key.
+    pub(super) fn reinstate_root(&mut self) {
+        if self.all.len() > 0 {
+            self.all[ROOT_OPERATOR].revoked = None;
         }
     }
 }

@@ -59,12 +59,14 @@ impl Directory {
             return Ok(false);
         };
         let (id, is_outgoing) = (edge.grant, edge.sender == self.own_id);
+        let tells_anew_of_outsider = !is_outgoing && self.tells_anew_of_outsider(tx, id, &grant)?;
         let is_news = match self.find_edge(id) {
             None => true,
             // After a restore of the authority, a revocation's number may be below one from the log that was lost.
             Some(known) if edge.revoked && !known.revoked => true,
             Some(known) if known.number > edge.number => false,
             Some(_) if !is_outgoing && names_unknown_mission(tx, &grant)? => true,
+            Some(_) if tells_anew_of_outsider => true,
             // An earlier release took it without all that it says of missions.
             Some(known) if known.number == edge.number => {
                 is_outgoing
@@ -85,6 +87,7 @@ impl Directory {
             self.keep_reach(tx, id, edge.recipient, &grant)?;
         } else if edge.recipient == self.own_id {
             learn_missions(tx, edge.recipient, &grant)?;
+            self.keep_outsider(tx, id, &grant)?;
         }
         if is_outgoing || edge.recipient == self.own_id {
             let concerned = self.set_edge(edge);

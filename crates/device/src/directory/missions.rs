@@ -1,17 +1,53 @@
 //! What grants say of missions: their names, which edges take their orders, and which edges are held.
 
+use std::collections::BTreeMap;
+
 use postern_names::NameIndex;
 use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
 
 use super::Directory;
 use crate::Result;
-use crate::records::{self, Key, Reach};
+use crate::records::{self, Key, Outsider, Reach};
 use crate::transaction::Transaction;
 
 impl Directory {
     /// Whether nothing permits the outgoing edge at present, so that relays keep what waits on it.
     pub(crate) fn is_held(&self, grant: GrantId) -> bool {
         self.held.contains(&grant)
+    }
+
+    fn outsiders(&mut self, tx: &mut Transaction) -> Result<&mut BTreeMap<GrantId, Outsider>> {
+        let known = match self.outsiders.take() {
+            Some(known) => known,
+            None => tx.records.all(&records::outsiders())?.into_iter().map(|it| (it.grant, it)).collect(),
+        };
+        Ok(self.outsiders.insert(known))
+    }
+
+    pub(super) fn tells_anew_of_outsider(
+        &mut self,
+        tx: &mut Transaction,
+        id: GrantId,
+        grant: &pb::Grant,
+    ) -> Result<bool> {
+        Ok(self.outsiders(tx)?.get(&id) != outsider_in(id, grant).as_ref())
+    }
+
+    /// Keeps what a verified incoming grant says of its sender's missions.
+    pub(super) fn keep_outsider(
+        &mut self,
+        tx: &mut Transaction,
+        id: GrantId,
+        grant: &pb::Grant,
+    ) -> Result<()> {
+        let (key, known) = (records::outsiders().id(&id.0), self.outsiders(tx)?);
+        if let Some(outsider) = outsider_in(id, grant) {
+            tx.records.put(&key, &outsider)?;
+            known.insert(id, outsider);
+        } else if known.remove(&id).is_some() {
+            tx.records.delete(&key)?;
+        }
+        Ok(())
     }
 
     /// Keeps what a verified outgoing grant says besides its edge.
@@ -44,7 +80,8 @@ impl Directory {
         if !is_live {
             return tx.records.delete(&key);
         }
-        let (missions, not_after) = (learn_missions(tx, recipient, grant)?, Time(grant.not_after));
+        let (missions, not_after) =
+            (learn_missions(tx, recipient, grant)?, Time(grant.dormant_until.unwrap_or(grant.not_after)));
         let reach = Reach { grant: id, not_after, missions, is_complete: true };
         match &grant.missions {
             Some(tags) => {
@@ -65,6 +102,22 @@ pub(super) fn learn_missions(
     let names = tx.me.names.open_missions(recipient, &grant.sealed_missions).unwrap_or_default();
     names.iter().try_for_each(|name| keep_name(tx, name).map(drop))?;
     Ok(names)
+}
+
+fn outsider_in(id: GrantId, grant: &pb::Grant) -> Option<Outsider> {
+    let (of_all, missions) = (grant.is_from_outsider, Vec::from_iter(MissionTag::list(&grant.outside_of)));
+    (of_all || !missions.is_empty()).then_some(Outsider { grant: id, of_all, missions })
+}
+
+/// Anyone with a grant can write a mission's tag. Only a member's bundle is that mission's order.
+pub(crate) fn mission_of_order(
+    tx: &mut Transaction,
+    grant: GrantId,
+    tag: MissionTag,
+) -> Result<Option<String>> {
+    let outsider = tx.records.find(&records::outsiders().id(&grant.0))?;
+    let is_member = outsider.is_none_or(|it| !it.of_all && !it.missions.contains(&tag));
+    is_member.then(|| mission_name(tx, tag)).transpose()
 }
 
 /// Format 2 kept only the names of each recipient's missions.
@@ -98,7 +151,7 @@ pub(super) fn names_unknown_mission(tx: &mut Transaction, grant: &pb::Grant) -> 
 }
 
 /// The tag itself stands for a mission that no grant has named to this device.
-pub(crate) fn mission_name(tx: &mut Transaction, mission: MissionTag) -> Result<String> {
+fn mission_name(tx: &mut Transaction, mission: MissionTag) -> Result<String> {
     Ok(tx.records.find(&records::mission_names().id(&mission.0))?.unwrap_or_else(|| mission.to_string()))
 }
 

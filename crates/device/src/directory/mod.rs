@@ -13,7 +13,7 @@ use bytes::Bytes;
 use postern_wire::{DeviceId, GrantId, KeyRing, Message, PublicKey, Signable, Time, pb};
 
 use index::EdgeIndex;
-pub(crate) use missions::{audience, find_mission, index_named_missions, mission_name, takes_orders};
+pub(crate) use missions::{audience, find_mission, index_named_missions, mission_of_order, takes_orders};
 pub(crate) use welcome::ShownLease;
 
 use crate::per_edge::PerEdge;
@@ -34,6 +34,8 @@ pub(crate) struct Directory {
     edges: PerEdge<Edge>,
     index: EdgeIndex,
     held: BTreeSet<GrantId>,
+    /// Read when an incoming grant first comes.
+    outsiders: Option<BTreeMap<GrantId, records::Outsider>>,
     news: BTreeSet<GrantId>,
     /// The newest checkpoint's time and directory number.
     checkpoint: (Time, u64),
@@ -56,6 +58,7 @@ impl Directory {
             edges: PerEdge::default(),
             index: EdgeIndex::default(),
             held: BTreeSet::new(),
+            outsiders: None,
             news: BTreeSet::new(),
             checkpoint: (Time(0), 0),
             told_through: 0,
@@ -79,6 +82,7 @@ impl Directory {
         self.keys.retire_before(bulletin.oldest_signer);
         (self.known, self.known_changed) = (known, false);
         (self.card, self.bulletin, self.held) = (card, bulletin, held.into_iter().collect());
+        self.outsiders = None;
         if all {
             (self.peers, self.edges, self.index, self.news) = Default::default();
         }

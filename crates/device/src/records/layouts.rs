@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::{
-    self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Lineage, Place, PublicKey, Time,
+    self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Lineage, MissionTag, Place, PublicKey, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +116,14 @@ pub(crate) struct Reach {
     /// The grant's other word on missions has been kept too: whose orders it takes, and whether it is held.
     #[serde(deserialize_with = "added_later")]
     pub is_complete: bool,
+}
+
+/// The missions of this device that an incoming grant's sender has never been in.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct Outsider {
+    pub grant: GrantId,
+    pub of_all: bool,
+    pub missions: Vec<MissionTag>,
 }
 
 /// An order whose recipients are not fixed yet.

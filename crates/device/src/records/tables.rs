@@ -12,7 +12,8 @@ use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork,
-    Moment, Outcome, Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Unaddressed, Waiting,
+    Moment, Outcome, Outsider, Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Unaddressed,
+    Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -72,6 +73,8 @@ tables! {
     reach = b"M": Reach;
     /// By grant.
     held_edges = b"H": GrantId;
+    /// By incoming grant, if its sender is outside any of this device's missions.
+    outsiders = b"8": Outsider;
     /// By tag. None is ever forgotten, since an order may still come for it.
     mission_names = b"T": String;
     /// By tag and grant: the outgoing edges that take a mission's orders.

@@ -1,11 +1,10 @@
 use anyhow::Result;
 use postern_admin::{AuditEntry, AuditQuery, Request};
-use postern_wire::Time;
 
 use super::listing::Limit;
 use crate::context::Context;
 use crate::human;
-use crate::options::past_moment;
+use crate::options::{Past, past_moment};
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -15,12 +14,13 @@ pub(crate) struct Options {
     operator: Option<String>,
     /// A date in UTC, or a length such as 12h for that long ago
     #[arg(long, value_name = "WHEN", value_parser = past_moment)]
-    since: Option<Time>,
+    since: Option<Past>,
     #[command(flatten)]
     limit: Limit,
 }
 
 pub(crate) fn run(Options { search, operator, since, limit }: Options, context: &Context) -> Result<()> {
+    let since = since.map(|since| since.time(context)).transpose()?;
     let query = AuditQuery { operator, since, search: Some(search.join(" ")), ..AuditQuery::default() };
     limit.print(
         context,

@@ -159,7 +159,7 @@ pub(super) fn with_consent<T>(
         if let Some(objection) = &changed.objection {
             context.out.note(text);
             bail!("nothing was changed, since {objection}");
-        } else if changed.left + changed.edges.ended == 0 {
+        } else if changed.left + changed.edges.ended + changed.edges.left_open * changed.kept_out == 0 {
             return Ok(());
         }
         context.out.note(text);
@@ -207,6 +207,12 @@ pub(super) fn describe(changed: &MembersChanged) -> String {
         let [joined, left, recast] =
             [changed.joined, changed.left, changed.recast].map(|it| human::number(it as u64));
         text += &format!("\n... In all, {joined} join, {left} leave, and {recast} start or stop leading.");
+    }
+    if changed.kept_out > 0 {
+        let devices = count(changed.kept_out, "device");
+        text += &format!(
+            "\nNot in the mission, and kept from sending or getting its orders until they join: {devices}."
+        );
     }
     if !changed.new_missions.is_empty() {
         let names = human::some_of(&changed.new_missions, changed.new_missions.len());

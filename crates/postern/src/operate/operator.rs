@@ -1,8 +1,10 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use postern_admin::{AddOperator, ErrorKind, OperatorInfo, Request, Role};
-use postern_names::is_same_name;
+use postern_names::{is_same_name, name_key};
+use postern_operator::{Client, Profile};
 use postern_wire::{Entropy, SigningKey};
 
 use crate::context::Context;
@@ -61,21 +63,27 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     let mut admin = context.admin()?;
     match command {
         Command::Add { name, role, missions, valid_ms, out, root_key } => {
-            ensure_absent(&out)?;
+            let left_behind = Profile::load(&out).ok().filter(|it| it.root == admin.profile().root);
+            if left_behind.is_none() {
+                ensure_absent(&out)?;
+            }
             if let Some(path) = root_key {
                 admin.act_as(&read_root(&path, &admin)?);
             }
-            // Saved first, so that the authority never trusts a key that was lost on the way.
-            let key = SigningKey::generate(&mut Entropy::from_os());
-            admin.profile().with_key(&key).save(&out).map_err(bad_input)?;
-            let added = admin.ask(Request::AddOperator(AddOperator {
-                name,
-                key: key.public(),
-                role,
-                valid_ms,
-                missions,
-            }));
-            if added.as_ref().is_err_and(|error| error.kind != ErrorKind::Unavailable) {
+            let key = left_behind
+                .as_ref()
+                .map_or_else(|| SigningKey::generate(&mut Entropy::from_os()), Profile::key);
+            let add = AddOperator { name, key: key.public(), role, valid_ms, missions };
+            if left_behind.is_none() {
+                // Saved first, so that the authority never trusts a key that was lost on the way.
+                admin.profile().with_key(&key).save(&out).map_err(bad_input)?;
+            } else if !is_repeat(&mut admin, &add)? {
+                ensure_absent(&out)?;
+            }
+            let added = admin.ask(Request::AddOperator(add));
+            if left_behind.is_none()
+                && added.as_ref().is_err_and(|error| error.kind != ErrorKind::Unavailable)
+            {
                 std::fs::remove_file(&out)?;
             }
             context.out.list(&[added?], HEADINGS, cells)?;
@@ -110,6 +118,17 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             super::revocation::commit_one(Request::RevokeOperator { name, reason }, context)
         }
     }
+}
+
+/// Whether the key is from an earlier attempt: nobody has it yet, or just this operator does.
+fn is_repeat(admin: &mut Client, add: &AddOperator) -> Result<bool> {
+    let operators: Vec<OperatorInfo> = admin.ask(Request::ListOperators)?;
+    let keys = |names: &[String]| BTreeSet::from_iter(names.iter().map(|it| name_key(it).into_owned()));
+    Ok(operators.iter().filter(|it| it.key == add.key).all(|it| {
+        is_same_name(&it.name, &add.name)
+            && it.revocation.is_none()
+            && (it.role, keys(&it.missions)) == (add.role, keys(&add.missions))
+    }))
 }
 
 const HEADINGS: [&str; 6] = ["operator", "role", "missions", "expires", "added by", "revoked by number"];

@@ -3,14 +3,13 @@ use std::path::PathBuf;
 use anyhow::Result;
 use postern_admin::{DiscardQuarantine, QuarantinedEdge, ReleaseQuarantine, Request};
 use postern_operator::new_request_id;
-use postern_wire::Time;
 
 use super::list_file;
 use super::listing::Limit;
 use crate::context::Context;
 use crate::files::CodePage;
 use crate::human;
-use crate::options::{self, Caution, past_moment};
+use crate::options::{self, Caution, Past, past_moment};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -37,7 +36,7 @@ pub(crate) enum Command {
         code_page: CodePage,
         /// The last moment at which it was surely in its owner's hands. A date in UTC, or a length such as 12h for that long ago
         #[arg(long, value_name = "WHEN", value_parser = past_moment)]
-        before: Time,
+        before: Past,
         #[command(flatten)]
         caution: Caution,
     },
@@ -98,7 +97,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             })
         }
         Command::Release { mut devices, file, code_page, before, caution } => {
-            let is_list = file.is_some();
+            let (is_list, before) = (file.is_some(), before.time(context)?);
             if let Some(file) = file {
                 devices.extend(list_file::devices(&file, &code_page, context)?);
             }

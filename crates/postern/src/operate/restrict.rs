@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result, ensure};
 use postern_admin::{Action, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting};
 use postern_operator::{Client, new_request_id, normal_name};
-use postern_wire::{Hash, Time};
+use postern_wire::Hash;
 use serde_json::json;
 
 use super::{list_file, revocation};
@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::exit::{bad_input, rows_text};
 use crate::files::CodePage;
 use crate::human::{self, count};
-use crate::options::{self, Caution, past_moment};
+use crate::options::{self, Caution, Past, past_moment};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub(crate) struct Options {
     selectors: Selectors,
     /// With --issued-by: only what was issued from then on. A date in UTC, or a length such as 12h for that long ago
     #[arg(long, value_name = "WHEN", requires = "issued_by", value_parser = past_moment)]
-    since: Option<Time>,
+    since: Option<Past>,
     /// With --since: also the devices whose earlier invites were still unused then, since the key can fetch those
     #[arg(long, requires = "since")]
     open_invites: bool,
@@ -65,6 +65,7 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
         ensure!(!listed.is_empty(), bad_input(format!("{} names no device or edge", file.display())));
         targets.extend(listed);
     }
+    let since = since.map(|since| since.time(context)).transpose()?;
     let selection = Selection { targets, issued_by: selectors.issued_by, since, open_invites };
     let reason = caution.consent.reason.clone();
     let restrict =

@@ -72,7 +72,7 @@ impl RosterFile {
             date_order: self.date_order,
             skips_unassigned: self.skip_unassigned,
             has_same_people: self.same_people,
-            now: jiff::Timestamp::now(),
+            now: jiff::Timestamp::from_millisecond(context.admin()?.now()?.0.try_into()?)?,
             is_mission: &is_mission,
         };
         let rows = self.code_page.read_sheet(&self.file, |bytes| {

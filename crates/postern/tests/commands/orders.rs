@@ -130,3 +130,19 @@ fn send_does_not_call_held_mail_a_failure() {
     desk.json("mission join ridge ana");
     assert_eq!(story(&desk, "ana"), ["keyed"]);
 }
+
+#[test]
+fn an_outsider_writes_to_a_mission_but_gives_no_orders_in_its_name() {
+    let desk = Desk::with_devices(&["ana"]);
+    desk.join("driver", &desk.json("device add driver --mission depot"));
+    desk.json("grant add driver ana");
+    let missions_shown = |text: &str| {
+        desk.json(&format!("--home driver send --mission red {text}"));
+        let bundles = desk.list("--home ana recv").into_iter().filter(|it| payload(it).is_some());
+        Vec::from_iter(bundles.map(|it| it["mission"].clone()))
+    };
+    assert_eq!(missions_shown("outside"), [Value::Null]);
+    desk.run("mission leave red driver").exits(2).says("Not in the mission");
+    desk.json("mission join red driver");
+    assert_eq!(missions_shown("inside"), ["red"]);
+}

@@ -175,6 +175,10 @@ fn a_lost_operator_key_and_all_that_it_issued_are_revoked() {
     let desk = Desk::with_devices(&["a"]);
     desk.json("operator add kim --role issuer --out kim.toml");
     desk.run("operator add lee --role viewer --out kim.toml").exits(2).says("exists already");
+    desk.run("operator add kim --role admin --out kim.toml").exits(2).says("exists already");
+    let key = desk.read("kim.toml");
+    desk.json("operator add kim --role issuer --out kim.toml");
+    assert_eq!(desk.read("kim.toml"), key, "a repeat keeps the key");
     let issue = |name: &str| desk.json(&format!("--admin kim.toml device add {name} --mission red"));
     issue("before");
     let issued_at =

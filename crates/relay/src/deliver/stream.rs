@@ -459,6 +459,8 @@ impl Stream {
                 .filter(|reason| reason.concerns_relay() || *reason == Reason::UpdateNeeded)
             {
                 _ if !is_due => continue,
+                // Only the envelope shows what holds an order back.
+                _ if matches!(flow.stopped_by(), Some(Reason::Suspended | Reason::EdgeHeld)) => continue,
                 Some(reason) => self.block(edge.terms.grant, reason),
                 None => self.behind.push(edge.terms.grant),
             }

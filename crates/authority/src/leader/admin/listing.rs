@@ -110,7 +110,8 @@ pub(super) fn device(call: &Call, name: &str) -> Outcome {
 pub(super) fn detail(call: &Call, index: DeviceIndex) -> DeviceDetail {
     let (state, now) = (call.state(), call.time().late);
     let (directory, device) = (&state.directory, &state.directory.devices()[index]);
-    let listed = directory.edges().grants_of(index).take(LISTED_MAX);
+    let grants =
+        || directory.edges().grants_of(index).filter(|grant| !directory.grants()[*grant].is_dormant());
     DeviceDetail {
         device: device_info(state, index, now),
         custodians: state
@@ -118,8 +119,8 @@ pub(super) fn detail(call: &Call, index: DeviceIndex) -> DeviceDetail {
             .custodians(device.partition)
             .map(|card| state.roster.name(relay_id(card)))
             .collect(),
-        grants: listed.map(|grant| grant_info(state, grant, now)).collect(),
-        grant_count: directory.edges().grants_of(index).count(),
+        grants: grants().take(LISTED_MAX).map(|grant| grant_info(state, grant, now)).collect(),
+        grant_count: grants().count(),
         slow_replacement: None,
     }
 }
@@ -132,7 +133,8 @@ pub(super) fn grants(call: &mut Call, query: &GrantQuery) -> Outcome {
     let mission = query.mission.as_ref().map(|name| check::mission(state, name)).transpose()?;
     let horizon = query.expiring_within_ms.map(|millis| now + Duration::from_millis(millis));
     let matches = directory.grants().indexed().filter(|(_, grant)| {
-        from.is_none_or(|from| grant.sender == from)
+        !grant.is_dormant()
+            && from.is_none_or(|from| grant.sender == from)
             && to.is_none_or(|to| grant.recipient == to)
             && horizon.is_none_or(|horizon| {
                 grant.not_after <= horizon

@@ -18,7 +18,7 @@ use super::rearrange::{self, Forecast};
 use super::rules;
 use super::scope::Scope;
 use super::selection::check_as_shown;
-use crate::state::{DeviceIndex, Move, Part, Rearrangement, State};
+use crate::state::{DeviceIndex, GrantIndex, Move, Part, Rearrangement, State};
 
 /// A few milliseconds of work.
 pub(super) const REGROUPINGS_A_STEP: usize = 2_048;
@@ -30,6 +30,8 @@ pub(super) struct Regrouping {
     pub parts: Vec<(Arc<str>, Part, Part)>,
     /// Whether its explicit grants end too.
     pub is_leaver: bool,
+    /// Or else, those of its edges whose explicit grants end.
+    pub ended_grants: Vec<GrantIndex>,
     /// A mission that it is to leave, though the log knows neither that it is in, nor that it has left. A restore may
     /// have lost its joining, and only a leaving stops the orders that relays took meanwhile.
     kept_out_of: Option<Arc<str>>,
@@ -52,6 +54,7 @@ impl Regrouping {
             device,
             parts: parts.filter(|(_, before, after)| before != after).collect(),
             is_leaver: false,
+            ended_grants: Vec::new(),
             kept_out_of: None,
         };
         let missions = directory.missions().memberships(device).len() + this.count(MemberChangeKind::Joins)
@@ -256,6 +259,7 @@ impl Sums {
         for it in regroupings {
             summary.joined += it.count(Joins);
             summary.left += it.count(Leaves);
+            summary.kept_out += usize::from(it.kept_out_of.is_some());
             summary.recast += it.count(Leads) + it.count(StopsLeading);
             summary.leavers += usize::from(it.is_leaver || it.count(Leaves) > it.count(Joins));
             summary.fingerprint = Hash::of(&[&summary.fingerprint.0, it.describe(state).as_bytes()]);
@@ -267,9 +271,10 @@ impl Sums {
                 }
             }
         }
-        let Rearrangement { moves, leavers, .. } = rearrangement(regroupings);
+        let Rearrangement { moves, leavers, closing, .. } = rearrangement(regroupings);
         change.moves.extend(moves);
         change.leavers.extend(leavers);
+        change.closing.extend(closing);
     }
 }
 
@@ -287,6 +292,7 @@ pub(super) fn rearrangement(regroupings: &[Regrouping]) -> Rearrangement {
     Rearrangement {
         moves: regroupings.iter().flat_map(Regrouping::moves).collect(),
         leavers: regroupings.iter().filter(|it| it.is_leaver).map(|it| it.device).collect(),
+        closing: regroupings.iter().flat_map(|it| it.ended_grants.iter().copied()).collect(),
         ..Default::default()
     }
 }

@@ -32,7 +32,7 @@ fn people(state: &State) -> impl Iterator<Item = (OperatorIndex, &Operator)> {
 }
 
 fn check_not_root(state: &State, name: &str) -> Result<(), Error> {
-    if name == state.operators.name(ROOT_OPERATOR) {
+    if state.operators.named(name).contains(&ROOT_OPERATOR) {
         Err(check::refused("the root key cannot be changed"))
     } else {
         Ok(())

@@ -61,11 +61,12 @@ impl Parts {
         }
         let part = Vec::from_iter(self.left.drain(..length));
         let mut change = rearrangement(&part);
+        let measures = Vec::from_iter(state.directory.explicit_endings(&change.closing));
         if let Some(whole) = &mut self.whole {
             whole.foresee(call, &part, &mut change);
         }
         let (deeds, reason) = (part.iter().map(|it| it.describe(state)).collect(), self.reason.clone());
-        rearrange::log(call, change, (self.action, deeds, &reason), move |call, revocation| {
+        rearrange::log_with(call, change, measures, (self.action, deeds, &reason), move |call, revocation| {
             if self.left.is_empty() {
                 return then(call, revocation.max(earlier));
             }

@@ -25,7 +25,8 @@ pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
     let [_, sender, recipient] = state.directory.edges().restrictions(&state.directory.grants()[grant]);
     let is_discarded = state.revocations.is_discarded(state.directory.grants()[grant].id);
     let is_closed = state.directory.edges().is_closed(&state.directory.grants()[grant]);
-    sender.is_revoked() && !is_closed && !recipient.is_revoked() && !is_discarded
+    let is_dormant = state.directory.grants()[grant].is_dormant();
+    sender.is_revoked() && !is_closed && !is_dormant && !recipient.is_revoked() && !is_discarded
 }
 
 /// Whether the grant's sender is revoked, and its quarantine may outlast it.
@@ -45,6 +46,7 @@ pub(super) fn has_last_reports(state: &State, grant: GrantIndex) -> bool {
 fn last_reports_until(state: &State, index: GrantIndex) -> Option<Time> {
     let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
     let may_wait = directory.edges().is_held(grant)
+        && !grant.is_dormant()
         && !directory.devices()[grant.recipient].restriction.is_revoked()
         && !state.revocations.is_discarded(grant.id);
     let until = may_wait.then(|| Outlook::PRESENT.last_reports_until(directory, index))?;

@@ -84,6 +84,17 @@ pub(super) fn count_kept(
 pub(super) fn log(
     call: &mut Call,
     change: Rearrangement,
+    audit: (&str, Vec<String>, &str),
+    then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
+) -> Outcome {
+    log_with(call, change, Vec::new(), audit, then)
+}
+
+/// The same, with further measures in its revocation.
+pub(super) fn log_with(
+    call: &mut Call,
+    change: Rearrangement,
+    measures: Vec<pb::Measure>,
     (action, deeds, reason): (&str, Vec<String>, &str),
     then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
 ) -> Outcome {
@@ -98,7 +109,7 @@ pub(super) fn log(
     }
     let mut changes = Vec::new();
     if !lines.is_empty() {
-        changes.push(with_order(call, change, request, Vec::new(), reason));
+        changes.push(with_order(call, change, request, measures, reason));
         changes.extend(lines.into_iter().map(|line| call.audit_of_revocation(request, action, line, reason)));
     }
     call.log(changes, move |call| {

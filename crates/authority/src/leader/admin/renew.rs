@@ -33,6 +33,7 @@ pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
             let is_due = until <= horizon
                 && until < expires_at
                 && exists
+                && !grant.is_dormant()
                 && !directory.edges().is_held(grant)
                 && (!directory.edges().is_dead(grant)
                     || directory.edges().is_holding(grant)

@@ -98,7 +98,12 @@ pub(super) fn one(
         let invite = invite(call, &devices[index])
             .ok_or_else(|| check::refused("another operator has invited its new phone since"))?;
         call.reign.unreported_replacements.insert(revocation);
-        let grants = state.directory.edges().grants_of(index).count();
+        let grants = state
+            .directory
+            .edges()
+            .grants_of(index)
+            .filter(|it| !state.directory.grants()[*it].is_dormant())
+            .count();
         let suspended = state.directory.edges().held_edges_of(index);
         // The old phone is being shut out already. A send that follows the answer must reach the new one.
         let open = call.turn.now + call.wait_for_senders(revocation);

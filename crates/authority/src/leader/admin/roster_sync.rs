@@ -161,6 +161,11 @@ impl Comparison {
             && regrouping.parts.len() == directory.missions().memberships(index).len()
             && (!regrouping.parts.is_empty()
                 || directory.edges().grants_of_name(index).any(|it| directory.edges().is_open(it)));
+        if regrouping.is_leaver
+            && let Some(own) = scope.own_edges_if_others_remain(index)
+        {
+            (regrouping.is_leaver, regrouping.ended_grants) = (false, own);
+        }
         self.population += usize::from(listed.is_some() || !regrouping.parts.is_empty());
         if let Some(Listed { zone, missions, .. }) =
             listed.filter(|it| !it.zone.is_empty() && it.zone != device.zone)

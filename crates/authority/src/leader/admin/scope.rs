@@ -112,10 +112,11 @@ impl<'a> Scope<'a> {
         self.shares(device) || self.is_own_leaver(device)
     }
 
-    /// So that the key can mend a bad file of its own, and release a leaver's last reports.
+    /// So that the key can mend a bad file of its own, and release a leaver's last reports. It goes by the missions
+    /// that the device left last.
     fn is_own_leaver(&self, device: DeviceIndex) -> bool {
         let leavings = self.state.directory.leavings();
-        let former = || leavings.former_missions(device);
+        let former = || leavings.last_missions(device);
         let is_own =
             |tag| self.names.iter().any(|name| self.state.directory.missions().tag_of_name(name) == tag);
         leavings.is_in_no_mission(device) && former().next().is_some() && former().all(is_own)
@@ -139,9 +140,35 @@ impl<'a> Scope<'a> {
         if self.reaches(device) { Ok(()) } else { Err(self.refusal(&self.whereabouts(device))) }
     }
 
-    /// A leaver's return opens all its edges again.
+    /// The return of one who is off the roster opens all that its explicit grants permit.
     fn check_may_join(&self, device: DeviceIndex) -> Result<(), Error> {
-        if self.is_own_leaver(device) { self.check_own_with_edges(device) } else { self.check_shared(device) }
+        self.check_shared(device)?;
+        let directory = &self.state.directory;
+        if !directory.leavings().is_leaver(device) {
+            return Ok(());
+        }
+        self.explicit_edges(device)
+            .map(|it| &directory.grants()[it])
+            .try_for_each(|it| self.check_edge(it.sender, it.recipient))
+    }
+
+    /// The key takes no device off the roster that has an explicit edge to the outside, since that would end too. For
+    /// such a device this gives the explicit edges that the key does decide about.
+    pub(super) fn own_edges_if_others_remain(&self, device: DeviceIndex) -> Option<Vec<GrantIndex>> {
+        let grants = self.state.directory.grants();
+        let is_own = |it: &GrantIndex| self.check_edge(grants[*it].sender, grants[*it].recipient).is_ok();
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.is_limited().then(|| self.explicit_edges(device).partition(is_own))?;
+        (!others.is_empty()).then_some(own)
+    }
+
+    fn explicit_edges(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
+        let (directory, now) = (&self.state.directory, self.state.lead.time.early);
+        directory.edges().grants_of_name(device).filter(move |it| {
+            now < directory.grants().explicit_until(*it)
+                && directory.edges().is_standing(*it)
+                && !directory.holds().is_withdrawn(directory.grants()[*it].id)
+        })
     }
 
     fn check_own(&self, device: DeviceIndex) -> Result<(), Error> {

@@ -164,6 +164,7 @@ impl Directory {
             at => Issue { by: operators.reserve(&grant.issuer), at: Time(at) },
         };
         match self.grants().by_id(id) {
+            Some(known) if self.grants[known].is_dormant() => self.wake(known, term, issue),
             Some(known) => self.renew(known, term, issue),
             None => {
                 let (restriction, validity) = (self.take_unmatched(id.0), not_before..term.not_after);

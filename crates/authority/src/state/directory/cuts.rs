@@ -48,6 +48,13 @@ impl Directory {
         }
     }
 
+    /// Ends these edges' explicit terms.
+    pub(crate) fn explicit_endings(&self, edges: &[GrantIndex]) -> impl Iterator<Item = pb::Measure> {
+        let grants = edges.iter().flat_map(|edge| self.edges().grants_in_force(*edge));
+        self.limit_measures(grants.map(|it| (it, Time(0))))
+            .map(|it| pb::Measure { is_withdrawal: true, ..it })
+    }
+
     pub(in crate::state) fn cut_measures(&self, cuts: &[Cut], now: Time) -> Vec<pb::Measure> {
         let (mut withdrawn, mut explicit, mut whole) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
         for cut in cuts {

@@ -33,6 +33,7 @@ pub(crate) struct Rearrangement {
     /// In one part of a larger change: the lines of the names that later parts change. Their edges are left as they are,
     /// but for those that the whole change closes.
     pub undecided: BTreeSet<DeviceIndex>,
+    /// Those, and any others that are to be held whatever permits them.
     pub closing: Vec<GrantIndex>,
     /// The rules change only their ends or terms. The log says that by the kind of change.
     #[serde(skip)]

@@ -16,7 +16,7 @@ pub(crate) enum Edge {
     Ungranted,
     Granted(GrantIndex),
     /// Suspended or held under the grant of an earlier phone. Relays know both by grant, so the present
-    /// phones get none until the edge opens again.
+    /// phones get none with a term until the edge opens again.
     Held(GrantIndex),
     /// Suspended, and ended by release 0.2.0 without cause. Nothing grants it until it is resumed.
     Barred(GrantIndex),
@@ -72,7 +72,8 @@ impl<'a> Edges<'a> {
 
     pub(crate) fn is_latest(self, index: GrantIndex) -> bool {
         let grant = &self.grants[index];
-        !self.is_dead(grant) || self.latest_grant(grant.sender, grant.recipient) == Some(index)
+        !grant.is_dormant()
+            && (!self.is_dead(grant) || self.latest_grant(grant.sender, grant.recipient) == Some(index))
     }
 
     /// Whether the grant itself is revoked or ended, whatever has become of its phones.
@@ -113,7 +114,8 @@ impl<'a> Edges<'a> {
     /// left, and earlier senders' grants, under which a released quarantine is still delivered.
     pub(crate) fn grants_in_force(self, latest: GrantIndex) -> impl Iterator<Item = GrantIndex> {
         let Grant { sender, recipient, .. } = self.grants[latest];
-        self.grants_between(sender, recipient).filter(move |&other| {
+        let others = self.grants_between(sender, recipient).chain(self.dormant_grants(sender, recipient));
+        others.filter(move |&other| {
             let [edge, _, recipient] = self.restrictions(&self.grants[other]);
             let may_deliver = !recipient.is_revoked() && self.ended_by(&self.grants[other]).is_none();
             let matters = || may_deliver || self.lasted_until(other) == self.lasted_until(latest);
@@ -151,6 +153,24 @@ impl<'a> Edges<'a> {
         sender: DeviceIndex,
         recipient: DeviceIndex,
     ) -> impl DoubleEndedIterator<Item = GrantIndex> {
+        self.with_dormant(sender, recipient).filter(move |grant| !self.grants[*grant].is_dormant())
+    }
+
+    /// Those that may yet be woken.
+    pub(super) fn dormant_grants(
+        self,
+        sender: DeviceIndex,
+        recipient: DeviceIndex,
+    ) -> impl Iterator<Item = GrantIndex> {
+        let is_dormant = move |grant: &Grant| grant.is_dormant() && !self.is_dead(grant);
+        self.with_dormant(sender, recipient).filter(move |grant| is_dormant(&self.grants[*grant]))
+    }
+
+    pub(super) fn with_dormant(
+        self,
+        sender: DeviceIndex,
+        recipient: DeviceIndex,
+    ) -> impl DoubleEndedIterator<Item = GrantIndex> {
         let (from, to) = self.edge_key(sender, recipient);
         self.grants.between_lines(from, to..=to)
     }
@@ -159,7 +179,7 @@ impl<'a> Edges<'a> {
     pub(crate) fn predecessor(self, index: GrantIndex) -> Option<(u64, GrantId)> {
         let Grant { sender, recipient, .. } = self.grants[index];
         let end = self.ending(&self.grants[index]).unwrap_or(u64::MAX);
-        let others = self.grants_between(sender, recipient).map(|other| &self.grants[other]);
+        let others = self.with_dormant(sender, recipient).map(|other| &self.grants[other]);
         let ended = others
             .filter(|grant| grant.sender == sender)
             .filter_map(|grant| Some((self.ending(grant)?, grant.id)));

@@ -128,12 +128,18 @@ impl Grants {
     /// Returns whether the grant has gained by it.
     pub(super) fn extend(&mut self, index: GrantIndex, term: Term) -> bool {
         let Term { not_after, explicit_until } = self.term(index);
-        let gains = term.not_after > not_after || term.explicit_until > explicit_until;
+        let gains =
+            !self[index].is_dormant() && (term.not_after > not_after || term.explicit_until > explicit_until);
         if gains {
             self.all[index].not_after = not_after.max(term.not_after);
             self.explicit_until[index] = explicit_until.max(term.explicit_until);
         }
         gains
+    }
+
+    /// Gives a dormant grant its first term.
+    pub(super) fn wake(&mut self, index: GrantIndex, term: Term) {
+        (self.all[index].not_after, self.explicit_until[index]) = (term.not_after, term.explicit_until);
     }
 
     pub(super) fn limit(&mut self, grant: GrantIndex, end: Time, is_only_explicit: bool) {

@@ -99,7 +99,7 @@ impl Directory {
         }
     }
 
-    /// Gives a revoked device's name to a new one, with its missions and the edges that were neither revoked nor suspended.
+    /// Gives a revoked device's name to a new one, with its missions and its edges.
     pub(in crate::state) fn replace(
         &mut self,
         old: DeviceIndex,
@@ -184,12 +184,32 @@ impl Directory {
             Edge::Barred(_) => {}
             Edge::Revoked(number) if number != overrules => {}
             Edge::Revoked(_) | Edge::Ungranted => {
-                let id = self.next_grant_id(sender, recipient);
-                let restriction = self.take_unmatched(id.0);
-                let grant = Grant::new(id, (sender, recipient), not_before..term.not_after, issue);
-                self.add_grant(Grant { restriction, ..grant }, term.explicit_until)
+                let dormant = self.edges().dormant_grants(sender, recipient).next();
+                match dormant {
+                    Some(dormant) => self.wake(dormant, term, issue),
+                    None => self.add_next_grant((sender, recipient), term, issue, not_before),
+                }
             }
         }
+    }
+
+    fn add_next_grant(
+        &mut self,
+        ends: (DeviceIndex, DeviceIndex),
+        term: Term,
+        issue: Issue,
+        not_before: Time,
+    ) {
+        let id = self.next_grant_id(ends.0, ends.1);
+        let restriction = self.take_unmatched(id.0);
+        let grant = Grant::new(id, ends, not_before..term.not_after, issue);
+        self.add_grant(Grant { restriction, ..grant }, term.explicit_until)
+    }
+
+    pub(super) fn wake(&mut self, dormant: GrantIndex, term: Term, issue: Issue) {
+        self.grants.wake(dormant, term);
+        self.grants.edit(dormant).issue = issue;
+        self.publish_grant(dormant);
     }
 
     /// The first of the edge's ids that has not been used. So a grant that is made again after a restore is
@@ -234,18 +254,29 @@ impl Directory {
             if self.grants.extend(index, term) {
                 self.grants.edit(index).issue = issue;
                 self.publish_grant(index);
+                let Grant { sender, recipient, .. } = self.grants[index];
+                let dormant = Vec::from_iter(self.edges().dormant_grants(sender, recipient));
+                dormant.into_iter().for_each(|grant| self.publish_grant(grant));
             }
         }
     }
 
-    /// Gives an edge that is neither closed, held nor suspended to the present phones.
+    /// Gives an edge that is neither closed nor held to the present phones. If it is suspended, their grant is dormant.
     pub(super) fn pass_on(&mut self, latest: GrantIndex, not_before: Time) {
         // It keeps its issuer, or a replacement would hide an edge that a stolen key had granted.
         let Grant { sender, recipient, issue, restriction, .. } = self.grants()[latest];
         let (sender, recipient) = (self.devices().holder(sender), self.devices().holder(recipient));
         let (edges, grant) = (self.edges(), &self.grants[latest]);
-        if !edges.is_closed(grant) && !edges.is_held(grant) && !restriction.is_suspended() {
+        if edges.is_closed(grant) || edges.is_held(grant) {
+            return;
+        }
+        if !restriction.is_suspended() {
             self.grant((sender, recipient), self.grants.term(latest), 0, issue, not_before);
+        } else if !self.is_replaying_release
+            && edges.is_holding(grant)
+            && edges.dormant_grants(sender, recipient).next().is_none()
+        {
+            self.add_next_grant((sender, recipient), Term::explicit(Time(0)), issue, not_before);
         }
     }
 
@@ -271,6 +302,8 @@ impl Directory {
         if changed.is_empty() {
             return;
         }
+        let is_joined = |mission: &MissionIndex| self.missions.membership(device, *mission).is_some();
+        let joined = BTreeSet::from_iter(changed.iter().copied().filter(is_joined));
         let is_outdated = |grant: &Grant| {
             let far_end = if grant.recipient == device { grant.sender } else { grant.recipient };
             let theirs = self.missions.memberships(far_end);
@@ -278,7 +311,9 @@ impl Directory {
             match grant.recipient == device {
                 true if shortest > LONG_LIST => theirs.iter().any(|it| changed.contains(&it.mission)),
                 true => true,
-                false => theirs.len() > LONG_LIST && is_shared(),
+                false if theirs.len() > LONG_LIST => is_shared(),
+                // A joiner's grants must stop calling it an outsider.
+                false => !self.is_replaying_release && theirs.iter().any(|it| joined.contains(&it.mission)),
             }
         };
         let grants = self.edges().grants_of(device).map(|index| (index, &self.grants[index]));

@@ -61,6 +61,14 @@ impl Leavings<'_> {
         self.of(device).into_keys().filter(|tag| *tag != ROSTER)
     }
 
+    /// Those of them that it has left last, in one revocation.
+    pub(crate) fn last_missions(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {
+        let mut all = self.of(device);
+        all.remove(&ROSTER);
+        let last = all.values().map(|it| it.number).max();
+        all.into_iter().filter(move |(_, it)| Some(it.number) == last).map(|(tag, _)| tag)
+    }
+
     /// The last revocation by which `device` has left the roster, or a mission that `other` is or was in.
     pub(crate) fn parting(self, device: DeviceIndex, other: DeviceIndex) -> Option<u64> {
         self.partings(device, other).map(|leaving| leaving.number).max()
@@ -111,6 +119,20 @@ impl Leavings<'_> {
     pub(crate) fn is_out_of(self, phone: DeviceIndex, mission: MissionTag) -> bool {
         self.has_left(phone, mission)
             && !self.holds.is_suspended([self.devices[phone].id].into_iter(), mission)
+    }
+
+    pub(crate) fn was_never_in(self, device: DeviceIndex, mission: MissionIndex) -> bool {
+        self.missions.part(self.devices.holder(device), mission) == Part::Outsider
+            && !self.has_left(device, self.missions.tag(mission))
+    }
+
+    /// Whether the sender has never been in any of the recipient's missions.
+    pub(crate) fn is_from_outsider(self, grant: &Grant) -> bool {
+        let recipient = self.devices.holder(grant.recipient);
+        let is_recipients = |tag| {
+            self.missions.by_tag(tag).is_some_and(|it| self.missions.membership(recipient, it).is_some())
+        };
+        !self.share_mission(grant.sender, recipient) && !self.former_missions(grant.sender).any(is_recipients)
     }
 
     /// The missions that a grant names: its recipient's, or if those are very many, the ones that its sender shares.

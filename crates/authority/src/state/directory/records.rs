@@ -153,6 +153,12 @@ impl Term {
 }
 
 impl Grant {
+    /// It has no term yet, since its edge is suspended under an earlier phone's grant. Relays know a suspension by the
+    /// grant, so that one still speaks for the edge. This one only tells senders of the new phone.
+    pub(crate) fn is_dormant(&self) -> bool {
+        self.not_after == Time(0)
+    }
+
     /// Unrestricted, and without a number until it is published.
     pub(super) fn new(
         id: GrantId,

@@ -151,6 +151,18 @@ impl Directory {
         self.outdated.extend(live);
     }
 
+    /// Grants from release 0.3.0 do not say that their sender is an outsider.
+    pub(in crate::state) fn outdate_outsiders_grants(&mut self) {
+        let leavings = self.leavings();
+        let is_outdated = |grant: &Grant| {
+            !self.edges().is_dead(grant)
+                && leavings.named_missions(grant).iter().any(|it| leavings.was_never_in(grant.sender, *it))
+        };
+        let outdated = self.grants.indexed().filter(|(_, grant)| is_outdated(grant));
+        let outdated: Vec<_> = outdated.map(|(index, _)| Item::Grant(index)).collect();
+        self.outdated.extend(outdated);
+    }
+
     /// The devices that are to leave a mission which the log does not know them to be in.
     pub(in crate::state) fn kept_out(&self, moves: &[Move]) -> BTreeSet<DeviceIndex> {
         let is_outside = |it: &Move| {
@@ -191,7 +203,7 @@ impl Directory {
     fn grants_into_mission(&self, sender: DeviceIndex, mission: MissionIndex) -> Vec<GrantIndex> {
         let (edges, members) = (self.edges(), &self.missions.members(mission).all);
         if edges.grants_from_name(sender).nth(members.len()).is_some() {
-            return members.iter().flat_map(|member| edges.grants_between(sender, *member)).collect();
+            return members.iter().flat_map(|member| edges.with_dormant(sender, *member)).collect();
         }
         let is_member =
             |grant: &GrantIndex| self.part(self.grants[*grant].recipient, mission) != Part::Outsider;
@@ -204,7 +216,7 @@ impl Directory {
             return self.grants.to(recipient).collect();
         }
         let members = self.missions.members(mission).all.iter();
-        members.flat_map(|member| self.edges().grants_between(*member, recipient)).collect()
+        members.flat_map(|member| self.edges().with_dormant(*member, recipient)).collect()
     }
 
     fn restriction_mut(&mut self, item: Option<Item>, subject: [u8; 16]) -> &mut Restriction {

@@ -70,7 +70,7 @@ impl Mailboxes {
                     let is_held = gate.revocations.is_grant_held(terms.grant);
                     assert_eq!(signed.is_held, is_held, "{from:?} is misinformed about its edge to {to:?}");
                 }
-                if gate.admit(terms).is_err() {
+                if gate.admit(terms).is_err() || gate.is_over(gate.end(terms), network.rig().now) {
                     continue;
                 }
                 admitted.insert(terms.grant, (from, to));

@@ -146,6 +146,16 @@ impl Missions {
         mixed
     }
 
+    /// Both ends are in its mission or left that last, and one is in no other.
+    pub(super) fn is_limited_keys_edge(&self, (from, to): Ends) -> bool {
+        let [own, other] = MISSIONS;
+        let is_in = |name, mission| self.members.contains_key(&(name, mission));
+        let has_left_own =
+            |name| self.of(name).is_empty() && self.left.get(&(name, own)) > self.left.get(&(name, other));
+        [from, to].iter().all(|end| is_in(end, own) || has_left_own(end))
+            && [from, to].iter().any(|end| !is_in(end, other))
+    }
+
     pub(super) fn only(&self, mission: Name) -> Self {
         let mut only = self.clone();
         only.members.retain(|it, _| it.1 == mission);

@@ -398,6 +398,7 @@ impl Model {
     }
 
     fn sync_roster(&mut self, rows: &[(Name, Name, Option<bool>)], issue: Issue) -> Result<(), Refusal> {
+        let (earlier, mut ended) = (self.missions.clone(), Vec::new());
         for name in self.people.keys().copied().collect::<Vec<_>>() {
             let before = self.missions.of(name);
             let mut dropped = before.clone();
@@ -407,10 +408,24 @@ impl Model {
             let has_open_edge =
                 self.edges.iter().any(|(ends, it)| [ends.0, ends.1].contains(&name) && !it.is_closed());
             let loses_anything = !before.is_empty() || (has_open_edge && issue.by != LIMITED);
-            if dropped == before && loses_anything && rows.iter().all(|row| row.0 != name) {
+            if dropped != before || !loses_anything || rows.iter().any(|row| row.0 == name) {
+                continue;
+            }
+            let explicit = self.edges.iter_mut().filter(|(ends, it)| {
+                [ends.0, ends.1].contains(&name)
+                    && it.explicit_day > 0
+                    && !it.is_withdrawn
+                    && !it.status.is_revoked()
+            });
+            let (own, others): (Vec<_>, Vec<_>) =
+                explicit.partition(|(ends, _)| issue.by != LIMITED || earlier.is_limited_keys_edge(**ends));
+            if others.is_empty() {
                 self.missions.strike_off(name, issue.step);
+            } else {
+                ended.extend(own.into_iter().map(|(ends, _)| *ends));
             }
         }
+        ended.into_iter().for_each(|ends| _ = self.edges.entry(ends).and_modify(|it| it.explicit_day = 0));
         for &(name, mission, leads) in rows {
             self.add_person(name, issue);
             self.missions.join(name, mission, leads, issue);

@@ -7,7 +7,11 @@ use crate::requests::device;
 
 impl Rig {
     pub(super) fn operator_named(&mut self, name: &str) -> PublicKey {
-        let (key, name, missions) = (self.new_key(), name.into(), Vec::new());
+        self.operator_of(name, Vec::new())
+    }
+
+    pub(super) fn operator_of(&mut self, name: &str, missions: Vec<String>) -> PublicKey {
+        let (key, name) = (self.new_key(), name.into());
         self.obey(Request::AddOperator(AddOperator {
             name,
             key,

@@ -1,7 +1,7 @@
 //! What a name's earlier phones have sent lasts as long as its edge.
 
 use super::*;
-use crate::requests::device;
+use crate::requests::{device, edge};
 
 #[test]
 fn a_broken_phones_mail_follows_the_edges_renewals() {
@@ -65,4 +65,28 @@ fn why_counts_an_earlier_phones_mail() {
     let why = rig.explain("ana", "hq");
     assert!(why.custodians.iter().all(|it| it.bundles == 6), "{why:?}");
     assert!(why.obstacles.iter().any(|it| it.code == "quarantined"), "{why:?}");
+}
+
+#[test]
+fn a_new_phone_on_a_suspended_edge_is_known_to_its_sender_and_gets_nothing_until_that_is_resumed() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let backup = rig.backup();
+    let [suspend, resume] =
+        [Action::Suspend, Action::Resume].map(|it| rig.restriction(it, vec![edge("hq", "ana")]));
+    rig.obey(Request::Restrict(suspend));
+    let replacement = rig.replacement("ana", true);
+    rig.obey(replacement);
+    let ends = ["hq", "ana"].map(|name| rig.show(name).device.id.to_bytes());
+    let mut grants = rig.relays[0].grants.iter();
+    let (&grant, (_, signed)) =
+        grants.find(|(_, (_, it))| [&it.sender, &it.recipient] == ends.each_ref()).unwrap();
+    assert!(signed.dormant_until > Some(rig.true_time().0) && !signed.missions().is_empty());
+
+    let mail = Mail { grant, received_at: rig.true_time(), mission: None };
+    rig.take_over(Some(&backup));
+    rig.obey(Request::AddGrants(rows_for(&[("hq", "ana")], 90 * DAY_MS)));
+    assert!(!rig.hands_over(mail));
+    rig.obey(Request::Restrict(resume));
+    assert!(rig.hands_over(mail));
 }

@@ -3,6 +3,7 @@
 mod causes;
 mod earlier_phones;
 mod ends;
+mod keys;
 mod overlaps;
 mod repeats;
 

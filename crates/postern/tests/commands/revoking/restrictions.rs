@@ -87,7 +87,7 @@ fn a_suspended_edge_outlives_a_new_phone_and_an_import() {
     desk.json("operator add kim --role issuer --out kim.toml");
     desk.write("grants.csv", "from,to,valid_for\na,b,30d\nb,a,30d\n");
     let imported = desk.json("--admin kim.toml grant import grants.csv");
-    desk.run("--home a send --to b early").exits(1);
+    desk.run("--home a --timeout 3 send --to b early").exits(3).says("queued");
     assert_eq!(desk.collect("b2"), [""; 0]);
     assert_eq!(imported["suspended"], 1);
     assert_eq!(column(&desk.list("grant list --state suspended"), "from"), ["a"]);
@@ -95,7 +95,7 @@ fn a_suspended_edge_outlives_a_new_phone_and_an_import() {
 
     desk.json("resume --edge a:b --yes");
     desk.send("a", "b", "resumed");
-    assert_eq!(desk.collect("b2"), ["resumed"]);
+    assert_eq!(desk.collect("b2"), ["early", "resumed"]);
     assert!(desk.list("grant list --expiring").is_empty(), "the import's renewal was lost");
 }
 

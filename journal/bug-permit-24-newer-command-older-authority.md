@@ -1,0 +1,13 @@
+# A newer command misreported what an older authority did
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** During an upgrade from 0.2.0, the new `mission leave` said that mail was held, and the authority destroyed it. `quarantine discard --revocation` deleted other phones' mail too.
+
+**Cause.** An authority ignores the fields that it does not know, and requests have gained meaning under one protocol name.
+
+**Fix.** Before a request whose meaning has changed, the client asks for the leader's release, and refuses if that is too old (`operator/src/release.rs`). Looking, upkeep, and revoking or suspending by name always go through.
+
+**Tests.** `an_earlier_release_is_not_asked_what_it_would_misunderstand`, and the regression scene on 0.2.0.
+
+**Cost.** One more request. A nightly `device sync` with the new command exits with 1 until the authority is upgraded.
