@@ -157,7 +157,7 @@ def test_two_restarted_survivors_deliver_what_both_hold(net, control):
 
 
 @heavy
-@open_bug("custody-8")
+@bug("custody-8")
 def test_with_every_disk_full_deliveries_and_revocations_go_on(deploy, control):
     net = deploy(partitions=64, disks=dict.fromkeys(RELAYS, 200))
     net.pair("hq", "ana")
@@ -179,7 +179,7 @@ def test_with_every_disk_full_deliveries_and_revocations_go_on(deploy, control):
 
 
 @heavy
-@open_bug("custody-8")
+@bug("custody-8")
 def test_a_full_relay_frees_its_dead_files(deploy, control):
     net = deploy(partitions=64, disks={"north-0": 600})
     net.pair("hq", "ana", zone="south")

@@ -66,6 +66,8 @@ pub(crate) struct Segment {
     /// Whose secrets are among the dead.
     pub buried: Vec<Subject>,
     pub holds_purged: bool,
+    /// What has taken the place of any of its records is durable at this point.
+    pub superseded_at: SyncPoint,
     /// It is to be swept and wiped.
     pub is_condemned: bool,
     pub residue: Residue,
@@ -101,6 +103,7 @@ impl Segment {
             gathered_bytes: 0,
             buried: Vec::new(),
             holds_purged: false,
+            superseded_at: SyncPoint::default(),
             is_condemned: false,
             residue: Residue::None,
             pins: 0,

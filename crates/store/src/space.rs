@@ -100,6 +100,12 @@ impl Space {
         }
     }
 
+    pub(crate) fn is_reserve_whole(&self, log: &Log) -> bool {
+        self.ready_segments(log) >= i64::from(log.config.reserve_segments)
+            && !self.is_starved
+            && !log.is_behind()
+    }
+
     pub(crate) fn disk_bytes(&self, log: &Log) -> u64 {
         let spares = self.spare_count() as u64 + self.making as u64;
         let segments: u64 = log.segments.values().map(Segment::disk_bytes).sum();
@@ -148,6 +154,7 @@ impl Space {
     fn retire_and_index(&mut self, log: &mut Log, activity: Activity) {
         let Activity { appended, durable, is_disk_needed } = activity;
         let (now, may_index) = (log.now, log.now >= self.index_retry_at);
+        let is_out_of_files = self.is_starved || self.disk_full && self.ready_segments(log) < 0;
         let (mut dead, mut unindexed, mut leaving) = (Vec::new(), Vec::new(), 0);
         for (&id, segment) in &mut log.segments {
             if segment.phase == Phase::Sealed && segment.live_bytes == 0 {
@@ -155,7 +162,11 @@ impl Space {
             }
             match segment.phase {
                 _ if segment.pins > 0 => {}
-                Phase::Dead(since) if since <= durable => dead.push((id, segment.is_dangerous())),
+                Phase::Dead(since)
+                    if since <= durable || is_out_of_files && segment.superseded_at <= durable =>
+                {
+                    dead.push((id, segment.is_dangerous()))
+                }
                 Phase::Leaving => leaving += 1,
                 // Under live traffic most records die at once, and their segment is soon swept.
                 Phase::Sealed if segment.live_bytes * 4 < segment.dead_bytes => {

@@ -147,11 +147,23 @@ impl Store {
     /// Gives up a record. Call it once for each. Until its segment goes, which is only after all earlier
     /// appends are durable, the record comes back at the next open.
     pub fn free(&mut self, at: Location) {
+        self.log.free(at).superseded_at = self.writer.appended();
+    }
+
+    /// Like [`Self::free`], for a record that nothing takes the place of. If the store has run out of files, its
+    /// segment goes without waiting for earlier appends, which could never become durable otherwise.
+    pub fn give_up(&mut self, at: Location) {
         self.log.free(at);
     }
 
     /// Like [`Self::free`], for a record that may have to be erased later.
     pub fn free_secret(&mut self, at: Location, subject: Subject) {
+        self.log.segment(at.segment).superseded_at = self.writer.appended();
+        self.give_up_secret(at, subject);
+    }
+
+    /// The same for [`Self::give_up`].
+    pub fn give_up_secret(&mut self, at: Location, subject: Subject) {
         let buried = &mut self.log.free(at).buried;
         if buried.last() != Some(&subject) {
             buried.push(subject);
@@ -177,6 +189,11 @@ impl Store {
     /// Append what can be refused only at [`Room::Plenty`].
     pub fn room(&self) -> Room {
         self.space.room(&self.log)
+    }
+
+    /// Whether there is room for what can wait in memory. It may finish the open segment of a full disk, but no more.
+    pub fn is_reserve_whole(&self) -> bool {
+        self.space.is_reserve_whole(&self.log)
     }
 
     /// Whether more waits for the disk than it should hold in memory.

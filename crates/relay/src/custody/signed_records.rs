@@ -26,14 +26,14 @@ impl SignedRecords {
 
     fn put(&mut self, store: &mut Store, kind: SignedKind, number: u64, record: SignedRecord) {
         if let Some(old) = self.0.insert((kind, number), record) {
-            store.free(old.at);
+            old.free(store);
         }
     }
 
     pub(super) fn forget(&mut self, store: &mut Store, kind: SignedKind) {
         self.0
             .extract_if((kind, 0)..=(kind, u64::MAX), |_, _| true)
-            .for_each(|(_, record)| store.free(record.at));
+            .for_each(|(_, record)| record.free(store));
     }
 
     pub(crate) fn all(&self, kind: SignedKind) -> impl Iterator<Item = pb::Signed> {
@@ -45,7 +45,7 @@ impl SignedRecords {
     }
 
     pub(super) fn rewrite_if(&mut self, store: &mut Store, picked: &dyn Fn(Location) -> bool) {
-        for ((kind, _), record) in self.0.iter_mut().filter(|(_, record)| picked(record.at)) {
+        for ((kind, _), record) in self.0.iter_mut().filter(|(_, record)| record.is_at(picked)) {
             record.rewrite(store, *kind);
         }
     }
@@ -81,7 +81,7 @@ impl SignedRecords {
                     if let Some((_, twin)) =
                         revocations.insert(key, (Hash::parse(&revocation.previous_hash)?, record))
                     {
-                        store.free(twin.at);
+                        twin.free(store);
                     }
                 }
             }
@@ -107,7 +107,7 @@ impl SignedRecords {
             if number == 1 || linked.contains_key(&(number.wrapping_sub(1), previous)) {
                 linked.insert((number, hash), (previous, record));
             } else {
-                store.free(record.at);
+                record.free(store);
             }
         }
         let checkpoint = self.newest(SignedKind::Checkpoint).filter(|it| it.signer >= oldest_signer);
@@ -124,7 +124,7 @@ impl SignedRecords {
                 wanted = Some((number - 1, previous));
                 self.put(store, SignedKind::Revocation, number, record);
             } else {
-                store.free(record.at);
+                record.free(store);
             }
         }
     }

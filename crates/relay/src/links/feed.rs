@@ -28,6 +28,9 @@ pub(super) struct Feed {
     followed: Followed,
     /// The common cards, while the rest of the directory is not complete.
     common: Followed,
+    /// How far each has come, while some paper is only in memory.
+    reached: Option<(u64, Option<pb::Signed>)>,
+    common_reached: Option<u64>,
 }
 
 impl Uplink {
@@ -71,7 +74,9 @@ impl Following<'_> {
         }
         self.uplink.feed.report_at = self.view.now + REPORT_INTERVAL;
         self.effects.push_back(Effect::ReportDue);
-        if self.view.now - self.uplink.feed.heard_at > PATIENCE {
+        // On a slow link one frame can take longer.
+        let last_byte_at = self.uplink.feed.link.and_then(|link| net.heard_at(link.id())).unwrap_or_default();
+        if self.view.now - self.uplink.feed.heard_at.max(last_byte_at) > PATIENCE {
             self.reset_feed(net);
         }
     }
@@ -96,7 +101,7 @@ impl Following<'_> {
             self.uplink.trust.doubt_directory();
         }
         // Those numbers spoke for other partitions.
-        self.uplink.feed.followed = Followed::default();
+        (self.uplink.feed.followed, self.uplink.feed.reached) = Default::default();
         let (partitions, after) = self
             .replicas
             .iter()
@@ -114,6 +119,7 @@ impl Following<'_> {
     }
 
     pub(super) fn confirm_feed(&mut self, net: &mut Sockets) {
+        self.await_directory_saved();
         if let Some(number) = self.uplink.feed.followed.take_saved(self.custody.store().durable()) {
             self.uplink.tell_feed(net, Request::Followed(number));
         }
@@ -134,7 +140,7 @@ impl Following<'_> {
         let devices = self.custody.mail_mut().adopt(&directory)?;
         self.effects.push_back(Effect::DirectoryChanged(devices));
         if news.common_through > 0 {
-            self.uplink.feed.common.await_saved(self.custody, news.common_through);
+            self.uplink.feed.common_reached = Some(news.common_through);
         }
         news.partitions
             .into_iter()
@@ -142,9 +148,22 @@ impl Following<'_> {
         if directory.through > 0
             && self.replicas.iter().all(|(_, replica)| replica.directory_through() >= directory.through)
         {
-            self.uplink.trust.note_directory_under(self.uplink.feed.signer, self.custody);
-            self.uplink.feed.followed.reach(self.custody, directory.through, news.mark);
+            self.uplink.feed.reached = Some((directory.through, news.mark));
         }
+        self.await_directory_saved();
         Ok(())
+    }
+
+    fn await_directory_saved(&mut self) {
+        if !self.custody.directory().is_saved() {
+            return;
+        }
+        if let Some(number) = self.uplink.feed.common_reached.take() {
+            self.uplink.feed.common.await_saved(self.custody, number);
+        }
+        if let Some((number, mark)) = self.uplink.feed.reached.take() {
+            self.uplink.trust.note_directory_under(self.uplink.feed.signer, self.custody);
+            self.uplink.feed.followed.reach(self.custody, number, mark);
+        }
     }
 }

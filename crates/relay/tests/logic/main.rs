@@ -13,6 +13,7 @@ mod expiry;
 mod floods;
 mod forgeries;
 mod frame_sizes;
+mod full_disks;
 mod large;
 mod lone_survivor;
 mod merges;

@@ -99,6 +99,8 @@ pub(crate) struct Member {
     pub testimony: Option<pb::Testimony>,
     /// The feed links that it has dialled.
     pub feeds: usize,
+    /// The directory number that it has last called saved.
+    pub followed: u64,
     pub testimony_parts: Vec<pb::TestimonyPart>,
     ends: BTreeMap<LinkId, End>,
     links: Links,
@@ -132,6 +134,7 @@ impl Member {
             recalled: Vec::new(),
             testimony: None,
             feeds: 0,
+            followed: 0,
             testimony_parts: Vec::new(),
             ends: BTreeMap::new(),
             links,
@@ -511,6 +514,7 @@ impl Rig {
                     member.deliver(now, link, &pb::FeedReply { kind: Some(cleared) });
                 }
                 match request {
+                    Some(pb::feed_request::Kind::Followed(number)) => member.followed = number,
                     Some(pb::feed_request::Kind::Testimony(testimony)) => member.testimony = Some(testimony),
                     Some(pb::feed_request::Kind::TestimonyPart(part)) => {
                         let mut whole =

@@ -184,3 +184,19 @@ fn commits_are_shared_when_their_waiters_have_a_long_way_anyway() {
         assert_eq!((durable.len(), longest), (commits, longest_ms));
     }
 }
+
+#[test]
+fn a_store_that_has_run_out_of_files_reuses_those_whose_records_were_given_up_and_not_moved() {
+    for is_moved in [false, true] {
+        let (disk, mut owner) = loaded(&Config::tiny(), 500);
+        disk.set_capacity(Some(0));
+        let sync_point = (500..700).map(|key| owner.put(key, 1000)).last().unwrap();
+        owner.pass(Duration::from_secs(2));
+        assert!(owner.store.durable() < sync_point);
+        for at in (0..400).map(|key| owner.held.remove(&key).unwrap()) {
+            if is_moved { owner.store.free(at) } else { owner.store.give_up(at) }
+        }
+        owner.pass(Duration::from_secs(10));
+        assert_eq!(owner.store.durable() >= sync_point, !is_moved);
+    }
+}

@@ -1,5 +1,6 @@
 //! The grants and device cards of this relay's partitions, with each edge's queue.
 
+use std::collections::BTreeSet;
 use std::ops::Index;
 
 use postern_gate::{Missions, Terms};
@@ -10,6 +11,7 @@ use postern_wire::{
 
 use super::queue::Queue;
 use super::record::{SignedKind, SignedRecord};
+use crate::work::Slice;
 use crate::work::{self, counted};
 
 /// A paper is decoded, and encoded again.
@@ -78,9 +80,45 @@ pub(crate) struct Directory {
     /// As the leader last told them. Nothing is known of those beyond its highest.
     pub(crate) given: pb::GivenNumbers,
     oldest_signer: u32,
+    /// Papers that are in force, and wait in memory for room on the disk. The reserve is for what cannot wait.
+    unsaved: BTreeSet<Paper>,
 }
 
 impl Directory {
+    pub(crate) fn is_saved(&self) -> bool {
+        self.unsaved.is_empty()
+    }
+
+    pub(super) fn save_some(&mut self, store: &mut Store) {
+        let slice = Slice::begin();
+        while store.is_reserve_whole()
+            && !slice.is_over()
+            && let Some(&paper) = self.unsaved.first()
+        {
+            self.save(store, paper);
+        }
+    }
+
+    /// Does nothing for one that is saved.
+    pub(super) fn save(&mut self, store: &mut Store, paper: Paper) -> Option<()> {
+        self.unsaved.take(&paper)?;
+        work::count(1);
+        match paper {
+            Paper::Card(device) => {
+                self.devices.get_mut(&device)?.card.as_mut()?.record.rewrite(store, SignedKind::Card)
+            }
+            Paper::Grant(grant) => self.edges.get_mut(&grant)?.record.rewrite(store, SignedKind::Grant),
+        }
+        Some(())
+    }
+
+    fn save_if_there_is_room(&mut self, store: &mut Store, paper: Paper) {
+        self.unsaved.insert(paper);
+        if store.is_reserve_whole() {
+            self.save(store, paper);
+        }
+    }
+
     /// A paper under a retired key may have been planted. Until the authority has signed it again, a grant
     /// counts as lapsed and a card names no key. Returns whether any waits for that.
     pub(super) fn retire_before(&mut self, oldest_signer: u32) -> bool {
@@ -230,7 +268,7 @@ impl Directory {
             }
             Some(edge) => {
                 let old = std::mem::replace(&mut edge.record, record(store));
-                store.free(old.at);
+                edge.record.succeed(store, old);
                 edge.earlier_phones = earlier_phones;
                 (edge.terms, edge.missions, edge.number) = (terms, Missions::of(&grant), grant.number);
             }
@@ -275,16 +313,15 @@ impl Directory {
         }) {
             return Ok(None);
         }
-        let card = Card {
+        let mut card = Card {
             number: card.number,
             partition: card.partition,
             key: PublicKey::parse(&card.signing_key).ok().filter(|_| signed.signer >= self.oldest_signer),
             is_revoked: card.standing() != pb::Standing::Good,
             record: record(store),
         };
-        if let Some(old) = slot.replace(card) {
-            store.free(old.record.at);
-        }
+        slot.take().into_iter().for_each(|old| card.record.succeed(store, old.record));
+        *slot = Some(card);
         Ok(Some(id))
     }
 
@@ -312,9 +349,8 @@ impl Directory {
     ) -> Result<Vec<(DeviceId, Option<GrantId>)>, WireError> {
         let mut concerned = Vec::new();
         for signed in &news.cards {
-            if let Some(device) =
-                self.add_card(store, signed, |store| SignedRecord::write(store, SignedKind::Card, signed))?
-            {
+            if let Some(device) = self.add_card(store, signed, |_| SignedRecord::unsaved(signed))? {
+                self.save_if_there_is_room(store, Paper::Card(device));
                 concerned.push((device, None));
                 concerned.extend(
                     self.edges_of(device).map(|edge| (edge.other_end(device), Some(edge.terms.grant))),
@@ -322,9 +358,8 @@ impl Directory {
             }
         }
         for signed in &news.grants {
-            if let Some(terms) =
-                self.add_grant(store, signed, |store| SignedRecord::write(store, SignedKind::Grant, signed))?
-            {
+            if let Some(terms) = self.add_grant(store, signed, |_| SignedRecord::unsaved(signed))? {
+                self.save_if_there_is_room(store, Paper::Grant(terms.grant));
                 concerned.extend([terms.sender, terms.recipient].map(|end| (end, Some(terms.grant))));
             }
         }
@@ -335,7 +370,7 @@ impl Directory {
     pub(super) fn forget_edges(&mut self, store: &mut Store, grants: &[GrantId]) {
         let (mut ends, mut partitions) = (IdSet::default(), IdSet::default());
         for edge in grants.iter().filter_map(|grant| self.edges.remove(grant)) {
-            store.free(edge.record.at);
+            edge.record.free(store);
             ends.extend([edge.terms.sender, edge.terms.recipient]);
             partitions.insert(edge.partition);
         }
@@ -364,7 +399,7 @@ impl Directory {
         };
         let cards =
             self.devices.extract_if(|_, device| is_unneeded(device)).filter_map(|(_, device)| device.card);
-        cards.map(|card| store.free(card.record.at)).count() > 0
+        cards.map(|card| card.record.free(store)).count() > 0
     }
 }
 

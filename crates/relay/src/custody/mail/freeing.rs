@@ -59,7 +59,7 @@ impl MailWriter<'_> {
             return false;
         }
         let freed = self.open_edge(grant).map_or(0, |mut edge| {
-            edge.unindex(Store::free, |queue, removed| queue.remove_through(place, room, removed))
+            edge.unindex(Store::give_up, |queue, removed| queue.remove_through(place, room, removed))
         });
         work::count(1);
         self.mail.freeing.freed_in_turn += freed.max(1);

@@ -67,7 +67,7 @@ const PURGED_AT_ONCE: u64 = 2_048;
 /// To free a record takes several times as long as to look at one.
 const PURGE_STEPS: usize = 3;
 
-/// [`Store::free`] or [`Store::purge`].
+/// [`Store::free`], [`Store::give_up`] or [`Store::purge`].
 type Free = fn(&mut Store, Location);
 
 /// An envelope may open its whole run, so an edge's records are erased together when it ends.
@@ -182,6 +182,8 @@ impl MailWriter<'_> {
                 None => return Err(NotKept::BodyMissing { next_chunk: 0 }),
             }
         };
+        // Recovery drops an envelope whose grant it does not find.
+        self.mail.directory.save(self.store, Paper::Grant(header.grant));
         let at = record::append_envelope(self.store, form, arrival.received_at, envelope, inline);
         let entry = Entry::new(at, header, arrival.received_at, body, form == Form::Shrunk);
         self.index(header.grant, header.place, entry, arrival.repeat);
@@ -288,7 +290,7 @@ impl MailWriter<'_> {
 
     /// Frees the entries that `remove` takes out of the edge's queue, and returns how many.
     fn unindex(&mut self, grant: GrantId, remove: impl FnOnce(&mut Queue, &mut dyn FnMut(Entry))) -> u64 {
-        self.open_edge(grant).map_or(0, |mut edge| edge.unindex(Store::free, remove))
+        self.open_edge(grant).map_or(0, |mut edge| edge.unindex(Store::give_up, remove))
     }
 
     /// Frees some of an edge's bundles, and has them erased with all that it held before. Returns whether none is
@@ -300,6 +302,10 @@ impl MailWriter<'_> {
         let purged = self.open_edge(grant).map_or(0, |mut edge| edge.unindex(Store::purge, remove));
         work::count((1 + purged as usize) * PURGE_STEPS);
         purged < PURGED_AT_ONCE
+    }
+
+    pub(super) fn save_papers(&mut self) {
+        self.mail.directory.save_some(self.store);
     }
 
     pub(super) fn review_usage(&mut self) {

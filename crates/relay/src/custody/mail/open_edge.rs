@@ -79,7 +79,7 @@ impl OpenEdge<'_> {
             shrunk += u64::from(entry.is_shrunk());
             bytes += weight(self.bodies, &entry);
             self.usage.envelopes.refund(terms.sender, entry.at);
-            self.store.free_secret(entry.at, subject(terms.grant));
+            self.store.give_up_secret(entry.at, subject(terms.grant));
             entry.body().into_iter().for_each(|body| self.bodies.release(self.store, free, body));
         });
         queue.bundles -= bundles;

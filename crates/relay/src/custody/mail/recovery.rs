@@ -94,14 +94,13 @@ impl MailWriter<'_> {
         kind: SignedKind,
         record: SignedRecord,
     ) -> Result<(), WireError> {
-        let (signed, at) = (record.signed(), record.at);
-        let is_kept = match kind {
-            SignedKind::Grant => self.mail.directory.add_grant(self.store, &signed, |_| record)?.is_some(),
-            _ => self.mail.directory.add_card(self.store, &signed, |_| record)?.is_some(),
-        };
-        if !is_kept {
-            self.store.free(at);
+        let (signed, mut unkept) = (record.signed(), Some(record));
+        let keep = |_: &mut _| unkept.take().expect("it is asked for once");
+        match kind {
+            SignedKind::Grant => _ = self.mail.directory.add_grant(self.store, &signed, keep)?,
+            _ => _ = self.mail.directory.add_card(self.store, &signed, keep)?,
         }
+        unkept.into_iter().for_each(|record| record.free(self.store));
         Ok(())
     }
 }

@@ -25,7 +25,7 @@ impl MailWriter<'_> {
         picked: &dyn Fn(Location) -> bool,
     ) {
         let card = self.mail.directory.devices.get_mut(&device).and_then(|device| device.card.as_mut());
-        if let Some(card) = card.filter(|card| picked(card.record.at)) {
+        if let Some(card) = card.filter(|card| card.record.is_at(picked)) {
             card.record.rewrite(self.store, SignedKind::Card);
         }
     }
@@ -53,12 +53,12 @@ impl Mail {
             }
             Label::SignedRecord(SignedKind::Grant, encoded) => {
                 let grant = pb::Grant::unverified(&pb::Signed::decode(*encoded).ok()?).ok()?;
-                Some(&mut edges.get_mut(&GrantId::parse(&grant.grant).ok()?)?.record.at)
+                edges.get_mut(&GrantId::parse(&grant.grant).ok()?)?.record.location_mut()
             }
             Label::SignedRecord(SignedKind::Card, encoded) => {
                 let card = pb::DeviceCard::unverified(&pb::Signed::decode(*encoded).ok()?).ok()?;
                 let device = self.directory.devices.get_mut(&DeviceId::parse(&card.device).ok()?)?;
-                Some(&mut device.card.as_mut()?.record.at)
+                device.card.as_mut()?.record.location_mut()
             }
             Label::SignedRecord(..) | Label::Logbook(_) | Label::Note(_) => None,
         }
@@ -66,7 +66,7 @@ impl Mail {
 }
 
 fn rewrite_edge(store: &mut Store, edge: &mut Edge, picked: &dyn Fn(Location) -> bool) {
-    if picked(edge.record.at) {
+    if edge.record.is_at(picked) {
         edge.record.rewrite(store, SignedKind::Grant);
     }
     if let Some(Queue { receipts, .. }) = edge.queue.as_deref_mut()
