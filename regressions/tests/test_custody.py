@@ -239,7 +239,7 @@ def drains(net, name, timeout):
     return net.op("relay", "drain", name, "--timeout", timeout, must=False).code == 0
 
 
-@open_bug("custody-10")
+@bug("custody-10")
 def test_a_relay_that_restarts_full_can_be_drained(deploy, control):
     net = with_north_full(deploy)
     if not control:
@@ -252,7 +252,7 @@ def test_a_relay_that_restarts_full_can_be_drained(deploy, control):
     assert drains(net, "south-0", "45s")
 
 
-@open_bug("custody-10")
+@bug("custody-10")
 def test_a_full_relay_holds_up_no_other_zones_drain(deploy, control):
     net = with_north_full(deploy, is_filled=not control)
     net.add_relay("south-1")
@@ -261,7 +261,7 @@ def test_a_full_relay_holds_up_no_other_zones_drain(deploy, control):
     assert net.op("relay", "remove", "south-0", must=False).code == 0
 
 
-@open_bug("custody-10")
+@bug("custody-10")
 def test_a_small_newcomer_blocks_no_move(deploy, control):
     net, phones = deploy(partitions=16), [f"phone{n}" for n in range(16)]
     net.join(net.import_devices("hq,hq", *(f"{name},m-{name}" for name in phones)))

@@ -1,4 +1,4 @@
-//! Moves that are a matter of choice. They take only partitions with three whole copies.
+//! Moves that are a matter of choice. They take only partitions with three whole copies, or two and a full disk.
 
 use std::cmp::Reverse;
 
@@ -18,13 +18,18 @@ pub(crate) const START_PERCENT: u64 = 25;
 /// Once started it goes on to here, so that a load near the threshold does not move data again and again.
 const STOP_PERCENT: u64 = 8;
 
+/// Also relieves a full relay of what it cannot complete.
 pub(crate) fn drain(layout: &mut Layout) {
     let mut allowance = Allowance::left_in(layout);
     for partition in 0..layout.shares.len() {
         for zone in 0..ZONES {
             let share = &layout.shares[partition];
             if allowance.is_open()
-                && layout.members[share.custodians[zone]].relay.duty == Duty::Draining
+                && match layout.members[share.custodians[zone]].relay.duty {
+                    Duty::Draining => true,
+                    Duty::Active => share.stuck_zone() == Some(zone),
+                    _ => false,
+                }
                 && layout.is_settled(share)
                 && let Some(successor) = layout.successor(partition, zone, MOVE_BYTES_MAX)
             {
@@ -141,7 +146,7 @@ impl Zone {
             let allowed = helps
                 && donor.relay.duty == Duty::Active
                 && layout.is_settled(share)
-                && layout.has_room(receiver, partition, MOVE_BYTES_MAX);
+                && layout.has_room_to_spare(receiver, partition, MOVE_BYTES_MAX);
             if !allowed {
                 return None;
             }

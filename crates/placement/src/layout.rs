@@ -18,6 +18,9 @@ pub(crate) const IDLE_WEIGHT: u64 = 16;
 const BYTES_A_WEIGHT: u64 = 4 << 20;
 /// Keeps the sums of absurd reports from overflowing.
 const REPORTED_MAX: u64 = 1 << 44;
+/// How far a disk is filled, in eighths: with partitions that must go somewhere, and with those that could stay.
+const FILL_MAX: u64 = 7;
+const FILL_BY_CHOICE_MAX: u64 = 4;
 
 pub(crate) struct Member<'a> {
     pub relay: Relay<'a>,
@@ -30,6 +33,14 @@ pub(crate) struct Member<'a> {
 impl Member<'_> {
     pub(crate) fn is_gone(&self) -> bool {
         self.relay.duty.is_gone()
+    }
+
+    /// Whether it would hold no more than so many eighths of what its disk can, with these bytes and all that are on their way.
+    pub(crate) fn fits(&self, bytes: u64, eighths: u64) -> bool {
+        let usage = self.relay.report.and_then(|report| report.usage.as_ref()).filter(|it| it.disk_bytes > 0);
+        usage.is_none_or(|it| {
+            it.held_bytes.saturating_add(self.incoming_bytes + bytes) <= it.room_bytes / 8 * eighths
+        })
     }
 
     pub(crate) fn can_receive(&self) -> bool {
@@ -51,6 +62,8 @@ pub(crate) struct Share {
     pub whole: [bool; ZONES],
     /// By zone: reported as paired in the present vacancy.
     pub paired: [bool; ZONES],
+    /// By zone: reported as not whole, by a custodian that has no room to become so.
+    out_of_room: [bool; ZONES],
     pub bytes: u64,
     rate: u64,
 }
@@ -70,6 +83,17 @@ impl Share {
 
     fn is_whole(&self) -> bool {
         self.whole == [true; ZONES]
+    }
+
+    /// The zone of a full custodian that is not whole, beside two that are. No waiting would mend that.
+    pub(crate) fn stuck_zone(&self) -> Option<usize> {
+        (0..ZONES).find(|stuck| {
+            (0..ZONES).all(|zone| if zone == *stuck { self.out_of_room[zone] } else { self.whole[zone] })
+        })
+    }
+
+    fn is_as_whole_as_can_be(&self) -> bool {
+        self.is_whole() || self.stuck_zone().is_some()
     }
 }
 
@@ -135,6 +159,8 @@ impl<'a> Layout<'a> {
                 let knows_vacancy = |it: pb::Vacancy| (it.from..self.epoch).contains(&report.placement_epoch);
                 share.paired[zone] =
                     share.whole[zone] && partition.paired && share.vacancy.is_some_and(knows_vacancy);
+                share.out_of_room[zone] =
+                    report.disk_full && !partition.whole && report.placement_epoch >= share.newest();
                 share.bytes = share.bytes.max(partition.bundle_bytes.min(REPORTED_MAX));
             }
             let Ok(id) = RelayId::parse(&member.relay.card.relay) else { continue };
@@ -157,9 +183,9 @@ impl<'a> Layout<'a> {
         }
     }
 
-    /// Has a transfer that is unfinished, and that no absent custodian keeps from finishing.
+    /// Has a transfer that is unfinished, and that no absent or full custodian keeps from finishing.
     pub(crate) fn is_transferring(&self, share: &Share) -> bool {
-        let finished = share.is_whole() && self.may_change(share);
+        let finished = share.is_as_whole_as_can_be() && self.may_change(share);
         !share.former.is_empty()
             && !finished
             && share.custodians.iter().all(|custodian| self.members[*custodian].up)
@@ -180,13 +206,18 @@ impl<'a> Layout<'a> {
         self.may_change(share) && share.vacancy.is_none_or(is_over)
     }
 
-    /// Has three whole copies and no transfer, so one of them can move at no risk.
+    /// Has no transfer, and three whole copies or all that it can have. A move leaves as many, since the former
+    /// custodian keeps its copy meanwhile.
     pub(crate) fn is_settled(&self, share: &Share) -> bool {
         let is_heard = |custodian: &usize| self.members[*custodian].relay.silent_for < JUST_HEARD;
-        share.former.is_empty()
-            && share.is_whole()
+        share.former.iter().all(|former| self.is_needed_for_stuck(share, *former))
+            && share.is_as_whole_as_can_be()
             && self.counts_all(share)
             && share.custodians.iter().all(is_heard)
+    }
+
+    fn is_needed_for_stuck(&self, share: &Share, former: usize) -> bool {
+        share.stuck_zone().is_some_and(|zone| self.zones[zone].contains(&former))
     }
 
     pub(crate) fn forget_written_off(&mut self) {
@@ -203,8 +234,18 @@ impl<'a> Layout<'a> {
 
     pub(crate) fn finish_transfers(&mut self) {
         for partition in 0..self.shares.len() {
-            if self.shares[partition].is_whole() && self.may_change(&self.shares[partition]) {
-                (self.shares[partition].former, self.shares[partition].follows) = Default::default();
+            let share = &self.shares[partition];
+            if share.is_as_whole_as_can_be() && self.may_change(share) {
+                let former = share
+                    .former
+                    .iter()
+                    .copied()
+                    .filter(|former| self.is_needed_for_stuck(share, *former))
+                    .collect();
+                let follows = std::array::from_fn(|zone| {
+                    if share.stuck_zone() == Some(zone) { share.follows[zone] } else { 0 }
+                });
+                (self.shares[partition].former, self.shares[partition].follows) = (former, follows);
             }
         }
     }
@@ -213,8 +254,14 @@ impl<'a> Layout<'a> {
         self.peers.cost(receiver, self.shares[partition].others(zone))
     }
 
+    /// For a move that is a matter of choice.
+    pub(crate) fn has_room_to_spare(&self, receiver: usize, partition: usize, bytes_max: u64) -> bool {
+        self.has_room(receiver, partition, bytes_max)
+            && self.members[receiver].fits(self.shares[partition].bytes, FILL_BY_CHOICE_MAX)
+    }
+
     /// Whether the receiver can take the partition within `bytes_max`. One partition always fits.
-    pub(crate) fn has_room(&self, receiver: usize, partition: usize, bytes_max: u64) -> bool {
+    fn has_room(&self, receiver: usize, partition: usize, bytes_max: u64) -> bool {
         let incoming = self.members[receiver].incoming_bytes;
         incoming == 0 || incoming + self.shares[partition].bytes <= bytes_max
     }
@@ -222,14 +269,24 @@ impl<'a> Layout<'a> {
     /// The relay that should take over from one that is leaving, if it can do so now.
     pub(crate) fn successor(&self, partition: usize, zone: usize, bytes_max: u64) -> Option<usize> {
         let share = &self.shares[partition];
-        let able = || self.zones[zone].iter().copied().filter(|member| self.members[*member].can_receive());
+        // What is urgent goes to a disk that is too small rather than nowhere, since new mail then has a second zone.
+        let fits = |member: &usize| self.members[*member].fits(share.bytes, FILL_MAX);
+        let able = || {
+            self.zones[zone].iter().copied().filter(|member| {
+                self.members[*member].can_receive() && (bytes_max == u64::MAX || fits(member))
+            })
+        };
         let lightest = able().map(|member| self.members[member].weight).min()?;
         able()
             .filter(|member| *member != share.custodians[zone])
             .min_by_key(|member| {
                 let (cost, weight) = (self.link_cost(partition, zone, *member), self.members[*member].weight);
                 // A link that exists is worth a little unevenness, but not a slow repair onto one relay.
-                (cost.excess, weight + cost.new_links as u64 * (share.weight() + lightest / 16))
+                (
+                    !fits(member),
+                    cost.excess,
+                    weight + cost.new_links as u64 * (share.weight() + lightest / 16),
+                )
             })
             .filter(|member| self.has_room(*member, partition, bytes_max))
     }
@@ -244,7 +301,7 @@ impl<'a> Layout<'a> {
         if let Some(vacancy) = share.vacancy.as_mut().filter(|vacancy| vacancy.zone as usize == zone) {
             vacancy.until.get_or_insert(self.epoch);
         }
-        (share.whole, share.paired) = Default::default();
+        (share.whole, share.paired, share.out_of_room) = Default::default();
         share.former.retain(|former| *former != receiver);
         if self.members[replaced].relay.duty != Duty::WrittenOff {
             share.former.push(replaced);

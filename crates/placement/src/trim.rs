@@ -53,7 +53,7 @@ fn moves_to_end(layout: &Layout, ends: [usize; 2]) -> Option<Vec<Move>> {
                 let fits = receiver != donor
                     && cost.excess == 0
                     && weights[receiver] + share.weight() <= mean + slack
-                    && layout.has_room(receiver, partition, MOVE_BYTES_MAX);
+                    && layout.has_room_to_spare(receiver, partition, MOVE_BYTES_MAX);
                 let gap = weights[receiver] as i64 - weights[donor] as i64;
                 (can_give && fits).then_some((cost.new_links, gap, zone, receiver))
             })

@@ -318,3 +318,31 @@ fn the_placement_records_a_pairing_and_a_write_off() {
     world.settle();
     assert_eq!(world.placement().written_off, [2]);
 }
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn a_full_relay_holds_up_no_other_zones_drain_and_is_relieved_once_it_can_be() {
+    let mut world = World::new(1, 16);
+    (world.bytes, world.relays[0].disk_bytes) = (vec![12 * MIB; 16], Some(80 * MIB));
+    world.add(1);
+    world.relays[1].duty = Duty::Draining;
+    world.settle();
+    assert!(world.counts() == [16, 0, 16, 16] && !world.has_formers());
+    world.add(0);
+    world.settle();
+    assert!(world.counts()[0] <= 6 && !world.has_formers(), "{:?}", world.counts());
+}
+
+#[test]
+fn a_small_newcomer_is_given_no_more_than_fits() {
+    let mut world = World::new(1, 16);
+    world.bytes = vec![12 * MIB; 16];
+    world.add(0);
+    world.relays[3].disk_bytes = Some(80 * MIB);
+    world.settle();
+    assert_eq!(world.counts()[3], 3);
+    world.relays[0].duty = Duty::Draining;
+    world.settle();
+    assert!(world.counts()[3] == 5 && !world.has_formers());
+}

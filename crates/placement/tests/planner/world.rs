@@ -14,6 +14,8 @@ pub(crate) struct Model {
     pub duty: Duty,
     pub alive: bool,
     pub reaches_authority: bool,
+    /// A relay that is given more is full, and whole in none of its partitions.
+    pub disk_bytes: Option<u64>,
     heard: u64,
     missed: Option<u64>,
     report: Option<pb::RelayReport>,
@@ -57,6 +59,7 @@ impl World {
             duty,
             alive: true,
             reaches_authority: true,
+            disk_bytes: None,
             heard,
             missed: None,
             report: None,
@@ -186,7 +189,14 @@ impl World {
                 });
             }
         }
-        for (relay, report) in self.relays.iter_mut().zip(reports) {
+        for (relay, mut report) in self.relays.iter_mut().zip(reports) {
+            if let Some(disk_bytes) = relay.disk_bytes {
+                let held_bytes = report.partitions.iter().map(|it| it.bundle_bytes).sum::<u64>();
+                report.disk_full = held_bytes > disk_bytes;
+                report.partitions.iter_mut().for_each(|it| it.whole &= !report.disk_full);
+                report.usage =
+                    Some(pb::Usage { disk_bytes, room_bytes: disk_bytes, held_bytes, ..Default::default() });
+            }
             if relay.alive && relay.reaches_authority {
                 let id = RelayId::parse(&relay.card.relay).unwrap();
                 self.traffic.observe(BootTime(Duration::from_secs(self.now)), id, &report);
@@ -214,13 +224,24 @@ impl World {
                     if changed.contains(&zone) { next.epoch } else { old.since[zone] }
                 );
             }
-            let reported_whole = before.iter().all(|relay| self.reported_whole(*relay, old, present));
+            // One full custodian is excused, as long as its zone's former ones stay.
+            let lacking =
+                Vec::from_iter(before.iter().filter(|relay| !self.reported_whole(**relay, old, present)));
+            let is_full = |relay: usize| self.relays[relay].report.as_ref().is_some_and(|it| it.disk_full);
+            let reported_whole = match lacking[..] {
+                [one] => is_full(*one),
+                _ => lacking.is_empty(),
+            };
+            let may_leave = |former: &usize| {
+                reported_whole
+                    && lacking.iter().all(|it| self.relays[**it].card.zone != self.relays[*former].card.zone)
+            };
             let kept = numbers(next, &new.former);
             let accounted = |relay: &usize| {
                 kept.contains(relay) || after.contains(relay) || self.relays[*relay].duty == Duty::WrittenOff
             };
             assert!(
-                reported_whole || numbers(present, &old.former).iter().all(accounted),
+                numbers(present, &old.former).iter().all(|former| may_leave(former) || accounted(former)),
                 "a former left early"
             );
             assert!(before.iter().all(accounted), "a replaced custodian is not a former");

@@ -1,4 +1,5 @@
-//! Letting go of a partition: only once each of its present custodians has fsynced all that is here.
+//! Letting go of a partition: only once each of its present custodians has fsynced all that is here, or two have and
+//! the third is full.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use super::{Merges, Repairing};
 use crate::custody::LettingGo;
 use crate::effect::Effect;
 use crate::fence::Sockets;
+use crate::layout::ZONES_NEEDED;
 use crate::replicas::Due;
 
 const OFFER_INTERVAL: Duration = Duration::from_secs(2);
@@ -66,7 +68,12 @@ impl Repairing<'_> {
             if (shelf.bundles > 0 || shelf.receipts > 0) && !self.is_keeper(partition) {
                 let takers = self.merges.hand_off.taken_by.entry(partition).or_default();
                 let count = offers.len();
-                let awaited = self.view.co_custodians(partition).filter(|relay| !takers.contains(relay));
+                let has_two_zones =
+                    self.view.co_custodians(partition).filter(|relay| takers.contains(relay)).count()
+                        >= ZONES_NEEDED;
+                let is_excused =
+                    |relay: &RelayId| takers.contains(relay) || has_two_zones && self.peers.is_full(*relay);
+                let awaited = self.view.co_custodians(partition).filter(|relay| !is_excused(relay));
                 offers.extend(awaited.map(|relay| (relay, partition)));
                 if offers.len() > count { offered.push(partition) } else { has_let_go = true }
             }

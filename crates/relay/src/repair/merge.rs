@@ -11,6 +11,7 @@ use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Envelope, GrantId, IdMap, Message, Partition, Receipt, RelayId, WireError, pb};
 
 use super::Repairing;
+use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
 use crate::custody::{Acknowledged, Arrival, Kept, RECENT_RUNS, SignedKind};
@@ -333,6 +334,11 @@ impl Repairing<'_> {
             }
             (Purpose::Partition { .. }, Some(coverage)) => {
                 self.merges.schedule.settling.push(self.custody.sync_point(), (merge, coverage))
+            }
+            (Purpose::Partition { .. }, None)
+                if merge.is_spoiled && self.custody.store().room() == Room::Full =>
+            {
+                self.retry_merge(&merge, FULL_DISK_RETRY_DELAY)
             }
             (Purpose::Partition { .. }, None) => self.retry_merge(&merge, RETRY_DELAY),
             (Purpose::Receipts, _) => {}

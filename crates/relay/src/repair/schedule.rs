@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use postern_store::Room;
+use postern_wire::pb::Reason;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Partition, RelayId};
 
@@ -28,6 +29,8 @@ const UNWHOLE_INTERVAL: Duration = Duration::from_secs(2);
 /// Finds the third copies that every other rule has missed.
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(120);
 const FULL_DISK_INTERVAL: Duration = Duration::from_secs(20);
+/// Each try brings bundles that there is no room for.
+pub(super) const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// A copy that is not whole may have gigabytes to fetch, and a whole one nearly nothing. In one line, a relay that is
 /// taking over from a dead one would not pair with another survivor for a minute, and would need a third custodian
@@ -79,8 +82,8 @@ impl Repairing<'_> {
             self.merges.wake();
         }
         if !std::mem::take(&mut self.merges.schedule.may_start_more)
-            || self.view.accepting(self.custody).is_err()
-            || self.custody.store().is_backed_up()
+            // A full disk may lack nothing, and is whole once it knows that.
+|| self.view.accepting(self.custody).is_err_and(|reason| reason != Reason::DiskFull) || self.custody.store().is_backed_up()
         {
             return;
         }

@@ -52,3 +52,12 @@ fn grants_leave_the_reserve_to_deliveries_and_count_as_saved_only_once_they_are(
     let recalled = rig.members[0].recalled.iter().flat_map(|it| &it.directory).map(|it| it.grants.len());
     assert_eq!(recalled.sum::<usize>() as u64, NEW_EDGES + 3);
 }
+
+#[test]
+fn a_relay_that_restarts_full_and_lacks_nothing_is_whole() {
+    let mut rig = Rig::new();
+    store(&mut rig, EDGE);
+    rig.fill_disk_and_restart(2);
+    rig.run(100);
+    assert!(rig.is_whole(2));
+}
