@@ -278,7 +278,7 @@ def test_a_small_newcomer_blocks_no_move(deploy, control):
 
 
 @heavy
-@open_bug("custody-11")
+@bug("custody-11")
 def test_a_new_relay_among_65536_partitions_stalls_no_revocation(deploy, control):
     net = deploy(partitions=65536, start=False)
     net.found()
@@ -459,7 +459,7 @@ def test_silent_callers_do_not_delay_a_phone_with_a_pass(net, control):
 
 
 @heavy
-@open_bug("custody-18")
+@bug("custody-18")
 def test_a_new_leader_moves_no_partition(deploy, control):
     net = deploy(partitions=16, per_zone=2)
     net.pair("scout", "hq")

@@ -17,6 +17,12 @@ const MOVING_BYTES_MIN: u64 = 2 << 20;
 pub(crate) const START_PERCENT: u64 = 25;
 /// Once started it goes on to here, so that a load near the threshold does not move data again and again.
 const STOP_PERCENT: u64 = 8;
+/// A move is the best among this many partitions, if any of them will do.
+const SAMPLE: usize = 1_024;
+/// A prime above any count of partitions, so that a sample comes from all over the placement.
+const STRIDE: usize = 104_729;
+/// The leader signs no checkpoint while it plans. After so many looks at a partition, the rest is left to the next plan.
+pub(crate) const LOOKS_MAX: usize = 1 << 20;
 
 /// Also relieves a full relay of what it cannot complete.
 pub(crate) fn drain(layout: &mut Layout) {
@@ -93,6 +99,8 @@ struct Zone {
     mean: u64,
     /// Relays that may yet take a partition in this plan.
     receivers: Vec<usize>,
+    /// At partitions, so far.
+    looks: usize,
 }
 
 impl Zone {
@@ -110,18 +118,25 @@ impl Zone {
         }
         let receivers: Vec<_> = members.filter(|member| layout.members[*member].can_receive()).collect();
         let weights = || receivers.iter().map(|member| layout.members[*member].weight);
+        // What looks uneven may have been evened out by traffic. A newcomer gets its share all the same.
+        if !(layout.knows_loads() || layout.moving[zone] || weights().any(|weight| weight == 0)) {
+            return None;
+        }
         let mean = weights().sum::<u64>().checked_div(receivers.len() as u64)?;
         let percent = if layout.moving[zone] { STOP_PERCENT } else { START_PERCENT };
         weights().any(|weight| weight.abs_diff(mean) > tolerance(mean, percent)).then_some(Self {
             zone,
             mean,
             receivers,
+            looks: 0,
         })
     }
 
     fn move_one(&mut self, layout: &mut Layout) -> Option<usize> {
         self.receivers.sort_by_key(|member| (Reverse(layout.members[*member].weight), *member));
-        while let Some(&receiver) = self.receivers.last() {
+        while self.looks < LOOKS_MAX / ZONES
+            && let Some(&receiver) = self.receivers.last()
+        {
             if let Some(partition) = self.best_for(layout, receiver) {
                 layout.reassign(partition, self.zone, receiver);
                 return Some(partition);
@@ -131,13 +146,14 @@ impl Zone {
         None
     }
 
-    fn best_for(&self, layout: &Layout, receiver: usize) -> Option<usize> {
+    fn best_for(&mut self, layout: &Layout, receiver: usize) -> Option<usize> {
         let held = layout.members[receiver].weight;
         if held >= self.mean {
             return None;
         }
         let slack = tolerance(self.mean, STOP_PERCENT);
-        let options = layout.shares.iter().enumerate().filter_map(|(partition, share)| {
+        let option = |partition: usize| {
+            let share = &layout.shares[partition];
             let donor = &layout.members[share.custodians[self.zone]];
             // Every move narrows the gap between its two ends, so moves come to an end.
             let helps = held + share.weight() < donor.weight
@@ -162,7 +178,15 @@ impl Zone {
             // One heavy partition does the work of many light ones.
             let size = Reverse(share.weight().ilog2());
             Some((cost.excess, size, cost.new_links, Reverse(donor.weight), shared[0] + shared[1], partition))
+        };
+        let (count, mut looks) = (layout.shares.len(), 0);
+        let best = (0..count).step_by(SAMPLE).find_map(|from| {
+            let sample = from..count.min(from + SAMPLE);
+            looks = sample.end;
+            sample.filter_map(|step| option((self.looks + step) % count * STRIDE % count)).min()
         });
-        options.min().map(|(.., partition)| partition)
+        self.looks += looks;
+
+        best.map(|(.., partition)| partition)
     }
 }

@@ -66,6 +66,9 @@ pub(crate) struct Share {
     out_of_room: [bool; ZONES],
     pub bytes: u64,
     rate: u64,
+    /// It has had bundles, and whether their rate is known, which takes a new leader some minutes.
+    is_in_use: bool,
+    is_measured: bool,
 }
 
 impl Share {
@@ -150,6 +153,8 @@ impl<'a> Layout<'a> {
     fn read_reports(&mut self, situation: &Situation) {
         for (index, member) in self.members.iter().enumerate() {
             let Some(report) = member.relay.report.filter(|_| member.up) else { continue };
+            let is_measured =
+                RelayId::parse(&member.relay.card.relay).is_ok_and(|id| situation.traffic.has_measured(id));
             for partition in &report.partitions {
                 let Some(share) = self.shares.get_mut(partition.partition as usize) else { continue };
                 let Some(zone) = share.custodians.iter().position(|custodian| *custodian == index) else {
@@ -161,6 +166,8 @@ impl<'a> Layout<'a> {
                     share.whole[zone] && partition.paired && share.vacancy.is_some_and(knows_vacancy);
                 share.out_of_room[zone] =
                     report.disk_full && !partition.whole && report.placement_epoch >= share.newest();
+                share.is_in_use |= partition.taken > 0;
+                share.is_measured |= is_measured;
                 share.bytes = share.bytes.max(partition.bundle_bytes.min(REPORTED_MAX));
             }
             let Ok(id) = RelayId::parse(&member.relay.card.relay) else { continue };
@@ -189,6 +196,10 @@ impl<'a> Layout<'a> {
         !share.former.is_empty()
             && !finished
             && share.custodians.iter().all(|custodian| self.members[*custodian].up)
+    }
+
+    pub(crate) fn knows_loads(&self) -> bool {
+        self.shares.iter().all(|share| share.is_measured || !share.is_in_use)
     }
 
     pub(crate) fn is_catching_up(&self) -> bool {

@@ -19,6 +19,8 @@ pub struct Traffic {
 struct Window {
     boot: Vec<u8>,
     start: BootTime,
+    /// How many have ended before it.
+    ended: usize,
     partitions: BTreeMap<Partition, Meter>,
 }
 
@@ -46,8 +48,18 @@ impl Traffic {
             }
             (partition.partition, Meter { taken_at_start: partition.taken, rates })
         });
-        let window = Window { boot: report.boot.to_vec(), start: now, partitions: meters.collect() };
+        let window = Window {
+            boot: report.boot.to_vec(),
+            start: now,
+            ended: last.map_or(0, |window| window.ended + 1),
+            partitions: meters.collect(),
+        };
         self.relays.insert(relay, window);
+    }
+
+    /// Until then every rate reads as 0.
+    pub(crate) fn has_measured(&self, relay: RelayId) -> bool {
+        self.relays.get(&relay).is_some_and(|window| window.ended >= WINDOWS)
     }
 
     pub(crate) fn rates(&self, relay: RelayId) -> impl Iterator<Item = (Partition, u64)> {

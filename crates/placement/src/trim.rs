@@ -1,5 +1,6 @@
 //! Ends the links that repair or evening out has made beyond a relay's limit of peers.
 
+use crate::balance::LOOKS_MAX;
 use crate::balance::{Allowance, MOVE_BYTES_MAX, START_PERCENT, tolerance};
 use crate::layout::Layout;
 use crate::{Duty, ZONES};
@@ -13,11 +14,15 @@ pub(crate) fn trim_links(layout: &mut Layout) {
     if layout.is_catching_up() {
         return;
     }
-    let mut allowance = Allowance::left_in(layout);
+    let (mut allowance, mut links_left) = (Allowance::left_in(layout), 4 * LOOKS_MAX / layout.shares.len());
     while allowance.is_open() {
         let mut links: Vec<_> = layout.peers.surplus_links().collect();
         links.sort_unstable();
-        let Some(moves) = links.into_iter().find_map(|(_, ends)| moves_to_end(layout, ends)) else { return };
+        let tried = links.into_iter().take(links_left);
+        let Some(moves) = tried.inspect(|_| links_left -= 1).find_map(|(_, ends)| moves_to_end(layout, ends))
+        else {
+            return;
+        };
         for (partition, zone, receiver) in moves {
             layout.reassign(partition, zone, receiver);
             allowance.spend(&layout.shares[partition]);

@@ -346,3 +346,26 @@ fn a_small_newcomer_is_given_no_more_than_fits() {
     world.settle();
     assert!(world.counts()[3] == 5 && !world.has_formers());
 }
+
+/// Each move takes a look at a thousand partitions, so their number in one plan shows the work.
+#[test]
+fn among_the_most_partitions_one_plan_does_little_and_later_ones_finish() {
+    let mut world = World::new(8, 65_536);
+    world.add(0);
+    world.run(2);
+    assert!((1..1_000).contains(&world.moves), "{}", world.moves);
+    world.settle();
+    assert!(world.counts()[24] > 65_536 / 9 * 9 / 10, "{:?}", world.counts());
+}
+
+#[test]
+fn a_new_leader_keeps_what_traffic_has_evened_out() {
+    let mut world = World::new(2, 16);
+    world.rates[0] = 200;
+    world.run(400);
+    let moves = world.moves;
+    assert!(moves > 0);
+    world.new_leader();
+    world.run(400);
+    assert_eq!(world.moves, moves);
+}

@@ -67,6 +67,7 @@ impl World {
     }
 
     pub(crate) fn new_leader(&mut self) {
+        self.traffic = Traffic::default();
         for relay in &mut self.relays {
             (relay.heard, relay.missed, relay.report) = (self.now, None, None);
         }
