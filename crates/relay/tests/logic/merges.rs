@@ -52,9 +52,10 @@ fn with_a_peer_that_lacks_the_receipts_of_many_runs() {
         rig.send(recipient, acknowledge(EDGE, Place { first: seq, run: seq, seq, parent: seq - 1 }));
     }
     rig.run(50);
-    // Like a replaced custodian, a full one merges from nobody at first.
+    // Like a replaced custodian, one without a lease merges from nobody.
     rig.members[2].disk.roll_back(&before_the_receipt);
-    rig.fill_disk_and_restart(2);
+    rig.restart(2);
+    rig.members[2].is_cut_from_authority = true;
     assert_becomes_whole_after_a_restart(&mut rig);
     assert_eq!([0, 1, 2].map(|relay| rig.report(relay).bundles), [0, 0, BUNDLES]);
 }
@@ -134,9 +135,12 @@ fn for_a_full_relay_that_has_missed_a_receipt() {
     let recipient = rig.connect(0, EDGE);
     rig.send(recipient, acknowledge(EDGE, place(BUNDLES)));
     rig.run(50);
+    // It lacks this one too, and has no room for it.
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[envelope(RECIPIENTS[1], place(1), b"more", NEXT_DAY)], b"more");
+    rig.run(50);
     rig.members[2].disk.roll_back(&before_the_receipt);
     rig.fill_disk_and_restart(2);
-    assert_eq!(rig.report(2).bundles, BUNDLES);
     rig.run(2_500);
     assert_eq!(rig.report(2).bundles, 0);
     assert!(!rig.is_whole(2));
