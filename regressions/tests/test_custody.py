@@ -296,7 +296,7 @@ def sender_in_step(net):
     return load(net, "ana")
 
 
-@open_bug("custody-12")
+@bug("custody-12")
 def test_a_whole_body_waits_for_its_envelope(net, control):
     ana = sender_in_step(net)
     sent = ana.send(["base"], os.urandom(60_000), HOUR)
@@ -308,7 +308,7 @@ def test_a_whole_body_waits_for_its_envelope(net, control):
     pytest.fail("60,000 bytes are still not accepted after four syncs of 55,000")
 
 
-@open_bug("custody-12")
+@bug("custody-12")
 def test_a_restarted_relay_keeps_a_partial_upload(net, control):
     ana = sender_in_step(net)
     ana.send(["base"], os.urandom(1_000_000), HOUR)

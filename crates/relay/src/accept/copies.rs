@@ -89,7 +89,7 @@ impl Accepting<'_> {
     /// If the chunk is not kept, its envelope is refused, and a merge brings both.
     pub(crate) fn take_chunk_copy(&mut self, chunk: &pb::ChunkCopy) -> Result<(), WireError> {
         let key = body_key(chunk)?;
-        self.custody.mail_mut().make_way(key, chunk.index);
+        self.custody.mail_mut().make_way(self.view.now, key, chunk.index);
         if self.admits_chunk_copy(key) {
             self.custody.mail_mut().keep_chunk(self.view.now, chunk)?;
         }

@@ -195,7 +195,7 @@ impl Accepting<'_> {
         grants: &[GrantId],
     ) -> Result<(), WireError> {
         let key = (sender, BundleId::parse(&upload.bundle)?);
-        self.custody.mail_mut().make_way(key, upload.index);
+        self.custody.mail_mut().make_way(self.view.now, key, upload.index);
         let admitted =
             grants.iter().filter_map(|grant| self.admit(net, sender, Write::Chunk(*grant, key)).ok());
         let partitions: Vec<_> = admitted.collect();

@@ -329,3 +329,31 @@ fn a_grant_that_has_lapsed_stays_so_when_a_lease_narrows_the_time() {
         assert_eq!(send(&mut rig, sender, EDGE, 1, 10), Err(Reason::GrantLapsed));
     }
 }
+
+#[test]
+fn a_body_waits_for_its_envelope_for_longer_than_a_link_lasts_and_through_a_restart() {
+    for restarts in [false, true] {
+        let mut rig = rig_with_disks(10 * DISK_BYTES);
+        let (sender, body) = (rig.connect(0, SENDER), body(EDGE, 1, VIDEO_BYTES + 1));
+        let envelope = envelope(EDGE, place(1), &body, NEXT_DAY);
+        upload(&mut rig, sender, envelope.header(), &body);
+        rig.run(50);
+        if restarts {
+            rig.restart(0);
+        }
+        rig.run(6_000);
+        let sender = rig.connect(0, SENDER);
+        assert_eq!(answer(&mut rig, sender, envelope, &[]), Ok(()));
+    }
+}
+
+#[test]
+fn a_body_that_comes_after_its_receipt_does_not_stay_as_an_upload() {
+    let mut rig = rig_with_disks(10 * DISK_BYTES);
+    let (sender, recipient) = (rig.connect(0, SENDER), rig.connect(0, EDGE));
+    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts: vec![receipt(EDGE, place(1))] }));
+    rig.run(50);
+    assert_eq!(send(&mut rig, sender, EDGE, 1, VIDEO_BYTES), Ok(()));
+    rig.run(4_000);
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).usage.unwrap().held_bytes), [0; 3]);
+}

@@ -16,7 +16,7 @@ use super::record::{self, BodyKey};
 use super::usage::Accounts;
 use crate::work::counted;
 
-/// How long a body that looks complete, or that recovery found, waits for an envelope.
+/// How long an envelope may take to follow its body on one link.
 const UNCLAIMED_TIME_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) struct Body {
@@ -35,12 +35,32 @@ impl Body {
     }
 }
 
+/// Of a body that no envelope names.
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    pub(super) ends_at: BootTime,
+    /// From then on it may well be a leftover, and goes as soon as its room is wanted. `None` for an upload that is under way.
+    spare_from: Option<BootTime>,
+}
+
+impl Wait {
+    fn begin(now: BootTime, may_be_leftover: bool) -> Self {
+        Self {
+            ends_at: now + LOOSE_UPLOAD_TIME_MAX,
+            spare_from: may_be_leftover.then(|| now + UNCLAIMED_TIME_MAX),
+        }
+    }
+
+    pub(super) fn is_spare(self, now: BootTime) -> bool {
+        self.spare_from.is_some_and(|from| from < now)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Bodies {
     all: Slab<Body>,
     by_key: BTreeMap<BodyKey, usize>,
-    /// Those that no envelope names, and when each is given up.
-    loose: BTreeMap<usize, BootTime>,
+    loose: BTreeMap<usize, Wait>,
     loose_chunks: IdMap<DeviceId, usize>,
     pub(super) accounts: Accounts,
 }
@@ -82,8 +102,13 @@ impl Bodies {
     }
 
     /// Call it before a chunk is admitted. Uploads that take turns could use up the limit with none complete, so
-    /// one that goes on pushes out the sender's least advanced others, until a whole body fits.
-    pub(super) fn make_way(&mut self, store: &mut Store, key: BodyKey, chunk: u32) {
+    /// one that goes on pushes out the sender's least advanced others, until a whole body fits. Leftovers go before that.
+    pub(super) fn make_way(&mut self, store: &mut Store, now: BootTime, key: BodyKey, chunk: u32) {
+        if !self.may_upload(key.0) {
+            self.discard_loose(store, |body, wait| {
+                body.key.0 == key.0 && body.key != key && wait.is_spare(now)
+            });
+        }
         if chunk == 0 || self.may_upload(key.0) || !self.is_next(&key, chunk) {
             return;
         }
@@ -110,8 +135,11 @@ impl Bodies {
     /// Takes only the chunk that comes next.
     pub(super) fn write(&mut self, store: &mut Store, now: BootTime, key: BodyKey, chunk: u32, data: &[u8]) {
         if (1..=CHUNK_BYTES).contains(&data.len()) && self.is_next(&key, chunk) {
-            let wait = if data.len() == CHUNK_BYTES { LOOSE_UPLOAD_TIME_MAX } else { UNCLAIMED_TIME_MAX };
-            self.attach(key, record::append_chunk(store, key, chunk, data), now + wait);
+            self.attach(
+                key,
+                record::append_chunk(store, key, chunk, data),
+                Wait::begin(now, data.len() < CHUNK_BYTES),
+            );
         }
     }
 
@@ -119,7 +147,8 @@ impl Bodies {
     pub(super) fn recover(&mut self, now: BootTime, key: BodyKey, chunk: u32, at: Location) -> bool {
         let is_next = self.is_next(&key, chunk);
         if is_next {
-            self.attach(key, at, now + UNCLAIMED_TIME_MAX);
+            // Chunks that were freed come back too.
+            self.attach(key, at, Wait::begin(now, true));
         }
         is_next
     }
@@ -128,14 +157,21 @@ impl Bodies {
         self.find(key).map_or(chunk == 0, |(_, body)| body.can_grow() && body.chunks.len() == chunk as usize)
     }
 
-    fn attach(&mut self, key: BodyKey, at: Location, give_up_at: BootTime) {
+    fn attach(&mut self, key: BodyKey, at: Location, wait: Wait) {
         let empty = || Body { key, chunks: Vec::with_capacity(1), bytes: 0, envelopes: 0 };
         let index = *self.by_key.entry(key).or_insert_with(|| self.all.insert(empty()));
         self.accounts.charge(key.0, at);
         self.all[index].chunks.push(at);
         self.all[index].bytes += record::chunk_data_bytes(at);
         *self.loose_chunks.entry(key.0).or_default() += 1;
-        self.loose.insert(index, give_up_at);
+        self.loose.insert(index, wait);
+    }
+
+    /// An envelope has come that needs the body no longer. One for another recipient may follow at once.
+    pub(super) fn note_unneeded(&mut self, now: BootTime, key: &BodyKey) {
+        if let Some(wait) = self.by_key.get(key).and_then(|index| self.loose.get_mut(index)) {
+            *wait = Wait { ends_at: wait.ends_at.min(now + UNCLAIMED_TIME_MAX), spare_from: Some(now) };
+        }
     }
 
     /// Counts one more envelope that names the body.
@@ -151,9 +187,9 @@ impl Bodies {
         }
     }
 
-    /// Discards the loose bodies that `doomed` picks, by the body and its deadline.
-    pub(super) fn discard_loose(&mut self, store: &mut Store, doomed: impl Fn(&Body, BootTime) -> bool) {
-        let picked = self.loose.iter().filter(|(index, deadline)| doomed(&self.all[**index], **deadline));
+    /// Discards the loose bodies that `doomed` picks, by the body and its wait.
+    pub(super) fn discard_loose(&mut self, store: &mut Store, doomed: impl Fn(&Body, Wait) -> bool) {
+        let picked = counted(self.loose.iter()).filter(|(index, wait)| doomed(&self.all[**index], **wait));
         for index in picked.map(|(index, _)| *index).collect::<Vec<_>>() {
             self.unloose(index);
             self.discard(store, Store::free, index);

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_store::Room;
 use postern_wire::{BootTime, GrantId, Partition, Place, Time, TimeBounds};
 
 use super::queue::{Entry, Queue, after};
@@ -53,7 +54,11 @@ impl Expiry {
                 .filter(|(_, shelf)| shelf.bundles > 0 || is_new_period)
                 .map(|(partition, _)| *partition)
                 .collect();
-            writer.mail.bodies.discard_loose(writer.store, |_, deadline| deadline <= now);
+            let is_short = writer.store.room() == Room::Full || writer.mail.budget().needs_attention();
+            writer
+                .mail
+                .bodies
+                .discard_loose(writer.store, |_, wait| wait.ends_at <= now || is_short && wait.is_spare(now));
         }
         let slice = Slice::begin();
         let mut edges_left = EDGES_PER_STEP;

@@ -156,7 +156,11 @@ impl MailWriter<'_> {
         let edge = self.mail.directory.edges.get(&header.grant).ok_or(NotKept::UnknownGrant)?;
         let is_known =
             |queue: &Queue| queue.is_acknowledged(&header.place) || queue.get(&header.place).is_some();
-        if edge.queue.as_deref().is_some_and(is_known) {
+        let is_known = edge.queue.as_deref().is_some_and(is_known);
+        if (is_known || envelope.wrapped_key().is_none()) && chunk_count(header.body_bytes) > 1 {
+            self.mail.bodies.note_unneeded(now, &(edge.terms.sender, header.bundle()));
+        }
+        if is_known {
             return Ok(Kept::Known);
         }
         let changes_run = edge.queue.as_ref().is_none_or(|queue| queue.changes_run(&header.place));
@@ -210,8 +214,8 @@ impl MailWriter<'_> {
     }
 
     /// See [`Bodies::make_way`].
-    pub(crate) fn make_way(&mut self, key: BodyKey, chunk: u32) {
-        self.mail.bodies.make_way(self.store, key, chunk);
+    pub(crate) fn make_way(&mut self, now: BootTime, key: BodyKey, chunk: u32) {
+        self.mail.bodies.make_way(self.store, now, key, chunk);
     }
 
     /// Takes only the chunk that comes next.
