@@ -239,7 +239,7 @@ impl Delivering<'_> {
             (Stage::Served { device, .. }, FromDevice::Rewind(rewind)) => {
                 let grant = GrantId::parse(&rewind.grant)?;
                 if self.is_recipient(device, grant) {
-                    self.stream_again(grant);
+                    self.stream_afresh(grant);
                     if let Some(session) = self.sessions.wake(link) {
                         session.reminders.want(grant, Wanted::default());
                         session.unsent_papers.repeat_card(self.custody.directory()[grant].terms.sender);

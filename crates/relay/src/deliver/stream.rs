@@ -105,7 +105,7 @@ pub(super) struct Stream {
     prefetch: Prefetch,
     window: usize,
     filled_at: Option<BootTime>,
-    /// For some bodies, how many chunks the device has.
+    /// For some bodies, how many chunks the device has or has been sent. So an edge that starts again resumes them.
     pub(super) partials: BTreeMap<BundleId, u32>,
     /// A custodian that is not whole may lack what is due first, and so waits for a conclusive comparison.
     pub(super) is_paused: bool,
@@ -402,7 +402,7 @@ impl Stream {
         let (at, second, next_chunk) = match chunk {
             Some((index, body)) => (body.chunks[index as usize], None, index + 1),
             None => {
-                let had = body.and_then(|body| self.partials.remove(&body.key.1)).unwrap_or(0);
+                let had = body.and_then(|body| self.partials.get(&body.key.1).copied()).unwrap_or(0);
                 (entry.at, context.custody.mail().small_body(&entry), had)
             }
         };
@@ -532,6 +532,11 @@ impl Stream {
                 );
             }
             (Verdict::Release(permit), None, Some((bundle, index))) => {
+                if piece.is_last {
+                    self.partials.remove(&bundle);
+                } else {
+                    self.partials.insert(bundle, index + 1);
+                }
                 let download = permit.download(bundle, index, chunk_data(&record));
                 context.fence.hand_over(context.net, context.view.now, context.link, download);
             }
@@ -673,6 +678,14 @@ impl Delivering<'_> {
         if let Some((stream, _)) = self.stream_of(grant)
             && stream.flows.get(&grant).is_some_and(|flow| matches!(flow.order, Some(Order::Tree(_))))
         {
+            stream.start(grant);
+        }
+    }
+
+    /// The device may have dropped any of the chunks that it was sent.
+    pub(super) fn stream_afresh(&mut self, grant: GrantId) {
+        if let Some((stream, _)) = self.stream_of(grant) {
+            stream.partials.clear();
             stream.start(grant);
         }
     }

@@ -53,3 +53,20 @@ fn a_download_whose_edge_is_suspended_is_reported_as_held() {
     let Some(ToDevice::Verdict(verdict)) = told.last() else { panic!("{told:?}") };
     assert_eq!((verdict.delayed, verdict.held.len()), (0, 1));
 }
+
+#[test]
+fn a_download_goes_on_where_it_was_when_a_branch_makes_its_edge_start_again() {
+    let (mut rig, _, recipient) = half_downloaded();
+    let sender = rig.connect(1, SENDER);
+    let branch = |seq| envelope(EDGE, postern_wire::Place { run: 8, ..place(seq) }, b"news", NEXT_DAY);
+    rig.submit(sender, &[branch(1), branch(2)], b"news");
+    rig.run(50);
+    rig.send(recipient, FromDevice::Credit(u64::MAX));
+    rig.run(100);
+    let chunks = rig.told(recipient).into_iter().filter_map(|told| match told {
+        ToDevice::Download(chunk) => Some(chunk.index),
+        _ => None,
+    });
+    let chunks = Vec::from_iter(chunks);
+    assert!(chunks[0] >= 9 && chunks == Vec::from_iter(chunks[0]..100), "{chunks:?}");
+}
