@@ -340,7 +340,7 @@ def again_and_again(*steps):
         is_over.set()
 
 
-@open_bug("custody-13")
+@bug("custody-13")
 def test_a_slow_disk_does_not_stop_live_mail_in_silence(net, control):
     machine, zones = Machines(net, "north-0"), {"hq": "south", "ana": "north", "camera": "west", "archive": "west"}
     net.nodes.restart("north-0")

@@ -32,6 +32,7 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(1);
 const DOUBT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long both co-custodians may be silent before a caught-up device is told to look elsewhere.
 const ISOLATION_PATIENCE: Duration = Duration::from_millis(1_500);
+const RECOMPARE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Request {
     id: u64,
@@ -145,7 +146,11 @@ impl Delivering<'_> {
         self.replicas
             .iter()
             .map(|(partition, _)| partition)
-            .filter(|partition| is_closed || self.is_isolated(*partition))
+            .filter(|partition| {
+                is_closed
+                    || self.is_isolated(*partition)
+                    || self.has_missed_since(*partition, BootTime::default())
+            })
             .collect()
     }
 
@@ -155,6 +160,14 @@ impl Delivering<'_> {
             && !self.view.co_custodians(partition).any(|co_custodian| {
                 self.peers.answers_within(co_custodian, self.view.now, ISOLATION_PATIENCE)
             })
+    }
+
+    /// Whether live mail may have passed this relay by since a device was found caught up. Another comparison then
+    /// brings that device's share of it, or tells the device to look elsewhere.
+    fn has_missed_since(&self, partition: Partition, compared_at: BootTime) -> bool {
+        let missed_at =
+            self.replicas.get(partition).and_then(|replica| replica.missed_unmended(self.view.now));
+        missed_at >= Some(compared_at) && self.view.now >= compared_at + RECOMPARE_INTERVAL
     }
 
     /// After damage, what was compared may be gone.
@@ -237,13 +250,15 @@ impl Delivering<'_> {
         if self.view.gate.revocations.is_device_suspended(device) { Err(Reason::Suspended) } else { Ok(()) }
     }
 
-    /// Whether what has been compared no longer counts: the custodians have changed, or both others are silent.
+    /// Whether what has been compared no longer counts: the custodians have changed, both others are silent, or copies were missed.
     fn is_overtaken(&self, partition: Partition, request: &Request) -> bool {
         let present = self.view.layout.version(partition);
         match (&request.round, &request.progress) {
             (Some(round), _) => round.version() != present,
             (None, Progress::Writing { version, .. }) => *version != present,
-            (None, Progress::Met) => self.is_isolated(partition),
+            (None, Progress::Met) => {
+                self.is_isolated(partition) || self.has_missed_since(partition, request.round_began_at)
+            }
             (None, Progress::Uncompared { .. }) => false,
         }
     }

@@ -18,6 +18,7 @@ use crate::view::View;
 /// Lets a burst of refusals, or copies that are still in flight, pass first.
 const MERGE_DELAY: Duration = Duration::from_millis(100);
 const LOST_PEER_MERGE_DELAY: Duration = Duration::from_secs(1);
+const MERGE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A merge that is to be made.
 #[derive(Debug, Clone, Copy)]
@@ -51,6 +52,8 @@ pub(crate) struct Replica {
     merged: Vec<(RelayId, Coverage)>,
     pub(crate) due: Vec<Due>,
     pub(crate) running: Option<Due>,
+    /// When a peer last had a bundle or a receipt that this relay did not get, or could not take.
+    missed_at: Option<BootTime>,
     /// How far the authority has sent its grants and cards.
     directory_through: u64,
     /// Peers had applied the revocations up to this one, and so may have purged their edges, before this copy was
@@ -113,6 +116,12 @@ impl Replica {
 
     pub(crate) fn is_behind(&self, peer: RelayId) -> bool {
         self.due.iter().chain(&self.running).any(|due| due.peer == peer && due.is_needed)
+    }
+
+    /// When it last missed something, if the merge that would bring that is overdue, as on a slow or a full disk.
+    pub(crate) fn missed_unmended(&self, now: BootTime) -> Option<BootTime> {
+        let is_overdue = |due: &Due| due.is_needed && due.at + MERGE_PATIENCE <= now;
+        self.missed_at.filter(|_| self.due.iter().chain(&self.running).any(is_overdue))
     }
 
     pub(crate) fn directory_through(&self) -> u64 {
@@ -343,6 +352,7 @@ impl Replicas {
         for (partition, replica) in self.own.range_mut(range) {
             if view.layout.custodian(*partition, peer).is_some() {
                 replica.need(peer, at);
+                replica.missed_at = Some(view.now);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! A full disk is an ordinary fault.
 
+use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{GrantId, Signable, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, grant, sign};
@@ -60,4 +61,29 @@ fn a_relay_that_restarts_full_and_lacks_nothing_is_whole() {
     rig.fill_disk_and_restart(2);
     rig.run(100);
     assert!(rig.is_whole(2));
+}
+
+#[test]
+fn a_caught_up_phone_gets_or_hears_of_the_mail_that_its_relay_has_turned_down() {
+    for is_full in [true, false] {
+        let mut rig = Rig::new();
+        if is_full {
+            rig.fill_disk_and_restart(2);
+        }
+        let (phone, sender) = (rig.connect(2, EDGE), rig.connect(0, SENDER));
+        rig.send(phone, collect(1));
+        rig.run(100);
+        assert!(is_caught_up(&rig.told(phone), 1));
+        rig.members[2].disk.stall(!is_full);
+        for seq in 1..=20 {
+            rig.submit(sender, &[envelope(RECIPIENTS[1], place(seq), &[1; 16_000], NEXT_DAY)], &[1; 16_000]);
+            rig.run(3);
+        }
+        store(&mut rig, EDGE);
+        rig.run(400);
+        let is_news = |told: &ToDevice| {
+            matches!(told, ToDevice::Parcel(_) | ToDevice::Verdict(pb::Verdict { delayed: 1.., .. }))
+        };
+        assert!(rig.told(phone).iter().any(is_news), "full: {is_full}");
+    }
 }
