@@ -378,7 +378,7 @@ def test_a_slow_disk_does_not_stop_live_mail_in_silence(net, control):
     assert max(told[it] - since for it, since in stored.items()) <= 10
 
 
-@open_bug("custody-15")
+@bug("custody-15")
 def test_a_relay_waits_for_the_port_that_its_dead_predecessor_holds(net, control):
     net.nodes.kill("north-0")
     with contextlib.nullcontext() if control else socket.create_server(host_and_port(net.nodes["north-0"].metrics)):

@@ -1,10 +1,11 @@
 //! The process that is the relay: one thread with the logic and every socket, and disk threads that share
 //! none of them.
 
-use std::net::TcpListener;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use postern_monitor::Monitor;
@@ -20,6 +21,8 @@ use crate::webhook::Webhook;
 use crate::{metrics, supervisor};
 
 const METRICS_INTERVAL: Duration = Duration::from_millis(500);
+const PORT_WAIT: Duration = Duration::from_secs(30);
+const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a relay that stops waits for the leader to take its lease back.
 const HAND_BACK_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -37,6 +40,7 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
         config.wake_url.map(|url| Webhook::start(&url, keep_clear_of_sockets, move || waker.wake()));
     let webhook = webhook.transpose()?;
 
+    await_ports([config.metrics, config.listen]);
     let monitor = Monitor::serve(config.metrics)?;
     // The shutter must know its port before anyone can connect.
     let listen = match config.listen.port() {
@@ -63,6 +67,20 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     tracing::info!(relay = %id, %address, metrics = %monitor.address(), "listening");
     supervisor::announce_serving()?;
     serve(reactor, &mut relay, webhook, freezer_watch, &monitor)
+}
+
+/// The folder's lock is this process's, but a predecessor that was killed can hold its ports for longer on a busy
+/// host. If they are still taken afterwards, binding them says so.
+fn await_ports(addresses: [SocketAddr; 2]) {
+    let deadline = Instant::now() + PORT_WAIT;
+    let is_taken =
+        |address| TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse);
+    for address in addresses.into_iter().filter(|address| is_taken(*address)) {
+        tracing::warn!(%address, "waiting for a port that another process holds");
+        while is_taken(address) && Instant::now() < deadline {
+            std::thread::sleep(PORT_RETRY_INTERVAL);
+        }
+    }
 }
 
 /// Owns the reactor, so that on any way out the sockets are reset before the relay is dropped, which

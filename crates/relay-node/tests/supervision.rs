@@ -19,11 +19,12 @@ fn main() -> anyhow::Result<()> {
     if let Some(dir) = env::var_os(DIR_VARIABLE) {
         return postern_relay_node::run(dir.as_ref(), None, None);
     }
-    let tests: [(&str, fn()); 5] = [
+    let tests: [(&str, fn()); 6] = [
         ("a_killed_worker_is_replaced", a_killed_worker_is_replaced),
         ("sigterm_ends_both_and_frees_the_port", sigterm_ends_both_and_frees_the_port),
         ("the_worker_dies_with_its_supervisor", the_worker_dies_with_its_supervisor),
         ("a_taken_port_is_reported", a_taken_port_is_reported),
+        ("a_port_that_comes_free_is_waited_for", a_port_that_comes_free_is_waited_for),
         ("no_disk_thread_has_a_socket", no_disk_thread_has_a_socket),
     ];
     let trials = tests.map(|(name, test)| {
@@ -66,6 +67,15 @@ fn a_taken_port_is_reported() {
     relay.supervisor.stderr.take().unwrap().read_to_string(&mut log).unwrap();
     assert_eq!(relay.supervisor.wait().unwrap().code(), Some(1));
     assert!(log.contains(&format!("cannot listen on {}", relay.listen)), "{log}");
+}
+
+fn a_port_that_comes_free_is_waited_for() {
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut relay = Relay::start(taken.local_addr().unwrap());
+    let mut log = std::io::BufRead::lines(std::io::BufReader::new(relay.supervisor.stderr.take().unwrap()));
+    assert!(log.any(|line| line.unwrap().contains("waiting for a port")));
+    drop(taken);
+    assert!(log.any(|line| line.unwrap().contains("listening")));
 }
 
 fn no_disk_thread_has_a_socket() {
