@@ -30,8 +30,12 @@ impl Reactor {
         }
         if let Ok(numeric) = address.parse() {
             self.start_connecting(id, &[numeric]);
-        } else if let Err(error) = self.resolver.ask(&address, id) {
-            self.fail(id, error);
+        } else {
+            match self.resolver.ask(&address, id) {
+                Ok(Some(addresses)) => self.start_connecting(id, &addresses),
+                Ok(None) => {}
+                Err(error) => self.fail(id, error),
+            }
         }
         id
     }
