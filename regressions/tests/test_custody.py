@@ -393,7 +393,7 @@ def is_called(calls, within):
     return False
 
 
-@open_bug("custody-16")
+@bug("custody-16")
 def test_freed_mail_wakes_a_phone_that_was_woken_in_vain(net, control):
     calls = wake_calls(net)
     net.team("hq", "ana")
@@ -409,7 +409,7 @@ def test_freed_mail_wakes_a_phone_that_was_woken_in_vain(net, control):
     assert is_called(calls, 40)
 
 
-@open_bug("custody-16")
+@bug("custody-16")
 def test_new_mail_wakes_a_phone_that_collected_before_the_bridge_answered(net, control):
     calls = wake_calls(net, answers_after=0 if control else 0.5)
     net.team("hq", "ana")

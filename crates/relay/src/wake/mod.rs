@@ -57,6 +57,9 @@ struct Sleeper {
     mail_since: Option<BootTime>,
     not_before: BootTime,
     woken_at: Option<BootTime>,
+    /// When this relay began its last call, and when the phone last signed for mail.
+    called_at: Option<BootTime>,
+    collected_at: Option<BootTime>,
     /// From a call until one has gone through.
     setback: Option<Setback>,
 }
@@ -94,6 +97,12 @@ impl Sleeper {
         let first = self.mail_since?.max(self.not_before).max(retry_at) + SETTLE;
         let ahead = view.layout.custodians(self.partition).iter().take_while(|it| it.relay != view.own);
         Some(first + SHIFT * ahead.filter(|it| peers.is_healthy(it.relay, view.now)).count() as u32)
+    }
+
+    /// The last call has done its work, or cannot have told of what waits now.
+    fn end_quiet_soon(&mut self) {
+        self.not_before =
+            self.woken_at.map_or(self.not_before, |at| self.not_before.min(at + QUIET_AFTER_COLLECTING));
     }
 }
 
@@ -148,7 +157,7 @@ impl Waking<'_> {
         match self.wakes.held.insert(device, std::mem::take(&mut mail.held)) {
             _ if mail.releasable.is_empty() => {}
             Some(held) if mail.releasable.iter().any(|(grant, ..)| held.binary_search(grant).is_ok()) => {
-                self.note_mail(device, partition);
+                self.note_mail(device, partition).end_quiet_soon();
             }
             Some(_) => {}
             // An earlier boot, or another custodian, may have called.
@@ -170,10 +179,8 @@ impl Waking<'_> {
     pub(crate) fn receipt_kept(&mut self, device: DeviceId) {
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
             sleeper.mail_since = Some(self.view.now);
-            sleeper.setback = None;
-            if let Some(woken_at) = sleeper.woken_at {
-                sleeper.not_before = sleeper.not_before.min(woken_at + QUIET_AFTER_COLLECTING);
-            }
+            (sleeper.setback, sleeper.collected_at) = (None, Some(self.view.now));
+            sleeper.end_quiet_soon();
         }
     }
 
@@ -211,6 +218,7 @@ impl Waking<'_> {
         match token(self.custody, device) {
             Some(token) if !mail.releasable.is_empty() && !is_paused => {
                 self.wakes.endpoint.begin_call(&mut sleeper.setback, token, now);
+                sleeper.called_at = Some(now);
                 return Some(WakeCall { device, token: token.into() });
             }
             Some(_) if !mail.releasable.is_empty() => sleeper.not_before = now + LOOK_AGAIN,
@@ -230,7 +238,8 @@ impl Waking<'_> {
             if sleeper.setback.take_if(|setback| !setback.concerns(token(self.custody, *device))).is_some() {
                 sleeper.mail_since = Some(now);
             }
-            sleeper.mail_since.is_some() || sleeper.not_before > now
+            let may_await_answer = sleeper.collected_at.is_some_and(|at| now - at <= SHIFT);
+            sleeper.mail_since.is_some() || sleeper.not_before > now || may_await_answer
         });
         endpoint.count_unwoken(sleepers.values().filter_map(|sleeper| sleeper.setback.as_ref()), now);
         let times = sleepers
@@ -294,11 +303,21 @@ impl Waking<'_> {
         let now = self.view.now;
         // The call has also told of what the next round would have found.
         self.review(device);
-        self.record_call(device);
+        // A phone can collect, and get more mail, before the call is answered. The call has not told of that.
+        let is_overtaken = self.wakes.sleepers.get(&device).is_some_and(|sleeper| {
+            let is_recent = |at: &BootTime| now - *at <= SHIFT;
+            sleeper
+                .collected_at
+                .filter(is_recent)
+                .is_some_and(|at| Some(at) > sleeper.called_at.filter(is_recent))
+        });
+        if !is_overtaken {
+            self.record_call(device);
+        }
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
             *sleeper = Sleeper {
-                mail_since: None,
-                not_before: now + QUIET,
+                mail_since: is_overtaken.then_some(now),
+                not_before: now + if is_overtaken { QUIET_AFTER_COLLECTING } else { QUIET },
                 woken_at: Some(now),
                 setback: None,
                 ..*sleeper

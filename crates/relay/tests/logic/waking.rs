@@ -239,3 +239,39 @@ fn the_last_of_many_tokens_counts_even_if_it_came_during_a_suspension() {
     rig.run(300);
     assert_eq!(calls(&mut rig, 10, None), ["199"]);
 }
+
+#[test]
+fn mail_that_is_freed_soon_after_a_call_draws_another_within_seconds() {
+    let mut rig = with_token("token");
+    send(&mut rig, 0, 1);
+    assert_eq!(callers(&mut rig, 3, &ALL), [0]);
+    rig.authority.order(MeasureKind::SuspendGrant, EDGE);
+    assert!(callers(&mut rig, 12, &ALL).is_empty());
+    rig.authority.order(MeasureKind::ResumeGrant, EDGE);
+    assert_eq!(callers(&mut rig, 30, &ALL), [0]);
+}
+
+#[test]
+fn a_call_tells_of_no_mail_that_came_after_the_phone_had_heeded_it() {
+    for is_before_the_answer in [true, false] {
+        let mut rig = with_token("token");
+        send(&mut rig, 0, 1);
+        rig.run(200);
+        let now = rig.now();
+        let call = rig.members[0].relay.next_wake_call(now).unwrap();
+        rig.run(10);
+        let phone = rig.connect(0, EDGE);
+        rig.send(phone, crate::rig::acknowledge(EDGE, place(1)));
+        if is_before_the_answer {
+            send(&mut rig, 0, 2);
+        }
+        rig.run(50);
+        let now = rig.now();
+        rig.members[0].relay.wake_call_went_through(now, call.device);
+        if !is_before_the_answer {
+            assert!(callers(&mut rig, 10, &ALL).is_empty());
+            send(&mut rig, 0, 2);
+        }
+        assert_eq!(callers(&mut rig, 30, &ALL), [0]);
+    }
+}
