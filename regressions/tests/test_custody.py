@@ -442,7 +442,7 @@ def call_in_silence(address, span):
 
 
 @heavy
-@open_bug("custody-17")
+@bug("custody-17")
 def test_silent_callers_do_not_delay_a_phone_with_a_pass(net, control):
     net.pair("hq", "ana")
     net.recv("ana")

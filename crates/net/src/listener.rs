@@ -24,6 +24,8 @@ const DESCRIPTORS_RESERVED: u64 = 512;
 /// A stranger gives way only after this long. Otherwise a storm of honest devices would push each other
 /// out, and none would finish. Meanwhile newcomers wait in the kernel's queue.
 const STRANGER_GRACE: Duration = Duration::from_secs(2);
+/// For one that has not finished its first message. It has cost nothing, and a phone with a pass may be queued behind it.
+const SILENT_GRACE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Listener {
     pub(crate) socket: TcpListener,
@@ -69,7 +71,13 @@ impl Listener {
     }
 
     /// Only a stranger ever makes way.
-    pub(crate) fn room(&self, links: usize, strangers: &Strangers, now: BootTime) -> Room {
+    pub(crate) fn room(
+        &self,
+        links: usize,
+        strangers: &Strangers,
+        now: BootTime,
+        is_silent: impl Fn(LinkId) -> bool,
+    ) -> Room {
         let oldest = if self.handshakes.len() >= HANDSHAKES_MAX {
             self.handshakes.first_key_value().map(|(link, since)| (*link, *since))
         } else if links >= self.links_max {
@@ -81,7 +89,11 @@ impl Listener {
             return Room::Free;
         };
         match oldest {
-            Some((oldest, since)) if now - since >= STRANGER_GRACE => Room::InPlaceOf(oldest),
+            Some((oldest, since))
+                if now - since >= if is_silent(oldest) { SILENT_GRACE } else { STRANGER_GRACE } =>
+            {
+                Room::InPlaceOf(oldest)
+            }
             _ => Room::None,
         }
     }
@@ -97,5 +109,25 @@ fn socket_for(address: SocketAddr) -> io::Result<(Socket, SocketAddr)> {
             socket_for((Ipv4Addr::UNSPECIFIED, address.port()).into())
         }
         other => other.map(|socket| (socket, address)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use postern_wire::SigningKey;
+
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn a_silent_caller_makes_way_long_before_one_that_is_in_its_handshake() {
+        let tls = Identity::new(&SigningKey::from_seed([1; 32])).server(&[Service::Device]);
+        let mut listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), tls, &[Service::Device]).unwrap();
+        listener
+            .handshakes
+            .extend((0..HANDSHAKES_MAX as u64).map(|link| (LinkId(link), BootTime::default())));
+        let room =
+            |is_silent| listener.room(0, &Strangers::default(), BootTime(STRANGER_GRACE / 4), |_| is_silent);
+        assert!(matches!((room(true), room(false)), (Room::InPlaceOf(LinkId(0)), Room::None)));
     }
 }

@@ -11,6 +11,7 @@ use postern_wire::limits::HANDSHAKE_TIME_MAX;
 use postern_wire::{BootTime, LinkId, Service};
 
 use super::{LISTENER, Reactor, token};
+use crate::link::Entry;
 use crate::link::Link;
 use crate::listener::{Listener, Room};
 use crate::schedule::Class;
@@ -56,7 +57,10 @@ impl Reactor {
 
     fn accept_one(&mut self, now: BootTime) -> io::Result<()> {
         let listener = self.listener.as_mut().ok_or(ErrorKind::WouldBlock)?;
-        let displaced = match listener.room(self.links.len(), &self.strangers, now) {
+        let is_silent = |id| {
+            self.links.get(&id).is_some_and(|link| matches!(link.entry, Entry::Unsorted) && !link.readable)
+        };
+        let displaced = match listener.room(self.links.len(), &self.strangers, now, is_silent) {
             Room::Free => None,
             Room::InPlaceOf(oldest) => Some(oldest),
             Room::None => return Err(ErrorKind::QuotaExceeded.into()),
