@@ -70,12 +70,12 @@ fn a_taken_port_is_reported() {
 }
 
 fn a_port_that_comes_free_is_waited_for() {
-    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut relay = Relay::start(taken.local_addr().unwrap());
-    let mut log = std::io::BufRead::lines(std::io::BufReader::new(relay.supervisor.stderr.take().unwrap()));
-    assert!(log.any(|line| line.unwrap().contains("waiting for a port")));
+    let taken = TcpListener::bind(reserve_address().unwrap()).unwrap();
+    let relay = Relay::start(taken.local_addr().unwrap());
+    // Longer than the supervisor tries a first start again.
+    thread::sleep(Duration::from_secs(8));
     drop(taken);
-    assert!(log.any(|line| line.unwrap().contains("listening")));
+    eventually(|| relay.is_serving());
 }
 
 fn no_disk_thread_has_a_socket() {

@@ -8,6 +8,8 @@
 //!
 //! A merge (`repair`) takes whatever an edge that has not ended lacks, since it may have been accepted.
 
+use std::time::Duration;
+
 use postern_wire::limits::{
     BODY_BYTES_MAX, CHUNK_BYTES, EDGE_QUEUE_BUNDLES_MAX, EDGE_QUEUE_BYTES_MAX, EDGE_QUEUE_RUNS_MAX,
     VALIDITY_CLOCK_SLACK, VALIDITY_MAX,
@@ -19,6 +21,9 @@ use super::Accepting;
 use crate::custody::Objection;
 use crate::custody::{BodyKey, Budget, Claim, Edge, Queue, RECORD_OVERHEAD_BYTES};
 use crate::fence::Sockets;
+
+/// A sender counts on from the last time that it was told, and its clock may run a little fast.
+const QUEUED_AHEAD_MAX: Duration = Duration::from_secs(60);
 
 /// What a sender wants stored.
 #[derive(Clone, Copy)]
@@ -205,6 +210,9 @@ fn check_header(envelope: &Envelope, time: TimeBounds) -> Result<(), Reason> {
         Err(Reason::PayloadTooLarge)
     } else if header.expires_at.max(header.horizon) > time.late + VALIDITY_MAX + VALIDITY_CLOCK_SLACK {
         Err(Reason::ValidityTooLong)
+    } else if header.queued_after > time.late + QUEUED_AHEAD_MAX {
+        // Its recipient's clearance would have to reach that far, and nothing before then could be shown unread.
+        Err(Reason::TimeUncertain)
     } else {
         Ok(())
     }

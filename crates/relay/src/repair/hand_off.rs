@@ -101,7 +101,13 @@ impl Repairing<'_> {
 
     pub(crate) fn take_offer(&mut self, peer: RelayId, partition: Partition) {
         if let Some(replica) = self.replicas.get_mut(partition) {
-            replica.schedule(Due { peer, at: self.view.now, is_needed: false, is_offered: true });
+            replica.schedule(Due {
+                peer,
+                at: self.view.now,
+                is_needed: false,
+                is_offered: true,
+                missed_since: None,
+            });
             self.peers.keep_dialling(peer);
             self.merges.wake();
         }

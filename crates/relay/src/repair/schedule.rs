@@ -186,6 +186,7 @@ impl Repairing<'_> {
                 at: self.view.now + interval / 2 + spread,
                 is_needed: false,
                 is_offered: false,
+                missed_since: None,
             });
         }
         if let Some(replica) = self.replicas.get_mut(partition)

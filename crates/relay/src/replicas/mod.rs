@@ -29,6 +29,8 @@ pub(crate) struct Due {
     pub(crate) is_needed: bool,
     /// The peer has offered its copies, and waits to hear that they are taken.
     pub(crate) is_offered: bool,
+    /// Since when this relay knows that the peer has something for it.
+    pub(crate) missed_since: Option<BootTime>,
 }
 
 #[derive(Default)]
@@ -120,7 +122,7 @@ impl Replica {
 
     /// When it last missed something, if the merge that would bring that is overdue, as on a slow or a full disk.
     pub(crate) fn missed_unmended(&self, now: BootTime) -> Option<BootTime> {
-        let is_overdue = |due: &Due| due.is_needed && due.at + MERGE_PATIENCE <= now;
+        let is_overdue = |due: &Due| due.missed_since.is_some_and(|since| since + MERGE_PATIENCE <= now);
         self.missed_at.filter(|_| self.due.iter().chain(&self.running).any(is_overdue))
     }
 
@@ -148,13 +150,14 @@ impl Replica {
                 due.at = due.at.min(new.at);
                 due.is_needed |= new.is_needed;
                 due.is_offered |= new.is_offered;
+                due.missed_since = due.missed_since.into_iter().chain(new.missed_since).min();
             }
             None => self.due.push(new),
         }
     }
 
     pub(crate) fn need(&mut self, peer: RelayId, at: BootTime) {
-        self.schedule(Due { peer, at, is_needed: true, is_offered: false });
+        self.schedule(Due { peer, at, is_needed: true, is_offered: false, missed_since: None });
     }
 }
 
@@ -351,7 +354,13 @@ impl Replicas {
         };
         for (partition, replica) in self.own.range_mut(range) {
             if view.layout.custodian(*partition, peer).is_some() {
-                replica.need(peer, at);
+                replica.schedule(Due {
+                    peer,
+                    at,
+                    is_needed: true,
+                    is_offered: false,
+                    missed_since: Some(view.now),
+                });
                 replica.missed_at = Some(view.now);
             }
         }

@@ -357,3 +357,20 @@ fn a_body_that_comes_after_its_receipt_does_not_stay_as_an_upload() {
     rig.run(4_000);
     assert_eq!([0, 1, 2].map(|relay| rig.report(relay).usage.unwrap().held_bytes), [0; 3]);
 }
+
+#[test]
+fn a_bundle_that_is_dated_in_the_future_waits_for_its_time() {
+    let mut rig = rig_with_disks(DISK_BYTES);
+    let header = Header {
+        queued_after: postern_wire::Time(START.0 + 3_600_000),
+        ..*envelope(EDGE, place(1), b"a", NEXT_DAY).header()
+    };
+    let submit = |rig: &mut Rig| {
+        let sender = rig.connect(0, SENDER);
+        answer(rig, sender, crate::rig::signed(header), b"a").map_err(|refusal| refusal.reason())
+    };
+    assert_eq!(submit(&mut rig), Err(Reason::TimeUncertain));
+    rig.start = header.queued_after;
+    rig.run(50);
+    assert_eq!(submit(&mut rig), Ok(()));
+}

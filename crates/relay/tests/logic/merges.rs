@@ -52,10 +52,10 @@ fn with_a_peer_that_lacks_the_receipts_of_many_runs() {
         rig.send(recipient, acknowledge(EDGE, Place { first: seq, run: seq, seq, parent: seq - 1 }));
     }
     rig.run(50);
-    // Like a replaced custodian, one without a lease merges from nobody.
+    // Like a replaced custodian, it merges from nobody.
     rig.members[2].disk.roll_back(&before_the_receipt);
     rig.restart(2);
-    rig.members[2].is_cut_from_authority = true;
+    rig.unanswered = Some(2);
     assert_becomes_whole_after_a_restart(&mut rig);
     assert_eq!([0, 1, 2].map(|relay| rig.report(relay).bundles), [0, 0, BUNDLES]);
 }

@@ -170,6 +170,8 @@ pub(crate) struct Rig {
     pub merge_bytes: usize,
     /// What its peers send this relay stays on the way.
     pub unreached: Option<u8>,
+    /// This relay's summaries are lost.
+    pub unanswered: Option<usize>,
     /// So does what each of these pairs send each other.
     pub apart: Vec<(u8, u8)>,
     /// The most work that one relay has done for one frame of a device or a peer, or in one turn.
@@ -205,6 +207,7 @@ impl Rig {
             summaries: 0,
             merge_bytes: 0,
             unreached: None,
+            unanswered: None,
             apart: Vec::new(),
             steps_at_once: 0,
             on_the_way: Vec::new(),
@@ -476,6 +479,9 @@ impl Rig {
                 let request = pb::PeerRequest::decode(frame.clone()).ok().and_then(|request| request.kind);
                 let reply = pb::PeerReply::decode(frame.clone()).ok().and_then(|reply| reply.kind);
                 let is_summary = matches!(request, Some(pb::peer_request::Kind::Summary(_)));
+                if is_summary && self.unanswered == Some(from) {
+                    return;
+                }
                 self.summaries += usize::from(is_summary);
                 if is_summary || matches!(reply, Some(pb::peer_reply::Kind::Merged(_))) {
                     self.merge_bytes += frame.len();

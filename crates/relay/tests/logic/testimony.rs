@@ -131,9 +131,17 @@ fn fellows_with_full_disks_save_a_clearance_before_they_answer() {
     }
 }
 
+/// So its relays admit a bundle that is dated an hour ahead.
+fn unsure_of_the_hour() -> Rig {
+    let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), postern_store::Config::tiny());
+    rig.authority.doubt = 3_600_000;
+    rig.run(100);
+    rig
+}
+
 #[test]
 fn a_clearance_that_was_lost_on_its_way_is_asked_for_again() {
-    let mut rig = Rig::new();
+    let mut rig = unsure_of_the_hour();
     start_collecting(&mut rig, 0);
     let order = queued_at(1, rig.start + Duration::from_secs(3600));
     submit(&mut rig, 0, order);
@@ -145,7 +153,7 @@ fn a_clearance_that_was_lost_on_its_way_is_asked_for_again() {
 
 #[test]
 fn a_bundle_that_is_dated_ahead_goes_out_under_a_clearance_that_covers_it() {
-    let mut rig = Rig::new();
+    let mut rig = unsure_of_the_hour();
     let order = queued_at(1, rig.start + Duration::from_secs(3600));
     submit(&mut rig, 1, order);
     start_collecting(&mut rig, 0);

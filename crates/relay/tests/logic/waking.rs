@@ -269,7 +269,7 @@ fn a_call_tells_of_no_mail_that_came_after_the_phone_had_heeded_it() {
         let now = rig.now();
         rig.members[0].relay.wake_call_went_through(now, call.device);
         if !is_before_the_answer {
-            assert!(callers(&mut rig, 10, &ALL).is_empty());
+            assert!(callers(&mut rig, 20, &ALL).is_empty());
             send(&mut rig, 0, 2);
         }
         assert_eq!(callers(&mut rig, 30, &ALL), [0]);
