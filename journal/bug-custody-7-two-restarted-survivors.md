@@ -20,3 +20,6 @@ without a successor the wait went on.
 a restored sender's earlier branch is only at the dead one. We thought of releasing it anyway. That trades a promise of order for one of time, and a write-off lets the operator make that trade.
 
 **Cost.** One more placement in each vacancy. A record of 30 bytes a second on a busy relay, of a kind that 0.3.0 does not know, so a relay cannot go back to 0.3.0 with its disk.
+
+**What it upset.** The further placement shifted the simulator's incident, and one reconnect took 2.3 s against a bound of 2 s. The trace showed an older weakness: a filling relay could have several answers of 512 KiB queued on one slow
+link, and a phone's comparison waited behind them all. A relay now measures its answers, and asks a peer for no more at a time than the link carries in half a second.

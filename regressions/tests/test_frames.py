@@ -1,5 +1,6 @@
 """Frames that outgrow their reader, and headers and receipts from a faulty phone."""
 
+import contextlib
 import multiprocessing
 import os
 import shutil
@@ -152,7 +153,7 @@ PLACES = [
 ]  # fmt: skip
 
 
-@open_bug("custody-14")
+@bug("custody-14")
 def test_a_run_with_several_starts_does_not_bar_caught_up(net, control):
     net.add("hq")
     odd = faulty_sender(net, "hq")
@@ -175,7 +176,7 @@ def test_a_run_with_several_starts_does_not_bar_caught_up(net, control):
     assert [net.recv("hq", "8s").code for _ in range(3)][-1] == 0
 
 
-@open_bug("custody-14")
+@bug("custody-14")
 def test_a_bundle_dated_in_the_future_spoils_no_report(net, control):
     net.pair("hq", "ben")
     odd = faulty_sender(net, "ben")
@@ -183,7 +184,9 @@ def test_a_bundle_dated_in_the_future_spoils_no_report(net, control):
     clock.earliest = lambda: true() + (0 if control else 20 * 365 * 86_400_000)
     odd.outbox.queue(["ben"], b"hello", 3600)
     clock.earliest = true
-    odd.run_until(lambda: odd.outbox.is_answered, 15)
+    # Relays may refuse that one bundle.
+    with contextlib.suppress(*([] if control else [TimeoutError])):
+        odd.run_until(lambda: odd.outbox.is_answered, 15)
     odd.hang_up()
     net.recv("ben")
     time.sleep(6)

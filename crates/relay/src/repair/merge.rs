@@ -314,6 +314,7 @@ impl Repairing<'_> {
         }
         match merge.purpose {
             Purpose::Partition { .. } if has_more && end.unsure.is_empty() => {
+                self.measure_link(&merge);
                 self.retry_merge(&merge, Duration::ZERO)
             }
             _ if has_more
