@@ -1,21 +1,29 @@
-//! SQLite's own file layer, except that it overwrites whatever it gives back to the file system.
+//! SQLite's own file layer, except that it overwrites whatever it gives back to the file system, and has
+//! [other locks](crate::sqlite_locks).
 //!
 //! `secure_delete` zeroes pages inside the database. Their earlier versions are in the log, which SQLite
 //! truncates and deletes as it is, and only SQLite knows when no reader needs them.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
 use std::fs::OpenOptions;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::ptr;
 use std::sync::Once;
+use std::sync::atomic::{Ordering, fence};
 
 use libsqlite3_sys::{
-    SQLITE_OK, SQLITE_OPEN_WAL, SQLITE_SYNC_FULL, sqlite3_file, sqlite3_io_methods, sqlite3_vfs,
-    sqlite3_vfs_find, sqlite3_vfs_register,
+    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_FCNTL_HAS_MOVED, SQLITE_FULL, SQLITE_IOERR_LOCK, SQLITE_OK,
+    SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_WAL, SQLITE_SHM_EXCLUSIVE, SQLITE_SHM_UNLOCK, SQLITE_SYNC_FULL,
+    sqlite3_file, sqlite3_io_methods, sqlite3_vfs, sqlite3_vfs_find, sqlite3_vfs_register,
 };
+
+use crate::Lock;
+use crate::sqlite_forks::hold_mutexes_over_forks;
+use crate::sqlite_locks::DatabaseLocks;
 
 const NAME: &CStr = c"postern-erasing";
 static ZEROS: [u8; 64 << 10] = [0; _];
@@ -33,14 +41,16 @@ pub fn sqlite_syncs() -> u64 {
 struct Wrapped<T> {
     ours: T,
     inner: *const T,
+    /// Null, but for a database's methods.
+    locks: *mut DatabaseLocks,
 }
 
 /// Registers it, and returns the name by which to open a database with it.
 pub fn erasing_vfs() -> &'static CStr {
     static REGISTER: Once = Once::new();
-    // SAFETY: the default VFS is a static of SQLite's, and ours is leaked.
+    // SAFETY: the VFS without locks is a static of SQLite's, and ours is leaked.
     REGISTER.call_once(|| unsafe {
-        let inner = sqlite3_vfs_find(ptr::null());
+        let inner = sqlite3_vfs_find(c"unix-none".as_ptr());
         assert!(!inner.is_null(), "SQLite could not start");
         let ours = sqlite3_vfs {
             szOsFile: (methods_offset(inner) + size_of::<Wrapped<sqlite3_io_methods>>()) as c_int,
@@ -50,7 +60,9 @@ pub fn erasing_vfs() -> &'static CStr {
             xDelete: Some(delete),
             ..*inner
         };
-        sqlite3_vfs_register(Box::into_raw(Box::new(Wrapped { ours, inner })).cast(), 0);
+        let wrapped = Wrapped { ours, inner, locks: ptr::null_mut() };
+        sqlite3_vfs_register(Box::into_raw(Box::new(wrapped)).cast(), 0);
+        hold_mutexes_over_forks();
     });
     NAME
 }
@@ -76,12 +88,160 @@ unsafe extern "C" fn open(
         if code == SQLITE_OK && !inner.is_null() {
             let methods = file.byte_add(methods_offset(inner_vfs)).cast::<Wrapped<sqlite3_io_methods>>();
             let sync = if flags & SQLITE_OPEN_WAL == 0 { sync } else { sync_log };
-            let ours = sqlite3_io_methods { xTruncate: Some(truncate), xSync: Some(sync), ..*inner };
-            methods.write(Wrapped { ours, inner });
+            let mut ours = sqlite3_io_methods { xTruncate: Some(truncate), xSync: Some(sync), ..*inner };
+            let mut locks = ptr::null_mut();
+            if flags & SQLITE_OPEN_MAIN_DB != 0 && !name.is_null() {
+                // SQLite closes a file that has methods, even if it failed to open.
+                let Ok(opened) =
+                    DatabaseLocks::open(OsStr::from_bytes(CStr::from_ptr(name).to_bytes()).as_ref())
+                else {
+                    return SQLITE_CANTOPEN;
+                };
+                (ours, locks) = (database_methods(ours), Box::into_raw(Box::new(opened)));
+            }
+            methods.write(Wrapped { ours, inner, locks });
             (*file).pMethods = methods.cast();
         }
         code
     }
+}
+
+fn database_methods(methods: sqlite3_io_methods) -> sqlite3_io_methods {
+    sqlite3_io_methods {
+        xClose: Some(close),
+        xWrite: Some(write_page),
+        xLock: Some(lock),
+        xUnlock: Some(unlock),
+        xCheckReservedLock: Some(check_reserved),
+        xFileControl: Some(control),
+        xShmMap: Some(map_index),
+        xShmLock: Some(lock_index),
+        xShmBarrier: Some(barrier),
+        xShmUnmap: Some(unmap_index),
+        ..methods
+    }
+}
+
+/// For an open file with [`database_methods`], which SQLite uses from one thread at a time.
+unsafe fn parts<'a>(file: *mut sqlite3_file) -> (&'a sqlite3_io_methods, &'a mut DatabaseLocks) {
+    // SAFETY: `open` has put both there.
+    unsafe {
+        let wrapped = &*(*file).pMethods.cast::<Wrapped<sqlite3_io_methods>>();
+        (&*wrapped.inner, &mut *wrapped.locks)
+    }
+}
+
+fn code(is_done: io::Result<bool>) -> c_int {
+    match is_done {
+        Ok(true) => SQLITE_OK,
+        Ok(false) => SQLITE_BUSY,
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => SQLITE_FULL,
+        Err(_) => SQLITE_IOERR_LOCK,
+    }
+}
+
+unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: it is a database's method, and the last that is called.
+    unsafe {
+        let (inner, locks) = parts(file);
+        drop(Box::from_raw(locks));
+        inner.xClose.expect("every file closes")(file)
+    }
+}
+
+/// Rebalancing leaves copies of rows in the unused middle of a page, where `secure_delete` never reaches them.
+/// Pages in the log have checksums, so they are cleaned on their way into the database.
+unsafe extern "C" fn write_page(
+    file: *mut sqlite3_file,
+    data: *const c_void,
+    bytes: c_int,
+    at: i64,
+) -> c_int {
+    // SAFETY: it is a database's method, and `data` has that many bytes.
+    unsafe {
+        let cleaned = without_leftovers(std::slice::from_raw_parts(data.cast(), bytes as usize));
+        let data = cleaned.as_ref().map_or(data, |page| page.as_ptr().cast());
+        parts(file).0.xWrite.expect("every file writes")(file, data, bytes, at)
+    }
+}
+
+/// `None` unless it is a table's leaf with leftovers. No other page of a file under 800 GB starts as those do:
+/// see <https://sqlite.org/fileformat2.html#b_tree_pages>.
+fn without_leftovers(page: &[u8]) -> Option<Vec<u8>> {
+    const TABLE_LEAF: u8 = 13;
+    let header @ &[TABLE_LEAF, ..] = page.first_chunk::<8>()? else { return None };
+    let number = |at: usize| usize::from(u16::from_be_bytes([header[at], header[at + 1]]));
+    let unused = header.len() + 2 * number(3)..number(5);
+    page.get(unused.clone())?.iter().any(|byte| *byte != 0).then(|| {
+        let mut page = page.to_vec();
+        page[unused].fill(0);
+        page
+    })
+}
+
+unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: it is a database's method.
+    code(unsafe { parts(file) }.1.raise(level))
+}
+
+unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: it is a database's method.
+    code(unsafe { parts(file) }.1.lower(level))
+}
+
+unsafe extern "C" fn check_reserved(file: *mut sqlite3_file, answer: *mut c_int) -> c_int {
+    // SAFETY: it is a database's method, and `answer` has room for one.
+    unsafe { code(parts(file).1.is_reserved().map(|it| answer.write(it.into())).map(|()| true)) }
+}
+
+unsafe extern "C" fn control(file: *mut sqlite3_file, operation: c_int, argument: *mut c_void) -> c_int {
+    // SAFETY: it is a database's method, and that operation's argument is a pointer to an int.
+    unsafe {
+        let (inner, locks) = parts(file);
+        if operation != SQLITE_FCNTL_HAS_MOVED {
+            return inner.xFileControl.expect("every file has controls")(file, operation, argument);
+        }
+        argument.cast::<c_int>().write(locks.has_moved().into());
+        SQLITE_OK
+    }
+}
+
+unsafe extern "C" fn map_index(
+    file: *mut sqlite3_file,
+    region: c_int,
+    bytes: c_int,
+    grow: c_int,
+    start: *mut *mut c_void,
+) -> c_int {
+    // SAFETY: it is a database's method, and `start` has room for a pointer.
+    let (locks, start) = unsafe { (parts(file).1, &mut *start) };
+    *start = ptr::null_mut();
+    code(locks.open_index().and_then(|is_open| {
+        if is_open {
+            *start = locks.map_index(region as usize, bytes as usize, grow != 0)?;
+        }
+        Ok(is_open)
+    }))
+}
+
+unsafe extern "C" fn lock_index(file: *mut sqlite3_file, first: c_int, count: c_int, flags: c_int) -> c_int {
+    let lock = match flags {
+        _ if flags & SQLITE_SHM_UNLOCK != 0 => Lock::None,
+        _ if flags & SQLITE_SHM_EXCLUSIVE != 0 => Lock::Exclusive,
+        _ => Lock::Shared,
+    };
+    // SAFETY: it is a database's method.
+    code(unsafe { parts(file) }.1.lock_index(first as u32, count as u32, lock))
+}
+
+extern "C" fn barrier(_: *mut sqlite3_file) {
+    fence(Ordering::SeqCst);
+}
+
+unsafe extern "C" fn unmap_index(file: *mut sqlite3_file, remove: c_int) -> c_int {
+    // SAFETY: it is a database's method.
+    unsafe { parts(file) }.1.close_index(remove != 0);
+    SQLITE_OK
 }
 
 unsafe extern "C" fn sync(file: *mut sqlite3_file, flags: c_int) -> c_int {
@@ -123,7 +283,7 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, size: i64) -> c_int {
     }
 }
 
-/// SQLite deletes only logs and journals. It holds no lock on those that closing a descriptor could drop.
+/// SQLite deletes only logs and journals.
 unsafe extern "C" fn delete(vfs: *mut sqlite3_vfs, name: *const c_char, sync_folder: c_int) -> c_int {
     // SAFETY: SQLite passes a terminated path.
     let path = OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes());

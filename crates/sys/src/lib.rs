@@ -7,18 +7,24 @@ mod erasing_vfs;
 mod folder;
 #[cfg(target_os = "linux")]
 mod kill_timer;
+mod lock_file;
 #[cfg(target_os = "linux")]
 mod nftables;
 #[cfg(target_os = "linux")]
 mod raw;
 #[cfg(target_os = "linux")]
 mod shutter;
+#[cfg(feature = "sqlite")]
+mod sqlite_forks;
+#[cfg(feature = "sqlite")]
+mod sqlite_locks;
 
 #[cfg(feature = "sqlite")]
 pub use erasing_vfs::{erasing_vfs, sqlite_syncs};
 pub use folder::create_folder;
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;
+pub use lock_file::{Lock, LockFile, Process};
 #[cfg(target_os = "linux")]
 pub use raw::{
     exit_at_once, require_hops_left, sendable_bytes, unacknowledged_bytes, unread_bytes, unshare_descriptors,
