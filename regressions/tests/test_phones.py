@@ -43,7 +43,7 @@ device.close()
 """
 
 
-@open_bug("phone-1")
+@bug("phone-1")
 def test_an_application_that_copies_its_own_folder_loses_nothing(net, control):
     net.team("hq", "ana", "ben")
     queued = []
@@ -90,7 +90,7 @@ os._exit(0)
 """
 
 
-@open_bug("phone-1")
+@bug("phone-1")
 def test_what_a_forked_child_has_queued_arrives(net, control):
     net.team("hq", "ana")
     queued = net.app("ana", BECOMES_A_DAEMON, control).split()
@@ -122,7 +122,7 @@ os._exit(0)
 """
 
 
-@open_bug("phone-1")
+@bug("phone-1")
 def test_calls_in_a_forked_child_work_or_fail_plainly(net, control):
     net.team("hq", "ana")
     said = net.app("ana", CALLS_IN_A_CHILD, control)
@@ -144,7 +144,7 @@ sys.stdin.read()
 """
 
 
-@open_bug("phone-1")
+@bug("phone-1")
 def test_close_frees_the_folder_while_a_forked_child_lives(net, control):
     net.team("hq", "ana")
     need(net.spawn_app("ana", STARTS_A_POOL, control).stdout.readline(), "the application failed")
@@ -159,7 +159,7 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-@open_bug("phone-2")
+@bug("phone-2")
 def test_a_missing_side_file_costs_no_later_bundle(net, control):
     net.team("hq", "ben", "ana")
     net.send_bytes("hq", "ana", 2 * MIB)
@@ -181,7 +181,7 @@ def test_a_missing_side_file_costs_no_later_bundle(net, control):
     assert later <= got
 
 
-@open_bug("phone-3")
+@bug("phone-3")
 def test_a_store_of_a_later_format_is_left_alone(net, control):
     net.add("hq")
     # She never joins, so the bundle stays in the outbox.
@@ -217,7 +217,7 @@ os.kill(os.getpid(), signal.SIGKILL)
 
 
 @heavy
-@open_bug("phone-3")
+@bug("phone-3")
 def test_an_encrypted_store_is_wiped_without_its_key(net, control):
     key = os.urandom(32)
     Device.join(str(net.home("ana")), net.invite("ana"), seconds(30), Options(store_key=key)).close()
@@ -229,7 +229,7 @@ def test_an_encrypted_store_is_wiped_without_its_key(net, control):
         assert net.dev("copy", "wipe", "--yes", *["--store-key-file", net.root / "key"] * control, must=False).code == 0
 
 
-@open_bug("phone-4")
+@bug("phone-4")
 def test_wipe_after_a_chdir_wipes_no_other_device(net, control, monkeypatch):
     net.team("ana", "ben")
     for name in ("ana", "ben"):
@@ -246,7 +246,7 @@ def test_wipe_after_a_chdir_wipes_no_other_device(net, control, monkeypatch):
     assert list((net.root / "ben/phone").iterdir())
 
 
-@open_bug("phone-5")
+@bug("phone-5")
 def test_an_outbox_over_the_budget_goes_out_bit_by_bit(net, control):
     net.team("hq", "ana")
     net.send("hq", "ana", "order")
@@ -267,7 +267,7 @@ def lead_with_members(net, count):
     return names
 
 
-@open_bug("phone-5")
+@bug("phone-5")
 def test_a_lead_with_300_members_keeps_to_its_budget(net, control):
     names, paths = lead_with_members(net, 10 if control else 300), Paths(net, delay=0.02)
     hq = load(net, "hq", paths)
@@ -294,7 +294,7 @@ def phone_with_12_mib(net):
     return load(net, "hq"), load(net, "ana")
 
 
-@open_bug("phone-6")
+@bug("phone-6")
 def test_a_download_resumes_on_a_small_disk(net, control):
     hq, ana = phone_with_12_mib(net)
     hq.send(["ana"], os.urandom(4_500_000), HOUR)
@@ -306,7 +306,7 @@ def test_a_download_resumes_on_a_small_disk(net, control):
     assert len(bundles(ana)) == 2
 
 
-@open_bug("phone-6")
+@bug("phone-6")
 def test_mail_follows_a_cancelled_bundle_that_did_not_fit(net, control):
     hq, ana = phone_with_12_mib(net)
     ana.follow()
@@ -320,7 +320,7 @@ def test_mail_follows_a_cancelled_bundle_that_did_not_fit(net, control):
     assert wait_for(lambda: b"leave now" in [bundle.payload for bundle in bundles(ana)], 60)
 
 
-@open_bug("phone-7")
+@bug("phone-7")
 def test_a_sync_collects_though_another_thread_only_pushes(net, control):
     net.team("hq", "ana")
     hq, ana = load(net, "hq"), load(net, "ana", Paths(net, delay=0.1))
@@ -343,7 +343,7 @@ def error_of(call):
         return error.code
 
 
-@open_bug("phone-7")
+@bug("phone-7")
 def test_calls_say_closed_after_close_and_not_joined_after_a_wipe(net, control):
     net.team("hq", "ana")
     ana = load(net, "ana", Paths(net, delay=0.5))
@@ -361,7 +361,7 @@ def test_calls_say_closed_after_close_and_not_joined_after_a_wipe(net, control):
 
 
 @heavy
-@open_bug("phone-8")
+@bug("phone-8")
 def test_a_sync_is_not_done_before_the_directory_has_come(net, control):
     count = 200 if control else 40_000
     net.dev("hq", "join", net.import_devices("hq,base", *(f"p{n},m{n // 40}" for n in range(count)))["hq"])
@@ -372,7 +372,7 @@ def test_a_sync_is_not_done_before_the_directory_has_come(net, control):
         assert len(listed.records) == count or listed.errors
 
 
-@open_bug("phone-9")
+@bug("phone-9")
 def test_the_collector_hears_revoked_whichever_process_heard_it(net, control):
     # It is a race of two links.
     names = [f"p{index}" for index in range(8)]
@@ -386,7 +386,7 @@ def test_the_collector_hears_revoked_whichever_process_heard_it(net, control):
 
 
 @heavy
-@open_bug("phone-10")
+@bug("phone-10")
 def test_a_restored_device_with_a_budget_is_told_all_and_gets_new_mail(net, control):
     names = lead_with_members(net, 600)
     net.dev("hq", "recv")
@@ -413,7 +413,7 @@ def test_a_restored_device_with_a_budget_is_told_all_and_gets_new_mail(net, cont
     assert sum(event.is_bundle() for event in catch_up(30_000)) == len(names)
 
 
-@open_bug("phone-11")
+@bug("phone-11")
 def test_refused_calls_do_not_restart_a_download(net, control):
     net.team("hq", "ana")
     net.send_bytes("hq", "ana", 500_000)
@@ -440,7 +440,7 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-@open_bug("phone-12")
+@bug("phone-12")
 def test_confirm_works_after_a_restart(net, control):
     net.team("hq", "ana")
     for text in "abc":
@@ -452,7 +452,7 @@ def test_confirm_works_after_a_restart(net, control):
     assert not net.recv("ana").texts
 
 
-@open_bug("phone-13")
+@bug("phone-13")
 def test_confirmed_plaintext_leaves_the_store(net, control):
     net.team("hq")
     options = Options(store_key=os.urandom(32) if control else None)
@@ -479,7 +479,7 @@ def test_confirmed_plaintext_leaves_the_store(net, control):
 
 
 @heavy
-@open_bug("phone-14")
+@bug("phone-14")
 def test_every_outcome_comes_as_an_event(net, control):
     net.team("hq", "ana")
     hq, ana = load(net, "hq"), load(net, "ana")
@@ -492,7 +492,7 @@ def test_every_outcome_comes_as_an_event(net, control):
     assert told >= len(hq.outcomes())
 
 
-@open_bug("phone-15")
+@bug("phone-15")
 def test_an_idempotency_key_is_not_reused_for_an_order(net, control):
     net.team("hq", "ana", "ben")
     net.op("mission", "join", "harbour", "hq", "ana")
@@ -505,7 +505,7 @@ def test_an_idempotency_key_is_not_reused_for_an_order(net, control):
 
 
 @heavy
-@open_bug("phone-16")
+@bug("phone-16")
 def test_recv_does_not_cut_off_a_backlog_for_a_slow_reader(deploy, control):
     net, senders = deploy(partitions=16), [f"from{n}" for n in range(4)]
     net.team("hq", *senders)
@@ -533,7 +533,7 @@ def test_a_phone_that_is_newer_than_its_relays_is_not_told_malformed(deploy, con
     assert "malformed" not in sent.text + sent.errors
 
 
-@open_bug("phone-18")
+@bug("phone-18")
 def test_no_bundle_is_accepted_already_expired_after_the_clocks_are_set(deploy, control):
     net, off = deploy(partitions=16, start=False), 25 * 60
     machines = Machines(net, *net.nodes, *RELAYS)
@@ -557,7 +557,7 @@ def test_no_bundle_is_accepted_already_expired_after_the_clocks_are_set(deploy, 
     assert sent.code or net.recv("ben").texts == ["hello"]
 
 
-@open_bug("phone-18")
+@bug("phone-18")
 def test_no_bundle_outlives_its_validity_after_the_time_is_set_back(deploy, control):
     net = deploy(partitions=16, start=False)
     machines = Machines(net, *net.nodes, *RELAYS, "operator")
@@ -580,7 +580,7 @@ def test_no_bundle_outlives_its_validity_after_the_time_is_set_back(deploy, cont
     assert not net.recv("ben").texts
 
 
-@open_bug("phone-19")
+@bug("phone-19")
 @pytest.mark.parametrize("tear", ["kill", "full-disk"])
 def test_recv_glues_no_bundle_to_a_torn_line(net, control, tear):
     net.pair("ana", "ben")
@@ -618,7 +618,7 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-@open_bug("phone-20")
+@bug("phone-20")
 @pytest.mark.parametrize("damage", ["flipped", "missing"])
 def test_a_damaged_bundle_in_the_outbox_stops_no_other_edge(net, control, damage):
     net.team("phone", "ana", "ben")
@@ -664,7 +664,7 @@ def freeze_in_a_write(net, app, is_writing):
     need(False, "it was never caught")
 
 
-@open_bug("phone-21")
+@bug("phone-21")
 def test_a_frozen_process_makes_no_other_overrun_its_timeout(net, control):
     net.team("hq", "ana", "ben")
     late = net.invite("late")

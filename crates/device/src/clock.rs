@@ -19,6 +19,17 @@ const SAVED_ERROR_MAX: Duration = Duration::from_millis(100);
 const DOUBT_MAX: Duration = Duration::from_secs(300);
 /// A first answer that took longer may have waited in the socket, as while the application was suspended.
 const FIRST_LAG_MAX: Duration = Duration::from_secs(2);
+/// A wall clock that is this close to the network's time is taken to be set right.
+const WALL_ERROR_MAX: Duration = Duration::from_secs(60);
+
+/// How the network's time has been set between two anchors.
+#[derive(Clone, Copy)]
+pub(crate) enum Correction {
+    Ahead(Duration),
+    Back(Duration),
+    /// No monotonic clock connects them.
+    Unknown,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Footing {
@@ -126,6 +137,20 @@ impl Clock {
         (self.is_sure() && !is_saved).then_some(Anchor { bounds, lag, since_boot: now.0, boot, wall })
     }
 
+    /// Whether the time has been set between this anchor and what the clock has heard.
+    pub(crate) fn disputes(&self, saved: Option<Anchor>) -> bool {
+        let saved =
+            saved.filter(|saved| self.is_anchored() && saved.boot.is_some() && saved.boot == self.start.boot);
+        saved.is_some_and(|saved| are_apart(saved.reading(), self.reading))
+    }
+
+    /// Takes a correction that another process has stored, so that all of them date by the same time.
+    pub(crate) fn follow(&mut self, saved: Option<Anchor>) {
+        if let Some(anchor) = saved.filter(|_| self.is_sure() && self.disputes(saved)) {
+            (self.reading, self.saved) = (anchor.reading(), saved);
+        }
+    }
+
     /// The present, for [`date`](Self::date) to put a time to later.
     ///
     /// If the device reboots before it learns the time, no clock can be trusted to span the gap to this moment,
@@ -197,7 +222,32 @@ impl Clock {
     }
 }
 
+/// By more than any drift explains.
+fn are_apart(one: Reading, other: Reading) -> bool {
+    let now = one.answered.max(other.answered);
+    let (one, other) = (one.at(now), other.at(now));
+    (one.early - other.late).max(other.early - one.late) > DISAGREEMENT_MAX
+}
+
 impl Anchor {
+    /// A time that has jumped ahead looks just like a monotonic clock that has stood still, as in a paused machine.
+    /// Bundles would then gain validity. So it counts only if the wall clock had the new time all along.
+    pub(crate) fn correction_since(self, old: Self) -> Option<Correction> {
+        if self.boot.is_none() || self.boot != old.boot || self.since_boot < old.since_boot {
+            return Some(Correction::Unknown);
+        } else if !are_apart(old.reading(), self.reading()) {
+            return None;
+        }
+        let (counted, told) = (old.bounds.early + (self.since_boot - old.since_boot), self.bounds.early);
+        let (ahead, wall_ahead) = (told - counted, old.wall - old.bounds.early);
+        if told < counted {
+            Some(Correction::Back(counted - told))
+        } else {
+            let is_borne_out = ahead.abs_diff(wall_ahead) <= WALL_ERROR_MAX.min(ahead / 2);
+            is_borne_out.then_some(Correction::Ahead(ahead.min(wall_ahead)))
+        }
+    }
+
     fn reading(self) -> Reading {
         let asked = BootTime(self.since_boot.saturating_sub(self.lag));
         Reading { bounds: self.bounds, asked, answered: BootTime(self.since_boot) }

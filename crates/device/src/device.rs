@@ -8,12 +8,14 @@ use postern_wire::{
     SigningKey, Time, pb,
 };
 
+use crate::budget::Budget;
 use crate::identity::enrol;
 use crate::inbox::open_ahead;
 use crate::links::{Input, Links};
 use crate::outbox;
 use crate::parts::Parts;
 use crate::records::{self, Records};
+use crate::store::BUSY_TIME_MAX;
 use crate::timing::earliest;
 use crate::{
     Cancellation, Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result,
@@ -21,6 +23,7 @@ use crate::{
 };
 
 const STORE_RETRY: Duration = Duration::from_secs(1);
+const BUSY_RETRY: Duration = Duration::from_millis(2);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// For a waiting bundle's expiry, which only a certain lower bound on the time can establish.
@@ -47,8 +50,10 @@ pub struct Device {
     store_failure: Option<(Error, BootTime)>,
     sweep_at: BootTime,
     scrub_at: BootTime,
-    traffic_bytes: u64,
-    traffic_limit: Option<u64>,
+    /// Since when another process has kept every poll out of the store.
+    busy_since: Option<BootTime>,
+    budget: Budget,
+    cut_short_by: Option<Delay>,
 }
 
 impl Device {
@@ -78,8 +83,9 @@ impl Device {
             store_failure: None,
             sweep_at: clocks.now,
             scrub_at: clocks.now,
-            traffic_bytes: 0,
-            traffic_limit: None,
+            busy_since: None,
+            budget: Budget::default(),
+            cut_short_by: None,
         })
     }
 
@@ -175,13 +181,45 @@ impl Device {
         self.parts.transact(self.parts.tx.now, |parts| crate::inbox::unconfirmed(&mut parts.tx))
     }
 
-    /// The device goes offline once this many more bytes of frames have passed, in either direction.
+    /// The device starts nothing more once this many bytes have passed, in either direction. It then waits for the
+    /// answers that it is owed, and goes offline unless it has [finished](Self::unfinished).
     pub fn set_budget(&mut self, bytes: Option<u64>) {
-        self.traffic_limit = bytes.map(|bytes| self.traffic_bytes.saturating_add(bytes));
+        self.budget.set(bytes);
+        self.cut_short_by = None;
     }
 
     pub fn budget_left(&self) -> u64 {
-        self.traffic_limit.map_or(u64::MAX, |limit| limit.saturating_sub(self.traffic_bytes))
+        self.budget.left()
+    }
+
+    pub(crate) fn spent_bytes(&self) -> u64 {
+        self.budget.spent_bytes
+    }
+
+    /// What was unfinished, if the budget has ended the connection.
+    pub fn cut_short_by(&self) -> Option<Delay> {
+        self.cut_short_by
+    }
+
+    /// See [`Store::set_patience`].
+    pub(crate) fn set_patience(&mut self, patience: Duration) {
+        self.parts.tx.records.0.set_patience(patience);
+    }
+
+    /// After a panic, so that other processes can write again.
+    pub(crate) fn abandon_transaction(&mut self) {
+        self.parts.abandon_transaction();
+    }
+
+    /// Takes what other processes have written since the last poll, and returns whether there was any.
+    pub fn refresh(&mut self) -> Result<bool> {
+        if !self.parts.tx.records.0.has_changed() {
+            return Ok(false);
+        }
+        match self.parts.transact(self.parts.tx.now, |_| Ok(true)) {
+            Err(error) if error.is_retryable() => Ok(false),
+            result => result,
+        }
     }
 
     /// Makes the stored inbox part of the events, as collecting does.
@@ -215,7 +253,7 @@ impl Device {
             let outgoing =
                 Outgoing { to, payload, valid_for: outbox::time_left(tx, deadline)?, idempotency_key };
             outgoing.check()?;
-            outbox.queue(tx, directory, &outgoing, None)
+            outbox.queue(tx, directory, &outgoing, None).and_then(|sent| outbox::keep_deadline(tx, sent))
         })
     }
 
@@ -230,7 +268,8 @@ impl Device {
     ) -> Result<Sent> {
         self.queue(now, |Parts { tx, directory, outbox, .. }| {
             let valid_for = outbox::time_left(tx, deadline)?;
-            outbox.queue_order(tx, directory, ToMission { mission, payload, valid_for, idempotency_key })
+            let order = ToMission { mission, payload, valid_for, idempotency_key };
+            outbox.queue_order(tx, directory, order).and_then(|sent| outbox::keep_deadline(tx, sent))
         })
     }
 
@@ -283,10 +322,25 @@ impl Device {
 
     /// Bounds the memory of events that nobody reads, by dropping the oldest. The inbox and the outcomes lose nothing.
     pub fn keep_latest_events(&mut self, count: usize) {
-        self.parts.tx.events.keep_latest(count);
+        let Parts { tx, outbox, .. } = &mut self.parts;
+        for event in tx.events.keep_latest(count) {
+            if let Event::Delivery(delivery) = event {
+                // What cannot be read now comes after the next start.
+                outbox.outcomes.show_later(tx, &delivery).ok();
+            }
+        }
     }
 
-    /// Erases the inbox up to and including this number.
+    /// Stores how far [`next_event`](Self::next_event) has shown the inbox, so that a later process can confirm that far.
+    pub fn save_shown(&mut self) -> Result<()> {
+        if let Some(shown) = self.parts.inbox.unsaved_shown() {
+            self.parts.transact(self.parts.tx.now, |parts| crate::inbox::save_shown(&mut parts.tx, shown))?;
+            self.parts.inbox.note_saved(shown);
+        }
+        Ok(())
+    }
+
+    /// Erases the inbox up to and including this number. One that this store has not shown is refused.
     pub fn confirm(&mut self, number: u64) -> Result<()> {
         self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.confirm(tx, number))
     }
@@ -366,7 +420,7 @@ impl Device {
             synced: self.links.is_synced() && !self.must_hang_up,
             delay: self.delay_or(self.links.delay()),
             queued: self.has_queued(),
-            traffic_bytes: self.traffic_bytes,
+            traffic_bytes: self.traffic_bytes(),
         }
     }
 
@@ -381,13 +435,21 @@ impl Device {
 
     /// Bytes of frames since the device was opened, in both directions.
     pub fn traffic_bytes(&self) -> u64 {
-        self.traffic_bytes
+        self.budget.traffic_bytes
     }
 
     /// `None` once a longer connection would achieve nothing: the directory is current, all is accepted
     /// that can be at present, the receipts that were asked for have come and, if it collects, the device is caught up.
     pub fn unfinished(&self) -> Option<Delay> {
-        let inbox = self.links.delay().filter(|_| self.mode == Mode::Collect);
+        self.unfinished_as(self.mode)
+    }
+
+    /// For a caller that has asked for this mode, which may be less than the device's.
+    pub(crate) fn unfinished_as(&self, mode: Mode) -> Option<Delay> {
+        if self.busy_since.is_some() {
+            return Some(Delay::Store);
+        }
+        let inbox = self.links.delay().filter(|_| mode == Mode::Collect);
         let outbox = || self.links.outbox_delay(&self.parts);
         // Only the application can end a full disk, so that is the last reason to give.
         self.delay_or(if inbox == Some(Delay::DiskFull) { outbox().or(inbox) } else { inbox.or_else(outbox) })
@@ -423,8 +485,7 @@ impl Device {
     }
 
     fn work(&mut self, net: &mut dyn Network, now: BootTime) -> Result<Option<BootTime>> {
-        let budget_bytes = self.budget_left();
-        let Self { parts, links, inputs, mode, sweep_at, .. } = self;
+        let Self { parts, links, inputs, mode, sweep_at, budget, .. } = self;
         parts.transact(now, |parts| {
             let parcels = inputs.iter_mut().filter_map(|(_, _, input)| match input {
                 Input::Parcels(parcels, _) => Some(parcels),
@@ -434,7 +495,11 @@ impl Device {
             for (link, at, input) in std::mem::take(inputs) {
                 links.take(parts, link, at, input)?;
             }
-            links.take_backlog(parts, budget_bytes == 0)?;
+            // What a budget has left is known only once the receipts for what has come are paid.
+            links.take_backlog(parts, budget.is_limited())?;
+            if links.is_synced() {
+                budget.note_greeted();
+            }
             let Parts { tx, directory, outbox, inbox, .. } = parts;
             outbox.place_waiting(tx, directory)?;
             if tx.clock.can_date() {
@@ -447,11 +512,15 @@ impl Device {
             }
             let until_expiry = outbox.next_expiry().map(|at| at - tx.clock.passed(now));
             let due = until_expiry.map(|wait| now + wait.max(EXPIRY_CHECK_MIN));
-            let due = earliest(due, inbox.save_chunks(tx, *mode != Mode::Collect || budget_bytes == 0)?);
-            if *mode == Mode::Offline || directory.is_revoked() || links.invite_refused {
+            let due = earliest(due, inbox.save_chunks(tx, *mode != Mode::Collect || budget.is_limited())?);
+            if *mode == Mode::Offline
+                || directory.is_revoked()
+                || links.invite_refused
+                || budget.is_spent() && links.relay().is_none()
+            {
                 return Ok(due);
             }
-            Ok(earliest(due, links.pump(parts, net, *mode == Mode::Collect, budget_bytes)?))
+            Ok(earliest(due, links.pump(parts, net, *mode == Mode::Collect, budget.left())?))
         })
     }
 
@@ -480,7 +549,6 @@ impl Node for Device {
 
     fn frame(&mut self, _: &mut dyn Network, now: BootTime, link: LinkId, frame: Bytes) {
         let bytes = frame.len();
-        self.traffic_bytes += bytes as u64;
         let input = match pb::ToDevice::decode(frame).map(|frame| frame.kind) {
             Ok(Some(frame @ (Frame::Parcel(_) | Frame::Packed(_)))) => self
                 .links
@@ -490,6 +558,7 @@ impl Node for Device {
             Ok(None) => Input::Unknown(bytes),
             Err(_) => Input::Garbage,
         };
+        self.budget.count(bytes, matches!(input, Input::Parcels(..) | Input::Frame(Frame::Download(_), _)));
         self.inputs.push((link, now, input));
     }
 
@@ -503,9 +572,11 @@ impl Node for Device {
 
     fn poll(&mut self, net: &mut dyn Network, now: BootTime) -> BootTime {
         if std::mem::take(&mut self.must_hang_up) {
-            if self.links.is_gathering() {
-                // What cannot be stored comes again.
-                self.parts.transact(now, |parts| self.links.take_gathered(parts)).ok();
+            // What cannot be stored comes again.
+            if self.links.is_gathering()
+                && self.parts.transact(now, |parts| self.links.take_gathered(parts)).is_err()
+            {
+                self.parts.inbox.drop_unsaved_chunks();
             }
             self.links.hang_up(&mut self.parts, net);
         }
@@ -514,23 +585,34 @@ impl Node for Device {
         }
         let due = match self.work(net, now) {
             Ok(due) => {
-                self.store_failure = None;
-                self.traffic_bytes += self.links.transmit(net);
+                (self.store_failure, self.busy_since) = (None, None);
+                self.links.transmit(net, &mut self.budget);
                 due
+            }
+            // Nothing has been taken, and the links can wait.
+            Err(Error::Busy) if now - *self.busy_since.get_or_insert(now) < BUSY_TIME_MAX => {
+                return now + BUSY_RETRY;
             }
             // What the links believe rests on the transaction that failed, so they go with it.
             Err(error) => {
                 tracing::warn!(%error, "the device's store failed");
                 self.links.hang_up(&mut self.parts, net);
+                self.parts.inbox.drop_unsaved_chunks();
                 self.inputs.clear();
                 self.store_failure = Some((error, now + STORE_RETRY));
                 Some(now + STORE_RETRY)
             }
         };
+        let is_spent =
+            self.mode != Mode::Offline && self.budget.is_limited() && self.links.has_spent(&self.budget, now);
+        let cut_short_by = is_spent.then(|| self.unfinished()).flatten();
         let must_stop =
-            self.parts.directory.is_revoked() || self.links.invite_refused || self.budget_left() == 0;
+            self.parts.directory.is_revoked() || self.links.invite_refused || cut_short_by.is_some();
         if must_stop && self.mode != Mode::Offline {
-            self.mode = Mode::Offline;
+            self.cut_short_by =
+                cut_short_by.map(|delay| if self.links.lacks_room() { Delay::DiskFull } else { delay });
+            // The next link measures the room, of which the log is to take none.
+            (self.mode, self.scrub_at) = (Mode::Offline, now);
             self.links.hang_up(&mut self.parts, net);
         }
         self.report();

@@ -29,6 +29,11 @@ pub enum Error {
     Closed,
     #[error("no relay has told this device the time since it booted, so nothing is queued")]
     TimeUnknown,
+    #[error("the device was opened before this process was forked; open it again here")]
+    Forked,
+    /// Nothing was changed.
+    #[error("another process is writing to the device's store, and has not finished in time")]
+    Busy,
     #[error("not finished in time: {0}")]
     TimedOut(Delay),
     /// Nothing was changed. Confirming the inbox and getting the outbox accepted make room.
@@ -49,7 +54,12 @@ impl Error {
     pub fn is_retryable(&self) -> bool {
         matches!(
             self,
-            Self::AlreadyCollecting | Self::TimeUnknown | Self::TimedOut(_) | Self::DiskFull | Self::Io(_)
+            Self::AlreadyCollecting
+                | Self::TimeUnknown
+                | Self::TimedOut(_)
+                | Self::DiskFull
+                | Self::Busy
+                | Self::Io(_)
         )
     }
 
@@ -65,11 +75,11 @@ impl Error {
             Self::WrongKey => "wrong_key",
             Self::Damaged(_) => "damaged",
             Self::AlreadyCollecting => "already_collecting",
-            Self::Closed => "closed",
+            Self::Closed | Self::Forked => "closed",
             Self::TimeUnknown => "time_unknown",
             Self::TimedOut(_) => "timed_out",
             Self::DiskFull => "disk_full",
-            Self::Io(_) => "io",
+            Self::Busy | Self::Io(_) => "io",
         })
     }
 }

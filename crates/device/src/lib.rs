@@ -27,6 +27,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod added_later;
+mod budget;
 mod change_log;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod client;

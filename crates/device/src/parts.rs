@@ -14,7 +14,7 @@ use crate::identity::Me;
 use crate::inbox::Inbox;
 use crate::migrate::migrate;
 use crate::outbox::Outbox;
-use crate::records::{self, Changes, Counters, Records};
+use crate::records::{self, Anchor, Changes, Counters, Records};
 use crate::transaction::{Events, Transaction};
 use crate::{Clocks, Config, Error, Event, MemoryStore, Result, Settings};
 
@@ -27,6 +27,8 @@ pub(crate) struct Parts {
     saved_counters: Counters,
     stale: bool,
     is_wiped: bool,
+    /// The application knows that the device is revoked, or has an event to say so.
+    has_told_revoked: bool,
 }
 
 impl Parts {
@@ -58,6 +60,8 @@ impl Parts {
             saved_counters: Counters::default(),
             stale: true,
             is_wiped: false,
+            // Going online tells of a revocation from before this start.
+            has_told_revoked: true,
         };
         // Before the transaction, so that other processes need not wait while a long directory is read.
         parts.load().ok();
@@ -65,6 +69,7 @@ impl Parts {
         parts.transact(clocks.now, |parts| {
             migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox.outcomes)
         })?;
+        parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)
     }
 
@@ -78,10 +83,14 @@ impl Parts {
             return Err(Error::NotJoined);
         }
         self.tx.now = self.tx.now.max(now);
+        let has_changed = self.tx.records.0.begin();
+        if has_changed == Err(Error::Busy) {
+            return Err(Error::Busy);
+        }
         let (events, counters) = (self.tx.events.count(), self.tx.counters);
         let (mut outcomes, mut logged) = (self.outbox.outcomes.count(), self.change_log.count());
         let attempt = || {
-            self.stale |= self.tx.records.0.begin()?;
+            self.stale |= has_changed?;
             if self.stale {
                 self.load()?;
                 (outcomes, logged) = (self.outbox.outcomes.count(), self.change_log.count());
@@ -92,12 +101,11 @@ impl Parts {
             self.tx.records.0.commit()?;
             Ok(result)
         };
-        attempt().inspect_err(|_| {
+        let result = attempt().inspect_err(|_| {
             self.tx.records.0.roll_back();
             self.tx.events.keep_earliest(events);
             (self.tx.counters, self.tx.needs_scrub) = (counters, true);
             self.outbox.outcomes.roll_back(outcomes);
-            self.inbox.drop_unsaved_chunks();
             self.inbox.forget_read_ahead();
             if !self.take_changes().is_empty() || self.change_log.count() != logged {
                 self.change_log.lose_track();
@@ -105,7 +113,18 @@ impl Parts {
             // Nobody may act on what was rolled back, such as a revocation that was never shown.
             self.load().ok();
             self.stale = true;
-        })
+        });
+        // Whichever process has heard it.
+        if self.directory.is_revoked() && !std::mem::replace(&mut self.has_told_revoked, true) {
+            self.tx.emit(Event::Revoked);
+        }
+        result
+    }
+
+    pub(crate) fn abandon_transaction(&mut self) {
+        self.tx.records.0.roll_back();
+        self.change_log.lose_track();
+        self.stale = true;
     }
 
     /// Erases every record, and lets go of the store even if that fails.
@@ -143,7 +162,6 @@ impl Parts {
         }
         if self.directory.is_revoked() {
             self.follow_edges(&self.directory.edges().map(|edge| edge.grant).collect())?;
-            self.tx.emit(Event::Revoked);
         }
         Ok(())
     }
@@ -167,6 +185,15 @@ impl Parts {
         let news = self.directory.take_news();
         self.follow_edges(&news)?;
         Ok(sound)
+    }
+
+    /// For after a Welcome, with the anchor from before it.
+    pub(crate) fn follow_time(&mut self, old: Option<Anchor>) -> Result<()> {
+        let anchors = self.directory.anchor().zip(old).filter(|(new, old)| new != old);
+        let Some(correction) = anchors.and_then(|(new, old)| new.correction_since(old)) else {
+            return Ok(());
+        };
+        self.outbox.follow_correction(&mut self.tx, &self.directory, correction)
     }
 
     /// Closes those of these edges that have ended, and decides the copies that waited for any of them.
@@ -203,6 +230,7 @@ impl Parts {
             directory.load_edge(edge);
         }
         change_log.follow(directory.edge_count());
+        tx.clock.follow(directory.anchor());
         tx.settings = settings;
         (tx.counters, self.saved_counters, self.stale) = (counters, counters, false);
         Ok(())

@@ -53,7 +53,12 @@ impl Events {
         self.0.truncate(count);
     }
 
-    pub(crate) fn keep_latest(&mut self, count: usize) {
-        self.0.drain(..self.0.len().saturating_sub(count));
+    /// Returns the others, but for a revocation, which stays.
+    pub(crate) fn keep_latest(&mut self, count: usize) -> Vec<Event> {
+        let dropped = Vec::from_iter(self.0.drain(..self.0.len().saturating_sub(count)));
+        if let Some(revoked) = dropped.iter().find(|(_, event)| *event == Event::Revoked) {
+            self.0.push_front(revoked.clone());
+        }
+        dropped.into_iter().map(|(_, event)| event).collect()
     }
 }

@@ -54,8 +54,9 @@ pub struct Settings {
     pub wake_token: Option<String>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mode {
+    #[default]
     Offline,
     /// Submits the outbox, and leaves the mailbox alone.
     SendOnly,
@@ -82,7 +83,7 @@ pub struct ToMission<'a> {
     pub mission: &'a str,
     pub payload: &'a [u8],
     pub valid_for: Duration,
-    /// As [`Outgoing::idempotency_key`]. Each mission has keys of its own.
+    /// As [`Outgoing::idempotency_key`]. Orders and other bundles share one set of keys.
     pub idempotency_key: Option<&'a str>,
 }
 
@@ -285,6 +286,8 @@ pub enum Skip {
     Cancelled,
     /// It was an order, and this device or the sender has left its mission.
     NotMember,
+    /// It was collected, and this device's disk has lost or changed it since. `from` is empty if that is lost too.
+    Damaged,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -12,6 +12,10 @@ use std::time::Duration;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, Message, pb};
 
+use crate::budget::FRAME_OVERHEAD_BYTES;
+
+/// What a receipt is likely to take, with its share of a frame.
+pub(crate) const RECEIPT_BYTES: u64 = 200;
 const PING_EVERY_BYTES: u64 = 8 << 10;
 /// Two chunks fill a slow link, and keep an urgent bundle waiting for no more than those two.
 const WINDOW_BYTES_MIN: u64 = 20 << 10;
@@ -46,8 +50,14 @@ pub(crate) struct Uplink {
     pub(crate) handshake: Duration,
     pub(crate) heard_at: BootTime,
     pub(crate) pinged_at: BootTime,
-    /// The count of sent bytes at which the application's budget runs out.
-    budget_end: u64,
+    /// What the application's budget, if any, has left for this turn.
+    budget_left: Option<u64>,
+    /// The receipts that what was sent under a budget may yet bring.
+    expected_bytes: u64,
+    /// Whether the relay is to send no more mail, so that the one frame which may cross the limit can be the device's.
+    may_cross: bool,
+    /// This turn had a frame that no later one of this budget will pay for.
+    is_starved: bool,
     sent_bytes: u64,
     pinged_bytes: u64,
     arrived_bytes: u64,
@@ -75,7 +85,10 @@ impl Uplink {
             handshake: Duration::ZERO,
             heard_at: now,
             pinged_at: now,
-            budget_end: u64::MAX,
+            budget_left: None,
+            expected_bytes: 0,
+            may_cross: false,
+            is_starved: false,
             sent_bytes: 0,
             pinged_bytes: 0,
             arrived_bytes: 0,
@@ -109,18 +122,61 @@ impl Uplink {
         self.early_frames += usize::from(self.is_calling);
         let frame = pb::FromDevice { kind: Some(kind) }.encode_to_vec();
         self.sent_bytes += frame.len() as u64;
+        self.set_aside(frame.len() as u64 + FRAME_OVERHEAD_BYTES);
         self.frames.push(frame);
         if self.sent_bytes - self.pinged_bytes >= PING_EVERY_BYTES {
             self.ping();
         }
     }
 
+    /// For the start of each turn. `u64::MAX` means none.
     pub(crate) fn set_budget(&mut self, bytes: u64) {
-        self.budget_end = self.sent_bytes.saturating_add(bytes);
+        self.budget_left = (bytes < u64::MAX).then(|| bytes.saturating_sub(self.expected_bytes));
+        self.expected_bytes = self.budget_left.map_or(0, |_| self.expected_bytes);
+        (self.may_cross, self.is_starved) = (false, false);
+    }
+
+    pub(crate) fn has_budget(&self) -> bool {
+        self.budget_left.is_some()
+    }
+
+    pub(crate) fn budget_left(&self) -> u64 {
+        self.budget_left.unwrap_or(u64::MAX)
     }
 
     pub(crate) fn is_over_budget(&self) -> bool {
-        self.sent_bytes >= self.budget_end
+        self.budget_left == Some(0)
+    }
+
+    /// For this turn.
+    pub(crate) fn set_aside(&mut self, bytes: u64) {
+        self.budget_left = self.budget_left.map(|left| left.saturating_sub(bytes));
+    }
+
+    /// Sets the bytes for an edge's receipt aside until it has come.
+    pub(crate) fn expect_receipt(&mut self) {
+        self.expected_bytes += self.budget_left.map_or(0, |_| RECEIPT_BYTES);
+        self.set_aside(RECEIPT_BYTES);
+    }
+
+    pub(crate) fn note_receipts(&mut self, count: usize) {
+        self.expected_bytes = self.expected_bytes.saturating_sub(count as u64 * RECEIPT_BYTES);
+    }
+
+    pub(crate) fn allow_crossing(&mut self) {
+        self.may_cross = true;
+    }
+
+    /// A frame crosses the limit only if the budget would otherwise have moved nothing.
+    pub(crate) fn pays_for(&mut self, bytes: u64, has_moved: bool) -> bool {
+        let pays = bytes <= self.budget_left() || self.may_cross && !has_moved && !self.is_over_budget();
+        self.is_starved |= !pays;
+        pays
+    }
+
+    /// Whether the budget has nothing more for either direction.
+    pub(crate) fn is_spent(&self) -> bool {
+        self.may_cross && (self.is_over_budget() || self.is_starved)
     }
 
     pub(crate) fn has_room(&self) -> bool {
@@ -202,6 +258,11 @@ impl Uplink {
     /// Since when the relay has owed a pong and said nothing.
     pub(crate) fn silent_since(&self) -> Option<BootTime> {
         self.pings.front().map(|ping| self.heard_at.max(ping.sent_at))
+    }
+
+    /// Whether all that was sent is known to have arrived.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.in_flight() == 0 && self.pings.is_empty()
     }
 
     /// The silence that this link has lately needed.

@@ -63,6 +63,7 @@ impl Skip {
             Self::Branched => "branched",
             Self::Revoked => "revoked",
             Self::Quarantined => "quarantined",
+            Self::Damaged => "damaged",
             Self::NotMember => "not_member",
             Self::Cancelled => "cancelled",
         }

@@ -30,15 +30,22 @@ pub struct Options {
 
 /// A device that lives in a folder. Releasing the object closes it, as `close` does.
 #[derive(uniffi::Object)]
-pub struct Device(RwLock<Option<device::Client>>);
+pub struct Device {
+    client: RwLock<Option<device::Client>>,
+    /// In a forked child, a thread that is not there may hold the lock for good.
+    opener: postern_sys::Process,
+}
 
 impl Device {
     fn new(client: device::Client) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(Some(client))))
+        Arc::new(Self { client: RwLock::new(Some(client)), opener: postern_sys::Process::current() })
     }
 
     fn call<T>(&self, call: impl FnOnce(&device::Client) -> device::Result<T>) -> Result<T> {
-        let client = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        if self.opener.has_forked() {
+            return Err(device::Error::Forked.into());
+        }
+        let client = self.client.read().unwrap_or_else(PoisonError::into_inner);
         Ok(call(client.as_ref().ok_or(device::Error::Closed)?)?)
     }
 }
@@ -168,11 +175,14 @@ impl Device {
     /// Hangs up and lets go of the folder, so that another process can collect. Calls that wait in other threads,
     /// and all later ones, fail with `closed`. Closing again is harmless.
     pub fn close(&self) {
+        if self.opener.has_forked() {
+            return;
+        }
         // A call that waits holds the lock, so it has to be ended first.
-        if let Some(client) = &*self.0.read().unwrap_or_else(PoisonError::into_inner) {
+        if let Some(client) = &*self.client.read().unwrap_or_else(PoisonError::into_inner) {
             client.stop();
         }
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = None;
+        *self.client.write().unwrap_or_else(PoisonError::into_inner) = None;
     }
 
     /// Makes unconfirmed bundles come as events without connecting. Collecting does that too.
@@ -191,6 +201,7 @@ impl Device {
     }
 
     /// Erases the inbox up to and including this number. Until then, its items come again after a restart.
+    /// A number that this store has not shown is refused.
     pub fn confirm(&self, number: u64) -> Result<()> {
         self.call(|client| client.confirm(number))
     }

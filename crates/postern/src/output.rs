@@ -21,8 +21,12 @@ pub(crate) struct Output {
 impl Output {
     /// One result. `text` may have several lines.
     pub(crate) fn result(self, value: &impl Serialize, text: impl AsRef<str>) -> Result<()> {
-        let line = if self.json { json_line(value)? } else { inert_lines(text.as_ref()) };
-        Ok(writeln!(io::stdout(), "{line}")?)
+        Ok(writeln!(io::stdout(), "{}", self.line(value, text)?)?)
+    }
+
+    /// What [`result`](Self::result) prints, without the end of the line.
+    pub(crate) fn line(self, value: &impl Serialize, text: impl AsRef<str>) -> Result<String> {
+        Ok(if self.json { json_line(value)? } else { inert_lines(text.as_ref()) })
     }
 
     /// One object a line, or a table.

@@ -1,23 +1,26 @@
 //! The blocking interface for applications.
 
+mod syncs;
 mod worker;
 
 use std::collections::BTreeMap;
-use std::fs::{OpenOptions, TryLockError};
+use std::fs::OpenOptions;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use postern_net::{Reactor, Waker};
-use postern_wire::{BootTime, BundleId, Entropy, Time, pb};
+use postern_sys::{LockFile, Process};
+use postern_wire::{BootTime, BundleId, DeviceId, Entropy, Time, pb};
 
+use crate::store::BUSY_TIME_MAX;
 use crate::{
     Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Error, Event, Mode, Outgoing,
-    Pending, Result, Sent, Settings, SqliteStore, State, Status, ToMission,
+    Pending, Result, Sent, Settings, SqliteStore, State, Status, Store, ToMission,
 };
-use worker::Shared;
+use worker::{Session, Shared};
 
 const STORE_FILE: &str = "device.db";
 const COLLECTOR_LOCK_FILE: &str = "collector.lock";
@@ -25,6 +28,10 @@ const COLLECTOR_LOCK_FILE: &str = "collector.lock";
 const FLUSH_TIME_MAX: Duration = Duration::from_secs(3);
 /// How long `join` goes on, once joined, to learn its custodians and grants.
 const FIRST_SYNC_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long one attempt waits for another process's write. Meanwhile it keeps this one's other threads out.
+const ATTEMPT_TIME_MAX: Duration = Duration::from_millis(5);
+/// How often a wait for events looks at what other processes have stored.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const OPEN_THREADS_MAX: usize = 4;
 const GATHER_TIME: Duration = Duration::from_secs(1);
 const EVENTS_PAYLOAD_BYTES_MAX: usize = 16 << 20;
@@ -54,7 +61,7 @@ impl Default for Options {
 #[derive(Debug, Clone, Copy)]
 pub struct SyncLimits {
     pub timeout: Duration,
-    /// Counts frames in both directions. The frames that cross the limit, of about 16 KiB each way, come on top.
+    /// Counts frames in both directions. The greeting and one chunk of 16 KiB may come on top.
     pub bytes: Option<u64>,
     /// Whether to collect as well as send.
     pub collect: bool,
@@ -71,9 +78,14 @@ pub enum Synced {
 }
 
 /// A device that lives in a folder. Threads can share it, and several processes can open one folder,
-/// though only one of them can collect.
+/// though only one of them can collect. A forked child has to open the folder itself: calls on its parent's client
+/// fail with [`Error::Forked`], or answer as for a device that knows nothing.
 pub struct Client {
+    /// Absolute, and free of links.
     home: PathBuf,
+    id: DeviceId,
+    opener: Process,
+    patience: Duration,
     shared: Arc<Shared>,
     waker: Waker,
     worker: Option<JoinHandle<()>>,
@@ -86,16 +98,17 @@ impl Client {
             pb::Invite::from_text(invite).map_err(|_| Error::BadInput("this is not a Postern invite"))?;
         let start = BootTime::now();
         postern_net::create_folder(home).map_err(|error| Error::Io(format!("cannot create {error}")))?;
+        let home = home.canonicalize()?;
         let device = Device::create(
-            store(home, options)?,
+            store(&home, options, BUSY_TIME_MAX)?,
             &invite,
             options.config,
             Entropy::from_os(),
             Clocks::read(),
         )?;
         let had_joined = device.card().is_some();
-        let client = Self::start(home, device, options)?;
-        client.change(|state| state.device.set_mode(Mode::SendOnly));
+        let client = Self::start(home, device, options, BUSY_TIME_MAX)?;
+        client.change(|state| state.device.set_mode(Mode::SendOnly))?;
         let joined = client.shared.wait_for(timeout, |state| {
             while !had_joined && let Some(event) = state.device.next_event()? {
                 if let Event::JoinRefused { detail } = event {
@@ -112,34 +125,43 @@ impl Client {
 
     /// Opens a device that has joined. It starts offline.
     pub fn open(home: &Path, options: &Options) -> Result<Self> {
+        Self::open_with_patience(home, options, BUSY_TIME_MAX)
+    }
+
+    /// This call, and later ones that have no timeout, wait for so long for another process's write. The default is 10 s.
+    pub fn open_with_patience(home: &Path, options: &Options, patience: Duration) -> Result<Self> {
         if !home.join(STORE_FILE).try_exists()? {
             return Err(Error::NotJoined);
         }
-        let device = Device::open(store(home, options)?, options.config, Entropy::from_os(), Clocks::read())?;
+        let home = home.canonicalize()?;
+        let store = store(&home, options, patience)?;
+        let device = Device::open(store, options.config, Entropy::from_os(), Clocks::read())?;
         if device.card().is_none() {
             return Err(Error::NotJoined);
         }
-        Self::start(home, device, options)
+        Self::start(home, device, options, patience)
     }
 
-    fn start(home: &Path, device: Device, options: &Options) -> Result<Self> {
+    fn start(home: PathBuf, mut device: Device, options: &Options, patience: Duration) -> Result<Self> {
+        device.set_patience(ATTEMPT_TIME_MAX);
+        let (id, opener) = (device.id(), Process::current());
         let reactor = Reactor::new(device.signing_key(), options.routes.clone())?;
         let (waker, shared) = (reactor.waker(), Shared::new(device));
         let for_worker = shared.clone();
         let worker = std::thread::Builder::new()
             .name("postern-device".into())
             .spawn(move || for_worker.run(reactor))?;
-        Ok(Self { home: home.into(), shared, waker, worker: Some(worker) })
+        Ok(Self { home, id, opener, patience, shared, waker, worker: Some(worker) })
     }
 
     /// Returns once the bundle is on this device's disk. It needs no connection.
     pub fn send(&self, outgoing: Outgoing) -> Result<Sent> {
-        self.change(|state| state.device.send(BootTime::now(), outgoing))
+        self.write(|device| device.send(BootTime::now(), outgoing))
     }
 
     /// One bundle to those who are in the mission when the device next connects. It needs no connection.
     pub fn send_to_mission(&self, bundle: ToMission) -> Result<Sent> {
-        self.change(|state| state.device.send_to_mission(BootTime::now(), bundle))
+        self.write(|device| device.send_to_mission(BootTime::now(), bundle))
     }
 
     /// As [`send`](Self::send), for a bundle that expires at a deadline in [authority time](Self::time), so that a
@@ -151,7 +173,7 @@ impl Client {
         deadline: Time,
         idempotency_key: Option<&str>,
     ) -> Result<Sent> {
-        self.change(|state| state.device.send_until(BootTime::now(), to, payload, deadline, idempotency_key))
+        self.write(|device| device.send_until(BootTime::now(), to, payload, deadline, idempotency_key))
     }
 
     /// The same for an [order](Self::send_to_mission).
@@ -162,25 +184,25 @@ impl Client {
         deadline: Time,
         idempotency_key: Option<&str>,
     ) -> Result<Sent> {
-        self.change(|state| {
-            state.device.send_to_mission_until(BootTime::now(), mission, payload, deadline, idempotency_key)
+        self.write(|device| {
+            device.send_to_mission_until(BootTime::now(), mission, payload, deadline, idempotency_key)
         })
     }
 
     /// Whom this device may reach and their missions, as of its last connection.
     pub fn contacts(&self) -> Result<Vec<Contact>> {
-        self.shared.lock().device.contacts()
+        self.write(Device::contacts)
     }
 
     /// All or none, with one write to the disk.
     pub fn send_all(&self, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
-        self.change(|state| state.device.send_all(BootTime::now(), bundles))
+        self.write(|device| device.send_all(BootTime::now(), bundles))
     }
 
     /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over.
     /// The link stays up until [`go_offline`](Self::go_offline).
     pub fn wait_accepted(&self, id: BundleId, timeout: Duration) -> Result<Vec<Delivery>> {
-        self.stay_online();
+        self.stay(Mode::SendOnly)?;
         self.shared.wait_for(timeout, |state| {
             let is_decided =
                 state.device.deliveries(id)?.iter().all(|delivery| delivery.state != State::Queued);
@@ -196,80 +218,62 @@ impl Client {
     /// Takes a bundle back from the recipients in `to`, or from all if that is empty. Connects if need be, and waits
     /// until none is pending, or the time is over. Safe to repeat. The link stays up until [`go_offline`](Self::go_offline).
     pub fn cancel(&self, id: BundleId, to: &[String], timeout: Duration) -> Result<Vec<Cancellation>> {
-        self.change(|state| state.device.cancel(id, to))?;
-        self.stay_online();
-        let mut answers = Vec::new();
-        self.shared.wait_for(timeout, |state| {
-            answers = state.device.cancellations(id, to)?;
+        let start = BootTime::now();
+        let mut answers = self.write_within(timeout.max(LOOK_INTERVAL), |device| {
+            device.cancel(id, to)?;
+            device.cancellations(id, to)
+        })?;
+        self.stay(Mode::SendOnly)?;
+        self.shared.wait_for(timeout.saturating_sub(BootTime::now() - start), |state| {
+            match state.device.cancellations(id, to) {
+                Err(Error::Busy) => {}
+                latest => answers = latest?,
+            }
             Ok(answers.iter().all(|it| it.answer != Cancelled::Pending).then_some(()))
         })?;
         Ok(answers)
     }
 
-    fn stay_online(&self) {
-        self.change(|state| {
-            state.resting_mode = state.resting_mode.max(Mode::SendOnly);
-            if state.device.mode() == Mode::Offline {
-                state.device.set_mode(Mode::SendOnly);
-            }
-        });
+    fn stay(&self, mode: Mode) -> Result<()> {
+        self.change(|Session { syncs, device, .. }| syncs.stay(device, mode))
     }
 
     /// Connects, sends and collects within the limits, and then hangs up unless the client follows.
-    /// What came is waiting in [`next_event`](Self::next_event).
+    /// What came is waiting in [`next_event`](Self::next_event). Calls in several threads each get their own answer.
     pub fn sync(&self, limits: SyncLimits) -> Result<Synced> {
         let start = BootTime::now();
         if limits.collect {
             self.become_collector()?;
         }
-        self.change(|state| {
-            state.device.set_budget(limits.bytes);
-            state.device.fetch_outcomes();
-            let mode = if limits.collect { Mode::Collect } else { Mode::SendOnly };
-            state.device.set_mode(mode.max(state.resting_mode));
-        });
-        let mut delay = Delay::Unreachable;
-        let outcome = self.shared.wait_for(limits.timeout, |state| match state.device.unfinished() {
-            _ if state.device.is_revoked() => Err(Error::Revoked),
-            _ if state.device.mode() == Mode::Offline => Ok(Some(Synced::OutOfBytes)),
-            None => Ok(Some(Synced::Done)),
-            Some(Delay::DiskFull) => Ok(Some(Synced::OutOfTime(Delay::DiskFull))),
-            Some(reason) => {
-                delay = reason;
-                Ok(None)
-            }
-        });
-        self.rest(limits.timeout.saturating_sub(BootTime::now() - start));
+        let id = self.change(|Session { syncs, device, .. }| syncs.begin(device, limits))?;
+        let outcome = self.shared.wait_for(limits.timeout, |state| state.syncs.answer(id).transpose());
+        self.flush(limits.timeout.saturating_sub(BootTime::now() - start));
+        let delay = self.change(|Session { syncs, device, .. }| syncs.end(device, id))?;
         Ok(outcome?.unwrap_or(Synced::OutOfTime(delay)))
     }
 
     /// Stays connected in the background, sending and collecting, until [`go_offline`](Self::go_offline).
     pub fn follow(&self) -> Result<()> {
         self.become_collector()?;
-        self.change(|state| {
-            state.resting_mode = Mode::Collect;
-            state.device.set_mode(Mode::Collect);
-        });
-        Ok(())
+        self.stay(Mode::Collect)
     }
 
+    /// A `sync` in another thread ends as out of time, since no custodian is in reach.
     pub fn go_offline(&self) {
-        self.shared.lock().resting_mode = Mode::Offline;
-        self.rest(FLUSH_TIME_MAX);
+        self.hang_up(&Ok(Synced::OutOfTime(Delay::Unreachable)));
     }
 
     /// Goes offline for good, so that the client can be dropped: calls that wait in other threads end with
     /// [`Error::Closed`].
     pub fn stop(&self) {
-        self.go_offline();
-        self.change(|state| state.stop = true);
+        self.hang_up(&Err(Error::Closed));
+        self.change(|state| state.stop = true).ok();
     }
 
     /// Makes unconfirmed bundles come as events without connecting. Collecting does that too.
     pub fn open_inbox(&self) -> Result<()> {
         self.become_collector()?;
-        self.change(|state| state.device.show_inbox());
-        Ok(())
+        self.change(|state| state.device.show_inbox())
     }
 
     pub fn next_event(&self, timeout: Duration) -> Result<Option<Event>> {
@@ -278,109 +282,125 @@ impl Client {
 
     /// Waits for one event, and takes up to `count` that are there. Empty if the time is over.
     pub fn next_events(&self, count: usize, timeout: Duration) -> Result<Vec<Event>> {
-        let events = self.shared.wait_for(timeout, |state| {
-            let (mut events, mut bytes) = (Vec::new(), 0);
-            while events.len() < count && bytes < EVENTS_PAYLOAD_BYTES_MAX {
-                match state.device.next_event() {
-                    Ok(Some(event)) => {
-                        bytes += if let Event::Bundle(bundle) = &event { bundle.payload.len() } else { 0 };
-                        events.push(event);
-                    }
-                    // Those already taken must not be lost. The error comes again with the next call.
-                    Err(error) if events.is_empty() => return Err(error),
-                    Ok(None) | Err(_) => break,
+        self.check_process()?;
+        let start = BootTime::now();
+        loop {
+            let left = timeout.saturating_sub(BootTime::now() - start);
+            let events = self.shared.wait_for(left.min(LOOK_INTERVAL), |state| {
+                let mut events = take_events(&mut state.device, count)?;
+                if events.is_empty() && state.device.refresh()? {
+                    self.waker.wake();
+                    events = take_events(&mut state.device, count)?;
                 }
+                Ok(Some(events).filter(|events| !events.is_empty()))
+            })?;
+            if let Some(events) = events {
+                // A disk that is full must not keep back the items whose confirmation would make room.
+                self.attempt(left.max(LOOK_INTERVAL).min(self.patience), Device::save_shown).ok();
+                return Ok(events);
+            } else if left <= LOOK_INTERVAL {
+                return Ok(Vec::new());
             }
-            Ok(Some(events).filter(|events| !events.is_empty()))
-        });
-        Ok(events?.unwrap_or_default())
+        }
     }
 
     /// Erases the inbox up to and including this number. Until then, its items come again after a restart.
+    /// A number that this store has not shown, in this process or an earlier one, is refused.
     pub fn confirm(&self, number: u64) -> Result<()> {
-        self.change(|state| state.device.confirm(number))
+        self.write(|device| device.confirm(number))
     }
 
     /// The ends of sent bundles that are not confirmed, oldest first.
     pub fn outcomes(&self) -> Result<Vec<Delivery>> {
-        self.shared.lock().device.outcomes()
+        self.lock()?.device.outcomes()
     }
 
     /// Stops these outcomes from coming again. Any that is no outcome, or has changed since, is passed over.
     pub fn confirm_outcomes(&self, seen: &[Delivery]) -> Result<()> {
-        self.change(|state| state.device.confirm_outcomes(seen))
+        self.write(|device| device.confirm_outcomes(seen))
     }
 
     /// A sent bundle as it is dated now. `None` if it is unknown or forgotten.
     pub fn sent(&self, id: BundleId) -> Result<Option<Sent>> {
-        self.shared.lock().device.sent(id)
+        self.lock()?.device.sent(id)
     }
 
     /// Whether the device knows of a grant to that name that has not ended.
     pub fn can_reach(&self, name: &str) -> bool {
-        self.shared.lock().device.can_reach(name)
+        self.look(|device| device.can_reach(name)).unwrap_or_default()
     }
 
     /// Authority time, by which validities count. After a reboot it is unknown until a relay has told it.
     pub fn time(&self) -> Option<Time> {
-        self.shared.lock().device.time(BootTime::now())
+        self.look(|device| device.time(BootTime::now()))?
     }
 
     /// Whether a recipient has yet to sign for a bundle that was accepted.
     pub fn awaits_receipts(&self) -> bool {
-        self.shared.lock().device.awaits_receipts()
+        self.look(Device::awaits_receipts).unwrap_or_default()
     }
 
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.
     pub fn deliveries(&self, id: BundleId) -> Result<Vec<Delivery>> {
-        self.shared.lock().device.deliveries(id)
+        self.lock()?.device.deliveries(id)
     }
 
     /// All that recipients have not signed for yet, oldest first, and what each waits for.
     pub fn outbox(&self) -> Result<Vec<Pending>> {
-        self.shared.lock().device.outbox()
+        self.write(Device::outbox)
     }
 
     pub fn status(&self) -> Status {
-        self.shared.lock().device.status()
+        self.look(Device::status).unwrap_or(Status {
+            id: self.id,
+            name: None,
+            revoked: false,
+            relay: None,
+            synced: false,
+            delay: Some(Delay::Store),
+            queued: false,
+            traffic_bytes: 0,
+        })
     }
 
     pub fn settings(&self) -> Settings {
-        self.shared.lock().device.settings().clone()
+        self.look(|device| device.settings().clone()).unwrap_or_default()
     }
 
     /// See [`Settings::failover`]. Set it before the folder is copied for a standby.
     pub fn set_failover(&self, failover: bool) -> Result<()> {
-        self.change(|state| state.device.set_failover(failover))
+        self.write(|device| device.set_failover(failover))
     }
 
     /// What relays pass to their webhook when mail waits. They hear of it with the next connection. `None` takes it back.
     pub fn set_wake_token(&self, token: Option<&str>) -> Result<()> {
-        self.change(|state| state.device.set_wake_token(token))
+        self.write(|device| device.set_wake_token(token))
     }
 
     /// How long a quiet link waits before it checks that its relay is alive: 1 to 110 s, and 10 s at each start.
     pub fn set_ping_period(&self, period: Duration) -> Result<()> {
-        self.change(|state| state.device.set_ping_period(period))
+        self.write(|device| device.set_ping_period(period))
     }
 
     /// Erases the keys, the inbox and the outbox for good, and removes the device's files. It tells nobody.
     pub fn wipe(&self) -> Result<()> {
-        self.change(|state| {
-            (state.resting_mode, state.collector_lock) = (Mode::Offline, None);
+        self.change(|Session { syncs, device, collector_lock, .. }| {
+            syncs.hang_up(device, &Err(Error::NotJoined));
+            *collector_lock = None;
             // The folder may belong to another device by now.
-            if state.device.is_wiped() {
+            if device.is_wiped() {
                 return Err(Error::NotJoined);
             }
             let wiped = Self::wipe_folder(&self.home);
             // It finds its store gone, and forgets what it has in memory.
-            state.device.wipe().ok();
+            device.wipe().ok();
             wiped
-        })
+        })?
     }
 
     /// As [`wipe`](Self::wipe), for a folder that is not open here or cannot be opened. It needs no store key.
     pub fn wipe_folder(home: &Path) -> Result<()> {
+        let home = std::path::absolute(home)?;
         let had_store = crate::store::wipe(&home.join(STORE_FILE));
         // It is empty, and only there if the device has collected.
         std::fs::remove_file(home.join(COLLECTOR_LOCK_FILE)).ok();
@@ -389,47 +409,97 @@ impl Client {
 
     /// How many bundles and notices in the inbox are not confirmed.
     pub fn unconfirmed(&self) -> Result<u64> {
-        self.shared.lock().device.unconfirmed()
+        self.write(Device::unconfirmed)
     }
 
-    fn rest(&self, patience: Duration) {
-        self.change(|state| state.device.flush());
-        // A worker that has failed has no link left to flush.
-        self.shared
-            .wait_for(patience.min(FLUSH_TIME_MAX), |state| Ok(state.device.is_flushed().then_some(())))
-            .ok();
-        self.change(|state| {
-            state.device.set_budget(None);
-            if state.device.mode() != state.resting_mode {
-                state.device.set_mode(state.resting_mode);
-            }
-        });
+    fn hang_up(&self, answer: &Result<Synced>) {
+        self.flush(FLUSH_TIME_MAX);
+        self.change(|Session { syncs, device, .. }| syncs.hang_up(device, answer)).ok();
+    }
+
+    fn flush(&self, patience: Duration) {
+        if self.change(|state| state.device.flush()).is_ok() {
+            // A worker that has failed has no link left to flush.
+            self.shared
+                .wait_for(patience.min(FLUSH_TIME_MAX), |state| Ok(state.device.is_flushed().then_some(())))
+                .ok();
+        }
     }
 
     /// Kept until the client is dropped, since the inbox has one reader.
     fn become_collector(&self) -> Result<()> {
-        let mut state = self.shared.lock();
-        if state.collector_lock.is_none() {
+        let mut state = self.lock()?;
+        // The folder may belong to another device by now.
+        if state.device.is_wiped() {
+            return Err(Error::NotJoined);
+        } else if state.collector_lock.is_none() {
             let path = self.home.join(COLLECTOR_LOCK_FILE);
-            let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-            file.try_lock().map_err(|error| match error {
-                TryLockError::WouldBlock => Error::AlreadyCollecting,
-                TryLockError::Error(error) => error.into(),
-            })?;
+            let file = LockFile::open(
+                OpenOptions::new().write(true).create(true).truncate(false).mode(0o600),
+                &path,
+            )?;
+            if !file.try_lock_whole()? {
+                return Err(Error::AlreadyCollecting);
+            }
             state.collector_lock = Some(file);
         }
         Ok(())
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut worker::Session) -> T) -> T {
-        let result = change(&mut self.shared.lock());
+    fn check_process(&self) -> Result<()> {
+        if self.opener.has_forked() { Err(Error::Forked) } else { Ok(()) }
+    }
+
+    /// In a forked child, a thread that is not there may hold the state for good.
+    fn lock(&self) -> Result<MutexGuard<'_, Session>> {
+        self.check_process().map(|()| self.shared.lock())
+    }
+
+    /// At what the store knows, whichever process has heard it.
+    fn look<T>(&self, look: impl FnOnce(&Device) -> T) -> Option<T> {
+        let mut state = self.lock().ok()?;
+        if state.device.refresh() == Ok(true) {
+            self.waker.wake();
+        }
+        Some(look(&state.device))
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Session) -> T) -> Result<T> {
+        let result = change(&mut *self.lock()?);
+        self.waker.wake();
+        Ok(result)
+    }
+
+    fn write<T>(&self, write: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
+        self.write_within(self.patience, write)
+    }
+
+    fn write_within<T>(&self, patience: Duration, write: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
+        self.check_process()?;
+        let result = self.attempt(patience.min(self.patience), write);
         self.waker.wake();
         result
+    }
+
+    /// Between two attempts, other threads can see their timeouts.
+    fn attempt<T>(&self, patience: Duration, mut write: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
+        let start = BootTime::now();
+        loop {
+            let result = write(&mut self.lock()?.device);
+            if !matches!(result, Err(Error::Busy)) || BootTime::now() - start >= patience {
+                return result;
+            }
+            std::thread::sleep(ATTEMPT_TIME_MAX / 5);
+        }
     }
 }
 
 impl Drop for Client {
     fn drop(&mut self) {
+        if self.opener.has_forked() {
+            // The thread is the parent's, and so is the store, which closing would write to.
+            return std::mem::forget((self.worker.take(), self.shared.clone()));
+        }
         self.stop();
         if let Some(worker) = self.worker.take() {
             worker.join().ok();
@@ -437,6 +507,24 @@ impl Drop for Client {
     }
 }
 
-fn store(home: &Path, options: &Options) -> Result<Box<SqliteStore>> {
-    SqliteStore::open(&home.join(STORE_FILE), options.store_key.as_ref()).map(Box::new)
+fn take_events(device: &mut Device, count: usize) -> Result<Vec<Event>> {
+    let (mut events, mut bytes) = (Vec::new(), 0);
+    while events.len() < count && bytes < EVENTS_PAYLOAD_BYTES_MAX {
+        match device.next_event() {
+            Ok(Some(event)) => {
+                bytes += if let Event::Bundle(bundle) = &event { bundle.payload.len() } else { 0 };
+                events.push(event);
+            }
+            // Those already taken must not be lost. The error comes again with the next call.
+            Err(error) if events.is_empty() => return Err(error),
+            Ok(None) | Err(_) => break,
+        }
+    }
+    Ok(events)
+}
+
+fn store(home: &Path, options: &Options, patience: Duration) -> Result<Box<SqliteStore>> {
+    let mut store = SqliteStore::open(&home.join(STORE_FILE), options.store_key.as_ref())?;
+    store.set_patience(patience);
+    Ok(Box::new(store))
 }

@@ -1,11 +1,14 @@
 //! The thread that runs a client's device on real sockets.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, LockResult, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use postern_net::{Event, Reactor};
+use postern_sys::LockFile;
 use postern_wire::BootTime;
 
+use super::syncs::Syncs;
 use crate::{Device, Error, Mode};
 
 /// What one store transaction takes, if it is there without waiting.
@@ -15,6 +18,8 @@ const BACKLOG_BATCH_BYTES_MAX: u64 = 16 << 20;
 const LONG_WAIT: Duration = Duration::from_millis(10);
 const SHARE_MAX: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_millis(50);
+/// For another process's write, before the last erasing.
+const CLOSING_PATIENCE: Duration = Duration::from_millis(250);
 const UNREAD_EVENTS_MAX: usize = 200_000;
 /// How long an ending thread lets its goodbye leave.
 const LINGER_MAX: Duration = Duration::from_millis(50);
@@ -29,9 +34,8 @@ pub(super) struct Shared {
 
 pub(super) struct Session {
     pub device: Device,
-    /// The mode to return to after a `sync`.
-    pub resting_mode: Mode,
-    pub collector_lock: Option<std::fs::File>,
+    pub syncs: Syncs,
+    pub collector_lock: Option<LockFile>,
     pub failure: Option<Error>,
     pub stop: bool,
 }
@@ -49,7 +53,7 @@ struct Share<'a> {
 impl Shared {
     pub(super) fn new(device: Device) -> Arc<Self> {
         let state =
-            Session { device, resting_mode: Mode::Offline, collector_lock: None, failure: None, stop: false };
+            Session { device, syncs: Syncs::default(), collector_lock: None, failure: None, stop: false };
         Arc::new(Self { state: Mutex::new(state), turnstile: Mutex::new(()), changed: Condvar::new() })
     }
 
@@ -80,7 +84,13 @@ impl Shared {
     }
 
     pub(super) fn run(&self, mut reactor: Reactor) {
-        let ending = self.serve(&mut reactor).map_or_else(Error::from, |()| Error::Closed);
+        let ending = match catch_unwind(AssertUnwindSafe(|| self.serve(&mut reactor))) {
+            Ok(served) => served.map_or_else(Error::from, |()| Error::Closed),
+            Err(_) => {
+                self.lock().device.abandon_transaction();
+                Error::damaged("the device's thread has failed on what it read")
+            }
+        };
         self.lock().failure = Some(ending);
         self.changed.notify_all();
     }
@@ -117,12 +127,19 @@ impl Shared {
             let has_news = !events.is_empty() || waited > LONG_WAIT;
             events.into_iter().for_each(|event| event.give_to(&mut state.device, reactor));
             due = reactor.settle(&mut state.device);
+            let Session { syncs, device, .. } = &mut *state;
+            // The calls that a spent budget did not concern dial again.
+            if device.cut_short_by().is_some() {
+                due = BootTime::default();
+            }
+            syncs.judge(device);
             let bytes_max =
                 if state.device.has_backlog() { BACKLOG_BATCH_BYTES_MAX } else { BATCH_BYTES_MAX };
             batch_bytes = state.device.budget_left().min(bytes_max);
             state.device.keep_latest_events(UNREAD_EVENTS_MAX);
             state.failure = state.device.store_failure().filter(|error| !error.is_retryable()).cloned();
             if state.stop {
+                state.device.set_patience(CLOSING_PATIENCE);
                 state.device.scrub();
                 let until = BootTime::now() + LINGER_MAX;
                 while reactor.link_count() > 0 && BootTime::now() < until {

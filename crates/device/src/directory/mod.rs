@@ -17,7 +17,7 @@ pub(crate) use missions::{audience, find_mission, index_named_missions, mission_
 pub(crate) use welcome::ShownLease;
 
 use crate::per_edge::PerEdge;
-use crate::records::{self, Changes, Edge, KnownNetwork, Peer, Records};
+use crate::records::{self, Anchor, Changes, Edge, KnownNetwork, Peer, Records};
 use crate::{Error, Result};
 
 pub(crate) struct Directory {
@@ -174,6 +174,10 @@ impl Directory {
         Some(self.peers.get(&edge.sender)?.keys?.0)
     }
 
+    pub(crate) fn anchor(&self) -> Option<Anchor> {
+        self.known.anchor
+    }
+
     pub(crate) fn checkpoint_time(&self) -> Time {
         self.checkpoint.0
     }
@@ -215,6 +219,8 @@ impl Directory {
             custodians: self.custodians_digest(),
             challenge: Default::default(),
             retirement: self.retirement.clone(),
+            wants_ends: true,
+            reminders_from: Default::default(),
         }
     }
 

@@ -8,9 +8,9 @@ use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::limits::PARTIALS_MAX;
 use postern_wire::{BootTime, BundleId, GrantId, Header, Time, chunk_count, pb};
 
-use crate::Result;
 use crate::records::{self, Key, Partial};
 use crate::transaction::Transaction;
+use crate::{Error, Result};
 
 /// How much of a download a killed process has to fetch again.
 const UNSAVED_TIME_MAX: Duration = Duration::from_secs(1);
@@ -27,6 +27,7 @@ struct Unsaved {
     first: u32,
     chunks: Vec<Bytes>,
     expires_at: Time,
+    body_bytes: u32,
     save_at: BootTime,
 }
 
@@ -45,6 +46,23 @@ impl Downloads {
             .collect())
     }
 
+    /// The room that the rest of each body needs whose first chunks are stored.
+    pub(super) fn begun(tx: &mut Transaction) -> Result<BTreeMap<GrantId, u64>> {
+        let partials = tx.records.all(&records::partials())?.into_iter();
+        Ok(partials
+            .map(|(grant, partial)| (grant, room_for_rest(partial.body_bytes, partial.chunks)))
+            .collect())
+    }
+
+    /// The room that a body needs besides what it has.
+    pub(super) fn room_needed(tx: &mut Transaction, header: &Header) -> Result<u64> {
+        if chunk_count(header.body_bytes) <= 1 {
+            return Ok(header.body_bytes.into());
+        }
+        let partial = tx.records.find(&partial_key(header.grant, header.bundle()))?;
+        Ok(room_for_rest(header.body_bytes, partial.map_or(0, |(_, partial)| partial.chunks)))
+    }
+
     pub(super) fn take_chunk(
         &mut self,
         tx: &mut Transaction,
@@ -59,6 +77,7 @@ impl Downloads {
                 first: tx.records.find(&partial_key(grant, bundle))?.map_or(0, |(_, partial)| partial.chunks),
                 chunks: Vec::new(),
                 expires_at: header.expires_at,
+                body_bytes: header.body_bytes,
                 save_at: tx.now + UNSAVED_TIME_MAX,
             }),
         };
@@ -74,7 +93,10 @@ impl Downloads {
         if index + 1 < chunk_count(header.body_bytes) {
             return Ok(Progress::Continues);
         }
-        let mut body = tx.records.all(&chunks_key(grant, bundle))?;
+        let mut body = match tx.records.all(&chunks_key(grant, bundle)) {
+            Err(Error::Damaged(_)) => return self.drop_partial(tx, grant, bundle).map(|()| Progress::Broken),
+            saved => saved?,
+        };
         body.append(&mut unsaved.chunks);
         self.drop_partial(tx, grant, bundle)?;
         Ok(Progress::Complete(body.concat().into()))
@@ -83,11 +105,13 @@ impl Downloads {
     /// Writes `all` chunks, or those that are due. Returns when the next are.
     pub(super) fn save_chunks(&mut self, tx: &mut Transaction, all: bool) -> Result<Option<BootTime>> {
         let due = self.unsaved.extract_if(.., |_, unsaved| all || unsaved.save_at <= tx.now);
-        for ((grant, bundle), Unsaved { first, chunks, expires_at, .. }) in due {
+        for ((grant, bundle), Unsaved { first, chunks, expires_at, body_bytes, .. }) in due {
             for (index, chunk) in (first..).zip(&chunks) {
                 tx.records.put(&chunks_key(grant, bundle).number(index), chunk)?;
             }
-            let partial = Partial { bundle, chunks: first + chunks.len() as u32, expires_at };
+            let partial = Partial { bundle, chunks: first + chunks.len() as u32, expires_at, body_bytes };
+            // The log would count against the room for the rest.
+            tx.needs_scrub = true;
             tx.records.put(&partial_key(grant, bundle), &(grant, partial))?;
         }
         Ok(self.unsaved.values().map(|unsaved| unsaved.save_at).min())
@@ -103,6 +127,12 @@ impl Downloads {
         tx.records.delete(&partial_key(grant, bundle))?;
         tx.records.delete(&chunks_key(grant, bundle))
     }
+}
+
+/// Room is for a value in both the log and the file. The whole body will go through the log, and take over the pages of
+/// its chunks in the file.
+fn room_for_rest(body_bytes: u32, chunks: u32) -> u64 {
+    u64::from(body_bytes).saturating_sub(u64::from(chunks) * CHUNK_BYTES as u64 / 2)
 }
 
 fn partial_key(grant: GrantId, bundle: BundleId) -> Key<(GrantId, Partial)> {

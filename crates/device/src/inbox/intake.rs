@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::{self, from_device::Kind};
-use postern_wire::{BootTime, Envelope, GrantId, Header, chunk_count};
+use postern_wire::{BootTime, Envelope, GrantId, Header, Signable, chunk_count};
 
 use super::Inbox;
+use super::download::Downloads;
 use super::items::is_inbox_empty;
 use super::order::Fit;
 use crate::Result;
@@ -24,11 +26,15 @@ const LOOK_AGAIN: Duration = Duration::from_millis(500);
 pub(crate) struct Intake {
     /// The first parcel of each edge that did not fit. All that follow it are dropped too.
     refused: BTreeMap<GrantId, Header>,
-    /// The sizes of the bodies whose chunks are coming.
-    promised: BTreeMap<GrantId, u32>,
+    /// The bodies whose chunks are coming, with their count.
+    coming: BTreeMap<GrantId, u32>,
+    /// The room that those need, and those that earlier links have begun. Two bodies that took turns to push each
+    /// other out would never arrive. `None` until it is needed.
+    promised: Option<BTreeMap<GrantId, u64>>,
     /// What is left of the room that was measured at that time.
     measured: Option<(BootTime, u64)>,
     paused: bool,
+    has_admitted: bool,
 }
 
 impl Intake {
@@ -39,36 +45,57 @@ impl Intake {
         inbox: &mut Inbox,
         envelope: &Envelope,
     ) -> Result<bool> {
-        let header = *envelope.header();
-        let Header { grant, .. } = header;
-        self.promised.remove(&grant);
-        if self.refused.contains_key(&grant) {
+        let body_bytes = if envelope.wrapped_key().is_some() { envelope.header().body_bytes } else { 0 };
+        let header @ Header { grant, .. } = Header { body_bytes, ..*envelope.header() };
+        self.coming.remove(&grant);
+        self.promised(tx)?.remove(&grant);
+        if let Some(refused) = self.refused.get_mut(&grant) {
+            // It may have shrunk, as when its sender has cancelled it.
+            if refused.place == header.place {
+                *refused = header;
+            }
             return Ok(false);
         }
-        let body_bytes = if envelope.wrapped_key().is_some() { header.body_bytes } else { 0 };
-        if self.take_room(tx, body_bytes, SENDING_BYTES)? {
-            self.promised.extend((chunk_count(body_bytes) > 1).then_some((grant, body_bytes)));
-        } else if directory.sender_key(grant).is_some() && inbox.fit(tx, &header)? != Fit::Duplicate {
-            inbox.downloads.drop_partial(tx, grant, header.bundle())?;
-            tx.needs_scrub = true;
-            self.refused.insert(grant, Header { body_bytes, ..header });
+        let bytes = Downloads::room_needed(tx, &header)?;
+        if self.take_room(tx, bytes, SENDING_BYTES)? {
+            if chunk_count(body_bytes) > 1 {
+                self.coming.insert(grant, chunk_count(body_bytes));
+                self.promised(tx)?.insert(grant, bytes);
+            }
+            self.has_admitted = true;
+        } else if directory.sender_key(grant).is_some() && inbox.fit(tx, envelope.header())? != Fit::Duplicate
+        {
+            self.refuse(tx, inbox, header)?;
             return Ok(false);
         }
         Ok(true)
     }
 
+    /// The part that has come is kept for as long as confirming or emptying the log may make room for the rest.
+    fn refuse(&mut self, tx: &mut Transaction, inbox: &mut Inbox, header: Header) -> Result<()> {
+        let has_part = Downloads::room_needed(tx, &header)? < header.body_bytes.into();
+        if has_part && !tx.needs_scrub && is_inbox_empty(tx)? {
+            inbox.downloads.drop_partial(tx, header.grant, header.bundle())?;
+            tx.needs_scrub = true;
+        }
+        self.refused.insert(header.grant, header);
+        Ok(())
+    }
+
     pub(crate) fn take_download(&mut self, download: &pb::Download) {
-        let is_last = |bytes: &u32| download.index.saturating_add(1) >= chunk_count(*bytes);
         if let Ok(grant) = GrantId::parse(&download.grant)
-            && self.promised.get(&grant).is_some_and(is_last)
+            && self.coming.get(&grant).is_some_and(|count| download.index.saturating_add(1) >= *count)
         {
-            self.promised.remove(&grant);
+            self.coming.remove(&grant);
+            self.promised.iter_mut().for_each(|promised| _ = promised.remove(&grant));
         }
     }
 
     /// A relay that has sent all that it may has no chunks left to send.
     pub(crate) fn take_verdict(&mut self, verdict: &pb::Verdict) {
-        self.promised.retain(|_, _| verdict.delayed != 0);
+        if verdict.delayed == 0 {
+            (self.coming, self.promised) = (BTreeMap::new(), Some(BTreeMap::new()));
+        }
     }
 
     /// Rewinds the edges that fit by now, and returns whether there were any.
@@ -76,24 +103,42 @@ impl Intake {
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
+        inbox: &mut Inbox,
         uplink: &mut Uplink,
     ) -> Result<bool> {
         let before = self.refused.len();
         for (grant, header) in std::mem::take(&mut self.refused) {
             let has_expired = header.body_bytes > 0 && tx.clock.has_expired(tx.now, header.expires_at);
+            let bytes = Downloads::room_needed(tx, &header)?;
             // Each rewind wastes what is on the way, so it waits for room for more than one.
-            if has_expired
-                || directory.edge(grant).revoked
-                || self.take_room(tx, header.body_bytes, 4 * SENDING_BYTES)?
-            {
+            if has_expired || directory.edge(grant).revoked || self.take_room(tx, bytes, 4 * SENDING_BYTES)? {
                 uplink.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));
             } else {
-                self.refused.insert(grant, header);
+                self.refuse(tx, inbox, header)?;
             }
         }
         // If confirming can make no room, the other edges' parcels must get past.
         self.paused = self.is_short() && !is_inbox_empty(tx)?;
         Ok(self.refused.len() < before)
+    }
+
+    /// An order that did not fit shrinks when one end leaves its mission, of which the edge's grant tells.
+    pub(crate) fn take_grants(&mut self, grants: &[pb::Signed]) {
+        if self.is_short() {
+            for grant in
+                grants.iter().filter_map(|it| GrantId::parse(&pb::Grant::unverified(it).ok()?.grant).ok())
+            {
+                self.refused
+                    .get_mut(&grant)
+                    .filter(|it| it.mission.is_some())
+                    .into_iter()
+                    .for_each(|it| it.body_bytes = 0);
+            }
+        }
+    }
+
+    pub(crate) fn has_admitted(&self) -> bool {
+        self.has_admitted
     }
 
     pub(crate) fn is_short(&self) -> bool {
@@ -109,9 +154,18 @@ impl Intake {
         self.is_short().then(|| now + LOOK_AGAIN)
     }
 
-    fn take_room(&mut self, tx: &mut Transaction, body_bytes: u32, spare: u64) -> Result<bool> {
-        let bytes = u64::from(body_bytes) + RECORDS_BYTES;
-        let needed = bytes + self.promised.values().copied().map(u64::from).sum::<u64>();
+    fn promised(&mut self, tx: &mut Transaction) -> Result<&mut BTreeMap<GrantId, u64>> {
+        let promised = self.promised.take().map_or_else(|| Downloads::begun(tx), Ok)?;
+        Ok(self.promised.insert(promised))
+    }
+
+    fn take_room(&mut self, tx: &mut Transaction, body_bytes: u64, spare: u64) -> Result<bool> {
+        let bytes = body_bytes + RECORDS_BYTES;
+        // A short bundle does not wait for a long one that may not be coming.
+        let (is_short, coming) = (body_bytes <= CHUNK_BYTES as u64, std::mem::take(&mut self.coming));
+        let promised = self.promised(tx)?.iter().filter(|(grant, _)| !is_short || coming.contains_key(grant));
+        let needed = bytes + promised.map(|(_, bytes)| bytes).sum::<u64>();
+        self.coming = coming;
         let room = match self.measured.take() {
             Some((at, room)) if at == tx.now && room >= needed + spare => room,
             _ => tx.records.0.room()?,

@@ -6,7 +6,10 @@ use super::tally::Count;
 use crate::directory::Directory;
 use crate::records::{self, InboxItem};
 use crate::transaction::Transaction;
-use crate::{Result, Skip, Skipped};
+use crate::{Error, Result, Skip, Skipped};
+
+/// A shorter item is kept in its row.
+const LABELLED_BYTES_MIN: usize = 2 << 10;
 
 pub(super) fn notice(
     tx: &mut Transaction,
@@ -25,19 +28,89 @@ pub(super) fn notice(
 
 pub(super) fn add_to_inbox(tx: &mut Transaction, item: impl FnOnce(u64) -> InboxItem) -> Result<()> {
     tx.counters.inbox += 1;
-    let number = tx.counters.inbox;
-    tx.records.put(&records::inbox().number(number), &item(number))
+    let (number, item) = (tx.counters.inbox, item(tx.counters.inbox));
+    if let InboxItem::Bundle(bundle) = &item
+        && bundle.payload.len() >= LABELLED_BYTES_MIN
+    {
+        tx.records.put(&records::labels().number(number), &(bundle.from.clone(), bundle.id))?;
+    }
+    tx.records.put(&records::inbox().number(number), &item)
+}
+
+/// The first items in `first..=last`. One that cannot be read comes as a notice, so that it stops no others.
+pub(super) fn read(tx: &mut Transaction, first: u64, last: u64, bytes: usize) -> Result<Vec<InboxItem>> {
+    let key = |number| records::inbox().number(number);
+    match tx.records.within(&key(first), &key(last), bytes) {
+        Err(Error::Damaged(_)) => {}
+        items => return items,
+    }
+    let Some(number) = first_number(tx, first)?.filter(|number| *number <= last) else {
+        return Ok(Vec::new());
+    };
+    let cause = match tx.records.find(&key(number)) {
+        Err(Error::Damaged(cause)) => cause,
+        item => return Ok(Vec::from_iter(item?)),
+    };
+    // If this fails too, the damage is not the item's.
+    tx.records.get(&records::counters())?;
+    tracing::warn!(number, cause, "an item of the inbox cannot be read");
+    let (from, id) = tx.records.find(&records::labels().number(number)).unwrap_or_default().unzip();
+    let (from, ids) = (from.unwrap_or_default(), Vec::from_iter(id));
+    let (count, at_least) = (ids.len() as u64, ids.is_empty());
+    Ok(vec![InboxItem::Skipped(Skipped { number, from, count, reason: Skip::Damaged, ids, at_least })])
+}
+
+/// Of the first item from `least` on, whether or not it can be read.
+pub(super) fn first_number(tx: &mut Transaction, mut least: u64) -> Result<Option<u64>> {
+    let key = |number| records::inbox().number(number);
+    match tx.records.between(&key(least), &records::inbox(), 1) {
+        Err(Error::Damaged(_)) => {}
+        items => return Ok(items?.first().map(InboxItem::number)),
+    }
+    let mut most = tx.counters.inbox;
+    while least < most {
+        let middle = least.midpoint(most);
+        match tx.records.between(&key(least), &key(middle), 1) {
+            Ok(items) if items.is_empty() => least = middle + 1,
+            Ok(_) | Err(Error::Damaged(_)) => most = middle,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Some(least))
+}
+
+pub(super) fn erase(tx: &mut Transaction, through: u64) -> Result<()> {
+    tx.needs_scrub = true;
+    tx.records.delete_between(&records::labels(), &records::labels().number(through))?;
+    tx.records.delete_between(&records::inbox(), &records::inbox().number(through))
+}
+
+/// How far any process has shown the inbox.
+pub(super) fn stored_shown(tx: &mut Transaction) -> Result<u64> {
+    match tx.records.find(&records::shown()) {
+        Err(Error::Damaged(_)) => Ok(0),
+        shown => Ok(shown?.unwrap_or(0)),
+    }
+}
+
+pub(crate) fn save_shown(tx: &mut Transaction, shown: u64) -> Result<()> {
+    if stored_shown(tx)? < shown { tx.records.put(&records::shown(), &shown) } else { Ok(()) }
 }
 
 /// Items are numbered in a row, and confirmed from the first on.
 pub(crate) fn unconfirmed(tx: &mut Transaction) -> Result<u64> {
-    let first = tx.records.between(&records::inbox(), &records::inbox(), 1)?.pop().map(|item| match item {
-        InboxItem::Bundle(bundle) => bundle.number,
-        InboxItem::Skipped(skipped) => skipped.number,
-    });
-    Ok(first.map_or(0, |first| tx.counters.inbox + 1 - first))
+    Ok(first_number(tx, 0)?.map_or(0, |first| (tx.counters.inbox + 1).saturating_sub(first)))
 }
 
 pub(super) fn is_inbox_empty(tx: &mut Transaction) -> Result<bool> {
-    Ok(tx.records.between(&records::inbox(), &records::inbox(), 1)?.is_empty())
+    Ok(first_number(tx, 0)?.is_none())
+}
+
+impl InboxItem {
+    pub(super) fn number(&self) -> u64 {
+        match self {
+            Self::Bundle(bundle) => bundle.number,
+            Self::Skipped(skipped) => skipped.number,
+        }
+    }
 }

@@ -26,13 +26,13 @@ use items::notice;
 pub(crate) use open::{Parcel, open_ahead};
 use tally::Count;
 
-pub(crate) use items::unconfirmed;
+pub(crate) use items::{save_shown, unconfirmed};
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
 use crate::records::{self, InboxItem, Receiving};
 use crate::transaction::Transaction;
-use crate::{Event, Result, Skip};
+use crate::{Error, Event, Result, Skip};
 
 /// Each read outside a transaction takes the file's locks, which costs more than a short item.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -43,6 +43,8 @@ pub(crate) struct Inbox {
     downloads: Downloads,
     /// The number of the last item that the application has been shown.
     shown: u64,
+    /// The store knows that it has been shown this far.
+    saved_shown: u64,
     /// The stored items that follow it, up to the next event at the most.
     read_ahead: VecDeque<InboxItem>,
     /// No item up to this number is left. `None` until it is needed.
@@ -78,14 +80,17 @@ impl Inbox {
             return Ok(None);
         }
         if self.read_ahead.is_empty() {
-            let (first, last) = (records::inbox().number(self.shown + 1), records::inbox().number(through));
-            self.read_ahead = tx.records.within(&first, &last, READ_AHEAD_BYTES)?.into();
+            self.read_ahead = items::read(tx, self.shown + 1, through, READ_AHEAD_BYTES)?.into();
         }
         let (number, event) = match self.read_ahead.pop_front() {
             Some(InboxItem::Bundle(bundle)) => (bundle.number, Some(Event::Bundle(bundle))),
             Some(InboxItem::Skipped(skipped)) => (skipped.number, Some(Event::Skipped(skipped))),
             None => (through, None),
         };
+        // What an earlier process has confirmed is not worth a write.
+        if event.is_none() && self.saved_shown == self.shown {
+            self.saved_shown = number;
+        }
         self.shown = number;
         Ok(event)
     }
@@ -94,21 +99,35 @@ impl Inbox {
         self.read_ahead.clear();
     }
 
-    /// Erases no item that has not been shown.
+    pub(crate) fn unsaved_shown(&self) -> Option<u64> {
+        (self.shown > self.saved_shown).then_some(self.shown)
+    }
+
+    pub(crate) fn note_saved(&mut self, shown: u64) {
+        self.saved_shown = shown;
+    }
+
+    /// Erases no item that has not been shown. A standby or a restored phone gives other bundles the numbers that its
+    /// application remembers.
     pub(crate) fn confirm(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
-        (tx.needs_scrub, self.confirmed) = (true, None);
-        tx.records.delete_between(&records::inbox(), &records::inbox().number(through.min(self.shown)))
+        if through > self.shown {
+            if through > items::stored_shown(tx)? && through > self.confirmed(tx)? {
+                return Err(Error::BadInput(
+                    "this store has shown no item with that number, so nothing is erased",
+                ));
+            }
+            self.read_ahead.clear();
+        }
+        self.confirmed = None;
+        items::erase(tx, through)
     }
 
     fn confirmed(&mut self, tx: &mut Transaction) -> Result<u64> {
         if let Some(confirmed) = self.confirmed {
             return Ok(confirmed);
         }
-        let confirmed = match tx.records.between(&records::inbox(), &records::inbox(), 1)?.pop() {
-            Some(InboxItem::Bundle(bundle)) => bundle.number - 1,
-            Some(InboxItem::Skipped(skipped)) => skipped.number - 1,
-            None => tx.counters.inbox,
-        };
+        let confirmed =
+            items::first_number(tx, 0)?.map_or(tx.counters.inbox, |first| first.saturating_sub(1));
         Ok(*self.confirmed.insert(confirmed))
     }
 

@@ -41,6 +41,11 @@ impl Credit {
         self.received_bytes += (size_of::<u32>() + frame_bytes) as u64;
     }
 
+    /// What the relay may still start to send.
+    pub(super) fn outstanding(&self) -> u64 {
+        self.granted.map_or(u64::MAX, |granted| granted.saturating_sub(self.received_bytes))
+    }
+
     /// The new limit to send, if any.
     pub(super) fn renew(&mut self, now: BootTime, handshake: Duration, budget_bytes: u64) -> Option<u64> {
         let affordable = self.received_bytes.saturating_add(budget_bytes);
@@ -52,7 +57,7 @@ impl Credit {
                 limit.saturating_sub(granted) >= step
                     || granted.saturating_sub(affordable) >= step
                     // The last of a budget may be less than a step.
-                    || (granted <= self.received_bytes && granted < limit)
+                    || (granted <= self.received_bytes && self.received_bytes < limit)
             }
         };
         is_due.then(|| *self.granted.insert(limit))

@@ -14,8 +14,9 @@ use super::pulse::Pulse;
 use super::route::Target;
 use crate::directory::ShownLease;
 use crate::inbox::{Collector, Intake, Parcel};
-use crate::outbox::{Canceller, OverdueWatcher, ReceiptWatcher, Submitter};
+use crate::outbox::{Canceller, Outbox, OverdueWatcher, ReceiptWatcher, Submitter};
 use crate::parts::Parts;
+use crate::records::{self, Reminding};
 use crate::timing::{backoff, earliest};
 use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN, Uplink};
 use crate::{Delay, Result};
@@ -42,6 +43,9 @@ const RIVALS_TIME: Duration = Duration::from_secs(1);
 /// A relay that owes a Welcome for longer may have no lease to show.
 const WELCOME_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// What a byte of mail can cost a budget, since a short bundle's receipt is nearly as long.
+const MAIL_COST: u64 = 2;
+
 pub(super) struct Link {
     pub id: LinkId,
     pub target: Target,
@@ -55,7 +59,12 @@ pub(super) struct Link {
     pub lease: Option<ShownLease>,
     /// Set once it has also said that it is a custodian.
     pub serving: bool,
+    /// It has sent the grants and cards that it has.
     pub synced: bool,
+    /// It says so with a frame. A relay of an earlier release does not.
+    marks_ends: bool,
+    /// The budget has nothing more for this link, and all that it paid for is answered.
+    pub has_spent: bool,
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
     canceller: Canceller,
@@ -105,6 +114,8 @@ impl Link {
             lease: None,
             serving: false,
             synced: false,
+            marks_ends: false,
+            has_spent: false,
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
             canceller: Canceller::default(),
@@ -150,6 +161,7 @@ impl Link {
         if self.lease.is_none() {
             self.uplink.note_round_trip(parts.tx.now - asked_at);
         }
+        self.marks_ends = welcome.marks_ends;
         let shown = parts.directory.take_welcome(&mut parts.tx, welcome, peer, asked_at, self.challenge);
         // A Welcome that came unasked takes nothing from what an earlier one has shown.
         let fresh_at = self.lease.filter(|lease| lease.is_fresh()).map(|lease| lease.asked_at);
@@ -217,14 +229,24 @@ impl Link {
             parts.outbox.address_orders(&mut parts.tx, &parts.directory, self.greeted_after)?;
         }
         self.vouch(parts)?;
-        let mut due = self.greet(parts);
+        let mut due = self.greet(parts)?;
         let Parts { tx, directory, outbox, inbox, .. } = parts;
+        let has_budget = self.uplink.has_budget();
+        self.submitter.has_time =
+            self.lease.is_some() && !self.is_doubted() && !tx.clock.disputes(directory.anchor());
+        self.submitter.follow_budget(tx, outbox, has_budget)?;
+        self.uplink.set_aside(self.watcher.awaited_bytes());
         if collect {
-            if self.intake.resume(tx, directory, &mut self.uplink)? {
+            let before = self.uplink.sent_bytes();
+            self.collector.get_or_insert_default().acknowledge(tx, inbox, &mut self.uplink)?;
+            if self.uplink.sent_bytes() > before {
+                self.receipts_through = self.uplink.sent_bytes();
+            }
+            if self.intake.resume(tx, directory, inbox, &mut self.uplink)? {
                 self.collector.iter_mut().for_each(Collector::ask_again);
             }
             due = earliest(due, self.intake.due(now));
-            let budget_bytes = if self.intake.is_paused() { 0 } else { budget_bytes };
+            let budget_bytes = self.share_for_mail(outbox);
             let remembered = || directory.handshake_with(self.target.key).unwrap_or_default();
             let handshake = if self.peer.is_some() { self.uplink.link_handshake() } else { remembered() };
             if let Some(limit) = self.credit.renew(now, handshake, budget_bytes) {
@@ -239,7 +261,17 @@ impl Link {
         if std::mem::take(&mut self.flushes_next_turn) {
             self.flush_through = self.receipts_through;
         }
-        if self.serving || directory.handshake_with(self.target.key).is_some() {
+        match self.collector.as_ref().filter(|it| !it.has_verdict()).map_or(0, |_| self.credit.outstanding())
+        {
+            0 => self.uplink.allow_crossing(),
+            bytes => self.uplink.set_aside(bytes.saturating_mul(MAIL_COST)),
+        }
+        // A budget pays for nothing that a relay which does not serve would throw away.
+        if if has_budget {
+            self.synced
+        } else {
+            self.serving || directory.handshake_with(self.target.key).is_some()
+        } {
             if let Some(token) =
                 tx.settings.wake_token.as_ref().filter(|it| self.wake_token.as_ref() != Some(it))
             {
@@ -247,7 +279,10 @@ impl Link {
                 // So that the device does not go to sleep before it has arrived.
                 self.receipts_through = self.uplink.sent_bytes();
             }
-            due = earliest(due, self.watcher.pump(tx, directory, outbox, &mut self.uplink, self.serving));
+            // Asking for receipts can use up any budget, and leave nothing done.
+            if !has_budget || self.submitter.is_done(outbox) {
+                due = earliest(due, self.watcher.pump(tx, directory, outbox, &mut self.uplink, self.serving));
+            }
             if self.has_to_confirm.is_none() {
                 self.has_to_confirm = Some(outbox.has_unconfirmed(tx)?);
             }
@@ -264,6 +299,17 @@ impl Link {
         due = earliest(due, self.canceller.pump(tx, directory, outbox, &mut self.uplink)?);
         if !self.is_stale() && !self.is_doubted() {
             due = earliest(due, self.overdue.pump(tx, directory, outbox, &mut self.uplink)?);
+        }
+        let is_spent = self.synced && self.uplink.is_spent() && !self.submitter.goes_first(outbox)
+            || self.synced && budget_bytes == 0;
+        self.submitter.save_ration(tx, outbox, is_spent)?;
+        self.has_spent = is_spent
+            && self.uplink.is_settled()
+            && !self.submitter.awaits_answer()
+            && !(self.submitter.awaits_lease() && self.unanswered.is_some())
+            && self.watcher.awaited_bytes() == 0;
+        if is_spent {
+            self.flush_through = self.uplink.sent_bytes();
         }
         let awaits = self.submitter.awaits_answer()
             || !self.synced
@@ -296,6 +342,24 @@ impl Link {
         Ok(due)
     }
 
+    /// How much mail the relay may send. Under a budget, sending gets as much.
+    fn share_for_mail(&self, outbox: &Outbox) -> u64 {
+        let affordable = self.uplink.budget_left().div_ceil(MAIL_COST);
+        if self.intake.is_paused() || self.submitter.goes_first(outbox) {
+            0
+        } else if !self.uplink.has_budget() {
+            u64::MAX
+        } else if self.submitter.is_done(outbox) {
+            affordable
+        } else {
+            self.credit.outstanding().clamp(affordable.div_ceil(2), affordable)
+        }
+    }
+
+    pub(super) fn lacks_room(&self) -> bool {
+        self.intake.is_short() && !self.intake.has_admitted()
+    }
+
     fn is_vouched_for(&self, now: BootTime) -> bool {
         self.lease.is_some_and(|lease| lease.is_fresh() && now <= lease.asked_at + LEASE_SHOWN_MAX)
     }
@@ -309,9 +373,9 @@ impl Link {
     }
 
     /// A repeated Hello brings a new lease, the time and the directory.
-    fn greet(&mut self, parts: &mut Parts) -> Option<BootTime> {
+    fn greet(&mut self, parts: &mut Parts) -> Result<Option<BootTime>> {
         if self.unanswered.is_some() {
-            return None;
+            return Ok(None);
         }
         let doubts_verdict =
             self.is_stale() && self.collector.as_ref().is_some_and(|collector| collector.delay().is_none());
@@ -329,16 +393,22 @@ impl Link {
         }
         let must_challenge = self.is_doubted() && self.challenge.is_none();
         let needs_lease = self.needs_lease_for_verdict() || self.submitter.awaits_lease() && !self.is_stale();
-        self.wants_welcome |= must_challenge || needs_lease;
+        // One slow answer does not say by how much the time has been set.
+        let needs_time =
+            self.serving && !self.is_doubted() && parts.tx.clock.disputes(parts.directory.anchor());
+        self.wants_welcome |= must_challenge || needs_lease || needs_time;
         let has_new_order = self.synced
             && parts.outbox.latest_unaddressed().is_some_and(|number| number > self.greeted_after);
         let interval = if has_new_order { ORDER_GREETING_INTERVAL } else { REFRESH_INTERVAL };
         let due = earliest(self.refresh_at, self.greeted_at.map(|at| at + interval));
         if !std::mem::take(&mut self.wants_welcome) && due.is_some_and(|due| due > parts.tx.now) {
-            return due;
+            return Ok(due);
         }
         self.directory_through = self.directory_through.max(parts.directory.through());
         let mut hello = parts.directory.hello(parts.tx.counters.receipts);
+        if let Some(Reminding { serial, from }) = parts.tx.records.find(&records::reminding())? {
+            (hello.receipt_serial, hello.reminders_from) = (serial, from.to_bytes());
+        }
         hello.card.take_if(|_| self.serving || self.way == Way::Noise);
         // It would not fit the call. A relay that turns out to lack it is dialled again with TLS.
         hello.retirement.take_if(|_| !self.serving && self.way == Way::Noise);
@@ -350,12 +420,12 @@ impl Link {
         self.uplink.send(Kind::Hello(hello));
         self.unanswered = Some(parts.tx.now);
         if self.greeted_at.is_none() {
-            // The directory may take several frames, and this pong comes after the last.
+            // It measures the link. A relay that marks no ends sends a short directory ahead of the pong.
             self.uplink.ping();
         }
         self.greeted_after = parts.tx.counters.sent;
         (self.greeted_at, self.refresh_at, self.refreshes) = (Some(parts.tx.now), None, self.refreshes + 1);
-        None
+        Ok(None)
     }
 
     pub(super) fn take_parcel(&mut self, parts: &mut Parts, parcel: Parcel) -> Result<()> {
@@ -385,16 +455,23 @@ impl Link {
                 if !update.grants.is_empty() {
                     self.submitter.retry_now();
                 }
+                self.synced &= !self.marks_ends;
+                self.intake.take_grants(&update.grants);
                 let is_sound = parts.take_directory(&update)?;
                 self.directory_through = parts.directory.through();
                 self.papers_under = Some(parts.directory.oldest_signer());
                 return Ok(is_sound);
+            }
+            (Frame::Synced(_), _) => {
+                self.synced = true;
+                inbox.end_reminders(tx)?;
             }
             (Frame::Answers(answers), _) => {
                 self.submitter.take_answers(tx, directory, outbox, &answers)?;
                 self.watcher.retry_early(tx, directory, outbox)?;
             }
             (Frame::Receipts(receipts), _) => {
+                self.uplink.note_receipts(receipts.receipts.len());
                 self.watcher.take_receipts(tx, directory, outbox, &receipts.receipts)?;
                 self.overdue.drop_ended(tx, outbox)?;
             }
@@ -420,6 +497,9 @@ impl Link {
             }
             (Frame::MoreHeld(more), Some(collector)) => collector.take_more_held(more),
             (Frame::Verdict(verdict), Some(collector)) => {
+                if !self.marks_ends {
+                    inbox.end_reminders(tx)?;
+                }
                 self.intake.take_verdict(&verdict);
                 collector.take_verdict(tx, directory, inbox, verdict)?
             }
@@ -427,7 +507,7 @@ impl Link {
                 // Another copy of this process has then written to the link, and may have proven positions on it.
                 let Some(arrived) = self.uplink.take_pong(pong.token) else { return Ok(false) };
                 self.submitter.take_pong(pong.token);
-                self.synced = true;
+                self.synced |= !self.marks_ends;
                 // An upload that advances is progress. A resubmission that goes round in circles is not.
                 if arrived >= postern_wire::limits::CHUNK_BYTES as u64 {
                     self.progress(tx.now);

@@ -26,10 +26,11 @@ use link::Link;
 use route::Fault;
 use search::Search;
 
+use crate::budget::Budget;
 use crate::inbox::Parcel;
 use crate::parts::Parts;
 use crate::timing::earliest;
-use crate::uplink::PATIENCE_MIN;
+use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN};
 use crate::{Delay, Event, Result, Wait};
 
 /// Between two turns at the backlog, so that the application and other processes get theirs.
@@ -115,7 +116,9 @@ impl Links {
             }
             Input::Frame(Frame::Welcome(welcome), _) => {
                 parts.directory.take_bulletin(&mut parts.tx.records, &welcome)?;
+                let anchor = parts.directory.anchor();
                 self.take_welcome(parts, id, &welcome);
+                parts.follow_time(anchor)?;
                 let is_fresh = |link: &&Link| link.id == id && link.lease.is_some_and(|it| it.is_fresh());
                 if let Some(link) = self.serving.as_deref().filter(is_fresh) {
                     approach::keep_pass(&mut parts.tx, link.way, &welcome)?;
@@ -300,6 +303,7 @@ impl Links {
         let (wants_another, review_at) = self.review_serving(parts);
         due = earliest(due, review_at);
         let dial_at = match self.serving.as_deref() {
+            Some(_) if budget_bytes == 0 => None,
             Some(serving) if !wants_another => self.homing.dial(parts, net, &mut self.search, serving),
             serving => self.search.pump(parts, net, serving),
         };
@@ -365,18 +369,30 @@ impl Links {
         self.search.end(&mut parts.tx, id, fault);
     }
 
-    /// Hands the frames to the network, once the store has what they depend on. Returns their size.
-    pub(crate) fn transmit(&mut self, net: &mut dyn Network) -> u64 {
+    /// Hands the frames to the network, once the store has what they depend on.
+    pub(crate) fn transmit(&mut self, net: &mut dyn Network, budget: &mut Budget) {
         self.search.ended.drain(..).for_each(|id| net.reset(id));
-        let mut bytes = 0;
         for link in self.serving.as_deref_mut().into_iter().chain(self.search.links_mut()) {
             let early_frames = std::mem::take(&mut link.uplink.early_frames);
             for (index, frame) in std::mem::take(&mut link.uplink.frames).into_iter().enumerate() {
-                bytes += frame.len() as u64;
+                budget.count(frame.len(), false);
                 if index < early_frames { net.send_early(link.id, &frame) } else { net.send(link.id, &frame) }
             }
         }
-        bytes
+    }
+
+    /// Whether the budget has achieved all that it can. Hanging up sooner would waste what it has paid for.
+    pub(crate) fn has_spent(&self, budget: &Budget, now: BootTime) -> bool {
+        let Some(link) = &self.serving else { return budget.is_spent() };
+        let is_silent = link.silent_at(self.least_patience()).is_some_and(|at| at + PATIENCE_MAX <= now);
+        // What comes before the end of the greeting is kept as it comes, unless the relay is doubted.
+        let is_greeting = !link.synced && link.proof_due_at().is_none_or(|at| at <= now);
+        link.has_spent || budget.is_spent() && (is_silent || is_greeting && !link.submitter.awaits_answer())
+    }
+
+    /// Whether all that the relay has sent was too much for the disk.
+    pub(crate) fn lacks_room(&self) -> bool {
+        self.serving.as_ref().is_some_and(|link| link.lacks_room())
     }
 
     /// Ends every link, and forgets every penalty. What was handed to the network may still leave.

@@ -56,6 +56,10 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     if let Some(hash) = sent.idempotency {
         tx.records.delete(&records::idempotency().id(&hash.0))?;
         tx.records.delete(&records::intents().id(&bundle.0))?;
+        if let Some(hash) = tx.records.find(&records::order_keys().id(&bundle.0))? {
+            tx.records.delete(&records::idempotency().id(&hash.0))?;
+            tx.records.delete(&records::order_keys().id(&bundle.0))?;
+        }
     }
     tx.needs_scrub = true;
     tx.records.delete(&records::counted_times().id(&bundle.0))?;
@@ -63,6 +67,7 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     tx.records.delete(&records::inherited().id(&bundle.0))?;
     tx.records.delete(&records::cancel_refusals().id(&bundle.0))?;
     tx.records.delete(&records::lapsed().id(&bundle.0))?;
+    tx.records.delete(&records::deadlines().id(&bundle.0))?;
     tx.records.delete(&records::undated().id(&bundle.0))?;
     tx.records.delete(&records::latest_expiries().id(&bundle.0))?;
     tx.records.delete(&records::addressees().id(&bundle.0))?;

@@ -15,6 +15,7 @@ use postern_wire::{BundleId, GrantId, MissionTag};
 use super::Outbox;
 use super::bundles::{deliveries, sent_bundle};
 use super::contacts::has_lapsed;
+use super::repeats::KEY_TAKEN;
 use crate::directory::{Directory, audience, find_mission, takes_orders};
 use crate::records::{self, Addressee, CopyId, Unaddressed, Waiting};
 use crate::transaction::Transaction;
@@ -38,6 +39,7 @@ impl Outbox {
         directory: &Directory,
         ToMission { mission, payload, valid_for, idempotency_key }: ToMission,
     ) -> Result<Sent> {
+        // Recipients know a standby's repeat by this longer key, and earlier releases stored no other.
         let key = idempotency_key.map(|key| format!("mission\0{}\0{key}", name_key(mission)));
         let first = key.as_ref().map(|key| tx.records.find(&records::idempotency().id(&tx.me.blind(key).0)));
         let outgoing = Outgoing { to: &[], payload, valid_for, idempotency_key: key.as_deref() };
@@ -55,7 +57,16 @@ impl Outbox {
         let to = Vec::from_iter(members.into_iter().map(|(name, _)| name));
         let outgoing = Outgoing { to: &to, ..outgoing };
         outgoing.check()?;
-        self.queue(tx, directory, &outgoing, mission)
+        let Some(key) = idempotency_key.map(|key| tx.me.blind(key)) else {
+            return self.queue(tx, directory, &outgoing, mission);
+        };
+        if tx.records.find(&records::idempotency().id(&key.0))?.is_some() {
+            return Err(KEY_TAKEN);
+        }
+        let sent = self.queue(tx, directory, &outgoing, mission)?;
+        tx.records.put(&records::idempotency().id(&key.0), &sent.id)?;
+        tx.records.put(&records::order_keys().id(&sent.id.0), &key)?;
+        Ok(sent)
     }
 
     /// Those whom an order would reach now, in the order of their names.

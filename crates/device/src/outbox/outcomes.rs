@@ -77,6 +77,20 @@ impl Outcomes {
         Ok(None)
     }
 
+    /// For an event that was dropped unread. If it is an outcome, and still stands, it comes from the store instead.
+    pub(crate) fn show_later(&mut self, tx: &mut Transaction, dropped: &Delivery) -> Result<()> {
+        let Some(number) = tx.records.find(&outcome_index(tx, dropped.id, &dropped.to))? else {
+            return Ok(());
+        };
+        if tx.records.get(&records::outcomes().number(number))?.state == dropped.state {
+            match self.unshown.back_mut() {
+                Some(last) if *last.end() + 1 == number => *last = *last.start()..=number,
+                _ => self.unshown.push_back(number..=number),
+            }
+        }
+        Ok(())
+    }
+
     /// An outcome that has changed since the application saw it stays.
     pub(crate) fn confirm(&mut self, tx: &mut Transaction, seen: &Delivery) -> Result<()> {
         let index = outcome_index(tx, seen.id, &seen.to);

@@ -14,7 +14,7 @@ use crate::directory::Directory;
 use crate::records::Sending;
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
-use crate::uplink::Uplink;
+use crate::uplink::{RECEIPT_BYTES, Uplink};
 
 /// Edges watched in the first flight, so that a reconnect with nothing new stays small.
 const FIRST_RATION: usize = 16;
@@ -35,6 +35,8 @@ pub(crate) struct ReceiptWatcher {
     /// The application's request for outcomes that this round is to meet, if any.
     fetching: Option<u64>,
     inquiries: Inquiries,
+    /// How many edges the last request of that round has named.
+    asked: usize,
     /// Receipts that came ahead of the answers that accept their positions.
     early: BTreeMap<GrantId, Vec<(Receipt, Bytes)>>,
 }
@@ -89,9 +91,12 @@ impl ReceiptWatcher {
             && !self.unwatched.is_empty()
             && self.inquiries.has_room()
             && !uplink.is_over_budget()
+            && (!uplink.has_budget() || self.inquiries.is_idle())
         {
-            let request = self.inquiries.begin(tx.now, BTreeMap::new());
-            uplink.send(Kind::Watch(pb::Watch { request, ..outbox.watch(&self.take_ration(ration)) }));
+            let (request, grants) =
+                (self.inquiries.begin(tx.now, BTreeMap::new()), self.take_ration(ration, uplink));
+            self.asked = grants.len();
+            uplink.send(Kind::Watch(pb::Watch { request, ..outbox.watch(&grants) }));
             ration *= usize::from(is_serving);
         }
         let is_done = self.unwatched.is_empty() && self.inquiries.is_idle();
@@ -101,7 +106,13 @@ impl ReceiptWatcher {
         is_done
     }
 
-    fn take_ration(&mut self, count: usize) -> Vec<GrantId> {
+    /// What the answers that are on their way can take of a budget.
+    pub(crate) fn awaited_bytes(&self) -> u64 {
+        if self.inquiries.is_idle() { 0 } else { self.asked.max(1) as u64 * RECEIPT_BYTES }
+    }
+
+    fn take_ration(&mut self, count: usize, uplink: &Uplink) -> Vec<GrantId> {
+        let count = (uplink.budget_left() / RECEIPT_BYTES).clamp(1, count as u64) as usize;
         self.unwatched.split_off(self.unwatched.len().saturating_sub(count))
     }
 
@@ -129,7 +140,7 @@ impl ReceiptWatcher {
         if self.unwatched.is_empty() {
             self.start_round(tx, outbox);
         }
-        let grants = self.take_ration(if is_first { FIRST_RATION } else { RATION });
+        let grants = self.take_ration(if is_first { FIRST_RATION } else { RATION }, uplink);
         if !grants.is_empty() {
             uplink.send(Kind::Watch(outbox.watch(&grants)));
         }

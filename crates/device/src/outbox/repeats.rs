@@ -17,6 +17,10 @@ use crate::{Error, Outgoing, Reason, Result, Sent};
 /// A retry may count its validity down to the same deadline.
 const DEADLINE_SLACK: Duration = Duration::from_secs(2);
 
+pub(super) const KEY_TAKEN: Error = Error::BadInput(
+    "that idempotency key belongs to another bundle, with other content, recipients or validity",
+);
+
 impl Outgoing<'_> {
     /// Whoever lacks the key cannot test a guess at the payload.
     pub(super) fn intent(&self) -> Intent {
@@ -75,7 +79,5 @@ pub(super) fn repeat(tx: &mut Transaction, first: BundleId, outgoing: &Outgoing)
     if has_same_intent && names == outgoing.name_keys() {
         return Ok(sent.summary());
     }
-    Err(Error::BadInput(
-        "that idempotency key belongs to another bundle, with other content, recipients or validity",
-    ))
+    Err(KEY_TAKEN)
 }

@@ -22,7 +22,7 @@ use super::bundles::{entry_key, envelop, sent_bundle, wrap};
 use super::judge::names;
 use super::version1::may_be_of_first_release;
 use crate::directory::Directory;
-use crate::records::{self, CopyId, Entry, Sending};
+use crate::records::{self, CopyId, Entry, Sending, SentBundle};
 use crate::transaction::Transaction;
 use crate::{Error, Result};
 
@@ -225,6 +225,17 @@ impl Outbox {
         grant: GrantId,
         first: u64,
     ) -> Result<()> {
+        self.move_and_amend(tx, directory, (grant, first), |_, header, _| Ok(header))
+    }
+
+    /// The same, with each header as `amend` makes it.
+    pub(super) fn move_and_amend(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        (grant, first): (GrantId, u64),
+        mut amend: impl FnMut(&mut Transaction, Header, &SentBundle) -> Result<Header>,
+    ) -> Result<()> {
         let all = records::entries().id(&grant.0);
         let entries = tx.records.between(&entry_key(grant, first), &all, usize::MAX)?;
         let bundles = Vec::from_iter(entries.iter().flat_map(|entry| entry.copy.bundle.0));
@@ -235,7 +246,7 @@ impl Outbox {
                 self.sending.get_mut(grant).tip = Place { run, seq, ..Place::default() };
             }
             let sent = sent_bundle(tx, entry.copy.bundle)?;
-            let header = Header { version: sent.envelope_version(), ..*old.header() };
+            let header = amend(tx, Header { version: sent.envelope_version(), ..*old.header() }, &sent)?;
             let in_run = self.position_in_run(tx.now, header).filter(|_| entry.seq > first);
             let header = in_run.map_or_else(|| self.position_in_new_run(tx, header, &bundles), Ok)?;
             let envelope = match old.wrapped_key() {

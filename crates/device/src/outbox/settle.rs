@@ -53,6 +53,16 @@ impl Outbox {
         Ok((envelope, sent_bundle(tx, entry.copy.bundle)?))
     }
 
+    /// For a position whose body the store has lost. Its header goes alone, so that the edge flows on. It may have been
+    /// submitted before, and then a receipt still settles it.
+    pub(super) fn give_up_body(&mut self, tx: &mut Transaction, grant: GrantId, seq: u64) -> Result<()> {
+        let entry = tx.records.get(&entry_key(grant, seq))?;
+        let envelope = Envelope::parse(entry.envelope).map_err(Error::damaged)?.shrunk().bytes().clone();
+        tx.records.put(&entry_key(grant, seq), &Entry { envelope, ..entry })?;
+        self.headers.look_at(grant);
+        self.advance(tx, entry.copy, false, |_| State::Unknown)
+    }
+
     /// The next position on the edge is stored, as all before it are.
     pub(super) fn accept_next(
         &mut self,

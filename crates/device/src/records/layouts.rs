@@ -50,7 +50,7 @@ pub(crate) struct Relay {
 }
 
 /// Authority time, and the machine's own clocks at that moment.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Anchor {
     pub bounds: wire::TimeBounds,
     /// How long before `since_boot` the relay may have read the bounds.
@@ -314,6 +314,27 @@ pub(crate) struct Partial {
     pub bundle: BundleId,
     pub chunks: u32,
     pub expires_at: Time,
+    /// Of the whole body.
+    #[serde(deserialize_with = "added_later")]
+    pub body_bytes: u32,
+}
+
+/// Relays list reminders by grant and not by serial, so the highest serial so far does not say which are still to come.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reminding {
+    /// Of the last receipt that the device remembered by itself.
+    pub serial: u64,
+    /// It has been reminded of all edges before this one.
+    pub from: GrantId,
+}
+
+/// What one byte budget hands on to the next, so that nothing waits for ever.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Rationing {
+    /// Collecting has used it up, and nothing was sent.
+    pub sends_first: bool,
+    /// The edges on which relays have refused bundles, the latest last. They go after the others.
+    pub turned_away: Vec<GrantId>,
 }
 
 impl SentBundle {

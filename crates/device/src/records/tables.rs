@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_seal::RepeatId;
-use postern_wire::{BundleId, DeviceId, GrantId, MissionTag, Time};
+use postern_wire::{BundleId, DeviceId, GrantId, Hash, MissionTag, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork,
-    Moment, Outcome, Outsider, Partial, Peer, Reach, Receiving, Run, Sending, SentBundle, Unaddressed,
-    Waiting,
+    Moment, Outcome, Outsider, Partial, Peer, Rationing, Reach, Receiving, Reminding, Run, Sending,
+    SentBundle, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -99,6 +99,10 @@ tables! {
     waiting = b"w": Waiting;
     /// By the key's hash.
     idempotency = b"y": BundleId;
+    /// By bundle, for orders: the hash of the key alone, under which it is listed as well as with its mission.
+    order_keys = b"1": Hash;
+    /// By bundle: those whose expiry the application gave as a time.
+    deadlines = b"9": ();
     /// By bundle.
     intents = b"j": Intent;
     /// When a bundle was queued and how long it is valid, by bundle, until it can be dated.
@@ -139,6 +143,13 @@ tables! {
     ageing_repeat_ids = b"P": (DeviceId, RepeatId);
     /// By number.
     inbox = b"x": InboxItem;
+    /// The number of the last item that any process has shown.
+    shown = b"A": u64;
+    /// By number, for the long bundles in the inbox, which may be kept outside the store's file: their sender and id.
+    labels = b"D": (String, BundleId);
+    /// While a list of reminders has not been taken to its end.
+    reminding = b"F": Reminding;
+    rationing = b"G": Rationing;
     /// By grant and bundle.
     partials = b"h": (GrantId, Partial);
     /// By grant, bundle and chunk.
@@ -270,7 +281,7 @@ impl Records {
     }
 
     pub(crate) fn delete_all(&mut self) -> Result<()> {
-        self.0.delete(b"A", &[u8::MAX])
+        self.0.delete(b"0", &[u8::MAX])
     }
 
     pub(crate) fn delete<T>(&mut self, prefix: &Key<T>) -> Result<()> {

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
 
+use crate::{Error, Result};
+
 /// What is never filled with bundles, so that the transactions that free space can still be written.
 pub(super) const MARGIN_BYTES: u64 = 256 << 10;
 const RESERVE_BYTES: u64 = 2 * MARGIN_BYTES;
@@ -15,6 +17,8 @@ pub(super) const OWNER_ONLY: u32 = 0o600;
 pub(super) struct Disk {
     store: PathBuf,
     inode: u64,
+    /// The log and its index, with the inodes that this process has open.
+    companions: Vec<(PathBuf, u64)>,
     /// A file that holds the margin against other programs.
     reserve: PathBuf,
 }
@@ -22,14 +26,40 @@ pub(super) struct Disk {
 impl Disk {
     pub(super) fn under(store: &Path) -> io::Result<Self> {
         let store = std::path::absolute(store)?;
-        Ok(Self { reserve: store.with_added_extension("reserve"), inode: store.metadata()?.ino(), store })
+        let (reserve, inode) = (store.with_added_extension("reserve"), store.metadata()?.ino());
+        Ok(Self { reserve, inode, companions: Vec::new(), store })
+    }
+
+    /// For once SQLite has opened its log. No other SQLite removes that for as long as this one has it open.
+    pub(super) fn note_log(&mut self) -> io::Result<()> {
+        let real = self.store.canonicalize()?;
+        let paths = ["-wal", "-shm"].map(|end| followed_by(&real, end)).into_iter();
+        self.companions =
+            paths.map(|path| path.metadata().map(|file| (path, file.ino()))).collect::<io::Result<_>>()?;
+        Ok(())
+    }
+
+    pub(super) fn has_log(&self) -> io::Result<bool> {
+        Ok(followed_by(&self.store.canonicalize()?, "-wal").metadata().is_ok_and(|log| log.len() > 0))
+    }
+
+    /// Whether the next start would find what this process writes.
+    pub(super) fn check_files(&self) -> Result<()> {
+        // A wipe removes the store first.
+        let lost = self.companions.iter().find(|(path, inode)| is_gone(path, *inode));
+        match lost {
+            _ if self.is_wiped() => Err(Error::NotJoined),
+            Some((path, _)) => Err(Error::Damaged(format!(
+                "{} was removed or replaced while it was open; close the device and open it again",
+                path.display()
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Whether the store's file is gone, though the folder may have another device's by now.
     pub(super) fn is_wiped(&self) -> bool {
-        self.store
-            .metadata()
-            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |file| file.ino() != self.inode)
+        is_gone(&self.store, self.inode)
     }
 
     pub(super) fn store_bytes(&self) -> io::Result<u64> {
@@ -75,6 +105,10 @@ impl Disk {
     fn open_reserve(&self) -> io::Result<File> {
         OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&self.reserve)
     }
+}
+
+fn is_gone(path: &Path, inode: u64) -> bool {
+    path.metadata().map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |file| file.ino() != inode)
 }
 
 pub(super) fn folder(store: &Path) -> &Path {

@@ -10,10 +10,13 @@ mod table;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod wipe;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 pub use memory::MemoryStore;
 pub use sqlite::SqliteStore;
+pub(crate) use table::BUSY_TIME_MAX;
 pub(crate) use wipe::wipe;
 
 use crate::Result;
@@ -50,6 +53,14 @@ pub trait Store: Send {
     /// How many bytes of values the open transaction can still add, and leave room to delete them again.
     fn room(&mut self) -> Result<u64> {
         Ok(u64::MAX)
+    }
+
+    /// How long `begin` waits for another's transaction before it fails as [busy](crate::Error::Busy).
+    fn set_patience(&mut self, _patience: Duration) {}
+
+    /// Whether the next `begin` may return true. It waits for no writer.
+    fn has_changed(&mut self) -> bool {
+        true
     }
 
     /// Whether someone else has removed the store.

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -86,9 +86,16 @@ impl SideFiles {
 
     pub(super) fn read(&self, number: FileNumber, place: &[u8]) -> Result<Bytes> {
         let Place { offset, bytes, key } = postcard::from_bytes(place).map_err(Error::damaged)?;
-        let (path, mut value) = (path(&self.store, number), vec![0; bytes]);
+        let path = path(&self.store, number);
         let damaged = || Error::Damaged(format!("{} is missing or has changed", path.display()));
-        File::open(&path).and_then(|file| file.read_exact_at(&mut value, offset)).map_err(|error| {
+        let read = File::open(&path).and_then(|file| {
+            if offset.saturating_add(bytes as u64) > file.metadata()?.len() {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let mut value = vec![0; bytes];
+            file.read_exact_at(&mut value, offset).map(|()| value)
+        });
+        let mut value = read.map_err(|error| {
             let is_lost = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
             if is_lost { damaged() } else { error.into() }
         })?;
@@ -121,7 +128,15 @@ impl SideFiles {
     }
 
     fn close(&mut self) -> Result<()> {
-        self.open.take().map_or(Ok(()), |(_, file, _)| file.sync_data().map_err(failure))
+        let Some((number, file, _)) = self.open.take() else { return Ok(()) };
+        file.sync_data().map_err(failure)?;
+        if file.metadata()?.nlink() == 0 {
+            return Err(Error::Io(format!(
+                "{} was removed as it was written",
+                path(&self.store, number).display()
+            )));
+        }
+        Ok(())
     }
 }
 

@@ -9,13 +9,14 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::KeyBytes;
 use super::recent::{Recent, Write};
 use super::table::Table;
-use crate::{Result, Store};
+use crate::{Error, Result, Store};
 
 /// Batches are keyed by this and their number. Every record's key comes after the end.
 const BATCHES: &[u8] = b"\x01";
@@ -87,10 +88,10 @@ impl SqliteStore {
         if self.open.is_some() {
             return read(self);
         }
-        self.table.begin_reading()?;
-        let result = self.read_batches().and_then(|_| read(self));
+        let result = self.table.begin_reading().and_then(|()| self.read_batches()).and_then(|_| read(self));
         self.table.roll_back();
-        result
+        // Afterwards, since the zeros of a wipe that is under way read as damage, and cached pages as records.
+        if self.table.is_wiped() { Err(Error::NotJoined) } else { result }
     }
 
     fn merge(&mut self) -> Result<()> {
@@ -264,6 +265,14 @@ impl Store for SqliteStore {
 
     fn room(&mut self) -> Result<u64> {
         Ok(self.table.room()?.saturating_sub(2 * self.unmerged.bytes as u64))
+    }
+
+    fn set_patience(&mut self, patience: Duration) {
+        self.table.set_patience(patience);
+    }
+
+    fn has_changed(&mut self) -> bool {
+        self.is_wiped() || self.table.version().ok() != self.begun_version
     }
 
     fn is_wiped(&self) -> bool {

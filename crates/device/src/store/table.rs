@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, Nonce, RandomizedNonceKey};
 use bytes::Bytes;
-use rusqlite::{Connection, ErrorCode, OpenFlags, Row};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 
 use super::KeyBytes;
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
@@ -29,7 +30,7 @@ const REWRITE_BYTES_MAX: u64 = 64 << 20;
 const AMPLE_BYTES: u64 = 1 << 30;
 /// A store that has taken this much since the last scrub is about to use its free pages again.
 const INFLOW_BYTES: u64 = 1 << 20;
-const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
+pub(crate) const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
 /// Emptying the log keeps every writer out, a wipe too, for as long as it waits for a reader.
 const READER_WAIT_MAX: Duration = Duration::from_millis(250);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
@@ -44,6 +45,10 @@ pub(super) struct Table {
     cipher: Option<RandomizedNonceKey>,
     disk: Disk,
     side_files: SideFiles,
+    /// How long a write waits for another process's.
+    patience: Duration,
+    /// It has this release's format.
+    is_prepared: bool,
     /// Zeroing a page takes a page of log, which the disk may not have. Then shrinking erases it instead.
     is_tight: bool,
     is_roomy: bool,
@@ -55,14 +60,22 @@ pub(super) struct Table {
 }
 
 impl Table {
+    /// Nothing is written to a store before it has proved to be of a known format, and the key to be its own.
     pub(super) fn open(path: &Path, key: Option<&[u8; 32]>) -> Result<Self> {
         create_owner_only(path)?;
-        let disk = Disk::under(path)?;
+        let mut disk = Disk::under(path)?;
         // Even opening writes, so a full disk needs the reserve now.
         disk.free_bytes()?;
         let flags = OpenFlags::default();
         let mut connection = Connection::open_with_flags_and_vfs(path, flags, postern_sys::erasing_vfs())?;
         connection.busy_handler(Some(wait_while_busy))?;
+        // Closing would move a killed process's log into the file. It only removes a log that it has made itself.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, disk.has_log()?)?;
+        let cipher = key.map(|key| RandomizedNonceKey::new(&AES_256_GCM, key).expect("the key has 32 bytes"));
+        let version = checked_version(&*connection.unchecked_transaction()?, cipher.as_ref())?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+        std::fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY))?;
+
         enter_wal_mode(&connection)?;
         connection.execute_batch(
             "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
@@ -74,12 +87,15 @@ impl Table {
             Ok(()) | Err(Error::DiskFull) => {}
             Err(error) => return Err(error),
         }
-        let cipher = key.map(|key| RandomizedNonceKey::new(&AES_256_GCM, key).expect("the key has 32 bytes"));
+        connection.query_row("PRAGMA user_version", [], |_| Ok(()))?;
+        disk.note_log()?;
         let mut store = Self {
             connection,
             cipher,
             disk,
             side_files: SideFiles::beside(path)?,
+            patience: BUSY_TIME_MAX,
+            is_prepared: version == VERSION,
             is_tight: false,
             is_roomy: false,
             has_deleted: false,
@@ -87,13 +103,16 @@ impl Table {
             bytes_since_scrub: 0,
             owes_shrinking: false,
         };
-        store.prepare()?;
+        if !store.is_prepared {
+            store.prepare()?;
+        }
         Ok(store)
     }
 
     fn prepare(&mut self) -> Result<()> {
         self.begin()?;
-        match self.connection.query_row("PRAGMA user_version", [], |row| row.get(0))? {
+        // Another process may have come first.
+        match checked_version(&self.connection, self.cipher.as_ref())? {
             0 => {
                 self.connection.execute_batch(&format!(
                     "CREATE TABLE records (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL) STRICT;
@@ -105,14 +124,11 @@ impl Table {
                 .connection
                 .execute_batch(&format!("{ADD_SIDE_FILES}; PRAGMA user_version = {VERSION}"))?,
             3 => self.connection.execute_batch(&format!("PRAGMA user_version = {VERSION}"))?,
-            VERSION => {}
-            other => return Err(Error::Damaged(format!("its format is {other}, not {VERSION}"))),
+            _ => {}
         }
-        match self.get(KEY_CHECK) {
-            Ok(Some(value)) if value.is_empty() => self.commit(),
-            Err(Error::Io(error)) => Err(Error::Io(error)),
-            _ => Err(Error::WrongKey),
-        }
+        self.commit()?;
+        self.is_prepared = true;
+        Ok(())
     }
 
     fn run(&self, statement: &str, values: impl rusqlite::Params) -> Result<()> {
@@ -137,6 +153,8 @@ impl Table {
         self.connection.busy_timeout(READER_WAIT_MAX)?;
         let is_busy = self.number("PRAGMA wal_checkpoint(TRUNCATE)");
         self.connection.busy_handler(Some(wait_while_busy))?;
+        // The file's pages have been cleaned of leftovers, and the cached ones would bring those back.
+        self.connection.execute_batch("PRAGMA shrink_memory")?;
         Ok(is_busy? == 0)
     }
 
@@ -194,32 +212,47 @@ impl Table {
 
     /// For a row that starts with its value and its side file.
     fn value(&self, key: &[u8], row: &Row) -> Result<Bytes> {
-        let value = self.decrypt(key, row.get(0)?)?;
+        let value = decrypt(self.cipher.as_ref(), key, row.get(0)?)?;
         match row.get(1)? {
             Some(number) => self.side_files.read(number, &value),
             None => Ok(value),
         }
     }
+}
 
-    fn decrypt(&self, key: &[u8], mut value: Vec<u8>) -> Result<Bytes> {
-        let Some(cipher) = &self.cipher else { return Ok(value.into()) };
-        let damaged = || Error::Damaged("a record does not decrypt".into());
-        let (text, nonce) = value.split_last_chunk_mut().ok_or_else(damaged)?;
-        let opened = cipher.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(key), text);
-        let length = opened.map_err(|_| damaged())?.len();
-        value.truncate(length);
-        Ok(value.into())
+/// 0 for a file that has nothing yet.
+fn checked_version(connection: &Connection, cipher: Option<&RandomizedNonceKey>) -> Result<i64> {
+    let number = |query| connection.query_row(query, [], |row| row.get::<_, i64>(0));
+    match number("PRAGMA user_version")? {
+        0 if number("SELECT count(*) FROM sqlite_schema")? == 0 => Ok(0),
+        0 => Err(Error::Damaged("it is another program's database".into())),
+        version @ 1..=VERSION => {
+            let select = "SELECT value FROM records WHERE key = ?";
+            let check = connection.query_row(select, [KEY_CHECK], |row| row.get(0)).optional()?;
+            let check = check.ok_or_else(|| Error::Damaged("its first record is missing".into()))?;
+            let is_right = decrypt(cipher, KEY_CHECK, check).is_ok_and(|value| value.is_empty());
+            if is_right { Ok(version) } else { Err(Error::WrongKey) }
+        }
+        other => Err(Error::Damaged(format!("its format is {other}, not {VERSION}"))),
     }
+}
+
+fn decrypt(cipher: Option<&RandomizedNonceKey>, key: &[u8], mut value: Vec<u8>) -> Result<Bytes> {
+    let Some(cipher) = cipher else { return Ok(value.into()) };
+    let damaged = || Error::Damaged("a record does not decrypt".into());
+    let (text, nonce) = value.split_last_chunk_mut().ok_or_else(damaged)?;
+    let opened = cipher.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(key), text);
+    let length = opened.map_err(|_| damaged())?.len();
+    value.truncate(length);
+    Ok(value.into())
 }
 
 /// Where a name is that of a [`Store`](super::Store)'s method, so is the meaning.
 impl Table {
     pub(super) fn begin(&mut self) -> Result<()> {
-        let begun = self.run("BEGIN IMMEDIATE", []);
+        let begun = self.lock_for_writing();
         // A wipe holds the same lock, so none can come between this look and the commit.
-        if self.disk.is_wiped() {
-            return Err(Error::NotJoined);
-        }
+        self.disk.check_files()?;
         begun?;
         let free_bytes = self.disk.free_bytes()?;
         let is_tight = free_bytes < self.total_bytes()? + 2 * MARGIN_BYTES;
@@ -229,6 +262,17 @@ impl Table {
         (self.is_tight, self.has_deleted, self.room_left) = (is_tight, false, 0);
         self.is_roomy = !is_tight && free_bytes >= AMPLE_BYTES;
         Ok(())
+    }
+
+    fn lock_for_writing(&mut self) -> Result<()> {
+        self.connection.busy_timeout(Duration::ZERO)?;
+        let begun = while_busy(self.patience, || self.run("BEGIN IMMEDIATE", []));
+        self.connection.busy_handler(Some(wait_while_busy))?;
+        begun
+    }
+
+    pub(super) fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
     }
 
     /// Starts a transaction that only reads, and keeps no writer waiting.
@@ -264,6 +308,8 @@ impl Table {
     pub(super) fn commit(&mut self) -> Result<()> {
         self.side_files.sync()?;
         self.run("COMMIT", [])?;
+        // Nothing but a wipe takes the lock before it removes files.
+        self.disk.check_files()?;
         // Before a new value takes over a page that was not zeroed.
         if self.is_tight && self.has_deleted && self.unused_bytes().is_ok_and(|bytes| bytes > 0) {
             self.scrub();
@@ -368,9 +414,14 @@ impl Table {
     /// `secure_delete` zeroes the pages, but their earlier versions stay in the log until it is emptied.
     pub(super) fn scrub(&mut self) -> bool {
         // Shrinking would write cached pages over the zeros.
-        if self.disk.is_wiped() {
+        if self.disk.check_files().is_err() {
             return true;
         }
+        // Each of the steps below would wait for a writer that is frozen.
+        if self.lock_for_writing().is_err_and(|error| error == Error::Busy) {
+            return false;
+        }
+        self.roll_back();
         if self.is_tight {
             self.empty_log().ok();
         }
@@ -388,10 +439,17 @@ impl Table {
 impl Drop for Table {
     fn drop(&mut self) {
         self.roll_back();
+        if !self.is_prepared {
+            return;
+        }
         // Those of other processes too, as one that was killed cannot take in its own.
         let numbers = self.side_files.all().unwrap_or_default();
-        if numbers.iter().try_for_each(|number| self.take_in(*number)).is_err() {
+        for number in &numbers {
+            let taken = self.take_in(*number);
             self.roll_back();
+            if taken.is_err_and(|error| !matches!(error, Error::Damaged(_))) {
+                break;
+            }
         }
         if self.owes_shrinking || !numbers.is_empty() {
             self.bytes_since_scrub = 0;
@@ -400,14 +458,11 @@ impl Drop for Table {
     }
 }
 
-/// SQLite gives its side files the same mode. An existing file is not opened here, since closing any
-/// descriptor of it would drop the locks that SQLite holds in this process.
+/// SQLite gives its log the same mode.
 fn create_owner_only(path: &Path) -> Result<()> {
     match OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
         Ok(_) => Ok(File::open(folder(path))?.sync_all()?),
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-            Ok(std::fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY))?)
-        }
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         Err(error) => Err(Error::Io(format!("cannot create {}: {error}", path.display()))),
     }
 }
@@ -420,10 +475,14 @@ fn wait_while_busy(tries: i32) -> bool {
 
 /// Two processes that switch a new file at once get "busy" without the handler being asked.
 fn enter_wal_mode(connection: &Connection) -> Result<()> {
+    while_busy(BUSY_TIME_MAX, || Ok(connection.execute_batch("PRAGMA journal_mode = WAL")?))
+}
+
+fn while_busy(patience: Duration, attempt: impl Fn() -> Result<()>) -> Result<()> {
     let start = Instant::now();
     loop {
-        match connection.execute_batch("PRAGMA journal_mode = WAL").map_err(Error::from) {
-            Err(Error::Io(_)) if start.elapsed() < BUSY_TIME_MAX => std::thread::sleep(BUSY_PAUSE),
+        match attempt() {
+            Err(Error::Busy) if start.elapsed() < patience => std::thread::sleep(BUSY_PAUSE),
             result => return result,
         }
     }
@@ -434,6 +493,7 @@ impl From<rusqlite::Error> for Error {
         match error.sqlite_error_code() {
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::damaged(error),
             Some(ErrorCode::DiskFull) => Self::DiskFull,
+            Some(ErrorCode::DatabaseBusy) => Self::Busy,
             _ => Self::Io(format!("the device's store failed: {error}")),
         }
     }

@@ -1,6 +1,6 @@
 //! Erases a store without reading it, so that neither a lost key nor damage stands in the way.
 
-use std::fs::{self, File, OpenOptions, Permissions};
+use std::fs::{self, OpenOptions, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -28,27 +28,27 @@ pub(crate) fn wipe(store: &Path) -> io::Result<bool> {
         let paths = ends.iter().map(|end| followed_by(&real, end));
         paths.filter(|path| path.symlink_metadata().is_ok()).collect::<Vec<_>>()
     });
-    // Closing any descriptor of the store would give up the lock, so these stay open until the files are gone.
     let overwritten: Vec<_> = with_records.iter().map(|path| overwrite(path)).collect();
     let links = [store.into(), followed_by(store, ".reserve")];
     // Their keys were in the store.
     let side_files = side_files::paths(&real).unwrap_or_default();
     let all = with_records.iter().chain(&without_records).chain(&links).chain(&side_files);
     let removed: Vec<_> = all.map(|path| remove(path)).collect();
-    overwritten.into_iter().try_for_each(|file| file.map(drop))?;
+    overwritten.into_iter().collect::<io::Result<()>>()?;
     removed.into_iter().collect::<io::Result<()>>()?;
     Ok(!with_records.is_empty())
 }
 
 /// A write that is under way would put records back behind the zeros. Readers hold nothing up.
 fn keep_writers_out(store: &Path) -> Option<Connection> {
-    let connection = Connection::open_with_flags(store, OpenFlags::SQLITE_OPEN_READ_WRITE).ok()?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
+    let connection = Connection::open_with_flags_and_vfs(store, flags, postern_sys::erasing_vfs()).ok()?;
     connection.busy_timeout(WRITER_WAIT_MAX).ok()?;
     connection.execute_batch("BEGIN IMMEDIATE").ok()?;
     Some(connection)
 }
 
-fn overwrite(path: &Path) -> io::Result<File> {
+fn overwrite(path: &Path) -> io::Result<()> {
     let attempt = || {
         if !path.symlink_metadata()?.is_file() {
             return Err(io::Error::other("it is a link, or no file"));
@@ -57,7 +57,7 @@ fn overwrite(path: &Path) -> io::Result<File> {
         fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY)).ok();
         let mut file = OpenOptions::new().write(true).open(path)?;
         io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_data().map(|()| file)
+        file.sync_data()
     };
     attempt().map_err(|error| io::Error::other(format!("{} was not overwritten: {error}", path.display())))
 }

@@ -140,7 +140,9 @@ fn a_call_asks_for_mail_and_carries_no_card_or_bundle() {
     alice.wires.early.clear();
     alice.set_mode(Mode::Collect);
     assert_eq!(kinds(&alice.wires.early), ["Hello", "Ping", "Collect"]);
+    alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
     assert!(kinds(&alice.said()).contains(&"Submit".into()));
+    assert_eq!(alice.wires.early.len(), 3);
     let Up::Hello(hello) = &alice.wires.early[0] else { unreachable!() };
     assert_eq!((&hello.card, hello.custodians), (&None, pb::Hello::digest_of(&ZONES.map(contact))));
 }

@@ -28,7 +28,7 @@ fn a_mission_is_its_reachable_members_and_a_repeat_keeps_those_of_the_first_atte
     let first = to_mission(&mut alice, "STRASSE", Some("key")).unwrap();
     assert_eq!(recipients(&mut alice, first), ["bob"]);
     assert!(matches!(to_mission(&mut alice, "green", None), Err(Error::BadInput(_))));
-    assert_ne!(to_mission(&mut alice, "blue", Some("key")).unwrap().id, first.id);
+    assert!(matches!(to_mission(&mut alice, "blue", Some("key")), Err(Error::BadInput(_))));
 
     authority.name_missions(to_carol, &["Straße"]);
     authority.revoke(to_bob);

@@ -5,11 +5,17 @@ use crate::stage::*;
 
 #[test]
 fn the_first_flight_holds_everything_for_a_verified_key_only() {
-    let (_, mut alice, _, _) = pair();
+    let (authority, mut alice, _, _) = pair();
     alice.send("1");
+    // Only a bundle that has left before needs no Welcome to bear out its date.
+    alice.connect(&authority, Mode::SendOnly);
+    alice.set_mode(Mode::Offline);
     alice.set_mode(Mode::Collect);
     assert_eq!(alice.open_addresses(), ["north"]);
-    assert!(matches!(alice.said()[..], [Up::Hello(_), Up::Ping(_), Up::Collect(_), Up::Submit(_)]));
+    assert!(matches!(
+        alice.said()[..],
+        [Up::Hello(_), Up::Ping(_), Up::Collect(_), Up::Watch(_), Up::Submit(_)]
+    ));
 
     alice.break_link(alice.link);
     alice.link = alice.newest_link();

@@ -7,12 +7,15 @@ mod authority;
 mod bad_days;
 mod branches;
 mod contacts;
+mod corrections;
 mod custodians_word;
+mod damage;
 mod failover;
 mod histories;
 mod hubs;
 mod old_leases;
 mod orders;
+mod progress;
 mod receiving;
 #[allow(dead_code)]
 #[path = "../../../relay/tests/logic/rig.rs"]

@@ -166,8 +166,9 @@ fn a_new_grant_carries_only_what_was_sent_after_it() {
     authority.regrant(grant, revoked_at, alice.time());
     let later = alice.send("later");
     alice.set_mode(Mode::SendOnly);
+    alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
     alice.said();
-    alice.welcome(&authority, alice.link);
+    alice.hear(authority.directory());
     let submits = alice.submits();
     alice.stored(&submits);
     assert_eq!(

@@ -586,6 +586,33 @@ impl Phone {
         parcels
     }
 
+    /// The same for one edge with long bodies, each of which follows its parcel.
+    pub(crate) fn post_with_chunks(&mut self, authority: &Authority) -> Vec<Down> {
+        self.connect(authority, Mode::SendOnly);
+        let (mut frames, mut chunks) = (Vec::new(), Vec::new());
+        while let said @ [_, ..] = &self.answer_watches()[..] {
+            for frame in said.iter().cloned() {
+                match frame {
+                    Up::Upload(pb::Upload { bundle, index, data, mut grants }) => chunks
+                        .push(Down::Download(pb::Download { grant: grants.remove(0), bundle, index, data })),
+                    Up::Submit(submit) => {
+                        let is_whole = envelope(&submit).wrapped_key().is_some();
+                        if is_whole && submit.body.is_empty() && chunks.is_empty() {
+                            self.refuse(&submit, pb::Reason::BodyMissing, 0);
+                        } else {
+                            frames.push(parcel(&submit));
+                            frames.extend(chunks.drain(..).filter(|_| is_whole));
+                            self.stored(&[submit]);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        self.set_mode(Mode::Offline);
+        frames
+    }
+
     /// Stays connected, so that the next bundle goes on with the run.
     pub(crate) fn post_on_link(&mut self) -> Vec<Down> {
         let mut parcels = Vec::new();

@@ -10,6 +10,8 @@ use crate::human;
 
 /// After this long the device is taken to be offline.
 const REFRESH_TIME_MAX: Duration = Duration::from_secs(3);
+/// Unless this much has come in that time, as of a long directory.
+const FLOWING_BYTES: u64 = 32 << 10;
 
 #[derive(Serialize)]
 struct Row {
@@ -38,11 +40,20 @@ pub(crate) fn run(context: &Context) -> Result<()> {
 
 /// Fetches the latest grants if a relay is in reach. Returns what is left of the timeout.
 pub(super) fn refresh(device: &Client, context: &Context) -> Result<Duration> {
-    let (began, timeout) = (Instant::now(), context.timeout().min(REFRESH_TIME_MAX));
-    if device.sync(SyncLimits { timeout, bytes: None, collect: false })? != Synced::Done {
-        context
-            .out
-            .note("The relays did not answer in time, so this goes by the grants that the device has.");
+    let began = Instant::now();
+    loop {
+        let (left, traffic) =
+            (context.timeout().saturating_sub(began.elapsed()), device.status().traffic_bytes);
+        if device.sync(SyncLimits { timeout: left.min(REFRESH_TIME_MAX), bytes: None, collect: false })?
+            == Synced::Done
+        {
+            break;
+        } else if left <= REFRESH_TIME_MAX || device.status().traffic_bytes < traffic + FLOWING_BYTES {
+            context
+                .out
+                .note("The relays did not answer in time, so this goes by the grants that the device has.");
+            break;
+        }
     }
     Ok(context.timeout().saturating_sub(began.elapsed()))
 }

@@ -11,6 +11,8 @@ pub(crate) mod settings;
 pub(crate) mod wipe;
 mod words;
 
+use std::time::Duration;
+
 use anyhow::{Context as _, Result};
 use postern_device::{Client, Options, State};
 
@@ -20,10 +22,14 @@ use crate::files::read_some;
 
 /// Far more than a key with white space around it.
 const KEY_FILE_BYTES_MAX: usize = 1 << 10;
+/// Even with `--timeout 0`, another process gets this long to finish a write.
+const PATIENCE_MIN: Duration = Duration::from_secs(2);
+const STILL_QUEUED: &str = "Earlier bundles are still queued. They go on with the next send or recv.";
 
 fn open(context: &Context) -> Result<Client> {
     let home = context.home()?;
-    Client::open(home, &options(context)?).with_context(|| home.display().to_string())
+    let patience = context.timeout().max(PATIENCE_MIN);
+    Client::open_with_patience(home, &options(context)?, patience).with_context(|| home.display().to_string())
 }
 
 fn options(context: &Context) -> Result<Options> {

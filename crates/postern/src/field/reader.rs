@@ -1,18 +1,24 @@
 //! Whoever reads standard output. What has only reached a buffer on the way there is not taken yet.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::FileType;
+use rustix::fs::{FileType, OFlags};
+use rustix::io::retry_on_intr;
 
 use crate::exit::unfinished;
 
 /// No event says that a pipe is empty, so it is looked at ever more rarely.
 const LOOK_MIN: Duration = Duration::from_micros(10);
 const LOOK_MAX: Duration = Duration::from_millis(50);
+/// A pipe that has any room takes this much without waiting.
+const PIECE_BYTES: usize = 4_096;
+const NOT_READ: &str = "the output is not being read; what is unread will come again";
 
 pub(super) struct Reader {
     kind: FileType,
@@ -22,7 +28,30 @@ pub(super) struct Reader {
 
 impl Reader {
     pub(super) fn of_stdout(patience: Option<Duration>) -> Result<Self> {
-        Ok(Self { kind: FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode), patience })
+        let kind = FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode);
+        if kind == FileType::RegularFile && follows_torn_line()? {
+            writeln!(io::stdout())?;
+        }
+        Ok(Self { kind, patience })
+    }
+
+    /// For a line that may be longer than the buffer on the way, where a plain write would wait for ever.
+    pub(super) fn print(&self, line: String) -> Result<()> {
+        let (stdout, line) = (io::stdout(), line + "\n");
+        let Some(patience) = self.patience.filter(|_| matches!(self.kind, FileType::Fifo | FileType::Socket))
+        else {
+            return Ok(stdout.lock().write_all(line.as_bytes())?);
+        };
+        let mut rest = line.as_bytes();
+        while !rest.is_empty() {
+            let mut watched = [PollFd::new(&stdout, PollFlags::OUT)];
+            if retry_on_intr(|| poll(&mut watched, Timespec::try_from(patience).ok().as_ref()))? == 0 {
+                return Err(unfinished(NOT_READ));
+            }
+            let piece = &rest[..rest.len().min(PIECE_BYTES)];
+            rest = &rest[retry_on_intr(|| rustix::io::write(&stdout, piece)).map_err(io::Error::from)?..];
+        }
+        Ok(())
     }
 
     /// Waits until all that was printed has been read. Called after each line, it also keeps a reader
@@ -38,7 +67,7 @@ impl Reader {
             let pause =
                 if unread == 0 { Duration::ZERO } else { (start.elapsed() / 4).clamp(LOOK_MIN, LOOK_MAX) };
             let mut watched = [PollFd::new(&stdout, PollFlags::empty())];
-            rustix::io::retry_on_intr(|| poll(&mut watched, Timespec::try_from(pause).ok().as_ref()))?;
+            retry_on_intr(|| poll(&mut watched, Timespec::try_from(pause).ok().as_ref()))?;
             // A socket whose reader leaves drops what was unread, and shows an error. A pipe keeps it.
             let is_lost = watched[0].revents().contains(PollFlags::ERR)
                 && (self.kind == FileType::Socket || postern_sys::unread_bytes(stdout.as_raw_fd())? > 0);
@@ -47,7 +76,7 @@ impl Reader {
             } else if unread == 0 {
                 return Ok(());
             } else if self.patience.is_some_and(|patience| start.elapsed() > patience) {
-                return Err(unfinished("the output is not being read; what is unread will come again"));
+                return Err(unfinished(NOT_READ));
             }
         }
     }
@@ -59,4 +88,19 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// Whether the file that is standard output has an unfinished line where the next would go, as after a kill or a full
+/// disk. That line's bundle comes again, and must not be glued to it.
+fn follows_torn_line() -> Result<bool> {
+    let stdout = io::stdout();
+    let end = if rustix::fs::fcntl_getfl(&stdout)?.contains(OFlags::APPEND) {
+        rustix::fs::fstat(&stdout)?.st_size as u64
+    } else {
+        rustix::fs::tell(&stdout)?
+    };
+    let mut last = [0];
+    // The descriptor is only for writing. If the file cannot be read, an empty line is the lesser harm.
+    let mut read = || File::open("/dev/stdout")?.read_exact_at(&mut last, end - 1);
+    Ok(end > 0 && (read().is_err() || last != *b"\n"))
 }

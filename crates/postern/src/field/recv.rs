@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use postern_device::{Bundle, Client, Delay, Delivery, Error, Event, Skipped, State, SyncLimits};
+use postern_device::{Bundle, Client, Delay, Delivery, Error, Event, Skipped, State, SyncLimits, Synced};
 use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
@@ -85,23 +85,15 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
     let reader = Reader::of_stdout((!endless).then(|| context.timeout().max(READER_TIME_MIN)))?;
     let teller = Teller { device: &device, reader, options, out };
     let mut deadline = Instant::now() + context.timeout();
-    let (mut traffic, mut caught_up) = (0, false);
+    let (mut traffic, mut caught_up, mut has_told) = (0, false, false);
     loop {
         let wait = if endless { FOLLOW_WAIT } else { deadline.saturating_duration_since(Instant::now()) };
-        let mut events = device.next_events(BATCH, wait)?;
-        let is_revoked = events.contains(&Event::Revoked);
-        let end = events.iter().position(|event| *event == Event::CaughtUp).filter(|_| !options.follow);
-        events.truncate(end.unwrap_or(usize::MAX));
-        // A receipt that is on its way may replace these, so they are told last.
-        events.retain(|event| {
-            options.follow || !matches!(event, Event::Delivery(it) if it.state == State::Held)
-        });
-        teller.tell(&events)?;
-        if is_revoked {
-            teller.tell_outcomes()?;
-            bail!(Error::Revoked);
-        } else if end.is_some() {
-            finish_sending(&device, deadline)?;
+        let events = device.next_events(BATCH, wait)?;
+        teller.tell_news(&events)?;
+        has_told |= events.iter().any(|event| matches!(event, Event::Bundle(_) | Event::Skipped(_)));
+        if !options.follow && events.contains(&Event::CaughtUp) {
+            finish_sending(&device, deadline, out)?;
+            teller.tell_late_mail()?;
             teller.tell_outcomes()?;
             return out.result(&Line::CaughtUp, "Caught up.");
         }
@@ -113,15 +105,16 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
         if endless || Instant::now() < deadline {
             continue;
         }
-        // The default timeout does not cut off a long backlog that is still coming in.
+        // The default timeout does not cut off a long backlog that is still coming in, or still being read.
         let status = device.status();
-        let flowing = matches!(status.delay, None | Some(Delay::Collecting | Delay::DiskFull))
-            && !caught_up
+        let is_coming = matches!(status.delay, None | Some(Delay::Collecting | Delay::DiskFull))
             && status.traffic_bytes > traffic + FLOWING_BYTES;
-        if flowing && context.chosen_timeout.is_none() {
+        let is_being_read =
+            std::mem::take(&mut has_told) && (status.delay.is_none() || device.unconfirmed()? > 0);
+        if (is_coming || is_being_read) && !caught_up && context.chosen_timeout.is_none() {
             (deadline, traffic) = (Instant::now() + context.timeout(), status.traffic_bytes);
         } else if caught_up {
-            return Ok(());
+            return teller.tell_late_mail();
         } else {
             let delay = status.delay.unwrap_or(Delay::Collecting);
             teller.tell_outcomes()?;
@@ -132,10 +125,14 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
 }
 
 /// What `send` left queued goes with this connection, and the receipts that relays have come with it.
-fn finish_sending(device: &Client, deadline: Instant) -> Result<()> {
+fn finish_sending(device: &Client, deadline: Instant, out: Output) -> Result<()> {
     if device.status().queued || device.awaits_receipts() {
         let timeout = deadline.saturating_duration_since(Instant::now());
-        device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
+        if device.sync(SyncLimits { timeout, bytes: None, collect: false })? != Synced::Done
+            && device.status().queued
+        {
+            out.hint(super::STILL_QUEUED);
+        }
     }
     Ok(())
 }
@@ -149,10 +146,35 @@ struct Teller<'a> {
 }
 
 impl Teller<'_> {
-    fn tell(&self, events: &[Event]) -> Result<()> {
+    fn tell_news(&self, events: &[Event]) -> Result<()> {
+        // These are told last. A receipt that is on its way may replace a hold.
+        let is_for_the_end = |event: &&Event| match event {
+            Event::Delivery(delivery) => delivery.state == State::Held,
+            event => **event == Event::CaughtUp,
+        };
+        self.tell(events.iter().filter(|event| self.options.follow || !is_for_the_end(event)))?;
+        if events.contains(&Event::Revoked) {
+            self.tell_outcomes()?;
+            bail!(Error::Revoked);
+        }
+        Ok(())
+    }
+
+    /// What has come since the verdict is signed for, so no relay would wake the phone for it.
+    fn tell_late_mail(&self) -> Result<()> {
+        self.device.go_offline();
+        loop {
+            match &self.device.next_events(BATCH, Duration::ZERO)?[..] {
+                [] => return Ok(()),
+                events => self.tell_news(events)?,
+            }
+        }
+    }
+
+    fn tell<'e>(&self, events: impl IntoIterator<Item = &'e Event>) -> Result<()> {
         let (mut number, mut outcomes) = (None, Vec::new());
-        let printed = events.iter().try_for_each(|event| {
-            let printed = print(event, self.options, self.out)?;
+        let printed = events.into_iter().try_for_each(|event| {
+            let printed = print(event, self.options, self.out, &self.reader)?;
             self.reader.await_taken()?;
             number = printed.or(number);
             if let Event::Delivery(delivery) = event
@@ -178,7 +200,7 @@ impl Teller<'_> {
 }
 
 /// Returns the number to confirm the event by, if it has one.
-fn print(event: &Event, options: &Options, out: Output) -> Result<Option<u64>> {
+fn print(event: &Event, options: &Options, out: Output, reader: &Reader) -> Result<Option<u64>> {
     match event {
         Event::Bundle(bundle) => {
             if let Some(dir) = &options.save {
@@ -193,10 +215,8 @@ fn print(event: &Event, options: &Options, out: Output) -> Result<Option<u64>> {
                 mission: mission.as_deref(),
                 sent_at: sent_at.filter(|_| mission.is_some()),
             };
-            out.result(
-                &line,
-                if out.json { String::new() } else { describe(bundle, options.save.is_some()) },
-            )?;
+            let text = if out.json { String::new() } else { describe(bundle, options.save.is_some()) };
+            reader.print(out.line(&line, text)?)?;
             return Ok(Some(bundle.number));
         }
         Event::Skipped(Skipped { number, from, count: skipped, reason, at_least, .. }) => {

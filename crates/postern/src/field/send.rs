@@ -1,9 +1,9 @@
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use jiff::Timestamp;
-use postern_device::{Client, Delivery, Outgoing, State, SyncLimits, Time, ToMission};
+use postern_device::{Client, Delivery, Outgoing, Pending, State, SyncLimits, Synced, Time, ToMission};
 use postern_names::is_same_name;
 use postern_operator::{authority_time, normal_name, parse_date, parse_duration};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
@@ -16,6 +16,7 @@ use crate::exit::{bad_input, unfinished};
 use crate::files::read_some;
 
 const GRANTS_TIME_MAX: Duration = Duration::from_secs(1);
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(
@@ -68,6 +69,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     }
     let (payload, idempotency_key, mut timeout) =
         (&payload[..], idempotency_key.as_deref(), context.timeout());
+    let has_earlier = device.status().queued;
     if mission.is_some() {
         timeout = contacts::refresh(&device, context)?;
     }
@@ -80,6 +82,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         (None, Some(at)) => device.send_until(&to, payload, at, idempotency_key),
         (None, None) => device.send(Outgoing { to: &to, payload, valid_for, idempotency_key }),
     }?;
+    let began = Instant::now();
     let deliveries = device.wait_accepted(sent.id, timeout)?;
     let sent = device.sent(sent.id)?.unwrap_or(sent);
 
@@ -95,6 +98,13 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let outcome =
         json!({"id": sent.id, "state": state, "expires_at": sent.expires_at, "recipients": recipients});
     context.out.result(&outcome, format!("{} {state}", sent.id))?;
+    // Its own end is told already, whatever becomes of these.
+    if has_earlier
+        && send_earlier(&device, sent.number, || timeout.saturating_sub(began.elapsed())) == Ok(false)
+        && waiting.is_none()
+    {
+        context.out.hint(super::STILL_QUEUED);
+    }
     if !failed.is_empty() {
         // The exit code tells these ends. If that cannot be noted, `recv` tells them again.
         device.confirm_outcomes(&failed).ok();
@@ -114,9 +124,26 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
             "held for {to}, since nothing permits the edge at present; relays keep it, and deliver it if that \
              changes before it expires"
         ))),
-        Some(delivery) => Err(unfinished(why_queued(&device, delivery)?)),
+        Some(delivery) => Err(unfinished(why_queued(&device, delivery))),
         None => Ok(()),
     }
+}
+
+/// Returns whether all that was queued before this number has gone, or cannot go at present.
+fn send_earlier(
+    device: &Client,
+    number: u64,
+    time_left: impl Fn() -> Duration,
+) -> postern_device::Result<bool> {
+    while !time_left().is_zero() {
+        let limits = SyncLimits { timeout: time_left().min(LOOK_INTERVAL), bytes: None, collect: false };
+        // Other processes may keep the outbox from ever being empty.
+        let is_earlier = |pending: &Pending| pending.sent.number < number && pending.state == State::Queued;
+        if device.sync(limits)? == Synced::Done || !device.outbox()?.iter().any(is_earlier) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// By authority time, since this machine's clock may be wrong.
@@ -141,9 +168,10 @@ fn is_contact(device: &Client, recipient: &str, word: &str, timeout: Duration) -
     Ok(device.can_reach(word))
 }
 
-fn why_queued(device: &Client, delivery: &Delivery) -> Result<String> {
-    let pending =
-        device.outbox()?.into_iter().find(|each| each.sent.id == delivery.id && each.to == delivery.to);
+fn why_queued(device: &Client, delivery: &Delivery) -> String {
+    // It is queued, whether or not the store can say why just now.
+    let mut outbox = device.outbox().unwrap_or_default().into_iter();
+    let pending = outbox.find(|each| each.sent.id == delivery.id && each.to == delivery.to);
     let cause = pending.map(|pending| format!(" ({})", pending.waits_for)).unwrap_or_default();
-    Ok(format!("still queued for {}{cause}; it goes with the next send or recv", delivery.to))
+    format!("still queued for {}{cause}; it goes with the next send or recv", delivery.to)
 }

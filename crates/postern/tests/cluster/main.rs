@@ -2,6 +2,8 @@
 //! A sends; B and C receive. A failed test leaves its folder, with every node's log, in `target/tmp`.
 
 mod admission;
+mod applications;
+mod budgets;
 mod client;
 mod custody;
 mod devices;

@@ -135,6 +135,10 @@ impl Notes {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some()
     }
 
+    pub(crate) fn count(&self, device: DeviceId) -> usize {
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len())
+    }
+
     pub(crate) fn count_cancelled(&self, device: DeviceId, grant: GrantId) -> usize {
         let [first, last] = [0, u8::MAX].map(|byte| Subject::Cancelled(grant, BundleId([byte; 16])));
         self.mailboxes.get(&device).map_or(0, |mailbox| counted(mailbox.notes.range(first..=last)).count())

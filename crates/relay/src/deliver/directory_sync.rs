@@ -30,6 +30,7 @@ pub(super) struct UnsentPapers {
     had: u64,
     /// After a Hello, the serial of the last receipt that the device remembers.
     receipt_serial: Option<u64>,
+    reminders_from: GrantId,
     /// By their numbers. `None` once the last frame has gone, which may be empty.
     papers: Option<BinaryHeap<Reverse<(u64, Paper)>>>,
     carded: IdSet<DeviceId>,
@@ -56,7 +57,9 @@ impl UnsentPapers {
 
     /// Lists an edge's new papers, and has the device reminded of the receipts there that it has forgotten.
     fn look_at(&mut self, edge: &Edge, directory: &Directory, device: DeviceId, reminders: &mut ReceiptFeed) {
-        let above_serial = self.receipt_serial.filter(|_| edge.terms.recipient == device);
+        let above_serial = self
+            .receipt_serial
+            .filter(|_| edge.terms.recipient == device && edge.terms.grant >= self.reminders_from);
         if above_serial.zip(edge.queue.as_ref()).is_some_and(|(last, it)| it.receipts.serial_max() > last) {
             reminders.want(edge.terms.grant, Wanted { above_serial, ..Wanted::default() });
         }
@@ -123,8 +126,11 @@ impl Delivering<'_> {
     /// Begins to look at all of the device's edges, for papers and for receipts after `receipt_serial`.
     pub(super) fn sync_directory(&mut self, net: &mut Sockets, link: LinkId, receipt_serial: u64) {
         if let Some(session) = self.sessions.all.get_mut(&link) {
-            session.unsent_papers =
-                UnsentPapers { receipt_serial: Some(receipt_serial), ..Default::default() };
+            session.unsent_papers = UnsentPapers {
+                receipt_serial: Some(receipt_serial),
+                reminders_from: session.reminders_from,
+                ..Default::default()
+            };
             session.changed_edges = None;
         }
         self.sync_changed_edges(net, link);
@@ -162,7 +168,7 @@ impl Delivering<'_> {
             (unseen, had, through, Some(BinaryHeap::new()));
         unsent.add_card(directory, device);
         session.directory_through = had.max(through);
-        session.is_directory_due = false;
+        (session.is_directory_due, session.is_end_due) = (false, true);
     }
 
     /// Returns whether the device has been sent all. Nothing of its mailbox goes before that.

@@ -3,7 +3,7 @@
 use postern_wire::limits::{DEVICE_LINKS_MAX, ENROLMENT_BYTES_MAX, KNOCKS};
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{DeviceId, LinkId, Nonce, Partition, PublicKey, Signable, WireError};
+use postern_wire::{DeviceId, GrantId, LinkId, Nonce, Partition, PublicKey, Signable, WireError};
 
 use super::session::Stage;
 use super::{Delivering, Sessions};
@@ -65,6 +65,8 @@ impl Delivering<'_> {
         session.has_seen = (self.view.keys.needless_through(hello.signer), hello.bulletin);
         session.directory_through = hello.directory;
         session.has_custodians = hello.custodians;
+        session.wants_ends = hello.wants_ends;
+        session.reminders_from = GrantId::parse(&hello.reminders_from).unwrap_or_default();
         let (key, caller, served) = (session.key, session.caller, session.served());
         let (device, partition) =
             match served.map_or_else(|| self.identify(hello.card.as_ref(), caller, key), Ok) {
@@ -193,6 +195,7 @@ impl Delivering<'_> {
             session.has_custodians = 0;
         }
         let welcome = pb::Welcome {
+            marks_ends: session.wants_ends,
             lease: self.view.gate.lease().map(|lease| lease.proof().clone()),
             signers: self.view.keys.signers_after(signer),
             bulletin: (bulletin != self.view.bulletin)

@@ -67,6 +67,8 @@ pub(crate) struct Sessions {
     excuses: Allowances,
     /// Bundles, since the boot.
     handed: u64,
+    /// At the last tick.
+    last_time: Option<postern_wire::Reading>,
 }
 
 pub(crate) struct Delivering<'a> {

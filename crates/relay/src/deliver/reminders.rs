@@ -25,6 +25,10 @@ impl Session {
             && let Some(receipts) = self.reminders.next_batch(&mut custody.mail_mut(), Reader::Session(link))
         {
             fence.tell(net, link, ToDevice::Reminders(pb::Receipts { receipts }));
+            self.is_end_due = true;
+        }
+        if self.reminders.is_idle() && std::mem::take(&mut self.is_end_due) && self.wants_ends {
+            fence.tell(net, link, ToDevice::Synced(pb::Synced {}));
         }
         self.reminders.is_idle()
     }

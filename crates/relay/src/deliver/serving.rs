@@ -1,8 +1,10 @@
 //! Whose session is served when. No turn serves or looks at more than a fixed number, and a device that has cost
 //! too much work rests.
 
+use std::time::Duration;
+
 use postern_wire::limits::{DEVICE_SILENCE_MAX, HANDSHAKE_TIME_MAX};
-use postern_wire::{BootTime, DeviceId, IdSet, LinkId, Partition};
+use postern_wire::{BootTime, DeviceId, IdSet, LinkId, Partition, Reading};
 
 use super::stream::Stream;
 use super::{Delivering, Sessions};
@@ -15,6 +17,8 @@ const REVIEWS_A_TICK: usize = 4_096;
 const SERVING_STEPS: usize = 32;
 /// A frame or a serving that takes no more is not charged for. The event loop shares those out by itself.
 const FREE_STEPS: u64 = 64;
+/// Devices put up with this much.
+const TIME_STEP_MAX: Duration = Duration::from_secs(3);
 
 impl Sessions {
     pub(crate) fn has_awake(&self) -> bool {
@@ -94,6 +98,7 @@ impl Delivering<'_> {
 
     pub(crate) fn tick_sessions(&mut self, net: &mut Sockets) {
         self.sessions.end_rests(net, self.view.now);
+        self.follow_time(net);
         if self.sessions.unreviewed.is_empty() {
             self.sessions.unreviewed.extend(self.sessions.all.keys());
             self.sessions.cutoffs.forget_old(self.view.now);
@@ -108,6 +113,18 @@ impl Delivering<'_> {
         }
         if self.sessions.unreviewed.is_empty() {
             self.sessions.load.end_round();
+        }
+    }
+
+    /// Devices date bundles by counting on from their Welcome. When the time is set, they have to greet again.
+    fn follow_time(&mut self, net: &mut Sockets) {
+        let Some(time) = self.view.gate.time(self.view.now) else { return };
+        let Some(last) = self.sessions.last_time.replace(Reading::exact(time, self.view.now)) else { return };
+        let expected = last.at(self.view.now);
+        if (time.early - expected.late).max(expected.early - time.late) > TIME_STEP_MAX {
+            Vec::from_iter(self.sessions.all.keys().copied())
+                .into_iter()
+                .for_each(|link| self.reset(net, link));
         }
     }
 
@@ -126,7 +143,10 @@ impl Delivering<'_> {
         let has_trouble =
             troubled.contains(&partition) || self.view.gate.revocations.is_device_suspended(device);
         let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());
-        if session.stream.as_mut().is_some_and(|stream| stream.retry_blocked(self.view.now)) || is_waiting {
+        let has_work = |stream: &mut Stream| {
+            stream.follow_cancellations(device, self.custody) | stream.retry_blocked(self.view.now)
+        };
+        if session.stream.as_mut().is_some_and(has_work) || is_waiting {
             self.sessions.wake(link);
         }
     }

@@ -42,6 +42,11 @@ pub(super) struct Session {
     /// The edges with a new grant or card since the device was last told. `None` if any may have one.
     pub(super) changed_edges: Option<Vec<GrantId>>,
     pub(super) unsent_papers: UnsentPapers,
+    /// The device wants to hear when it has been sent all papers and reminders, and has been sent some since it last did.
+    pub(super) wants_ends: bool,
+    pub(super) is_end_due: bool,
+    /// Its Hello asks for no reminders of lower grants.
+    pub(super) reminders_from: GrantId,
     /// A few bytes that ask for the whole directory, so they are answered once a turn at most.
     pub(super) repeated_hello: Option<Box<pb::Hello>>,
 
@@ -77,6 +82,9 @@ impl Sessions {
             is_directory_due: false,
             changed_edges: None,
             unsent_papers: UnsentPapers::default(),
+            wants_ends: false,
+            is_end_due: false,
+            reminders_from: GrantId::default(),
             repeated_hello: None,
 
             stream: None,

@@ -67,6 +67,8 @@ pub(super) struct Flow {
     pub(super) blocked: Option<Reason>,
     /// Bundles that were passed over, where an operator has released only some.
     pub(super) quarantined: u64,
+    /// How many of the edge's bundles were cancelled at the last look.
+    cancelled: usize,
 }
 
 struct Piece {
@@ -116,6 +118,10 @@ pub(super) struct Stream {
     /// The newest that the device can read.
     pub(super) envelope_version: u32,
     pub(super) care: Care,
+    /// See `Collect.frugal_from`.
+    pub(super) frugal_from: u32,
+    /// How many notes the mailbox had at the last look.
+    notes: usize,
 }
 
 /// What releasing needs of the relay.
@@ -138,8 +144,10 @@ struct Context<'a, 'net> {
 }
 
 impl Stream {
-    pub(super) fn of(device: DeviceId, care: Care, custody: &Custody, view: View) -> Self {
-        let mut stream = Self::new(custody.directory().list_incoming(device), care);
+    pub(super) fn of(device: DeviceId, care: Care, custody: &Custody, view: View, frugal_from: u32) -> Self {
+        let notes = custody.notes().count(device);
+        let mut stream =
+            Self { frugal_from, notes, ..Self::new(custody.directory().list_incoming(device), care) };
         stream.open_some(custody, view);
         stream
     }
@@ -151,10 +159,12 @@ impl Stream {
             Verdict::Wait(reason) | Verdict::Refuse(reason) => !reason.concerns_relay(),
             Verdict::Release(_) | Verdict::Notice(_) => false,
         };
-        let waiting: Vec<_> = take_some(&mut self.unopened)
+        let mut waiting: Vec<_> = take_some(&mut self.unopened)
             .filter_map(|grant| Some((grant, custody.directory().queue(grant)?)))
             .filter(|(grant, queue)| queue.bundles > 0 && !self.flows.contains_key(grant))
             .collect();
+        let first = self.frugal_from as usize % waiting.len().max(1);
+        waiting.rotate_left(first);
         let due = || waiting.iter().filter(|(grant, _)| !is_held(*grant)).map(|(_, queue)| *queue);
         let was_short = self.is_short();
         (self.bundles, self.bytes) =
@@ -213,6 +223,8 @@ impl Stream {
             wants_comparison: false,
             envelope_version: 1,
             care,
+            frugal_from: 0,
+            notes: 0,
         }
     }
 
@@ -259,6 +271,23 @@ impl Stream {
         } else if flow.prompt_reads > 0 {
             flow.prompt_reads = (flow.prompt_reads + 1).min(PROMPT_READS_MAX);
         }
+    }
+
+    /// Starts the edges again on which something has been cancelled, and returns whether there are any. The device may
+    /// have had no room for that bundle, and have dropped all behind it.
+    pub(super) fn follow_cancellations(&mut self, device: DeviceId, custody: &Custody) -> bool {
+        let notes = custody.notes();
+        if std::mem::replace(&mut self.notes, notes.count(device)) == self.notes {
+            return false;
+        }
+        let has_more = |(grant, flow): (&GrantId, &mut Flow)| {
+            let cancelled = notes.count_cancelled(device, *grant);
+            (std::mem::replace(&mut flow.cancelled, cancelled) < cancelled).then_some(*grant)
+        };
+        let mut grants = Vec::from_iter(work::counted(self.flows.iter_mut()).filter_map(has_more));
+        grants.sort_unstable();
+        grants.iter().for_each(|grant| self.start(*grant));
+        !grants.is_empty()
     }
 
     /// Returns whether there is anything to try again.
@@ -407,6 +436,7 @@ impl Stream {
             }
         };
         let is_last = next_chunk >= chunks;
+        let brings_chunk = self.frugal_from > 0 && chunk.is_none() && !is_last;
         let piece = Piece {
             grant,
             rank,
@@ -430,7 +460,9 @@ impl Stream {
             context.drained += u32::from(flow.prompt_reads == 0);
             flow.prompt_reads = flow.prompt_reads.saturating_sub(1);
         }
-        if !(is_last && is_edges_last) {
+        if brings_chunk {
+            self.read_next(context, grant);
+        } else if !(is_last && is_edges_last) {
             flow.is_in_rotation = true;
             self.rotation.push(grant, flow.prompt_reads > 0);
         }

@@ -141,6 +141,8 @@ impl Member {
     fn hello(&self, receipt_serial: u64) -> Vec<u8> {
         let card = Some(self.card.clone());
         frame(FromDevice::Hello(pb::Hello {
+            wants_ends: true,
+            reminders_from: Default::default(),
             custodians: 0,
             retirement: None,
             challenge: Default::default(),

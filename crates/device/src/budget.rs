@@ -1,0 +1,59 @@
+//! Counts the bytes that cross the links, against the application's budget.
+
+/// A frame's length, and the header and tag of the record that it travels in.
+pub(crate) const FRAME_OVERHEAD_BYTES: u64 = 26;
+/// A few relays' Welcomes. A budget that ended before the greeting would never achieve anything.
+const GREETING_BYTES_MAX: u64 = 8 << 10;
+/// What the smallest budget has after the greeting: enough to ask how much of a body the relay has, and begin a chunk.
+const WORK_BYTES_MIN: u64 = 1 << 10;
+
+#[derive(Default)]
+pub(crate) struct Budget {
+    /// Of frames alone, since the device was opened.
+    pub traffic_bytes: u64,
+    /// The same with their overhead.
+    pub spent_bytes: u64,
+    /// The count of spent bytes at which it ends.
+    limit: Option<u64>,
+    /// Until a link has greeted: how much has been spent on other things than mail.
+    greeting_bytes: Option<u64>,
+    mail_bytes: u64,
+}
+
+impl Budget {
+    pub(crate) fn set(&mut self, bytes: Option<u64>) {
+        self.limit = bytes.map(|bytes| self.spent_bytes.saturating_add(bytes)).filter(|it| *it < u64::MAX);
+        (self.greeting_bytes, self.mail_bytes) = (bytes.filter(|bytes| *bytes > 0).map(|_| 0), 0);
+    }
+
+    pub(crate) fn count(&mut self, frame_bytes: usize, is_mail: bool) {
+        let bytes = frame_bytes as u64 + FRAME_OVERHEAD_BYTES;
+        self.traffic_bytes += frame_bytes as u64;
+        self.spent_bytes += bytes;
+        match &mut self.greeting_bytes {
+            Some(greeting_bytes) if !is_mail => *greeting_bytes += bytes,
+            _ => self.mail_bytes += bytes,
+        }
+    }
+
+    pub(crate) fn note_greeted(&mut self) {
+        if self.greeting_bytes.take().is_some() {
+            let least = self.spent_bytes - self.mail_bytes + WORK_BYTES_MIN;
+            self.limit = self.limit.map(|limit| limit.max(least));
+        }
+    }
+
+    pub(crate) fn is_limited(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// `u64::MAX` without a limit.
+    pub(crate) fn left(&self) -> u64 {
+        self.limit.map_or(u64::MAX, |limit| limit.saturating_sub(self.spent_bytes))
+    }
+
+    /// Whether it pays for no further attempt to be greeted.
+    pub(crate) fn is_spent(&self) -> bool {
+        self.left() == 0 && self.greeting_bytes.is_none_or(|bytes| bytes >= GREETING_BYTES_MAX)
+    }
+}

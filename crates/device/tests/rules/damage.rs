@@ -1,0 +1,239 @@
+//! Files that are lost, changed or refused. Each costs only what is in it.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use postern_device::{Config, Device, Error, Event, Mode, Skip, SqliteStore, State, Store};
+use postern_wire::{Entropy, pb};
+
+use crate::stage::*;
+
+const LONG_BYTES: usize = 600 << 10;
+
+fn open(folder: &Path, key: Option<&[u8; 32]>) -> postern_device::Result<Box<dyn Store>> {
+    Ok(Box::new(SqliteStore::open(&folder.join("db"), key)?))
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = folder.read_dir().unwrap().map(|file| file.unwrap().path());
+    paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+}
+
+fn side_file(folder: &Path) -> PathBuf {
+    files(folder).into_keys().find(|path| path.to_str().unwrap().contains(".side-")).unwrap()
+}
+
+/// The folder as a kill would leave it.
+fn killed(folder: &Path) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for (path, bytes) in files(folder) {
+        std::fs::write(copy.path().join(path.file_name().unwrap()), bytes).unwrap();
+    }
+    copy
+}
+
+const MISHAPS: [fn(&Path); 3] = [
+    |path| std::fs::remove_file(path).unwrap(),
+    |path| std::fs::write(path, b"short").unwrap(),
+    |path| {
+        std::fs::write(path, Vec::from_iter(std::fs::read(path).unwrap().iter().map(|byte| !byte))).unwrap()
+    },
+];
+
+/// Alice may send to Bob. The one who is named has a store in the folder.
+fn pair_with_folder(name: &str, folder: &Path) -> (Authority, Phone, Phone) {
+    let mut authority = Authority::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(|each| {
+        let invite = authority.invite(each);
+        Phone::redeem(&mut authority, &invite, (each == name).then(|| open(folder, None).unwrap()))
+    });
+    authority.grant(alice.device.id(), bob.device.id(), EPOCH);
+    alice.post(&authority);
+    bob.connect(&authority, Mode::Collect);
+    (authority, alice, bob)
+}
+
+#[test]
+fn an_unreadable_item_becomes_a_notice_and_the_rest_go_on() {
+    for mishap in MISHAPS {
+        let folder = tempfile::tempdir().unwrap();
+        let (authority, mut alice, mut bob) = pair_with_folder("bob", folder.path());
+        alice.send("before");
+        let long = alice.send_for(&["bob"], &vec![7; LONG_BYTES], HOUR);
+        alice.send("after");
+        bob.hear_all(alice.post_with_chunks(&authority));
+        mishap(&side_file(folder.path()));
+        let events = bob.events();
+        let [Event::Bundle(_), Event::Skipped(notice), Event::Bundle(after)] = &events[..] else {
+            panic!("{events:?}")
+        };
+        assert_eq!((notice.reason, &notice.from[..], notice.count), (Skip::Damaged, "alice", 1));
+        assert_eq!((&notice.ids[..], &after.payload[..]), (&[long.id][..], &b"after"[..]));
+        bob.device.confirm(1).unwrap();
+        assert_eq!(bob.device.unconfirmed(), Ok(2));
+        bob.device.confirm(3).unwrap();
+        assert_eq!(bob.device.unconfirmed(), Ok(0));
+    }
+}
+
+#[test]
+fn an_unreadable_part_of_a_download_is_fetched_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (authority, mut alice, mut bob) = pair_with_folder("bob", folder.path());
+    alice.send_for(&["bob"], &vec![7; LONG_BYTES], HOUR);
+    let frames = alice.post_with_chunks(&authority);
+    let (last, others) = frames.split_last().unwrap();
+    bob.hear_all(others.to_vec());
+    bob.drain();
+    bob.wait(millis(1000));
+    MISHAPS[0](&side_file(folder.path()));
+    bob.hear(last.clone());
+    assert_eq!(bob.device.store_failure(), None);
+    bob.hear_all(frames);
+    assert!(
+        bob.events().iter().any(|event| matches!(event, Event::Bundle(it) if it.payload.len() == LONG_BYTES))
+    );
+}
+
+#[test]
+fn an_unreadable_bundle_in_the_outbox_ends_alone() {
+    for mishap in MISHAPS {
+        let folder = tempfile::tempdir().unwrap();
+        let (authority, mut alice, mut bob) = pair_with_folder("alice", folder.path());
+        let sent = [alice.send_for(&["bob"], &vec![7; LONG_BYTES], HOUR), alice.send("after")];
+        mishap(&side_file(folder.path()));
+        let frames = alice.post_with_chunks(&authority);
+        assert_eq!(sent.map(|sent| alice.state(sent)), [State::Unknown, State::Accepted]);
+        bob.hear_all(frames);
+        assert_eq!(bob.story(), ["1 abandoned", "after"]);
+    }
+}
+
+fn store_with_side_file(folder: &Path, key: Option<&[u8; 32]>) -> Box<dyn Store> {
+    let mut store = open(folder, key).unwrap();
+    store.begin().unwrap();
+    store.put(b"a", vec![7; LONG_BYTES]).unwrap();
+    store.commit().unwrap();
+    store
+}
+
+#[test]
+fn a_store_that_is_refused_is_not_touched() {
+    let without_index = |folder: &Path| {
+        let mut files = files(folder);
+        files.remove(&folder.join("db-shm"));
+        files
+    };
+    let changes = ["", "PRAGMA user_version = 99", "PRAGMA user_version = 0"];
+    for (change, is_closed) in changes.into_iter().flat_map(|change| [(change, false), (change, true)]) {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_with_side_file(folder.path(), Some(&[1; 32]));
+        let (first, change_in) = (killed(folder.path()), |folder: &Path| {
+            let connection = rusqlite::Connection::open(folder.join("db")).unwrap();
+            connection.execute_batch(&format!("SELECT count(*) FROM records; {change}")).unwrap();
+            connection
+        });
+        drop(store);
+        let connection = change_in(first.path());
+        let folder = if is_closed { (drop(connection), first).1 } else { killed(first.path()) };
+        let before = without_index(folder.path());
+        let refusal = open(folder.path(), (!change.is_empty()).then_some(&[1; 32])).err().unwrap();
+        assert_eq!(refusal.code(), if change.is_empty() { "wrong_key" } else { "damaged" });
+        assert!(without_index(folder.path()) == before, "after {change:?}");
+    }
+}
+
+#[test]
+fn a_length_from_the_disk_is_not_believed() {
+    let folder = tempfile::tempdir().unwrap();
+    let _open = store_with_side_file(folder.path(), None);
+    let folder = killed(folder.path());
+    let place = postcard::to_stdvec(&(0u64, 1u64 << 60, [0u8; 32])).unwrap();
+    let connection = rusqlite::Connection::open(folder.path().join("db")).unwrap();
+    connection.execute("UPDATE records SET value = ? WHERE side_file IS NOT NULL", [place]).unwrap();
+    drop(connection);
+    assert!(matches!(open(folder.path(), None).unwrap().get(b"a"), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn no_commit_is_confirmed_that_the_next_start_would_not_find() {
+    for (name, code) in [("db-wal", "damaged"), ("db-shm", "damaged"), ("db", "not_joined")] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = open(folder.path(), None).unwrap();
+        store.begin().unwrap();
+        store.put(b"a", b"queued".into()).unwrap();
+        std::fs::remove_file(folder.path().join(name)).unwrap();
+        assert_eq!(store.commit().unwrap_err().code(), code);
+    }
+}
+
+#[test]
+fn rebalancing_leaves_no_copy_of_a_deleted_row() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, mut dice) = (open(folder.path(), None).unwrap(), Entropy::from_seed(1));
+    let mut live = BTreeMap::new();
+    for round in 0..400u64 {
+        store.begin().unwrap();
+        for index in 0..60 {
+            let (key, number) = ([b'a', dice.below(8) as u8, dice.below(250) as u8], round * 100 + index);
+            if dice.below(3) == 0 {
+                store.delete(&key, &[key[0], key[1], key[2] + 1]).unwrap();
+                live.remove(&key);
+            } else {
+                store.put(&key, format!("<{number:06}>").repeat(2 + dice.below(40) as usize).into()).unwrap();
+                live.insert(key, format!("{number:06}"));
+            }
+        }
+        store.commit().unwrap();
+        if round % 50 == 49 {
+            store.scrub();
+            let text =
+                String::from_utf8_lossy(&files(folder.path()).into_values().flatten().collect::<Vec<_>>())
+                    .into_owned();
+            let live = std::collections::BTreeSet::from_iter(live.values().map(String::as_str));
+            let numbers =
+                text.split("><").filter(|it| it.len() == 6 && it.bytes().all(|byte| byte.is_ascii_digit()));
+            assert_eq!(numbers.filter(|number| !live.contains(number)).count(), 0, "round {round}");
+        }
+    }
+}
+
+#[test]
+fn a_refused_call_does_not_break_a_download() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send(&"x".repeat(40_000));
+    bob.connect(&authority, Mode::Collect);
+    for frame in alice.post_with_chunks(&authority) {
+        bob.hear(frame);
+        assert!(bob.device.cancel(postern_device::BundleId([9; 16]), &[]).is_err());
+    }
+    assert_eq!(bob.device.unconfirmed(), Ok(1));
+}
+
+#[test]
+fn whichever_process_hears_of_a_revocation_the_collector_is_told() {
+    let (mut authority, _, mut bob, _) = pair();
+    let store = Box::new(bob.store.clone());
+    let mut collector =
+        Device::open(store, Config::default(), Entropy::from_seed(1), clocks(bob.now)).unwrap();
+    collector.set_mode(Mode::Collect);
+    authority.change_card(bob.device.id(), |card| card.standing = pb::Standing::Revoked.into());
+    bob.set_mode(Mode::SendOnly);
+    bob.answer(Down::Welcome(authority.welcome("north", bob.time())));
+    bob.hear(authority.directory());
+    postern_wire::Node::poll(&mut collector, &mut Wires::default(), bob.now);
+    let events = Vec::from_iter(std::iter::from_fn(|| collector.next_event().unwrap()));
+    assert_eq!(events.iter().filter(|event| **event == Event::Revoked).count(), 1, "{events:?}");
+}
+
+#[test]
+fn an_outcome_whose_event_is_dropped_still_comes() {
+    let (authority, mut alice, mut bob, _) = pair();
+    (0..3).for_each(|_| _ = alice.send("1"));
+    alice.connect(&authority, Mode::SendOnly);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(alice.post_on_link());
+    alice.hear(Down::Receipts(bob.receipts()));
+    alice.device.keep_latest_events(1);
+    assert_eq!(alice.story(), ["delivered"; 3]);
+}

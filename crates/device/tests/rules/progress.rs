@@ -1,0 +1,101 @@
+//! What one link leaves unfinished, the next takes up.
+
+use postern_device::{Mode, Reason};
+use postern_wire::pb;
+
+use crate::stage::*;
+
+fn greet_with_marks(phone: &mut Phone, authority: &Authority, mode: Mode) -> pb::Hello {
+    phone.set_mode(mode);
+    let Up::Hello(hello) = phone.wires.open[&phone.link][0].clone() else { panic!("no Hello") };
+    phone.answer(Down::Welcome(pb::Welcome { marks_ends: true, ..authority.welcome("north", phone.time()) }));
+    hello
+}
+
+#[test]
+fn a_pong_does_not_end_the_directory() {
+    let (authority, mut alice, _, _) = pair();
+    assert!(greet_with_marks(&mut alice, &authority, Mode::SendOnly).wants_ends);
+    for _ in 0..2 {
+        alice.hear(authority.directory());
+        alice.drain();
+        assert!(alice.device.unfinished().is_some());
+        alice.hear(Down::Synced(pb::Synced {}));
+        assert_eq!(alice.device.unfinished(), None);
+    }
+}
+
+#[test]
+fn a_restored_phone_asks_for_the_reminders_that_a_broken_link_did_not_bring() {
+    let (mut authority, mut alice, mut bob, first) = pair();
+    let mut carol = Phone::join(&mut authority, "carol");
+    authority.grant(carol.device.id(), bob.device.id(), EPOCH);
+    bob.connect(&authority, Mode::Collect);
+    let backup = bob.store.snapshot();
+    let [_, reminder] = [&mut carol, &mut alice].map(|sender| {
+        sender.send("1");
+        bob.hear_all(sender.post(&authority));
+        bob.receipts()
+    });
+    bob.restore(backup);
+    let asks = |bob: &mut Phone| {
+        bob.set_mode(Mode::Offline);
+        let hello = greet_with_marks(bob, &authority, Mode::Collect);
+        (hello.receipt_serial, hello.reminders_from)
+    };
+    asks(&mut bob);
+    bob.hear(Down::Reminders(reminder));
+    bob.restart();
+    assert_eq!(asks(&mut bob), (0, first.to_bytes()));
+    bob.hear(Down::Synced(pb::Synced {}));
+    assert_eq!(asks(&mut bob), (2, Default::default()));
+}
+
+#[test]
+fn a_body_needs_no_room_for_the_part_that_has_come() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send(&"x".repeat(400_000));
+    let frames = alice.post_with_chunks(&authority);
+    bob.store.leave_free(Some(850_000));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(frames[..20].to_vec());
+    bob.set_mode(Mode::Offline);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all([&frames[..1], &frames[20..]].concat());
+    assert_eq!(bob.device.unconfirmed(), Ok(1));
+}
+
+#[test]
+fn an_edge_flows_again_once_the_bundle_that_did_not_fit_has_shrunk() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send(&"x".repeat(15_000));
+    let parcels = alice.post(&authority);
+    bob.store.leave_free(Some(20_000));
+    bob.connect(&authority, Mode::Collect);
+    for (parcel, rewinds) in [(parcels[0].clone(), false), (shrunk(&parcels[0]), true)] {
+        bob.hear(parcel);
+        assert_eq!(bob.drain().iter().any(|frame| matches!(frame, Up::Rewind(_))), rewinds);
+    }
+}
+
+#[test]
+fn an_edge_that_is_refused_does_not_take_every_budget() {
+    let (mut authority, mut alice, _, to_bob) = pair();
+    let carol = Phone::join(&mut authority, "carol");
+    let to_carol = authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+    alice.post(&authority);
+    for name in ["bob", "carol"] {
+        alice.send_for(&[name], &[7; 12_000], HOUR);
+    }
+    for grant in [to_bob, to_carol] {
+        alice.restart();
+        alice.device.set_budget(Some(5_000));
+        alice.connect(&authority, Mode::SendOnly);
+        let submits = alice.submits();
+        assert_eq!(Vec::from_iter(submits.iter().map(|it| envelope(it).header().grant)), [grant]);
+        assert_eq!(alice.device.mode(), Mode::SendOnly, "it has not waited for the answer");
+        alice.refuse(&submits[0], Reason::Suspended, 0);
+        alice.drain();
+        assert!(alice.device.cut_short_by().is_some());
+    }
+}

@@ -1,0 +1,11 @@
+# `recv` gave up in the middle of a backlog
+
+**Found by** an independent tester of custody.
+
+**How it showed.** With 80,000 bundles and a reader that took a millisecond a line, `recv` exited with 3 after 55,296.
+
+**Cause.** It judged progress by traffic, and the download had ended long before the printing.
+
+**Fix.** Lines that are being read count as progress too.
+
+**Tests.** The script `recv_cuts_off_a_long_backlog`. It takes the default timeout to show, so it has no quick test.

@@ -1,0 +1,19 @@
+# After the time was corrected, the next bundle had the wrong expiry
+
+**Found by** an independent tester of clocks.
+
+**How it showed.** The network's clocks were set 25 minutes forward. A phone's next bundle was *accepted* with an expiry 900 s in the past. With an hour set back, one that was valid for 8 s was delivered after 20.
+
+**Cause.** A bundle is dated when it is queued, by counting on from the last contact. It left in the link's first flight, before the Welcome that overturned that count.
+
+**Fix.**
+
+- No new position leaves before the link's Welcome has borne out the time.
+- If the time has been set, bundles that have never left are dated anew and sealed in a new run (`outbox/redating.rs`). Other processes take the correction from the store.
+- A relay resets its devices' links when its time jumps, so that those who stay connected hear of it.
+
+**Tests.** `corrections::` in the device's rules.
+
+**Dropped on paper.** Moving expiries with every jump. To a phone, a jump forward looks just like its own machine having been paused, and old orders would then gain validity. So it counts only if the phone's wall clock had the new time all along. Otherwise the bundle keeps its expiry, and its sender hears `expired`, not *accepted*. Across a reboot, only a bundle that seems to come from the future is mended. A step within the 1% that drift explains is not noticed.
+
+**Cost.** Over TLS a new bundle leaves one round trip later, and it waits while the relay's time is doubted.

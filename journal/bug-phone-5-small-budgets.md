@@ -1,0 +1,20 @@
+# A phone with more to send than its budget never synced again
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** With 100 short reports queued and a budget of 20,000 bytes, every `sync` said *out of bytes*, and no byte crossed the link. A lead with 300 members passed a budget of 5,000 by 80,000.
+
+**Cause.** The budget was a cut. Frames counted when they were queued, before the handshake, and a spent budget hung up at once. So nothing left, and what did leave was never answered and went again. Receipts and frames of many envelopes ignored it.
+
+**Fix.** The budget now decides what is started, and the link stays until that is answered.
+
+- Mail gets credit for half of what is left, since its receipts can cost as much again. Sending gets the same share.
+- Only one frame may cross the limit, and only if nothing else has moved. If collecting took all, the next budget sends first.
+- One long body is asked about at a time. Edges that were refused go last the next time. Both of those notes are stored, as each sync may be a new process.
+- Under a budget, a relay starts with a random edge and sends a chunk with each envelope. Otherwise 300 envelopes could use up every budget.
+
+**Tests.** `budgets::every_bundle_gets_through_in_a_bounded_number_of_syncs` draws budgets, disks, refused calls, restarts and second processes against real relays. Also `progress::an_edge_that_is_refused_does_not_take_every_budget`.
+
+**Wrong first.** The first version never hung up while mail was left: with no credit to give, it still answered each pong with a new credit, which needed a ping. Syncs then ran to their timeouts. The testers' scripts showed it, though three of them passed all the same.
+
+**Cost.** A sync with a budget submits one round trip later, and takes a few more round trips as the budget runs out. Reminders after a restore still come without regard to the budget, though the link ends when they have used it up.
