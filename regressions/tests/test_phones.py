@@ -689,3 +689,25 @@ def test_a_frozen_process_makes_no_other_overrun_its_timeout(net, control):
     net.dev("late", "join", late)
     net.recv("hq")
     assert not (early.result().code == 1 and net.recv("late").bundles)
+
+
+@bug("phone-28")
+def test_a_server_with_failover_that_syncs_signs_for_what_it_has_confirmed(net, control):
+    names = ["ana", "ben", "cy", "dee"]
+    net.team("hq", *names)
+    hq, ana, *others = (load(net, name) for name in ["hq", *names])
+    hq.set_failover(not control)
+    sent, got = [], set()
+    for turn in range(30):
+        sent += ana.send_all([Outgoing(to=["hq"], payload=os.urandom(2000), valid_for=HOUR) for _ in range(20)])
+        other = others[turn % len(others)]
+        other.send(["hq"], b"all well", HOUR)
+        need(ana.sync(seconds(20)).is_done() and other.sync(seconds(20)).is_done(), "a report was not accepted")
+        hq.sync(seconds(20), byte_budget=200_000)
+        for bundle in bundles(hq):
+            got.add(bundle.id)
+            hq.confirm(bundle.number)
+    assert {report.id for report in sent} <= got
+    hq.sync(seconds(20))
+    ana.follow()
+    assert wait_for(lambda: not ana.outbox(), 30)

@@ -103,13 +103,18 @@ impl Inbox {
         Ok(count)
     }
 
-    /// Signs for the position that the run of `header` has reached.
-    pub(super) fn sign_receipt(&self, tx: &mut Transaction, header: &Header) -> Result<Bytes> {
+    /// Signs for the position that the run of `header` has reached, or with the serial of a `held` receipt for its own.
+    pub(super) fn sign_receipt(
+        &self,
+        tx: &mut Transaction,
+        header: &Header,
+        held: Option<u64>,
+    ) -> Result<Bytes> {
         let Header { grant, place, .. } = *header;
         let run = self.run(tx, grant, place.run)?.unwrap_or_else(|| Run::unknown_through(place.seq));
         // What lies beyond may not be confirmed yet.
-        let run = if tx.settings.failover { run.cut(place.seq) } else { run };
-        tx.counters.receipts += 1;
+        let run = if tx.settings.failover || held.is_some() { run.cut(place.seq) } else { run };
+        tx.counters.receipts += u64::from(held.is_none());
         let longest = tx.clock.latest(tx.now) + RECEIPT_VALIDITY_MAX;
         // A duplicate does not show how long the positions after it are valid.
         let expires_at = if run.tip.seq > place.seq {
@@ -123,7 +128,7 @@ impl Inbox {
         let receipt = Receipt {
             grant,
             place: Place { seq: run.tip.seq, ..place },
-            serial: tx.counters.receipts,
+            serial: held.unwrap_or(tx.counters.receipts),
             expires_at: Some(expires_at),
             lineage: on_record.or(header.lineage().filter(|_| run.tip.seq == place.seq)),
             skips: run.skips.iter().map(|skip| skip.0).collect(),

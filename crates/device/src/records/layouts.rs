@@ -308,6 +308,13 @@ pub(crate) enum InboxItem {
     Skipped(Skipped),
 }
 
+/// A position to sign for once the application has confirmed it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeldReceipt {
+    pub header: Vec<u8>,
+    pub serial: u64,
+}
+
 /// A body of which the first chunks have come.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Partial {

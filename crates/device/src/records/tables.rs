@@ -11,9 +11,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::layouts::{
-    Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, Identity, InboxItem, Intent, KnownNetwork,
-    Moment, Outcome, Outsider, Partial, Peer, Rationing, Reach, Receiving, Reminding, Run, Sending,
-    SentBundle, Unaddressed, Waiting,
+    Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, HeldReceipt, Identity, InboxItem, Intent,
+    KnownNetwork, Moment, Outcome, Outsider, Partial, Peer, Rationing, Reach, Receiving, Reminding, Run,
+    Sending, SentBundle, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -150,6 +150,8 @@ tables! {
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
     rationing = b"G": Rationing;
+    /// By the number of the inbox that must be confirmed first, grant and run.
+    held_receipts = b"7": HeldReceipt;
     /// By grant and bundle.
     partials = b"h": (GrantId, Partial);
     /// By grant, bundle and chunk.

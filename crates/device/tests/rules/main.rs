@@ -11,6 +11,7 @@ mod corrections;
 mod custodians_word;
 mod damage;
 mod failover;
+mod held_receipts;
 mod histories;
 mod hubs;
 mod old_leases;

@@ -1,0 +1,57 @@
+//! With failover on, a bundle is signed for only once the application has confirmed it.
+
+use postern_device::{Event, Mode};
+use postern_wire::Receipt;
+
+use crate::stage::*;
+
+/// Bob has had three bundles, and has confirmed two of them after his link closed.
+fn confirmed_offline() -> (Authority, Phone) {
+    let (authority, mut alice, mut bob, _) = pair();
+    bob.device.set_failover(true).unwrap();
+    alice.connect(&authority, Mode::SendOnly);
+    _ = ["1", "2", "3"].map(|text| alice.send(text));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(alice.post_on_link());
+    assert_eq!(signed_for(&mut bob), []);
+    bob.set_mode(Mode::Offline);
+    let Event::Bundle(second) = bob.events().remove(1) else { panic!("no bundle") };
+    bob.device.confirm(second.number).unwrap();
+    bob.restart();
+    (authority, bob)
+}
+
+fn signed_for(phone: &mut Phone) -> Vec<u64> {
+    phone.receipts().receipts.iter().map(|it| Receipt::parse(it).unwrap().place.seq).collect()
+}
+
+#[test]
+fn what_was_confirmed_offline_is_signed_for_before_the_mailbox_is_asked_for() {
+    let (_, mut bob) = confirmed_offline();
+    bob.set_mode(Mode::Collect);
+    let said = bob.said();
+    let collect = said.iter().position(|frame| matches!(frame, Up::Collect(_))).unwrap();
+    assert!(said[..collect].iter().any(|frame| matches!(frame, Up::Acknowledge(_))));
+}
+
+#[test]
+fn a_held_receipt_outlasts_a_link_that_never_answers_and_goes_once_on_one_that_does() {
+    let (authority, mut bob) = confirmed_offline();
+    bob.set_mode(Mode::Collect);
+    bob.set_mode(Mode::Offline);
+    for expected in [&[2][..], &[]] {
+        bob.restart();
+        bob.connect(&authority, Mode::Collect);
+        assert_eq!(signed_for(&mut bob), expected);
+        bob.verdict(CAUGHT_UP);
+        assert_eq!(signed_for(&mut bob), []);
+    }
+}
+
+#[test]
+fn turning_failover_off_signs_for_nothing_beyond_a_held_receipts_position() {
+    let (authority, mut bob) = confirmed_offline();
+    bob.device.set_failover(false).unwrap();
+    bob.connect(&authority, Mode::Collect);
+    assert_eq!(signed_for(&mut bob), [2]);
+}
