@@ -17,6 +17,10 @@ ZONES = ("north", "south", "west")
 networks = itertools.count(1)
 
 
+def is_heard(relay: Record) -> bool:
+    return relay["silent_ms"] is not None and relay["silent_ms"] < 1500
+
+
 class Deployment:
     def __init__(self, root: Path, program: Path = CURRENT) -> None:
         self.root, self.nodes = root, Nodes(root, program)
@@ -162,7 +166,7 @@ class Deployment:
             and not status["problems"]
             and not status["copies"]["moving"]
             and status["placement_epoch"] == status["effective_epoch"]
-            and all(relay["silent_ms"] < 1500 for relay in status["relays"] if self._runs(relay["name"]))
+            and all(is_heard(relay) for relay in status["relays"] if self._runs(relay["name"]))
         )
 
     def _runs(self, name: str) -> bool:

@@ -1,15 +1,9 @@
 """Links that are slow, stall or break, and a server that takes wake-up calls."""
 
-import collections
 import contextlib
-import fcntl
 import http.server
-import os
 import queue
-import select
 import socket
-import struct
-import subprocess
 import threading
 import time
 
@@ -110,39 +104,6 @@ def route_to_authority(net: Deployment, *relays: str) -> list[Proxy]:
         net.settle()
         made += paths.values()
     return made
-
-
-def far_host(net: Deployment, subnet: int, round_trip: float) -> list[str]:
-    """Moves a network that is not set up yet off loopback, and makes a host that is a round trip away from it.
-
-    Gives the words that run a command there. Unlike a proxy, the path acknowledges nothing before it has arrived.
-    """
-    host = net.spawn("far", "unshare", "--net", "sh", "-c", "echo; exec cat")
-    assert host.stdout
-    host.stdout.readline()
-    there, ends = ["nsenter", "--target", str(host.pid), "--net"], []
-    for side, place in ((1, []), (2, there)):
-        name, create_device, plain_tunnel = f"path{subnet}-{side}", 0x400454CA, 0x1001
-        ends.append(os.open("/dev/net/tun", os.O_RDWR))
-        fcntl.ioctl(ends[-1], create_device, struct.pack("16sH", name.encode(), plain_tunnel))
-        if place:
-            subprocess.run(["ip", "link", "set", name, "netns", str(host.pid)], check=True)
-        subprocess.run([*place, "ip", "address", "add", f"10.9.{subnet}.{side}/24", "dev", name], check=True)
-        subprocess.run([*place, "ip", "link", "set", name, "up"], check=True)
-    net.host = f"10.9.{subnet}.1"
-
-    def carry() -> None:
-        packets: collections.deque[tuple[float, int, bytes]] = collections.deque()
-        with contextlib.suppress(OSError):
-            while True:
-                patience = max(0, packets[0][0] - time.monotonic()) if packets else None
-                for end in select.select(ends, [], [], patience)[0]:
-                    packets.append((time.monotonic() + round_trip / 2, sum(ends) - end, os.read(end, 2000)))
-                while packets and packets[0][0] <= time.monotonic():
-                    os.write(*packets.popleft()[1:])
-
-    threading.Thread(target=carry, daemon=True).start()
-    return there
 
 
 def wake_calls(net: Deployment, answers_after: float = 0) -> queue.Queue[float]:

@@ -19,10 +19,11 @@ import pytest
 from harness.command import CURRENT, MIB, Answer, need, wait_for
 from harness.deployment import ZONES
 from harness.library import HOUR, accepted, load, seconds
-from harness.links import far_host, wake_calls
+from harness.links import route_to_authority, wake_calls
 from harness.machines import Machines
 from harness.network import side_by_side
 from harness.nodes import host_and_port
+from harness.radio import Radio
 from harness.stand_in import StandIn
 
 bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
@@ -489,14 +490,65 @@ def test_a_new_leader_moves_no_partition(deploy, control):
         assert shares() == before
 
 
-@heavy
-@bug("custody-19")
-def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, control):
-    net, names = deploy(init=False), [f"tracker{n}" for n in range(30)]
-    there = far_host(net, subnet=int(control), round_trip=0.15)
+def over_radio(deploy, *link):
+    net = deploy(init=False)
+    radio = Radio(net, *link)
     net.init(partitions=8)
     net.found()
     net.first_relays(RELAYS)
+    return net, radio
+
+
+@heavy
+@bug("custody-19")
+def test_two_dropouts_do_not_starve_an_urgent_order(deploy, control):
+    net, radio = over_radio(deploy, 0.08, 125_000)
+    net.add("ben", "tracker", "maps", "boss", zone="north")
+    net.grant_all([(name, "ben") for name in ["tracker", "maps", "boss"]])
+
+    def follow(timeout):
+        words = ("--json", "--home", net.home("ben"), "recv", "--follow", "--timeout", timeout)
+        with (net.root / "out").open("w") as out:
+            return net.spawn("ben", *radio.there, CURRENT, *words, out=out)
+
+    for _ in range(1 if control else 2):
+        app = follow("6s")
+        time.sleep(3)
+        radio.is_dark = True
+        net.send("tracker", "ben", "position", "--valid-for", "10s")
+        time.sleep(11)
+        app.wait(30)
+        radio.is_dark = False
+    net.send_bytes("maps", "ben", 6_000_000)
+    app = follow("60s")
+    time.sleep(5)
+    net.send("boss", "ben", "turn back", "--valid-for", "30s")
+    app.wait(120)
+    assert "turn back" in Answer(0, (net.root / "out").read_text()).texts
+
+
+@heavy
+@bug("custody-24")
+def test_a_revocation_that_takes_seconds_to_arrive_costs_no_relay_its_leases(deploy, control):
+    net = deploy(partitions=16)
+    paths = route_to_authority(net, *RELAYS)
+    net.pair("ana", "ben")
+    net.import_devices(*(f"member{n},big" for n in range(450)))
+    net.op("mission", "set", "big", "--talk", "all", "--yes", "--timeout", "120s")
+    net.settle()
+    time.sleep(5)
+    for path in [] if control else paths:
+        path.bytes_per_second = 1_000_000
+    net.op("mission", "set", "big", "--talk", "none", "--yes", "--timeout", "20s", must=False)
+    time.sleep(8)
+    net.send("ana", "ben", "hello")
+    assert net.recv("ben", "40s").texts == ["hello"]
+
+
+@heavy
+@bug("custody-19")
+def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, control):
+    (net, radio), names = over_radio(deploy, 0.15), [f"tracker{n}" for n in range(30)]
     net.add("hq", "boss", *names)
     net.grant_all([(name, "hq") for name in ["boss", *names]])
     net.dev("hq", "recv")
@@ -511,7 +563,7 @@ def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, 
 
     with again_and_again(report):
         time.sleep(12)
-        recv = net.spawn("hq", *there, CURRENT, "--json", "--home", net.home("hq"), "recv", "--timeout", "20s")
+        recv = net.spawn("hq", *radio.there, CURRENT, "--json", "--home", net.home("hq"), "recv", "--timeout", "20s")
         text = recv.communicate(timeout=80)[0].decode()
     assert recv.returncode == 0
     assert order in [bundle["id"] for bundle in Answer(0, text).bundles]

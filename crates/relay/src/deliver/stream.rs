@@ -365,16 +365,11 @@ impl Stream {
         self.is_cut_short = true;
     }
 
-    /// Lets short-lived bundles go once the lasting ones that had waited have left this host.
-    fn relax_care(&mut self, context: &Context) {
-        let progress = || context.fence.progress(context.net, context.link);
-        if self.care == Care::LastingFirst && !self.has_more() && self.reading.is_empty() {
-            self.care = Care::LastingWritten(progress().0);
-        }
-        if matches!(self.care, Care::LastingWritten(end) if end <= progress().1) {
-            self.care = Care::EndEarly;
-            self.unblock();
-            self.is_cut_short = true;
+    /// What is held back is tried again within [`BLOCKED_RETRY_INTERVAL`].
+    fn note_progress(&mut self, context: &Context) {
+        if self.care.puts_lasting_first() {
+            let progress = context.fence.progress(context.net, context.link);
+            self.care.note_progress(context.view.now, progress, !self.has_more() && self.reading.is_empty());
         }
     }
 
@@ -766,7 +761,7 @@ impl Delivering<'_> {
             };
             stream.pump(context);
             context.fence.flush(context.net, link);
-            stream.relax_care(context);
+            stream.note_progress(context);
             line.charge(device, context.drained);
             self.sessions.load.add(stream.ahead_bytes(net, link).saturating_sub(before));
             if stream.is_in_line {

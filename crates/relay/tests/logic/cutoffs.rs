@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{Envelope, GrantId};
 
@@ -11,13 +12,15 @@ use crate::rig::{NEXT_DAY, Rig, collect, envelope, place};
 
 const PHONE: u8 = RECIPIENTS[0];
 const REPORTS: u8 = 40;
+const URGENT: u8 = 41;
 const BODY: &[u8] = b"text";
 
 /// An order that lasts, and on another edge reports, of which one expires every 150 ms.
 fn with_backlog() -> Rig {
     let mut rig = Rig::new();
     rig.directory.grants.push(grant(REPORTS, (SENDER, PHONE), 15, u64::MAX));
-    rig.directory.through = 15;
+    rig.directory.grants.push(grant(URGENT, (SENDER, PHONE), 16, u64::MAX));
+    rig.directory.through = 16;
     (0..3).for_each(|relay| rig.feed(relay));
     let (sender, now) = (rig.connect(0, SENDER), rig.start + rig.now().0);
     let report = |seq| envelope(REPORTS, place(seq), BODY, now + Duration::from_millis(2_000 + 150 * seq));
@@ -25,6 +28,13 @@ fn with_backlog() -> Rig {
     rig.submit(sender, &[envelope(PHONE, place(1), BODY, NEXT_DAY)], BODY);
     rig.run(100);
     rig
+}
+
+/// Its edge and number, if the frame carries one.
+fn bundle(frame: ToDevice) -> Option<(GrantId, u64)> {
+    let ToDevice::Parcel(parcel) = frame else { return None };
+    let header = *Envelope::parse(parcel.envelope).unwrap().header();
+    (!parcel.body.is_empty()).then_some((header.grant, header.place.seq))
 }
 
 /// The bundles that cross a link of that many steps before it ends, by edge and number, and whether it lasted.
@@ -39,14 +49,9 @@ fn collect_from_afar(rig: &mut Rig, distance: usize) -> (BTreeSet<(GrantId, u64)
             return (crossed, false);
         }
         on_the_way.push_back(rig.told(phone));
-        for frame in on_the_way.drain(..on_the_way.len().saturating_sub(distance)).flatten() {
-            if let ToDevice::Parcel(parcel) = frame
-                && !parcel.body.is_empty()
-            {
-                let header = *Envelope::parse(parcel.envelope).unwrap().header();
-                crossed.insert((header.grant, header.place.seq));
-            }
-        }
+        crossed.extend(
+            on_the_way.drain(..on_the_way.len().saturating_sub(distance)).flatten().filter_map(bundle),
+        );
     }
     rig.hang_up(phone);
     (crossed, true)
@@ -75,4 +80,30 @@ fn short_lived_bundles_follow_the_lasting_ones_once_the_link_is_good_again() {
     assert!((0..2).all(|_| !collect_from_afar(&mut rig, 400).1));
     let (crossed, has_lasted) = collect_from_afar(&mut rig, 60);
     assert!(has_lasted && crossed.contains(&(GrantId([REPORTS; 16]), 180)));
+}
+
+#[test]
+fn after_two_dead_links_a_good_one_carries_a_short_lived_order_beside_a_long_backlog() {
+    let mut rig = with_backlog();
+    assert!((0..2).all(|_| !collect_from_afar(&mut rig, 400).1));
+    let (sender, page) = (rig.connect(0, SENDER), [0; 4_000]);
+    rig.submit(
+        sender,
+        &Vec::from_iter((2..=16).map(|seq| envelope(PHONE, place(seq), &page, NEXT_DAY))),
+        &page,
+    );
+    rig.run(20);
+    let phone = rig.connect(0, PHONE);
+    rig.set_distance(phone, 10);
+    rig.send(phone, FromDevice::Credit(30_000));
+    rig.send(phone, collect(1));
+    rig.run(60);
+    let soon = rig.start + rig.now().0 + Duration::from_secs(30);
+    rig.submit(sender, &[envelope(URGENT, place(1), BODY, soon)], BODY);
+    rig.run(10);
+    // Still not enough for the backlog.
+    rig.send(phone, FromDevice::Credit(45_000));
+    rig.run(60);
+    let edges = Vec::from_iter(rig.told(phone).into_iter().filter_map(bundle).map(|(edge, _)| edge.0[0]));
+    assert!(edges.contains(&URGENT) && edges.iter().filter(|edge| **edge == PHONE).count() < 16, "{edges:?}");
 }

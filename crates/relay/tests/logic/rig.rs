@@ -26,6 +26,7 @@ struct Links {
     sent: Vec<(LinkId, Bytes)>,
     ended: Vec<LinkId>,
     paused: BTreeSet<LinkId>,
+    heard_at: Option<BootTime>,
     longest_frame: usize,
     /// For a distant device's link, the bytes written in each of the last steps, which are still on this host.
     in_flight: BTreeMap<LinkId, VecDeque<usize>>,
@@ -55,6 +56,9 @@ impl Network for Links {
     }
     fn unconfirmed(&self, link: LinkId) -> usize {
         self.in_flight.get(&link).map_or(0, |steps| steps.iter().sum())
+    }
+    fn heard_at(&self, _: LinkId) -> Option<BootTime> {
+        self.heard_at
     }
     fn trust(&mut self, _: LinkId) {}
     fn pause(&mut self, link: LinkId) {
@@ -364,6 +368,11 @@ impl Rig {
     /// What is written to the device from now on stays in the relay's socket for that many steps.
     pub(crate) fn set_distance(&mut self, Device(relay, link): Device, steps: usize) {
         self.members[relay].links.in_flight.insert(link, vec![0; steps].into());
+    }
+
+    /// Bytes that end no frame have just come on each of the relay's links.
+    pub(crate) fn trickle(&mut self, relay: usize) {
+        self.members[relay].links.heard_at = Some(self.now());
     }
 
     pub(crate) fn is_connected(&self, Device(relay, link): Device) -> bool {

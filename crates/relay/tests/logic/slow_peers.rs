@@ -51,3 +51,19 @@ fn no_accept_waits_for_one_slow_disk_and_only_the_first_few_wait_for_a_hedge() {
         assert!(took.iter().filter(|steps| **steps > QUIET_STEPS).count() <= 15, "{edge} {slow}: {took:?}");
     }
 }
+
+#[test]
+fn a_leader_is_not_left_while_a_long_frame_of_its_is_still_arriving() {
+    let mut rig = Rig::new();
+    for member in &mut rig.members {
+        (member.is_cut_from_authority, member.hello) = (true, None);
+    }
+    for _ in 0..10 {
+        rig.run(100);
+        rig.trickle(0);
+    }
+    let has_dialled_again = |rig: &Rig, relay: usize| rig.members[relay].hello.is_some();
+    assert!(!has_dialled_again(&rig, 0) && has_dialled_again(&rig, 1));
+    rig.run(300);
+    assert!(has_dialled_again(&rig, 0));
+}
