@@ -32,33 +32,33 @@ def cells_that_keep_a_leaver(net, columns, staying, leaving):
     return kept
 
 
-@open_bug("roster-1")
+@bug("roster-1")
 def test_a_two_digit_hire_year_is_no_rehire(net, control):
     hired, gone = "15-Mar-1998" if control else "15-Mar-98", utc(time.time() - 5 * 86400, "%d-%b-%y")
     assert not cells_that_keep_a_leaver(net, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
 
 
-@open_bug("roster-2")
+@bug("roster-2")
 def test_a_word_for_leaving_counts_beside_an_enabled_account(net, control):
     words = ["Terminated - Full Time", "Terminated with notice", "No longer employed", "Ex-Employee", "Fired", "T"]
     leaving = [f"{word},True" for word in (["Terminated"] if control else words)]
     assert not cells_that_keep_a_leaver(net, "Employment Status,accountEnabled", "Active,True", leaving)
 
 
-@open_bug("roster-2")
+@bug("roster-2")
 def test_a_phrase_for_leaving_is_not_read_as_active(net, control):
     phrases = ["Formerly employed", "Previously employed", "Contractor - Termed", "Probation failed"]
     assert not cells_that_keep_a_leaver(net, "Status", "Active", ["Terminated"] if control else phrases)
 
 
-@open_bug("roster-3")
+@bug("roster-3")
 def test_every_column_of_last_days_counts(net, control):
     gone = utc(time.time() - 40 * 86400, "%Y-%m-%d")
     columns = "Termination Date,Last Day of Work,Contract End Date"
     assert not cells_that_keep_a_leaver(net, columns, ",,", [f"{gone},,"] if control else [f",{gone},", f",,{gone}"])
 
 
-@open_bug("roster-3")
+@bug("roster-3")
 def test_yes_under_left_does_not_mean_stays(net, control):
     head, rows = "name,department,employee id", ["Lena Berg,ridge,9001", "Ana Silva,ridge,1001"]
     net.enrol(head, *rows)
@@ -72,7 +72,7 @@ def test_yes_under_left_does_not_mean_stays(net, control):
             assert synced.code or text not in net.recv("Ana Silva").texts
 
 
-@open_bug("roster-4")
+@bug("roster-4")
 def test_ditto_marks_hide_no_device_of_a_list(net, control):
     net.add("hq", "ana", "ben", "carl", "dora")
     net.grant("hq", "carl")
@@ -203,7 +203,7 @@ def test_an_import_does_not_drop_the_lead_column(net, control):
         assert leads or "lead" in done.errors
 
 
-@open_bug("roster-11")
+@bug("roster-11")
 def test_the_date_order_holds_for_dotted_dates(net, control):
     net.import_devices("hq,ridge", "ana,ridge")
     year = time.gmtime().tm_year + (time.gmtime().tm_mon >= 3)
@@ -241,3 +241,33 @@ def test_look_alike_missions_that_are_added_at_once_do_not_both_pass(net, contro
         side_by_side(lambda words: net.op(*words, must=False), additions, 1 if control else 2)
     listed = {mission["name"] for mission in net.op("mission", "list").records}
     assert not [pair for pair in pairs if set(pair) <= listed]
+
+
+@bug("roster-12")
+def test_a_title_with_a_comma_hides_no_device_of_a_list(net, control):
+    net.add("hq", "ana", "ben")
+    net.grant("hq", "ben")
+    net.send("hq", "ben", "last night's orders")
+    rows = ["Lost today:", "ana", "ben"] if control else ["Devices, lost today:", "ana, ben"]
+    revoked = net.op("revoke", "--file", net.sheet("stolen.txt", *rows), "--yes", must=control)
+    assert revoked.code or not net.recv("ben").texts
+
+
+@bug("roster-12")
+def test_a_status_behind_a_name_counts_in_any_case(net, control):
+    head = "Employee ID,Name,Department"
+    net.enrol(head, *STAYERS, "E200,Ana Silva,ridge")
+    marked = "Ana Silva (Terminated)" if control else "ANA SILVA (TERMINATED)"
+    assert net.sync(head, *STAYERS, f"E200,{marked},ridge").last["leavers"] == 1
+
+
+@bug("roster-12")
+def test_a_row_of_tags_is_no_device(net, control):
+    assert net.sync("name,team", *([] if control else ["#contact+name,#org"]), "Ana Silva,ridge").last["added"] == 1
+
+
+@bug("roster-17")
+def test_rows_above_the_header_do_not_vanish(net, control):
+    rows = ["device,mission", "ana,ridge", "hq,ridge"]
+    done = net.op("device", "import", net.sheet("roster.csv", *(rows if control else sorted(rows))), must=control)
+    assert done.code or done.last["added"] == 2

@@ -28,7 +28,7 @@ impl FromStr for DateOrder {
 
 impl DateOrder {
     /// The order of a date that can be read in only one.
-    pub(crate) fn shown_by(text: &str) -> Option<Self> {
+    fn shown_by(text: &str) -> Option<Self> {
         match [Self::DayFirst, Self::MonthFirst].map(|order| read(text, order)) {
             [Some(_), None] => Some(Self::DayFirst),
             [None, Some(_)] => Some(Self::MonthFirst),
@@ -37,10 +37,37 @@ impl DateOrder {
     }
 }
 
+/// The orders of a file's dates: the operator's, or else those that the dates show. A spreadsheet rewrites the dates
+/// that it understands and leaves the others, so those with dots say nothing about the rest.
+pub(crate) struct DateOrders {
+    dotted: Option<DateOrder>,
+    other: Option<DateOrder>,
+}
+
+impl DateOrders {
+    pub(crate) fn new(given: Option<DateOrder>) -> Self {
+        Self { dotted: given, other: given }
+    }
+
+    pub(crate) fn learn(&mut self, text: &str) {
+        let order = if is_dotted(text) { &mut self.dotted } else { &mut self.other };
+        *order = order.or_else(|| DateOrder::shown_by(text));
+    }
+
+    pub(crate) fn of(&self, text: &str) -> Option<DateOrder> {
+        if is_dotted(text) { self.dotted } else { self.other }
+    }
+}
+
+fn is_dotted(text: &str) -> bool {
+    text.split(':').next().is_some_and(|date| date.contains('.'))
+}
+
 /// A time without an offset is in UTC, and a date without a time is the start of that day.
 pub fn parse_date(text: &str, order: Option<DateOrder>) -> Result<Timestamp, String> {
     let text = text.trim();
-    let readings = match order {
+    // Nearly everywhere that dates are written with dots, the day comes first.
+    let readings = match order.or(is_dotted(text).then_some(DateOrder::DayFirst)) {
         Some(order) => [read(text, order), None],
         None => [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| read(text, order)),
     };
@@ -124,14 +151,17 @@ fn read_day(text: &str, order: DateOrder) -> Option<Date> {
     let (year, month, day) = match (named_month, &numbers[..]) {
         (Some(month), &[year @ (1000..), day]) | (Some(month), &[day, year]) => (year, month, day),
         (None, &[year @ (1000..), month, day]) => (year, month, day),
-        // Wherever dates are written with dots, the day comes first.
-        (None, &[day, month, year]) if order == DateOrder::DayFirst || text.contains('.') => {
-            (year, month, day)
-        }
+        (None, &[day, month, year]) if order == DateOrder::DayFirst => (year, month, day),
         (None, &[month, day, year]) => (year, month, day),
         _ => return None,
     };
-    let year = if year < 100 { year + 2000 } else { year };
+    // As POSIX reads a year of two digits.
+    let year = match year {
+        0..69 => year + 2000,
+        69..100 => year + 1900,
+        100..1000 => return None,
+        _ => year,
+    };
     Date::new(year, month.try_into().ok()?, day.try_into().ok()?).ok()
 }
 
@@ -162,6 +192,16 @@ mod tests {
         assert_all("2027-03-21T18:30Z", &times);
         assert_all("2027-03-21T18:30Z", &["3/21/2027 6:30:00 p.m.", "21 Mar 2027 19:30 +01"]);
         assert_all("2027-03-21T18:30Z", &["Sun, 21 Mar 2027 13:30:00 -0500", "March 21, 2027 at 6:30pm"]);
+    }
+
+    #[test]
+    fn a_short_year_may_be_of_the_last_century() {
+        assert_all("1998-03-15T00:00Z", &["15-Mar-98", "3/15/98", "15.3.98"]);
+    }
+
+    #[test]
+    fn a_given_order_holds_for_dates_with_dots() {
+        assert_eq!(parse_date("03.11.2027", Some(DateOrder::MonthFirst)), parse_date("2027-03-11", None));
     }
 
     #[test]

@@ -9,13 +9,18 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     if text.parse::<f64>().is_ok_and(f64::is_finite) {
         return Err(format!("{text:?} has no unit: write {text}d for days or {text}h for hours"));
     }
-    if let Some(count) = text.strip_suffix('M').map(str::trim).filter(|count| count.parse::<u64>().is_ok()) {
-        return Err(format!("{text:?} could be minutes or months: write {count}min or {count}mo"));
-    }
     let span: Span = text
         .to_lowercase()
         .parse()
         .map_err(|_| format!("{text:?} is not a duration such as 90s, 12h or 30d"))?;
+    // Beside days or hours, an `m` can only be minutes.
+    let has_bare = |unit: &str| text.split(|it: char| !it.is_alphabetic()).any(|word| word == unit);
+    let is_alone = [span.get_months(), span.get_weeks(), span.get_days(), span.get_hours()] == [0; 4];
+    let is_doubtful = has_bare("M") || (has_bare("m") && span.get_years() != 0);
+    if is_doubtful && is_alone && span.get_seconds() == 0 && !text.starts_with(['P', 'p']) {
+        let count = span.get_minutes();
+        return Err(format!("{text:?} could be minutes or months: write {count}min or {count}mo"));
+    }
     let now = Timestamp::now().to_zoned_datetime(TimeZone::UTC);
     let length = span.to_duration(&now).map_err(|_| format!("{text:?} is too long"))?;
     Duration::try_from(length)
@@ -45,6 +50,8 @@ mod tests {
         for (text, cause) in [
             ("30", "no unit"),
             ("3M", "minutes or months"),
+            ("1y 6M", "minutes or months"),
+            ("1y6m", "minutes or months"),
             ("0s", "longer than zero"),
             ("-1h", "longer than zero"),
             ("soon", "not a duration"),

@@ -49,7 +49,7 @@ fn directories_are_read_by_their_logins() {
 fn hr_systems_are_read_by_their_names_and_numbers() {
     gives(
         "\"Last name, First name\",Employee #,Status,Employment Status,Department,Termination Date,Work Email\n\
-         \"Silva, Ana\",1,Active,Field Tier 2,ridge,0000-00-00,\n\"Berg, Ben\",2,Inactive,Terminated,ridge,01/02/2027,\n",
+         \"Silva, Ana\",1,Active,Full-Time,ridge,0000-00-00,\n\"Berg, Ben\",2,Inactive,Terminated,ridge,01/02/2027,\n",
         &["Silva, Ana/1/ridge", "Berg, Ben/2/-"],
     );
     gives(

@@ -8,6 +8,9 @@ use super::{DEVICE, FROM, Problems, TO, filled};
 const BULLETS: [char; 12] = ['-', '*', '+', '•', '◦', '‣', '⁃', '·', '▪', '●', '–', '—'];
 const CHECKBOXES: [&str; 3] = ["[ ]", "[x]", "[X]"];
 const QUOTES: &str = "\"'`*‘’‚“”„«»‹›「」";
+/// Words of headings under which a device's name is not meant to be on the list.
+const OF_OTHERS: &str = "by owner holder user person manager supervisor lead contact reporter replacement new \
+                         mission missions team department unit zone where location site";
 /// Of the marks around one name.
 const LAYERS_MAX: usize = 8;
 
@@ -17,6 +20,16 @@ pub struct List {
     /// For each row what it could name: first as it is written, and last without any bullet or quote.
     pub rows: Vec<Vec<Target>>,
     pub titles: Vec<Title>,
+    pub passed_over: Vec<PassedOver>,
+}
+
+/// Words in a row that are not read, and would be lost if they were a name.
+#[derive(Debug, PartialEq)]
+pub struct PassedOver {
+    pub line: u64,
+    /// Where they stand, as in `under "Notes"`.
+    pub place: String,
+    pub readings: Vec<Target>,
 }
 
 /// A row above the header, or one that ends in a colon. Names get there when lists are joined, sorted or cut short.
@@ -37,14 +50,34 @@ pub fn read_list(bytes: &[u8]) -> Result<List, Problems> {
         list.titles.extend(titles.iter().map(|(line, text)| Title::before_colon(*line, text)));
     }
     let layout = layout.unwrap_or_else(Layout::bare);
-    text.for_each_title(&layout, |line, first, [device, from, to]| {
+    text.for_each_title(&layout, |line, row, [device, from, to]| {
+        let first = row.cell(0);
         let rows = [[first, "", ""], [device, "", ""], ["", from, to]];
         let mut readings: Vec<_> = rows.into_iter().flat_map(|row| readings(line, row)).flatten().collect();
         readings.dedup();
         let text = [first, device, from, to].into_iter().find(|cell| !cell.is_empty());
         list.titles.extend(text.map(|text| Title { line, text: text.to_owned(), readings }));
     });
-    text.read_rows(&layout, |line, cells| {
+    let is_about_others = |place: &usize| {
+        let heading = layout.heading_at(*place).to_lowercase();
+        heading.split(|it: char| !it.is_alphanumeric()).any(|word| OF_OTHERS.split(' ').any(|it| it == word))
+    };
+    let unread: Vec<_> = layout.unread().map(|place| (place, is_about_others(&place))).collect();
+    text.read_whole_rows(&layout, |line, cells, row| {
+        for &(place, is_about_others) in &unread {
+            let (heading, mut lines) = (layout.heading_at(place), row.whole_cell(place).lines());
+            let own = lines.next().filter(|_| !is_about_others).map(|it| (it, "under"));
+            let firsts = lines.filter_map(|it| it.split([',', ';', '\t', '|']).next());
+            for (words, how) in own.into_iter().chain(firsts.map(|it| (it, "within quotation marks under"))) {
+                let readings = readings(line, [words.trim(), "", ""]).unwrap_or_default();
+                let place = || format!("{how} {heading:?}");
+                list.passed_over.extend((!readings.is_empty()).then(|| PassedOver {
+                    line,
+                    place: place(),
+                    readings,
+                }));
+            }
+        }
         match cells {
             [device, "", ""] if device.ends_with(':') => list.titles.push(Title::before_colon(line, device)),
             [first, "", ""] | ["", first, ""] if is_quoted_gap(first) => {}

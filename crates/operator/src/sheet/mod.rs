@@ -2,6 +2,7 @@
 
 mod list;
 mod problems;
+mod quotes;
 mod roster;
 mod table;
 
@@ -12,10 +13,11 @@ use std::hash::Hash;
 pub use postern_admin::{DeviceRow, GrantRow, RosterRow, Target, Validity};
 use postern_names::lowercase;
 
-pub use self::list::{List, Title, read_list};
+pub use self::list::{List, PassedOver, Title, read_list};
 pub use self::problems::Problems;
 pub use self::roster::{Field, Reading, Roster, read_roster};
 use self::table::{Column, Text};
+use crate::date::DateOrders;
 use crate::{DateOrder, authority_time, millis, normal_name, parse_date, parse_duration};
 
 const DEVICE: Column = &["device", "device name", "devices", "name", "device id"];
@@ -43,10 +45,10 @@ pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Vec<GrantRo
     let layout = text
         .find_header([FROM, TO, VALID_FOR, VALID_UNTIL], |[from, to, span, end]| from && to && (span || end))?
         .ok_or_else(|| text.missing_header(&[FROM, TO, &[VALID_FOR, VALID_UNTIL].concat()]))?;
-    let mut order = order;
+    let mut orders = DateOrders::new(order);
     if layout.has(3) {
         text.read_rows(&layout, |_, [.., end]| {
-            order = order.or_else(|| DateOrder::shown_by(end));
+            orders.learn(end);
             Ok(())
         })?;
     }
@@ -58,11 +60,16 @@ pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Vec<GrantRo
         Some(unit) => parse_duration(&format!("{span} {unit}")),
         None => parse_duration(span),
     };
+    text.check_titles(&layout, |[from, to, span, end], _| {
+        let is_date =
+            [DateOrder::DayFirst, DateOrder::MonthFirst].map(|it| parse_date(end, Some(it)).is_ok());
+        !from.is_empty() && !to.is_empty() && (read_span(span).is_ok() || is_date.contains(&true))
+    })?;
     let rows = text.read_rows(&layout, |line, [from, to, span, end]| {
         let (from, to) = (filled(FROM, from)?, filled(TO, to)?);
         let validity = match (span, end) {
             ("", "") => return Err("neither valid_for nor valid_until is filled in".into()),
-            ("", end) => Validity::Until(authority_time(parse_date(end, order)?)),
+            ("", end) => Validity::Until(authority_time(parse_date(end, orders.of(end))?)),
             (span, "") => Validity::ForMs(
                 spans.entry(span.to_owned()).or_insert_with(|| read_span(span).map(millis)).clone()?,
             ),

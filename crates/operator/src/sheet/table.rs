@@ -1,9 +1,11 @@
 //! From a saved file to rows of the wanted columns, whatever surrounds them.
 
+use std::cell::OnceCell;
+
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs::{UTF_8, UTF_16BE, UTF_16LE};
 
-use super::Problems;
+use super::{Problems, quotes};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// How far down the header may stand.
@@ -29,6 +31,21 @@ pub(super) struct Row<'a>(&'a StringRecord);
 impl Row<'_> {
     pub(super) fn cell(&self, place: usize) -> &str {
         clean(self.0.get(place).unwrap_or_default())
+    }
+
+    /// With the line breaks at its ends.
+    pub(super) fn whole_cell(&self, place: usize) -> &str {
+        self.0.get(place).unwrap_or_default()
+    }
+
+    pub(super) fn cells(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(clean)
+    }
+
+    /// Whether it is a sentence with a comma in it.
+    pub(super) fn is_prose(&self) -> bool {
+        self.0.iter().skip(1).any(|cell| cell.starts_with(' '))
+            || self.cells().any(|cell| cell.ends_with(':'))
     }
 }
 
@@ -112,12 +129,21 @@ impl Text {
         mut read: impl FnMut(u64, [&str; N], &Row) -> Result<T, String>,
     ) -> Result<Vec<T>, Problems> {
         let (mut rows, mut problems) = (Vec::new(), Problems::default());
-        for (line, record) in self.records(layout.separator).filter(|(line, _)| *line > layout.header_line) {
+        let narrowest = OnceCell::new();
+        let has_swallowed = |record: &StringRecord| {
+            record.as_slice().contains(['\n', layout.separator as char]) && {
+                let narrowest = *narrowest.get_or_init(|| self.narrowest(layout));
+                quotes::has_swallowed(record, layout.separator, layout.header.len(), narrowest)
+            }
+        };
+        for (line, record) in self.records(layout.separator) {
             if record.as_slice().ends_with(END) {
                 if record.as_slice() != END {
                     problems.push(line, "a quotation mark opens here and is never closed");
                 }
-            } else if record.iter().any(|cell| !clean(cell).is_empty()) && !layout.is_aside(&record) {
+            } else if line >= layout.header_line && has_swallowed(&record) {
+                problems.push(line, quotes::STRAY);
+            } else if line > layout.header_line && layout.is_row(&record) {
                 let row = layout.cells(&record).and_then(|cells| read(line, cells, &Row(&record)));
                 match row {
                     Ok(row) => rows.push(row),
@@ -128,6 +154,33 @@ impl Text {
         problems.into_result(rows)
     }
 
+    /// How many cells the shortest row has, or the header.
+    fn narrowest<const N: usize>(&self, layout: &Layout<N>) -> usize {
+        self.widths(layout).fold(layout.header.len(), usize::min)
+    }
+
+    /// How many cells each row has.
+    pub(super) fn widths<const N: usize>(&self, layout: &Layout<N>) -> impl Iterator<Item = usize> {
+        let below = self.records(layout.separator).filter(|(line, _)| *line > layout.header_line);
+        below.filter(|(_, it)| it.as_slice() != END && layout.is_row(it)).map(|(_, record)| record.len())
+    }
+
+    /// Refuses the rows above the header that are like those below. They get there when a file is sorted or pasted into.
+    pub(super) fn check_titles<const N: usize>(
+        &self,
+        layout: &Layout<N>,
+        is_row: impl Fn([&str; N], &Row) -> bool,
+    ) -> Result<(), Problems> {
+        let mut problems = Problems::default();
+        self.for_each_title(layout, |line, row, cells| {
+            if is_row(cells, row) {
+                let advice = "move the header to the top, or start a title with \"# \"";
+                problems.push(line, format!("this looks like a row, but stands above the header: {advice}"));
+            }
+        });
+        problems.into_result(())
+    }
+
     /// The place of the cell in which the text stops, if no quote or line break closes that cell.
     pub(super) fn last_place<const N: usize>(&self, layout: &Layout<N>) -> Option<usize> {
         let saved = &self.0[..self.0.len() - END.len() - 1];
@@ -135,18 +188,18 @@ impl Text {
             return None;
         }
         let (_, last) = self.records(layout.separator).filter(|(_, it)| it.as_slice() != END).last()?;
-        Some(last.len() - 1)
+        layout.is_row(&last).then(|| last.len() - 1)
     }
 
-    /// Shows each row above the header, comments apart: its line, its first cell, and the wanted cells.
+    /// Shows each row above the header, comments apart: its line, all its cells, and the wanted ones.
     pub(super) fn for_each_title<const N: usize>(
         &self,
         layout: &Layout<N>,
-        mut show: impl FnMut(u64, &str, [&str; N]),
+        mut show: impl FnMut(u64, &Row, [&str; N]),
     ) {
         let above = self.records(layout.separator).take_while(|(line, _)| *line < layout.header_line);
         for (line, record) in above.filter(|(_, record)| !layout.is_aside(record)) {
-            show(line, clean(&record[0]), layout.wanted(&record));
+            show(line, &Row(&record), layout.wanted(&record));
         }
     }
 
@@ -212,15 +265,35 @@ impl<const N: usize> Layout<N> {
         self.places[column].is_some()
     }
 
+    pub(super) fn width(&self) -> usize {
+        self.header.len()
+    }
+
+    fn is_row(&self, record: &StringRecord) -> bool {
+        record.iter().any(|cell| !clean(cell).is_empty()) && !self.is_aside(record)
+    }
+
     /// A comment, a ruled line, a chat's code fence, or the header again where two files were joined.
     fn is_aside(&self, record: &StringRecord) -> bool {
         let whole = record.as_slice();
         let is_rule = whole.len() >= 3 && whole.chars().all(|c| "-=_:+ ".contains(c));
         let is_header = || record.iter().zip(&self.header).all(|(cell, heading)| same_text(cell, heading));
         record[0].starts_with("# ")
+            || self.is_tags(record)
             || whole.starts_with("```")
             || is_rule
             || (self.has_headings(record) && is_header())
+    }
+
+    /// The row that survey tools put under the header, as in `#contact+name,#org`. It is the Humanitarian Exchange Language.
+    fn is_tags(&self, record: &StringRecord) -> bool {
+        let is_tag = |cell: &str| {
+            let rest =
+                cell.strip_prefix('#').filter(|rest| rest.starts_with(|it: char| it.is_ascii_alphabetic()));
+            rest.is_some_and(|rest| rest.chars().all(|it| it.is_ascii_alphanumeric() || "_+ ".contains(it)))
+        };
+        let filled = || record.iter().map(clean).filter(|cell| !cell.is_empty());
+        filled().all(is_tag) && filled().count() > 1
     }
 
     /// Whether each wanted cell holds one of the header's headings.
@@ -234,6 +307,11 @@ impl<const N: usize> Layout<N> {
         if self.has_headings(record) {
             return Err(
                 "this is a second header, with other columns: import that part as a file of its own".into()
+            );
+        }
+        if record.as_slice().contains("{\"ImportId\"") {
+            return Err(
+                "this is a survey tool's row of tags: delete it, and the row of questions above it".into()
             );
         }
         if let Some(surplus) = record.iter().skip(self.header.len()).find(|cell| !clean(cell).is_empty()) {

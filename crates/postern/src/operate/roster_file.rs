@@ -21,7 +21,8 @@ pub(crate) struct RosterFile {
     file: PathBuf,
     #[command(flatten)]
     code_page: CodePage,
-    /// The heading to read for device, mission, zone, lead, id, status or last-day. With none, that is not read
+    /// The heading to read for device, mission, zone, lead, id, status or last-day. With none, that is not read.
+    /// unread=HEADING says that a column is not about who has left
     #[arg(long, value_name = "FIELD=HEADING", value_parser = column)]
     column: Vec<(Field, String)>,
     /// A status of your own for someone who stays
@@ -66,7 +67,7 @@ impl RosterFile {
                 .is_ok_and(|all| all.contains(&*name_key(name)))
         };
         let reading = Reading {
-            columns: self.column.iter().cloned().collect(),
+            columns: self.column.clone(),
             active: self.active.clone(),
             left: self.left.clone(),
             date_order: self.date_order,

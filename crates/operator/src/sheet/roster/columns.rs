@@ -54,7 +54,7 @@ const ID: Column = &[
     "user id",
     "id",
 ];
-const LAST_DAY: Column = &[
+pub(super) const LAST_DAY: Column = &[
     "termination date",
     "term date",
     "date of termination",
@@ -81,14 +81,24 @@ pub enum Field {
     Id,
     Status,
     LastDay,
+    /// It says nothing about who has left, whatever it looks like.
+    Unread,
 }
 
 impl Field {
-    const ALL: [Self; 7] =
-        [Self::Device, Self::Mission, Self::Zone, Self::Lead, Self::Id, Self::Status, Self::LastDay];
+    const ALL: [Self; 8] = [
+        Self::Device,
+        Self::Mission,
+        Self::Zone,
+        Self::Lead,
+        Self::Id,
+        Self::Status,
+        Self::LastDay,
+        Self::Unread,
+    ];
 
     pub(super) fn word(self) -> &'static str {
-        ["device", "mission", "zone", "lead", "id", "status", "last-day"][self as usize]
+        ["device", "mission", "zone", "lead", "id", "status", "last-day", "unread"][self as usize]
     }
 }
 
@@ -101,14 +111,14 @@ impl FromStr for Field {
     }
 }
 
-/// The places of a row's cells. The first are those of [`Field`], and the others only serve them.
-pub(super) const COUNT: usize = 11;
-pub(super) const FIRST: usize = 7;
-pub(super) const LAST: usize = 8;
-pub(super) const ADDRESS: usize = 9;
-pub(super) const HIRE_DATE: usize = 10;
+/// The places of a row's cells. The first are those of [`Field`] up to the id, and the others only serve them.
+pub(super) const COUNT: usize = 9;
+pub(super) const FIRST: usize = 5;
+pub(super) const LAST: usize = 6;
+pub(super) const ADDRESS: usize = 7;
+pub(super) const HIRE_DATE: usize = 8;
 
-/// For each place, its headings with the best first. There may be several statuses, so those are found apart.
+/// For each place, its headings with the best first. There may be several statuses and last days, so those are found apart.
 pub(super) fn headings<'a>(reading: &'a Reading) -> [Vec<&'a str>; COUNT] {
     let mut all: [Vec<&str>; COUNT] = [
         &[DEVICE, LOGIN, FULL_NAME, GOOGLE_LOGIN][..],
@@ -116,15 +126,14 @@ pub(super) fn headings<'a>(reading: &'a Reading) -> [Vec<&'a str>; COUNT] {
         &[ZONE],
         &[LEAD],
         &[ID],
-        &[],
-        &[LAST_DAY],
         &[FIRST_NAME],
         &[LAST_NAME],
         &[GOOGLE_LOGIN, EMAIL],
         &[HIRED],
     ]
     .map(<[_]>::concat);
-    for (field, heading) in &reading.columns {
+    all.iter_mut().for_each(|headings| headings.retain(|heading| !reading.is_left_unread(heading)));
+    for (field, heading) in reading.columns.iter().filter(|(field, _)| *field <= Field::Id) {
         all[*field as usize] = Vec::from_iter((!heading.is_empty()).then_some(heading.as_str()));
     }
     all

@@ -23,7 +23,7 @@ impl Sheet<'_> {
             .for_each(|it| *counts.entry(name_key(&it.name)).or_insert(0) += 1);
         let mut marks = Marks::new();
         if counts.values().all(|count| *count == 1)
-            || self.reading.columns.get(&Field::Id).is_some_and(String::is_empty)
+            || self.reading.chosen(Field::Id).is_some_and(|it| it.is_empty())
         {
             return Ok(marks);
         }

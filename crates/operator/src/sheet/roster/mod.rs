@@ -1,23 +1,28 @@
 //! Rosters: as written for Postern, with a row for each membership, or as an HR system exports its people.
 
 mod columns;
+mod ending;
+mod last_day;
 mod marks;
 mod missions;
 mod people;
 mod status;
+mod unread;
+mod words;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use jiff::Timestamp;
 use postern_admin::{DeviceRow, RosterRow};
-use postern_names::{id_key, lowercase, name_key};
+use postern_names::{id_key, is_same_name, lowercase, name_key};
 
 pub use self::columns::Field;
-use self::columns::{ADDRESS, COUNT, FIRST, HIRE_DATE, LAST};
-use self::status::Statuses;
+use self::columns::{ADDRESS, COUNT, FIRST, LAST};
+use self::status::{Standing, Statuses};
+use self::unread::Unread;
 use super::table::{Layout, Row, Text, letters};
 use super::{Problems, filled, without_repeats};
-use crate::DateOrder;
+use crate::{DateOrder, parse_date};
 
 /// What exports, and the people who fill them in, write for a value that is missing.
 const NO_VALUE: [&str; 14] =
@@ -31,8 +36,9 @@ fn has_no_value(cell: &str) -> bool {
 
 /// What the operator says about a roster, and what the network knows.
 pub struct Reading<'a> {
-    /// Headings in the place of the usual ones. An empty one leaves that field unread.
-    pub columns: BTreeMap<Field, String>,
+    /// Headings in the place of the usual ones. An empty one leaves that field unread. There may be several statuses
+    /// and last days.
+    pub columns: Vec<(Field, String)>,
     /// Statuses of the operator's own.
     pub active: Vec<String>,
     pub left: Vec<String>,
@@ -59,6 +65,16 @@ impl Reading<'_> {
             now,
             is_mission: &|_| false,
         }
+    }
+
+    /// `None` if the usual headings hold.
+    fn chosen(&self, field: Field) -> Option<Vec<&str>> {
+        let headings = self.columns.iter().filter(|(it, _)| *it == field).map(|(_, heading)| &**heading);
+        headings.clone().next().map(|_| headings.filter(|heading| !heading.is_empty()).collect())
+    }
+
+    fn is_left_unread(&self, heading: &str) -> bool {
+        self.columns.iter().any(|(field, it)| *field == Field::Unread && letters(it) == letters(heading))
     }
 }
 
@@ -102,6 +118,7 @@ struct Listed {
     leads: Option<bool>,
     has_left: bool,
     has_namesake: bool,
+    has_status: bool,
 }
 
 impl Listed {
@@ -114,9 +131,14 @@ impl Listed {
 pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> {
     let text = Text::decode(bytes)?;
     let sheet = Sheet::open(&text, reading)?;
-    let listed = text.read_whole_rows(&sheet.layout, |line, cells, row| sheet.read_row(line, cells, row))?;
-    let last_place = text.last_place(&sheet.layout);
-    sheet.check_last_row(last_place, listed.last())?;
+    let mut unread = sheet.unread();
+    let listed = text
+        .read_whole_rows(&sheet.layout, |line, cells, row| sheet.read_row(line, cells, row, &mut unread))?;
+    let read =
+        Vec::from_iter(sheet.statuses.places().map(|(field, it)| (field, sheet.layout.heading_at(it))));
+    unread.check(reading, &read)?;
+    sheet.check_titles(&text, &listed)?;
+    let last_cell = sheet.last_cell(&text, &listed)?;
     let marks = sheet.personal_marks(&text, &listed)?;
     let may_count_rows = sheet.may_count_rows(&listed);
     let listed = people::tell_apart(listed, |one, other| sheet.doubt(&marks, one, other))?;
@@ -126,7 +148,7 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
         |row, first| (row.leads, &row.device.zone) == (first.leads, &first.device.zone),
         "the same device and mission with another zone or lead",
     )?;
-    let ends_abruptly = last_place.is_some() && last_place == sheet.layout.place(Field::Mission as usize);
+    let ends_abruptly = last_cell == Some(Field::Mission);
     Ok(Roster { rows, ends_abruptly, columns: sheet.columns() })
 }
 
@@ -159,28 +181,35 @@ impl<'a> Sheet<'a> {
                 text.missing_header(&[&any_name, mission])
                     .with_advice("--column mission=HEADING and the like choose others")
             })?;
-        let absent =
-            |(field, heading): &(&Field, &String)| !heading.is_empty() && !layout.has(**field as usize);
+        let absent = |(field, heading): &&(Field, String)| {
+            *field != Field::Unread && !heading.is_empty() && layout.places_of_all(&[heading]).is_empty()
+        };
         if let Some((_, heading)) = reading.columns.iter().find(absent) {
             return Err(Problems::one(layout.line(), format!("the header has no column {heading:?}")));
         }
-        let mut statuses = Statuses::new(&layout, reading);
-        if layout.has(Field::LastDay as usize) {
-            text.read_rows(&layout, |_, cells| {
-                let dates = [cells[Field::LastDay as usize], cells[HIRE_DATE]];
-                statuses.date_order =
-                    statuses.date_order.or_else(|| dates.into_iter().find_map(DateOrder::shown_by));
-                Ok(())
-            })?;
-        }
+        let statuses = Statuses::new(text, &layout, reading)?;
         let [name_heading, mission_heading] =
             [Field::Device, Field::Mission].map(|it| letters(layout.heading(it as usize)));
         Ok(Self { layout, reading, statuses, name_heading, mission_heading })
     }
 
-    fn read_row(&self, line: u64, cells: [&str; COUNT], row: &Row) -> Result<Listed, String> {
-        let [name, missions, zone, lead, id, _, last_day, first, last, address, hired] = cells;
-        let (name, is_marked_gone) = status::split_from_name(name);
+    /// Those columns that the operator has not said to leave so.
+    fn unread(&self) -> Unread {
+        let places = self.layout.unread().filter(|place| self.statuses.places().all(|(_, it)| it != *place));
+        let columns = places.map(|place| (place, self.layout.heading_at(place)));
+        Unread::new(columns.filter(|(_, heading)| !self.reading.is_left_unread(heading)))
+    }
+
+    fn read_row(
+        &self,
+        line: u64,
+        cells: [&str; COUNT],
+        row: &Row,
+        unread: &mut Unread,
+    ) -> Result<Listed, String> {
+        let [name, missions, zone, lead, id, first, last, address, hired] = cells;
+        let [(name, is_marked), (first, is_first_marked), (last, is_last_marked)] =
+            [name, first, last].map(words::split_from_name);
         let name = match (
             self.layout.has(Field::Device as usize),
             self.layout.has(FIRST) && self.layout.has(LAST),
@@ -199,9 +228,11 @@ impl<'a> Sheet<'a> {
         } else {
             missions
         };
-        let has_left = is_marked_gone
-            || self.statuses.has_left(row, last_day, hired)?
-            || (missions.is_empty() && self.reading.skips_unassigned);
+        let is_marked_gone = is_marked || is_first_marked || is_last_marked;
+        let standing = if is_marked_gone { Standing::Gone } else { self.statuses.standing(row, hired)? };
+        let has_left = standing == Standing::Gone
+            || (missions.is_empty() && self.reading.skips_unassigned)
+            || self.is_for_leavers(missions)?;
         let mut listed = Listed {
             line,
             name,
@@ -211,10 +242,12 @@ impl<'a> Sheet<'a> {
             leads: None,
             has_left,
             has_namesake: false,
+            has_status: self.statuses.worded_places().any(|place| !row.cell(place).is_empty()),
         };
         // A leaver's other cells are often blank, or out of date.
         if !has_left {
-            self.statuses.check_unread(row)?;
+            unread.take(&self.statuses, line, row, standing);
+            self.check_name(&listed.name)?;
             let advice = if missions.is_empty() { ": fill it in, or pass --skip-unassigned" } else { "" };
             let written = cells[Field::Mission as usize];
             if missions.is_empty() && !written.is_empty() {
@@ -228,6 +261,44 @@ impl<'a> Sheet<'a> {
         Ok(listed)
     }
 
+    /// Some directories move their leavers to a unit of their own.
+    fn is_for_leavers(&self, missions: &str) -> Result<bool, String> {
+        if !words::hints_at_leaving(missions) {
+            return Ok(false);
+        }
+        let is_known = || (self.reading.is_mission)(missions).then_some(false);
+        self.statuses.is_said_to_be_gone(missions).or_else(is_known).ok_or_else(|| {
+            format!("{missions:?} could be a mission, or say who has left: pass --active {missions:?} or --left {missions:?}")
+        })
+    }
+
+    /// A device may be called anything, but no person is called `Ana Silva - Terminated`.
+    fn check_name(&self, name: &str) -> Result<(), String> {
+        let is_doubtful = !self.name_heading.starts_with("device") && words::hints_at_leaving(name);
+        if is_doubtful && self.statuses.is_said_to_be_gone(name) != Some(false) {
+            return Err(format!(
+                "{name:?} may say that its person has left: put that in a column \"status\", or pass --active {name:?}"
+            ));
+        }
+        Ok(())
+    }
+
+    /// A title may have commas too, but not a mission in the right place, nor a value wherever the header has one.
+    fn check_titles(&self, text: &Text, listed: &[Listed]) -> Result<(), Problems> {
+        text.check_titles(&self.layout, |[name, missions, .., last, address, _], row| {
+            let is_known = || {
+                listed.iter().any(|it| is_same_name(&it.missions, missions))
+                    || (self.reading.is_mission)(missions)
+            };
+            let is_date = || {
+                [DateOrder::DayFirst, DateOrder::MonthFirst].map(|it| parse_date(missions, Some(it)).is_ok())
+            };
+            let fits =
+                || row.cells().count() == self.layout.width() && !row.is_prose() && is_date() == [false; 2];
+            [name, last, address] != [""; 3] && !missions.is_empty() && (is_known() || fits())
+        })
+    }
+
     fn leads(&self, cell: &str) -> Result<bool, String> {
         match &*name_key(cell) {
             "yes" | "y" | "true" | "1" | "x" | "lead" => Ok(true),
@@ -239,33 +310,19 @@ impl<'a> Sheet<'a> {
         }
     }
 
-    /// A leaver whose row is cut off before its status would come back.
-    fn check_last_row(&self, last_place: Option<usize>, last: Option<&Listed>) -> Result<(), Problems> {
-        let needed = [Field::Id, Field::LastDay].into_iter().filter_map(|it| self.layout.place(it as usize));
-        let needed = needed.chain(self.statuses.columns().iter().map(|(place, _)| *place)).max();
-        match last.filter(|_| last_place.is_some() && last_place < needed) {
-            Some(last) => Err(Problems::one(
-                last.line,
-                "the file ends in the middle of this row; if it is whole, end it with a line break",
-            )),
-            None => Ok(()),
-        }
-    }
-
     /// Whether the numbers among the ids may be those of rows: they are under a bare `id`, as tools head such a column,
     /// or none is higher than the file is long. An operator who has chosen the column knows better.
     fn may_count_rows(&self, listed: &[Listed]) -> bool {
         let highest = listed.iter().filter_map(Listed::number).max();
         let is_bare = letters(self.heading(Field::Id)) == Field::Id.word();
-        !self.reading.columns.contains_key(&Field::Id)
-            && (is_bare || highest <= listed.last().map(|it| it.line))
+        self.reading.chosen(Field::Id).is_none() && (is_bare || highest <= listed.last().map(|it| it.line))
     }
 
     fn memberships(&self, listed: Vec<Listed>, may_count_rows: bool) -> Result<Vec<RosterRow>, Problems> {
         let alone: HashSet<_> = listed.iter().map(|it| name_key(&it.missions)).collect();
         let lists = self.mission_heading == "teams" || is_among(&self.mission_heading, columns::MISSION);
         let (mut rows, mut problems) = (Vec::with_capacity(listed.len()), Problems::default());
-        for row @ Listed { line, name, id, missions, zone, leads, has_left, has_namesake } in &listed {
+        for row @ Listed { line, name, id, missions, zone, leads, has_left, has_namesake, .. } in &listed {
             let stands_alone = |part: &str| alone.contains(&name_key(part));
             let missions = missions::split(missions, lists, self.reading.is_mission, stands_alone);
             let missions = missions.map_err(|message| problems.push(*line, message)).unwrap_or_default();
@@ -299,8 +356,9 @@ impl<'a> Sheet<'a> {
             ("", first, last) => format!("{first} + {last}"),
             (name, ..) => name.to_owned(),
         };
-        let plain = [Field::Mission, Field::Id, Field::LastDay].map(|it| (it, self.heading(it).to_owned()));
-        let statuses = self.statuses.columns().iter().map(|(_, heading)| (Field::Status, heading.clone()));
+        let plain = [Field::Mission, Field::Id].map(|it| (it, self.heading(it).to_owned()));
+        let statuses =
+            self.statuses.places().map(|(field, place)| (field, self.layout.heading_at(place).to_owned()));
         let all = [(Field::Device, name)].into_iter().chain(plain).chain(statuses);
         let unusual =
             all.filter(|(field, heading)| !heading.is_empty() && letters(heading) != letters(field.word()));

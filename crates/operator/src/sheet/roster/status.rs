@@ -1,21 +1,21 @@
 //! Whether a row says that its person has left.
 
-use jiff::{SignedDuration, Timestamp};
-use postern_names::{is_same_name, name_key};
+use postern_names::is_same_name;
 
-use super::columns::Field;
-use super::has_no_value;
-use crate::sheet::Reading;
-use crate::sheet::table::{Column, Layout, Row, letters};
-use crate::{DateOrder, parse_date};
+use super::columns::{Field, HIRE_DATE, LAST_DAY};
+use super::last_day::Calendar;
+use super::words::{says_left, yes_or_no};
+use super::{COUNT, is_among};
+use crate::date::DateOrders;
+use crate::sheet::table::{Column, Layout, Row, Text, letters};
+use crate::sheet::{Problems, Reading};
 
+/// What HR says of the person.
 const STATUS: Column = &[
     "status",
     "employee status",
     "employment status",
     "worker status",
-    "account status",
-    "user status",
     "position status",
     "assignment status",
     "payroll status",
@@ -25,9 +25,11 @@ const STATUS: Column = &[
     "employee status code",
     "employment status code",
 ];
-/// Yes means that the person stays.
-const ACTIVE: Column =
-    &["active", "is active", "active status", "currently active", "employed", "enabled", "account enabled"];
+/// The same, where yes means that the person stays.
+const ACTIVE: Column = &["active", "is active", "active status", "currently active", "employed"];
+/// What a directory says of her account, which is often closed long after she has left.
+const ACCOUNT_STATUS: Column = &["account status", "user status"];
+const ENABLED: Column = &["enabled", "account enabled"];
 /// Yes means that the person has left.
 const BLOCKED: Column = &[
     "terminated",
@@ -40,155 +42,125 @@ const BLOCKED: Column = &[
     "block credential",
     "block sign in",
 ];
-/// Someone on leave is still employed, and keeps the phone.
-const STAYS: &str = "active enabled employed current leave loa sabbatical probation notice full part fulltime \
-                     parttime permanent temporary seasonal casual contractor intern";
-/// These would mean the same under any heading.
-const SURELY_GONE: &str =
-    "terminated inactive resigned retired deceased deprovisioned deactivated offboarded";
-const GONE: &str = "left leaver former separated dismissed ended suspended archived disabled deleted blocked \
-                    furlough furloughed prehire future";
-const DAY: SignedDuration = SignedDuration::from_hours(24);
 
-/// A column that is not read, and what its heading suggests.
-struct Unread {
+struct StatusColumn {
     place: usize,
     heading: String,
-    may_be_status: bool,
-    may_be_last_day: bool,
+    /// Whether yes means that the person has left, if the heading tells.
+    yes_is_gone: Option<bool>,
+    is_of_employment: bool,
+    /// An export gives everyone a status there, if it is whole.
+    is_worded: bool,
 }
 
-impl Unread {
-    fn new(place: usize, heading: &str) -> Self {
-        let has = |parts: &[&str]| parts.iter().any(|part| letters(heading).contains(part));
-        Self {
-            place,
-            heading: heading.to_owned(),
-            may_be_status: has(&["status", "state"]) && !has(&["marital", "civil"]),
-            may_be_last_day: has(&["terminat", "leav", "left", "exit", "resign", "offboard", "departure"]),
-        }
-    }
+/// What the columns that are read say of a row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Unsaid,
+    HasAccount,
+    Employed,
+    Gone,
 }
 
 pub(super) struct Statuses<'a> {
     reading: &'a Reading<'a>,
-    /// Each with its heading.
-    columns: Vec<(usize, String)>,
-    unread: Vec<Unread>,
-    pub date_order: Option<DateOrder>,
+    columns: Vec<StatusColumn>,
+    last_days: Vec<usize>,
+    pub calendar: Calendar,
 }
 
 impl<'a> Statuses<'a> {
-    pub(super) fn new<const N: usize>(layout: &Layout<N>, reading: &'a Reading) -> Self {
-        let places = match reading.columns.get(&Field::Status) {
-            Some(_) => Vec::from_iter(layout.place(Field::Status as usize)),
-            None => layout.places_of_all(&[STATUS, ACTIVE, BLOCKED].concat()),
+    pub(super) fn new(text: &Text, layout: &Layout<COUNT>, reading: &'a Reading) -> Result<Self, Problems> {
+        let places = |field, usual: &[&str]| {
+            let mut places = layout.places_of_all(reading.chosen(field).as_deref().unwrap_or(usual));
+            places.retain(|place| !reading.is_left_unread(layout.heading_at(*place)));
+            places
         };
-        let unread = layout.unread().filter(|place| !places.contains(place));
-        let unread = unread.map(|place| Unread::new(place, layout.heading_at(place))).collect();
-        let columns = places.into_iter().map(|place| (place, layout.heading_at(place).to_owned())).collect();
-        Self { reading, columns, unread, date_order: reading.date_order }
-    }
-
-    pub(super) fn columns(&self) -> &[(usize, String)] {
-        &self.columns
-    }
-
-    /// One column that says so is enough: an account may be blocked before HR has heard of it, or after.
-    pub(super) fn has_left(&self, row: &Row, last_day: &str, hired: &str) -> Result<bool, String> {
-        let said: Vec<_> =
-            self.columns.iter().map(|(place, heading)| self.read(heading, row.cell(*place))).collect();
-        if said.contains(&Ok(Some(true))) {
-            return Ok(true);
-        }
-        // A company's own words, such as for kinds of contract, matter only if no other column is clear.
-        let is_said_to_stay = said.contains(&Ok(Some(false)));
-        said.into_iter().filter(|_| !is_said_to_stay).try_for_each(|said| said.map(drop))?;
-        match self.is_over(last_day, hired)? {
-            true if is_said_to_stay => Err(format!(
-                "the status is active, but the last day was {last_day}: mend one, or pass --column last-day= to go by the status"
-            )),
-            is_over => Ok(is_over),
-        }
-    }
-
-    /// For a row that is taken to stay. A file that says who has left under a heading of its own must not pass for
-    /// one in which nobody has.
-    pub(super) fn check_unread(&self, row: &Row) -> Result<(), String> {
-        for Unread { place, heading, may_be_status, may_be_last_day } in &self.unread {
-            let cell = row.cell(*place);
-            let is_gone = SURELY_GONE.split(' ').any(|word| cell.eq_ignore_ascii_case(word))
-                || (*may_be_status && says_left(cell) == Some(true));
-            let is_over = *may_be_last_day && self.is_over(cell, "") == Ok(true);
-            let mut signs = [(Field::Status, is_gone), (Field::LastDay, is_over)].into_iter();
-            if let Some((field, _)) =
-                signs.find(|(field, says)| *says && !self.reading.columns.contains_key(field))
-            {
-                let own = self.columns.first().filter(|_| field == Field::Status);
-                let (field, own) = (field.word(), own.map(|(_, own)| format!("{own:?}")).unwrap_or_default());
-                return Err(format!(
-                    "{heading:?} holds {cell:?}: pass --column {field}={heading:?} if that means a leaver, or else --column {field}={own}"
-                ));
+        let column = |place| {
+            let heading = layout.heading_at(place);
+            let is_under = |column| is_among(&letters(heading), column);
+            let is_positive = is_under(ACTIVE) || is_under(ENABLED);
+            StatusColumn {
+                place,
+                heading: heading.to_owned(),
+                yes_is_gone: (is_positive || is_under(BLOCKED)).then_some(!is_positive),
+                is_of_employment: ![ACCOUNT_STATUS, ENABLED, BLOCKED].into_iter().any(is_under),
+                is_worded: !is_under(BLOCKED) && !is_positive,
             }
+        };
+        let statuses = places(Field::Status, &[STATUS, ACCOUNT_STATUS, ACTIVE, ENABLED, BLOCKED].concat());
+        let (last_days, mut orders) = (places(Field::LastDay, LAST_DAY), DateOrders::new(reading.date_order));
+        if !last_days.is_empty() {
+            text.read_whole_rows(layout, |_, cells, row| {
+                let dates = last_days.iter().map(|place| row.cell(*place)).chain([cells[HIRE_DATE]]);
+                dates.for_each(|date| orders.learn(date));
+                Ok(())
+            })?;
         }
-        Ok(())
+        let calendar = Calendar { now: reading.now, orders };
+        Ok(Self { reading, columns: statuses.into_iter().map(column).collect(), last_days, calendar })
     }
 
-    /// `None` if the cell says nothing.
-    fn read(&self, heading: &str, cell: &str) -> Result<Option<bool>, String> {
-        let is_under = |column: Column| column.iter().any(|known| letters(known) == letters(heading));
+    /// Those that are read.
+    pub(super) fn places(&self) -> impl Iterator<Item = (Field, usize)> {
+        let last_days = self.last_days.iter().map(|place| (Field::LastDay, *place));
+        last_days.chain(self.columns.iter().map(|it| (Field::Status, it.place)))
+    }
+
+    /// Of the columns that hold statuses in words.
+    pub(super) fn worded_places(&self) -> impl Iterator<Item = usize> {
+        self.columns.iter().filter(|it| it.is_worded).map(|it| it.place)
+    }
+
+    /// One column that says "gone" is enough: an account may be blocked before HR has heard of it, or after. So no
+    /// column's "stays" can make up for another's word that is not understood.
+    pub(super) fn standing(&self, row: &Row, hired: &str) -> Result<Standing, String> {
+        let said: Vec<_> = self.columns.iter().map(|it| self.read(it, row.cell(it.place))).collect();
+        if said.contains(&Ok(Standing::Gone)) {
+            return Ok(Standing::Gone);
+        }
+        let standing =
+            said.into_iter().try_fold(Standing::Unsaid, |most, said| said.map(|it| it.max(most)))?;
+        let days = self.last_days.iter().map(|place| row.cell(*place));
+        let days: Vec<_> = days.map(|day| (day, self.calendar.is_over(day, hired))).collect();
+        match days.iter().find(|(_, is_over)| *is_over == Ok(true)) {
+            Some(_) if standing == Standing::Unsaid => Ok(Standing::Gone),
+            Some((day, _)) => Err(format!(
+                "the status is active, but the last day was {day}: mend one, or pass --column last-day= to go by the status"
+            )),
+            None => days.into_iter().try_for_each(|(_, is_over)| is_over.map(drop)).map(|()| standing),
+        }
+    }
+
+    /// By the operator's own words.
+    pub(super) fn is_said_to_be_gone(&self, cell: &str) -> Option<bool> {
         let is_among = |words: &[String]| words.iter().any(|word| is_same_name(word.trim(), cell));
-        let has_left = match &*name_key(cell) {
-            _ if is_among(&self.reading.left) => Some(true),
-            _ if is_among(&self.reading.active) => Some(false),
+        let is_gone = is_among(&self.reading.left);
+        (is_gone || is_among(&self.reading.active)).then_some(is_gone)
+    }
+
+    fn read(&self, column: &StatusColumn, cell: &str) -> Result<Standing, String> {
+        let StatusColumn { heading, yes_is_gone, is_of_employment, .. } = column;
+        // `--active 1` is about a column of codes, and must not turn `Suspended` round.
+        let by_heading = yes_or_no(cell).zip(*yes_is_gone).map(|(is_yes, is_gone)| is_yes == is_gone);
+        let is_gone = match by_heading.or(self.is_said_to_be_gone(cell)) {
+            Some(is_gone) => Some(is_gone),
             // Workday writes nothing for "no", but so does someone who adds a server's row.
-            "" if is_under(ACTIVE) => None,
-            "" => return Ok(None),
-            "yes" | "y" | "true" | "1" | "x" => Some(is_under(BLOCKED)),
-            "no" | "n" | "false" | "0" => Some(!is_under(BLOCKED)),
-            _ => says_left(cell),
+            None if cell.is_empty() && *yes_is_gone == Some(false) => None,
+            None if cell.is_empty() => return Ok(Standing::Unsaid),
+            // A number is a code, which each system gives out in its own way, and an x may cross a row out.
+            None if letters(heading) == "status" && cell.len() > 1 => {
+                yes_or_no(cell).map(|is_yes| !is_yes).or_else(|| says_left(cell))
+            }
+            None => says_left(cell),
         };
-        has_left.map(Some).ok_or_else(|| {
-            format!("{heading:?} holds {cell:?}, which could mean either: pass --active {cell:?} or --left {cell:?}")
-        })
-    }
-
-    /// A rehire's row may keep the last day of the earlier employment.
-    fn is_over(&self, last_day: &str, hired: &str) -> Result<bool, String> {
-        // BambooHR writes 0000-00-00 for no date, and others the last day of the year 9999.
-        let is_empty = |cell: &str| {
-            let is_never = cell.split(['-', '/', '.', ' ']).any(|part| part == "9999");
-            is_never || has_no_value(cell) || cell.chars().all(|it| "0-/.".contains(it))
-        };
-        if is_empty(last_day) {
-            return Ok(false);
-        }
-        let judge = |order| {
-            let end = parse_date(last_day, order)?;
-            let is_back = !is_empty(hired) && parse_date(hired, order).is_ok_and(|start| start > end);
-            Ok(end.checked_add(DAY).unwrap_or(Timestamp::MAX) <= self.reading.now && !is_back)
-        };
-        // The order of day and month seldom changes the answer.
-        match [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| judge(Some(order))) {
-            [Ok(one), Ok(other)] if one == other => Ok(one),
-            _ => judge(self.date_order),
+        match is_gone {
+            Some(true) => Ok(Standing::Gone),
+            Some(false) if *is_of_employment => Ok(Standing::Employed),
+            Some(false) => Ok(Standing::HasAccount),
+            None => Err(format!(
+                "{heading:?} holds {cell:?}, which could mean either: pass --active {cell:?} or --left {cell:?}"
+            )),
         }
     }
-}
-
-/// `None` for words that are unknown, or that disagree.
-fn says_left(status: &str) -> Option<bool> {
-    let status = name_key(status).replace("pre-hire", "prehire").replace("not active", "inactive");
-    let has = |known: &str| {
-        status.split(|it: char| !it.is_alphanumeric()).any(|word| known.split(' ').any(|it| it == word))
-    };
-    let is_gone = has(SURELY_GONE) || has(GONE);
-    (is_gone != has(STAYS) && !has("not non no ex in")).then_some(is_gone)
-}
-
-/// Workday writes a status behind the name, as in `Ana Silva (On Leave)`. Returns the name, and whether she has left.
-pub(super) fn split_from_name(cell: &str) -> (&str, bool) {
-    let suffixes = [(" (On Leave)", false), (" (Terminated)", true), (" (Retired)", true)];
-    let split = |(suffix, has_left)| Some((cell.strip_suffix(suffix)?, has_left));
-    suffixes.into_iter().find_map(split).unwrap_or((cell, false))
 }

@@ -1,0 +1,213 @@
+//! Notices a column that is not read, and may yet say who has left.
+//!
+//! No list has every heading under which that can be said. So a column is judged by what it holds: statuses, marks
+//! that set some rows apart, or past days in some rows and not in others. The headings that are listed here are
+//! mainly those that are known to be about something else, so that a gap in the list stops a run and keeps no leaver.
+
+use std::collections::HashSet;
+
+use postern_names::name_key;
+
+use super::columns::Field;
+use super::last_day::is_no_date;
+use super::status::{Standing, Statuses};
+use super::words::{has_any, hints_at_leaving, is_word_for_leaving, says_left, words, yes_or_no};
+use crate::sheet::table::{Row, letters};
+use crate::sheet::{Problems, Reading};
+
+/// Parts of headings that speak of leaving, so that even a column in which all rows agree is a sign.
+const OF_LEAVING: &str = "terminat leaver leaving leavedate exitdate resign offboard departure departed separation \
+                          dismiss disabled deleted deactivat inactive suspend lastday enddate";
+/// Words of headings that are about something else.
+const OF_OTHER_THINGS: &str = "\
+    birth birthday birthdate born dob age hire hired rehire start started joined since seniority service anniversary \
+    created creation modified updated changed login logon sign seen sync synced synchronized effective review reviewed \
+    promotion training trained certified certificate certification qualified vaccinated passport visa permit licence \
+    license licensed licenses licences clearance probation leave vacation holiday pto balance marital civil married \
+    gender veteran citizen citizenship tax flsa exempt overtime union benefits pension bonus salary salaried pay hourly fte \
+    time remote hybrid onsite travel driver drives driving vehicle car parking aid aider medic warden volunteer \
+    manager supervisor supervisory reports lead admin administrator mfa 2sv 2fa password protection verified consent \
+    invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
+    name title job role grade level floor room desk building office site location address street city province country \
+    language languages speaks diet vegetarian department division company cost id number";
+/// Headings over free text.
+const OF_NOTES: &str = "note notes comment comments remark remarks description";
+/// Ticks, and yes and no as spreadsheets write them in other languages.
+const MARKS: &str = "ja j nein nee nej oui non si sí sì sim não tak nie да нет wahr falsch vrai faux verdadero falso \
+                     t f checked unchecked";
+const NOTHING: &str = "no n false 0";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Topic {
+    Leaving,
+    Status,
+    Unknown,
+    Notes,
+    Other,
+}
+
+impl Topic {
+    fn of(heading: &str) -> Self {
+        // As in `lastSignInDateTime`.
+        let (mut spaced, mut is_in_word) = (String::new(), false);
+        for letter in heading.split(['(', '[']).next().unwrap_or_default().chars() {
+            spaced.extend((is_in_word && letter.is_uppercase()).then_some(' ').into_iter().chain([letter]));
+            is_in_word = letter.is_lowercase();
+        }
+        let (words, letters) = (words(&spaced), letters(heading));
+        let is_other = has_any(&words, OF_OTHER_THINGS);
+        // The end of a probation or of a leave is not that of the employment.
+        let is_of_a_spell = has_any(&words, "probation leave visa permit training shift vacation holiday");
+        let is_of_leaving = |part: &str| letters.contains(part) && !(is_of_a_spell && part == "enddate");
+        if OF_LEAVING.split(' ').any(is_of_leaving) || has_any(&words, "left exit") {
+            Self::Leaving
+        } else if letters.contains("status") && (!is_other || has_any(&words, "job role company service")) {
+            Self::Status
+        } else if is_other && (is_of_a_spell || !has_any(&words, "end ended ends until")) {
+            Self::Other
+        } else if has_any(&words, OF_NOTES) {
+            Self::Notes
+        } else {
+            Self::Unknown
+        }
+    }
+}
+
+/// The first row that is taken to stay, and has such a cell.
+type Sign = Option<(u64, String)>;
+
+struct Column {
+    place: usize,
+    heading: String,
+    topic: Topic,
+    /// Whether it has a word such as `Active`.
+    has_statuses: bool,
+    has_more_than_marks: bool,
+    marks: HashSet<String>,
+    is_always_past: bool,
+    /// Each of these is a sign of leaving by itself.
+    sure_status: Sign,
+    sure_day: Sign,
+    /// And these are, if the rest of the column fits.
+    unknown_word: Sign,
+    mark: Sign,
+    past_day: Sign,
+}
+
+pub(super) struct Unread(Vec<Column>);
+
+impl Unread {
+    pub(super) fn new<'a>(columns: impl Iterator<Item = (usize, &'a str)>) -> Self {
+        let column = |(place, heading): (usize, &str)| Column {
+            place,
+            heading: heading.to_owned(),
+            topic: Topic::of(heading),
+            has_statuses: false,
+            has_more_than_marks: false,
+            marks: HashSet::new(),
+            is_always_past: true,
+            sure_status: None,
+            sure_day: None,
+            unknown_word: None,
+            mark: None,
+            past_day: None,
+        };
+        Self(columns.map(column).collect())
+    }
+
+    /// For each row that is taken to stay.
+    pub(super) fn take(&mut self, statuses: &Statuses, line: u64, row: &Row, standing: Standing) {
+        self.0.iter_mut().for_each(|column| column.take(statuses, line, row.cell(column.place), standing));
+    }
+
+    /// `read` has the columns that are read, for the advice.
+    pub(super) fn check(self, reading: &Reading, read: &[(Field, &str)]) -> Result<(), Problems> {
+        let mut problems = Problems::default();
+        for column in &self.0 {
+            let is_wanted = |field| reading.chosen(field).is_none_or(|headings| !headings.is_empty());
+            let mut signs = column.signs().into_iter().filter(|(field, _)| is_wanted(*field));
+            if let Some((field, (line, cell))) = signs.find_map(|(field, sign)| Some((field, sign?))) {
+                let heading = &*column.heading;
+                let all = read.iter().filter(|(it, _)| *it == field).map(|(_, it)| *it).chain([heading]);
+                let options: Vec<_> = all.map(|it| format!("--column {}={it:?}", field.word())).collect();
+                let options = options.join(" ");
+                problems.push(
+                    *line,
+                    format!(
+                        "{heading:?} is not read, and holds {cell:?}: pass {options} if that column says who has left, \
+                         or else --column unread={heading:?}"
+                    ),
+                );
+            }
+        }
+        problems.0.sort_by_key(|problem| problem.line);
+        problems.into_result(())
+    }
+}
+
+impl Column {
+    fn take(&mut self, statuses: &Statuses, line: u64, cell: &str, standing: Standing) {
+        let note = |sign: &mut Sign, is_sign: bool| {
+            if is_sign && sign.is_none() {
+                *sign = Some((line, cell.to_owned()));
+            }
+        };
+        if self.topic == Topic::Other {
+            return note(&mut self.sure_status, is_word_for_leaving(cell));
+        }
+        let (is_blank, is_past) = (is_no_date(cell) && cell != "0", statuses.calendar.may_be_past(cell));
+        self.is_always_past &= is_past;
+        if is_blank {
+            self.marks.insert(String::new());
+            return;
+        }
+        let (key, words) = (name_key(cell), words(cell));
+        let is_mark = yes_or_no(cell).is_some()
+            || MARKS.split(' ').any(|mark| mark == key)
+            || (words.is_empty() && cell.chars().count() <= 2);
+        self.has_more_than_marks |= !is_mark;
+        self.marks.extend(is_mark.then(|| key.to_string()));
+        let own = statuses.is_said_to_be_gone(cell).filter(|_| !is_mark);
+        let is_gone = own.or_else(|| says_left(cell));
+        self.has_statuses |= is_gone == Some(false) && has_any(&words, "active employed enabled current");
+        let opens_with_leaving = words.first().is_some_and(|it| says_left(it) == Some(true));
+        let is_hint = own.unwrap_or_else(|| {
+            hints_at_leaving(cell)
+                || opens_with_leaving
+                || key.contains("no longer")
+                || key.contains("last day")
+        });
+        note(&mut self.sure_status, is_hint);
+        match self.topic {
+            Topic::Leaving => {
+                let is_date = statuses.calendar.is_over(cell, "").is_ok();
+                // Days that are left are few, and a date that a spreadsheet has left as a number is not.
+                let is_count = !is_mark && cell.parse::<f64>().is_ok_and(|it| it < 10_000.0);
+                let is_nothing = NOTHING.split(' ').any(|word| word == key) || is_gone == Some(false);
+                note(&mut self.sure_day, is_past);
+                note(&mut self.sure_status, !(is_past || is_date || is_count || is_nothing || cell == "1"));
+                note(&mut self.mark, cell == "1");
+                self.marks.insert(String::new());
+            }
+            Topic::Status => note(&mut self.sure_status, is_gone != Some(false)),
+            // Where HR says in so many words that she is employed, a mere mark or date is about something else.
+            Topic::Unknown | Topic::Notes if standing != Standing::Employed => {
+                note(&mut self.mark, is_mark);
+                note(&mut self.past_day, is_past);
+            }
+            _ => {}
+        }
+        note(&mut self.unknown_word, self.topic == Topic::Unknown && is_gone != Some(false));
+    }
+
+    fn signs(&self) -> [(Field, Option<&(u64, String)>); 5] {
+        let sets_apart = !self.has_more_than_marks && self.marks.len() > 1;
+        [
+            (Field::LastDay, self.sure_day.as_ref()),
+            (Field::Status, self.sure_status.as_ref()),
+            (Field::Status, self.unknown_word.as_ref().filter(|_| self.has_statuses)),
+            (Field::Status, self.mark.as_ref().filter(|_| sets_apart)),
+            (Field::LastDay, self.past_day.as_ref().filter(|_| !self.is_always_past)),
+        ]
+    }
+}

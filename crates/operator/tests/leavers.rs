@@ -1,0 +1,146 @@
+//! Only what is understood means "stays", and every row of a file is accounted for.
+
+use postern_operator::sheet::{Field, Problems, Reading, Target, read_grants, read_list, read_roster};
+
+fn today() -> Reading<'static> {
+    Reading::at("2027-03-10T12:00Z".parse().unwrap())
+}
+
+fn staying(file: &str, reading: &Reading) -> Result<Vec<String>, Problems> {
+    let rows = read_roster(file.as_bytes(), reading)?.rows.into_iter().map(|row| row.device);
+    Ok(rows.filter(|row| !row.has_left).map(|row| row.name).collect())
+}
+
+/// In which `a` stays, and `b` is on line 3.
+fn file(headings: &str, a: &str, b: &str) -> String {
+    format!("name,team,{headings}\na,red,{a}\nb,red,{b}\n")
+}
+
+#[track_caller]
+fn stops<T: std::fmt::Debug>(result: Result<T, Problems>, line: u64, cause: &str) {
+    let problems = result.unwrap_err();
+    assert!(problems.0[0].line == line && problems.0[0].message.contains(cause), "{problems}");
+}
+
+#[test]
+fn only_a_first_day_that_has_come_is_a_rehire() {
+    for hired in ["15-Mar-98", "3/15/98", "15-Mar-65", "2027-06-01"] {
+        let file = file("Hire date,Termination date", ",", &format!("{hired},05-Mar-27"));
+        assert_eq!(staying(&file, &today()).unwrap(), ["a"], "{hired}");
+    }
+    stops(staying(&file("End date", "", "31-Dec-99"), &today()), 3, "in full");
+}
+
+#[test]
+fn a_status_means_stays_only_if_all_of_it_is_understood() {
+    for status in [
+        "Terminated - Full Time",
+        "No longer employed",
+        "Ex-Employee",
+        "T",
+        "Formerly employed",
+        "Probation failed",
+        "2",
+        "x",
+    ] {
+        stops(
+            staying(&file("Status,accountEnabled", "Active,True", &format!("{status},True")), &today()),
+            3,
+            "--left",
+        );
+        stops(staying(&file("Status", "Active", status), &today()), 3, "--left");
+    }
+    for status in
+        ["Active - Full Time", "On leave (paid)", "Leave of Absence", "Part-time", "Notice period", "TRUE"]
+    {
+        assert_eq!(staying(&file("Status", "Active", status), &today()).unwrap(), ["a", "b"], "{status}");
+    }
+    let coded = Reading { active: vec!["1".into()], ..today() };
+    assert_eq!(staying(&file("Status code,Suspended", "1,0", "1,1"), &coded).unwrap(), ["a"]);
+}
+
+#[test]
+fn a_column_that_may_say_who_has_left_is_read_or_stops_the_run() {
+    for (heading, a, b) in [
+        ("Left", "", "yes"),
+        ("Account Disabled", "FALSE", "TRUE"),
+        ("Ausgeschieden", "nein", "ja"),
+        ("Gone", "", "✓"),
+        ("Austritt", "", "31.01.2027"),
+        ("Contract until", "2028-01-01", "2027-01-31"),
+        ("Stage", "Active", "Let go"),
+        ("HR Emp. Status", "", "Q"),
+        ("Notes", "", "left in January"),
+    ] {
+        let (file, unread) = (file(heading, a, b), vec![(Field::Unread, heading.to_owned())]);
+        assert!(staying(&file, &today()).unwrap_err().to_string().contains("--column unread="), "{heading}");
+        assert_eq!(staying(&file, &Reading { columns: unread, ..today() }).unwrap(), ["a", "b"]);
+    }
+    let chosen = Reading { columns: vec![(Field::Status, "Left".into())], ..today() };
+    stops(staying(&file("Left", "", "yes"), &chosen), 3, "--left \"yes\"");
+    let told = Reading { left: vec!["yes".into()], ..chosen };
+    assert_eq!(staying(&file("Left", "", "yes"), &told).unwrap(), ["a"]);
+    stops(staying(&file("Left,Suspended", ",", ",yes"), &told), 3, "\"Suspended\" is not read");
+    let days = file("Termination Date,Last Day of Work", ",", ",2027-01-31");
+    assert_eq!(staying(&days, &today()).unwrap(), ["a"]);
+}
+
+#[test]
+fn columns_about_other_things_make_no_difference() {
+    let headings =
+        "Remote,Date of birth,lastSignInDateTime,Manager,Days left,Probation End Date,Notes,Visa status,Seen";
+    let b = "yes,1990-01-02,2027-01-02,Cy (Terminated),1,2020-01-01,has a spare,Expired,2020-01-01";
+    assert_eq!(staying(&file(headings, "no,,,,12,,,,", b), &today()).unwrap(), ["a", "b"]);
+}
+
+#[test]
+fn a_status_in_a_name_or_a_unit_counts() {
+    assert_eq!(
+        staying("name,team\na,red\nANA SILVA (TERMINATED),red\nb [retired],red\n", &today()).unwrap(),
+        ["a"]
+    );
+    stops(staying("name,team\nAna Silva - Terminated,red\n", &today()), 2, "has left");
+    stops(staying("name,team\nAna Silva,Terminated staff\n", &today()), 2, "--left");
+}
+
+#[test]
+fn no_row_vanishes_between_two_quotation_marks() {
+    for list in [
+        "device\twhere\nana\tdepot\nben\t\"\ncarl\t\"\ndora\tgate\n",
+        "device,where,when\nana,depot,1\nben,\",2\ncarl,\",3\n",
+        "device,where\nana,depot\nben,\"the gate\ncarl,the hill\ndora,the dam\"\n",
+        "where,device\ndepot,ana\n\",ben\n\",carl\n",
+    ] {
+        stops(read_list(list.as_bytes()), 3, "quotation mark");
+    }
+    stops(staying("name,team,a,b,status\nana,red,\",\",Terminated\n", &today()), 2, "quotation mark");
+    let address = "name,team,zone,address\na,red,,\"1 Main St\nSpringfield, IL\"\n";
+    assert_eq!(staying(address, &today()).unwrap(), ["a"]);
+}
+
+#[test]
+fn a_list_hands_back_what_may_be_a_name_in_a_cell_that_is_not_read() {
+    let passed_over = |list: &str| {
+        let cells = read_list(list.as_bytes()).unwrap().passed_over.into_iter().flat_map(|it| it.readings);
+        Vec::from_iter(
+            cells.filter_map(|it| if let Target::Device { name, .. } = it { Some(name) } else { None }),
+        )
+    };
+    assert_eq!(passed_over("Devices, lost today:\nana, ben\ncarl, dora\n"), ["ben", "dora"]);
+    assert_eq!(passed_over("device,reported by\nana,\"hq\nben\ncarl\"\n"), ["ben", "carl"]);
+}
+
+#[test]
+fn rows_above_the_header_are_refused_and_titles_and_tags_are_not() {
+    stops(staying("ana,blue\ndevice,mission\nhq,red\n", &today()), 1, "above the header");
+    stops(read_grants(b"a,b,30d\nfrom,to,valid_for\nhq,a,30d\n", None), 1, "above the header");
+    let titled = "Roster, March\nAs of,2027-03-01\nname,team\n#contact+name,#org\nhq,red\n";
+    assert_eq!(staying(titled, &today()).unwrap(), ["hq"]);
+}
+
+#[test]
+fn a_file_that_stops_before_its_last_status_is_refused() {
+    stops(staying(file("status", "Active", "").trim_end(), &today()), 3, "middle of this row");
+    stops(staying("name,team,x,Left\na,red,,\nb,red,", &today()), 3, "middle of this row");
+    assert_eq!(staying(file("status", "Active", "Active").trim_end(), &today()).unwrap(), ["a", "b"]);
+}
