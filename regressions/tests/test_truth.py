@@ -7,6 +7,7 @@ import select
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 from postern import Outgoing, PosternError, State
@@ -29,7 +30,7 @@ def stolen_and_copied(net):
     net.copy("ana", "copy")
 
 
-@open_bug("truth-1")
+@bug("truth-1")
 @pytest.mark.parametrize("how", ["kill", "stop"])
 def test_a_report_does_not_call_a_read_bundle_expired_after_a_restart(net, control, how):
     stolen_and_copied(net)
@@ -46,7 +47,7 @@ def test_a_report_does_not_call_a_read_bundle_expired_after_a_restart(net, contr
     assert may_have_been_read(net.revoke_and_report("ana")) == 1
 
 
-@open_bug("truth-1")
+@bug("truth-1")
 def test_a_report_calls_none_of_1200_read_bundles_expired(net, control):
     count = 900 if control else 1200
     stolen_and_copied(net)
@@ -62,7 +63,7 @@ def test_a_report_calls_none_of_1200_read_bundles_expired(net, control):
     assert may_have_been_read(net.revoke_and_report("ana")) == count
 
 
-@open_bug("truth-2")
+@bug("truth-2")
 @pytest.mark.parametrize("case", ["expired", "not-member", "standby"])
 def test_a_sender_does_not_hear_never_had_of_a_bundle_that_was_read(net, control, case):
     net.pair("hq", "ana")
@@ -88,7 +89,7 @@ def test_a_sender_does_not_hear_never_had_of_a_bundle_that_was_read(net, control
     assert not {"expired", "not_member"} & set(net.outcomes("hq", sent))
 
 
-@open_bug("truth-2")
+@bug("truth-2")
 def test_a_standbys_notice_does_not_turn_unknown_into_expired(net, control):
     net.team("hq", "ana")
     net.dev("hq", "settings", "--failover", "on")
@@ -112,7 +113,7 @@ def cancel(net, bundle, timeout="10s"):
     return net.dev("hq", "cancel", bundle, "--timeout", timeout, must=False).last.get("state")
 
 
-@open_bug("truth-3")
+@bug("truth-3")
 def test_maybe_blocks_an_order_whose_answer_was_missed(net, control):
     net.team("hq", "ana", zone="north")
     frozen = [] if control else ["south-0", "west-0"]
@@ -130,7 +131,7 @@ def test_maybe_blocks_an_order_whose_answer_was_missed(net, control):
     assert not (net.recv("ana").texts and answer in ("maybe", "cancelled"))
 
 
-@open_bug("truth-3")
+@bug("truth-3")
 def test_a_cancellation_reaches_the_relays_over_a_suspended_edge(net, control):
     net.team("hq", "ana")
     down = [] if control else net.nodes.authorities
@@ -146,7 +147,7 @@ def test_a_cancellation_reaches_the_relays_over_a_suspended_edge(net, control):
     assert not net.recv("ana").texts
 
 
-@open_bug("truth-3")
+@bug("truth-3")
 def test_past_an_edges_limit_cancel_does_not_say_maybe(net, control):
     net.pair("hq", "ana")
     hq = load(net, "hq")
@@ -160,34 +161,30 @@ def test_past_an_edges_limit_cancel_does_not_say_maybe(net, control):
     assert not (net.recv("ana").texts and answer in ("maybe", "cancelled"))
 
 
-@open_bug("truth-4")
+@bug("truth-4")
 def test_a_standbys_repeat_does_not_outlive_its_order(net, control):
     net.pair("hq", "scout")
     net.recv("hq")
     net.dev("hq", "settings", "--failover", "on")
     net.copy("hq", "standby")
-    primary, validity = load(net, "hq"), seconds(10)
+    primary = load(net, "hq")
     primary.sync(seconds(20))
-    try:
-        first = accepted(primary, primary.send(["scout"], b"advance", validity, idempotency_key="order-17"))
-    except PosternError as error:
-        assert error.code == "bad_input"
-        return
-    accepted(primary, primary.send(["scout"], b"retreat", HOUR, idempotency_key="order-18"))
+    with pytest.raises(PosternError.Permanent):
+        primary.send(["scout"], b"advance", seconds(10), idempotency_key="order-17")
+    deadline = primary.time() + (3_600_000 if control else 10_000)
+    accepted(primary, primary.send_until(["scout"], b"advance", deadline, idempotency_key="order-17"))
+    accepted(primary, primary.send(["scout"], b"retreat", HOUR))
     primary.close()
     time.sleep(13)
-    need(net.recv("scout").texts == ["retreat"], "the first order should have expired")
+    assert net.recv("scout").texts == ["advance"] * control + ["retreat"]
     standby = load(net, "standby")
     standby.sync(seconds(20))
-    validity = seconds(max(0, first.expires_at - standby.time()) / 1000) if control else validity
-    try:
-        standby.wait_accepted(standby.send(["scout"], b"advance", validity, idempotency_key="order-17").id, seconds(20))
-    except PosternError as error:
-        assert error.code == "bad_input"
+    with nullcontext() if control else pytest.raises(PosternError.Permanent):
+        accepted(standby, standby.send_until(["scout"], b"advance", deadline, idempotency_key="order-17"))
     assert not net.recv("scout").texts
 
 
-@open_bug("truth-5")
+@bug("truth-5")
 def test_a_bundle_that_expires_behind_a_closed_edge_ends(net, control):
     net.team("hq", "ana", "ben")
     net.add("cy", mission="harbour")
@@ -391,7 +388,7 @@ def test_an_accepted_copy_is_not_dropped_for_another_copys_earlier_date(net, con
     assert got or not is_accepted
 
 
-@open_bug("truth-10")
+@bug("truth-10")
 def test_caught_up_does_not_come_without_a_renewed_edges_bundle(net, control):
     paths = route_to_authority(net, "north-0")
     net.add("hq", "ana", zone="north")
@@ -407,7 +404,7 @@ def test_caught_up_does_not_come_without_a_renewed_edges_bundle(net, control):
     assert got.code or got.texts
 
 
-@open_bug("truth-11")
+@bug("truth-11")
 def test_status_does_not_count_a_relay_on_0_2_0_as_one_that_accepts(deploy, control):
     net = deploy(released("0.2.0"), partitions=16)
     net.pair("ana", "ben", zone="north")
@@ -437,8 +434,9 @@ def test_the_preview_of_a_release_names_an_edge_that_stays_closed(net, control):
     assert net.recv("hq").texts or "suspended" in preview.text + preview.errors
 
 
-@open_bug("truth-14")
-@pytest.mark.parametrize("outage", ["two-relays", "every-node"])
+@pytest.mark.parametrize(
+    "outage", [pytest.param("two-relays", marks=bug("truth-14")), pytest.param("every-node", marks=open_bug("truth-14"))]
+)
 def test_a_report_is_vouched_for_once_every_node_is_back(deploy, control, outage):
     net = deploy(partitions=16)
     net.pair("ana", "ben")
@@ -460,7 +458,7 @@ def test_a_report_is_vouched_for_once_every_node_is_back(deploy, control, outage
     assert wait_for(lambda: net.op("revocation", "report", 1).last["devices"][0]["vouched"], 30, 2)
 
 
-@open_bug("truth-15")
+@bug("truth-15")
 def test_send_does_not_say_that_held_mail_will_not_arrive(net, control):
     net.team("hq", "ana")
     # She never joins, so `send` waits.
@@ -479,7 +477,7 @@ def test_send_does_not_say_that_held_mail_will_not_arrive(net, control):
     assert not [text for text in net.recv("ana").texts if codes[text] == 1]
 
 
-@open_bug("truth-16")
+@bug("truth-16")
 @pytest.mark.parametrize("has_left", [False, True], ids=["in-the-outbox", "at-the-relays"])
 def test_an_order_that_was_queued_offline_is_cancelled_for_certain(net, control, has_left):
     net.team("hq", "ana")
@@ -524,7 +522,7 @@ def test_a_bundle_that_expires_before_its_recipient_joins_leaves_a_notice(net, c
     assert (got.texts, len(got.of("skipped"))) == (["second"], 1)
 
 
-@open_bug("truth-19")
+@bug("truth-19")
 @pytest.mark.parametrize("obstacle", ["authority-down", "key-revoked"])
 def test_verify_passes_no_retired_keys_report_unasked(deploy, control, obstacle):
     net = deploy(partitions=16)
@@ -565,3 +563,16 @@ def test_bundles_that_were_read_between_many_expired_ones_end_as_delivered(net, 
     net.recv("ana")
     wait_for(lambda: not hq.outbox(), 20)
     assert {hq.deliveries(order)[0].state for order in orders} == {State.DELIVERED}
+
+
+@bug("truth-21")
+def test_a_pending_cancellation_goes_with_the_next_connection(net, control):
+    net.team("hq", "ana", zone="north")
+    frozen = [] if control else ["south-0", "west-0"]
+    net.nodes.freeze(*frozen)
+    sent = net.send("hq", "ana", "cross the river", "--timeout", "1s", must=False).last["id"]
+    net.nodes.thaw(*frozen)
+    net.settle()
+    need(cancel(net, sent, "0s") == "pending", "the cancellation is not pending")
+    net.dev("hq", "recv")
+    assert not net.recv("ana").texts

@@ -99,6 +99,8 @@ pub enum Condition {
     CutFromPeers,
     /// It reaches its peers, but none of them reaches it.
     Unreachable,
+    /// Its disk finishes no sync, so it stores nothing and helps no revocation to commit.
+    DiskStuck,
     /// It has no fresh checkpoint.
     Stale,
     DiskFull,

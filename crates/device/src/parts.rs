@@ -217,11 +217,12 @@ impl Parts {
         let waiting = tx.records.all(&records::waiting())?;
         let orders = tx.records.all(&records::unaddressed())?;
         let claims = tx.records.all(&records::claims())?;
+        let cancellations = tx.records.between(&records::cancelling(), &records::cancelling(), 1)?;
         let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, waiting, &orders, outcomes);
-        outbox.load_claims(&claims);
+        outbox.load_questions(&claims, !cancellations.is_empty());
         inbox.reload(are_all);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));
         for (edge, sending, receiving) in edges {

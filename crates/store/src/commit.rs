@@ -96,6 +96,10 @@ impl Writer {
         self.put_off_until
     }
 
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.awaited > self.durable
+    }
+
     pub(crate) fn durable(&self) -> SyncPoint {
         self.durable
     }

@@ -113,6 +113,11 @@ impl Store {
         self.writer.durable()
     }
 
+    /// Whether a [sync point](Self::sync_point) has yet to become durable.
+    pub fn is_sync_awaited(&self) -> bool {
+        self.writer.is_awaited()
+    }
+
     /// Starts to make all appends durable, unless a commit is under way or they can wait. Call it after every turn.
     pub fn commit(&mut self) {
         self.reads.submit_all(&mut self.log);

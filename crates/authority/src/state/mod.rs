@@ -262,6 +262,7 @@ impl State {
             directory: self.directory.number(),
             nonce_root: self.lead.nonce_root.to_bytes(),
             rank: self.rank,
+            pending: self.revocations.latest() - self.revocations.committed(),
         }
     }
 

@@ -13,11 +13,16 @@ fn kill(rig: &mut Rig, at: usize) {
 
 /// The living report that they miss the dead, and that they have merged.
 fn live_on(rig: &mut Rig, span: u64) {
+    live_on_with(rig, span, &pb::RelayReport::default());
+}
+
+/// The first relay also reports this.
+fn live_on_with(rig: &mut Rig, span: u64, of_first: &pb::RelayReport) {
     for _ in 0..span {
         let ids =
             |silent| rig.relays.iter().filter(|it| it.silent == silent).map(|it| it.id.to_bytes()).collect();
         let [dead, living]: [Vec<_>; 2] = [true, false].map(ids);
-        for relay in rig.relays.iter_mut().filter(|relay| !relay.silent) {
+        for (at, relay) in rig.relays.iter_mut().enumerate().filter(|(_, relay)| !relay.silent) {
             let copy = |partition| pb::PartitionReport {
                 partition,
                 whole: true,
@@ -33,7 +38,7 @@ fn live_on(rig: &mut Rig, span: u64) {
                 partitions: relay.partitions().into_iter().map(copy).collect(),
                 unreachable: dead.clone(),
                 in_touch: living.clone(),
-                ..Default::default()
+                ..if at == 0 { of_first.clone() } else { Default::default() }
             }));
         }
         rig.run(seconds(1));
@@ -91,4 +96,27 @@ fn no_takeover_is_promised_while_most_relays_are_silent() {
     live_on(&mut rig, 10);
     let advice = advice(&mut rig);
     assert!(!advice.contains("take the mailboxes over"), "{advice}");
+}
+
+#[test]
+fn a_relay_that_runs_but_saves_nothing_counts_as_failed() {
+    let stuck = pb::RelayReport { sync_wait_ms: 6_000, ..Default::default() };
+    let outdated = pb::RelayReport { version: "0.1.0".into(), ..Default::default() };
+    for (report, code) in [(stuck, "disk_stuck"), (outdated, "relay_outdated")] {
+        let mut rig = Rig::new(1);
+        live_on_with(&mut rig, 5, &report);
+        let status = rig.status();
+        assert_eq!((&status.problems[0].code[..], status.diagnosis.spare_failures), (code, Some(0)));
+        kill(&mut rig, 1);
+        live_on_with(&mut rig, 15, &report);
+        assert_eq!(rig.status().diagnosis.accepting, postern_admin::Extent::No);
+        assert!(advice(&mut rig).contains("no revocation commits"));
+    }
+}
+
+#[test]
+fn all_is_not_well_while_mail_waits_for_papers_that_a_relay_lacks() {
+    let mut rig = Rig::new(1);
+    live_on_with(&mut rig, 5, &pb::RelayReport { stranded: 2, ..Default::default() });
+    assert!(advice(&mut rig).contains("the mail of at least 2 devices"));
 }

@@ -47,7 +47,15 @@ fn ten_bundles() -> pb::EdgeEvidence {
 
 /// Each relay's tenure is one more than its number. One that is not `whole` has just started.
 fn testify(rig: &mut Rig, relay: usize, whole: bool, cleared: u64, edge: pb::EdgeEvidence) {
-    let testimony = testimony(rig, relay, whole, cleared, edge);
+    testify_as(rig, relay, pb::Seats { whole, ..Default::default() }, cleared, edge);
+}
+
+/// Testimony after a purge is late.
+fn testify_as(rig: &mut Rig, relay: usize, seats: pb::Seats, cleared: u64, edge: pb::EdgeEvidence) {
+    let mut testimony = testimony(rig, relay, seats.whole, cleared, edge);
+    let evidence = testimony.evidence.as_mut().unwrap();
+    let pb::Seats { partitions, tenure, .. } = evidence.seats.remove(0);
+    (evidence.prompt, evidence.seats) = (!seats.after_purge, vec![pb::Seats { partitions, tenure, ..seats }]);
     rig.relays[relay].ask_feed(feed_request::Kind::Testimony(testimony));
     rig.run(seconds(1));
 }
@@ -102,6 +110,20 @@ fn never_handed_needs_two_whole_custodians_or_all_three() {
         assert_eq!(counts(&mut rig), [2, 1, 0, 7]);
         let fates: Vec<_> = account(&mut rig).bundles.iter().map(|bundle| bundle.fate).collect();
         assert_eq!(fates, [Exposed::Acknowledged, Exposed::Acknowledged, Exposed::MaybeHanded]);
+    }
+}
+
+#[test]
+fn custodians_that_return_after_the_purge_vouch_with_the_first_unless_they_have_purged_too() {
+    for is_intact in [true, false] {
+        let mut rig = revoked(|_| {});
+        let first = pb::Seats { whole: true, is_intact: true, ..Default::default() };
+        let late = pb::Seats { after_purge: true, ..first.clone() };
+        for (relay, seats) in [first, late.clone(), pb::Seats { is_intact, ..late }].into_iter().enumerate() {
+            assert!(!account(&mut rig).vouched);
+            testify_as(&mut rig, relay, seats, 1, ten_bundles());
+        }
+        assert_eq!(account(&mut rig).vouched, is_intact);
     }
 }
 

@@ -67,7 +67,7 @@ pub(super) struct Link {
     pub has_spent: bool,
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
-    canceller: Canceller,
+    pub canceller: Canceller,
     pub overdue: OverdueWatcher,
     /// Whether, when this link was dialled, some copy rested on the word of a stale relay.
     has_to_confirm: Option<bool>,

@@ -444,6 +444,7 @@ impl Links {
             && link.submitter.is_done(&parts.outbox)
             && !parts.outbox.needs_checkpoint()
             && !parts.outbox.is_fetching()
+            && !link.canceller.awaits_answers(&parts.outbox)
             && !link.overdue.awaits_answers();
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))
     }

@@ -4,9 +4,10 @@
 //! may hold one whose acceptance it never heard of, a backup's original may have sent one that has no position here, and
 //! a closed edge accepts nothing. A copy that is not accepted yet fills its position with its header alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_names::name_key;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
@@ -20,14 +21,17 @@ use super::overdue::{answers, find_entry, is_open, question};
 use super::unplaced::waiting_list;
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, Entry, Key};
-use crate::timing::backoff;
+use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Cancellation, Cancelled, Error, Result, State};
 
 const ASK_AGAIN_MIN: Duration = Duration::from_millis(500);
 const ASK_AGAIN_MAX: Duration = Duration::from_secs(8);
-const ASKED_AT_ONCE_MAX: usize = 1_000;
+/// With the wait for their answers, that stays within the pace at which relays take them.
+const ASKED_AT_ONCE_MAX: usize = 250;
+/// A short connection ends after this many rounds without any answer.
+const AWAITED_ROUNDS: u32 = 2;
 
 impl CopyId {
     pub(super) fn cancelling_key(self) -> Key<CopyId> {
@@ -90,7 +94,7 @@ impl Outbox {
             if !directory.is_revoked() && self.may_come(tx, directory, copy, &addressee)? {
                 tx.records.delete(&copy.refusal_key())?;
                 tx.records.put(&copy.cancelling_key(), &copy)?;
-                self.cancel_requests += 1;
+                (self.cancel_requests, self.has_cancellations) = (self.cancel_requests + 1, true);
             }
         }
         if to.is_empty() { take_no_joiners(tx, bundle) } else { Ok(()) }
@@ -167,6 +171,7 @@ impl Outbox {
                 _ => tx.records.delete(&copy.cancelling_key())?,
             }
         }
+        self.has_cancellations = is_any_waiting || !by_name.is_empty();
         let mut requests = Vec::new();
         for (name, mut copies) in by_name {
             let Some(latest) = self.grant_to(directory, &name) else {
@@ -197,6 +202,10 @@ impl Outbox {
     }
 }
 
+fn subject(question: &pb::Cancel) -> (Bytes, Bytes) {
+    (question.grant.clone(), question.bundle.clone())
+}
+
 impl Request {
     fn new(
         tx: &mut Transaction,
@@ -212,14 +221,20 @@ impl Request {
     }
 }
 
-/// Asks on one link until every request is answered.
+/// Asks on one link until every request is answered. A round goes through them all, a batch at a time.
 #[derive(Default)]
 pub(crate) struct Canceller {
     /// The outbox's count of requests at the last look.
     seen: Option<u64>,
+    unasked: VecDeque<Request>,
+    /// In this round, by [`subject`].
+    asked: BTreeMap<(Bytes, Bytes), Request>,
+    /// How many answers the last batch still lacks.
+    unanswered: usize,
+    is_any_waiting: bool,
     due: Option<BootTime>,
-    rounds: u32,
-    asked: Vec<Request>,
+    /// Since the last answer, or the last new request.
+    rounds_in_vain: u32,
 }
 
 impl Canceller {
@@ -231,23 +246,53 @@ impl Canceller {
         outbox: &mut Outbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
-        if self.seen.replace(outbox.cancel_requests) != Some(outbox.cancel_requests) {
-            self.rounds = 0;
-        } else if self.due.is_none_or(|at| at > tx.now) {
+        let has_news = self.seen.replace(outbox.cancel_requests) != Some(outbox.cancel_requests);
+        let is_due = self.due.take_if(|at| *at <= tx.now).is_some();
+        if is_due && self.unasked.is_empty() {
+            (self.asked, self.rounds_in_vain) = (BTreeMap::new(), self.rounds_in_vain + 1);
+            self.look(tx, directory, outbox)?;
+        } else if has_news {
+            self.look(tx, directory, outbox)?;
+            self.rounds_in_vain *= u32::from(self.unasked.is_empty());
+        } else if !is_due && (self.unanswered > 0 || self.unasked.is_empty()) {
             return Ok(self.due);
         }
+        self.unanswered = self.unasked.len().min(ASKED_AT_ONCE_MAX);
+        for request in self.unasked.drain(..self.unanswered) {
+            uplink.send(Kind::Cancel(request.question.clone()));
+            self.asked.insert(subject(&request.question), request);
+        }
+        let wait = match self.unasked.is_empty() {
+            true => backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.rounds_in_vain),
+            false => ASK_AGAIN_MIN,
+        };
+        // News must not put off the repeat of what was asked before.
+        let earlier = self.due.filter(|_| has_news);
+        self.due = earliest(earlier, self.is_open().then(|| tx.now + wait + 2 * uplink.link_handshake()));
+        Ok(self.due)
+    }
+
+    fn look(&mut self, tx: &mut Transaction, directory: &Directory, outbox: &mut Outbox) -> Result<()> {
         let (mut requests, is_any_waiting) = outbox.open_requests(tx, directory)?;
-        // From a random start, so that those which get no answer hold up no others.
+        requests.retain(|it| !self.asked.contains_key(&subject(&it.question)));
+        // From a random start, so that many short connections cover them all.
         if requests.len() > ASKED_AT_ONCE_MAX {
             let start = tx.entropy.below(requests.len() as u64);
             requests.rotate_left(start as usize);
-            requests.truncate(ASKED_AT_ONCE_MAX);
         }
-        requests.iter().for_each(|request| uplink.send(Kind::Cancel(request.question.clone())));
-        self.due = (is_any_waiting || !requests.is_empty())
-            .then(|| tx.now + backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.rounds));
-        (self.asked, self.rounds) = (requests, self.rounds + 1);
-        Ok(self.due)
+        (self.unasked, self.is_any_waiting) = (requests.into(), is_any_waiting);
+        Ok(())
+    }
+
+    fn is_open(&self) -> bool {
+        self.is_any_waiting || !self.asked.is_empty() || !self.unasked.is_empty()
+    }
+
+    /// Whether answers are still to be expected, which a short connection waits for.
+    pub(crate) fn awaits_answers(&self, outbox: &Outbox) -> bool {
+        outbox.has_cancellations
+            && (self.seen != Some(outbox.cancel_requests)
+                || self.is_open() && self.rounds_in_vain < AWAITED_ROUNDS)
     }
 
     pub(crate) fn take_answer(
@@ -256,9 +301,15 @@ impl Canceller {
         outbox: &mut Outbox,
         answer: &pb::CancelAnswer,
     ) -> Result<()> {
-        match self.asked.iter().position(|it| !answer.is_pending && answers(answer, &it.question)) {
-            Some(index) => outbox.take_cancel_answer(tx, self.asked.swap_remove(index), answer),
-            None => Ok(()),
+        let Some(subject) = answer.cancel.as_ref().filter(|_| !answer.is_pending).map(subject) else {
+            return Ok(());
+        };
+        match self.asked.entry(subject) {
+            btree_map::Entry::Occupied(asked) if answers(answer, &asked.get().question) => {
+                (self.unanswered, self.rounds_in_vain) = (self.unanswered.saturating_sub(1), 0);
+                outbox.take_cancel_answer(tx, asked.remove(), answer)
+            }
+            _ => Ok(()),
         }
     }
 }

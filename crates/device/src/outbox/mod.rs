@@ -81,6 +81,8 @@ pub(crate) struct Outbox {
     pub outcomes: Outcomes,
     /// Rises whenever there may be a new copy to cancel.
     cancel_requests: u64,
+    /// Whether any request was open at the last look.
+    has_cancellations: bool,
     /// Rises whenever a copy ends before its position is accepted.
     early_ends: u64,
     /// This and the next are read from the store when they are first needed.
@@ -104,7 +106,9 @@ impl Outbox {
         self.unaddressed = orders.iter().map(|order| order.number).collect();
     }
 
-    pub(crate) fn load_claims(&mut self, claims: &[Claim]) {
+    /// What custodians have yet to answer.
+    pub(crate) fn load_questions(&mut self, claims: &[Claim], has_cancellations: bool) {
+        self.has_cancellations = has_cancellations;
         self.unvouched.extend(claims.iter().filter(|claim| !claim.was_asked).map(|claim| claim.grant));
     }
 
@@ -175,7 +179,8 @@ impl Outbox {
     /// What is left on an ended edge once the custodians have been asked is *unknown*, and may never get a receipt.
     pub(crate) fn awaits_receipts(&self, directory: &Directory) -> bool {
         let mut owed = self.sending.iter().filter(|(_, sending)| sending.settled < sending.accepted);
-        !self.unvouched.is_empty()
+        self.has_cancellations
+            || !self.unvouched.is_empty()
             || owed.any(|(grant, _)| !directory.has_ended(grant) || self.endings.contains(&grant))
     }
 }

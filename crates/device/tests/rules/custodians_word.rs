@@ -253,3 +253,24 @@ fn a_cancellation_is_answered_although_the_recipient_took_its_notice_first() {
     alice.wait(1_000 * HOUR);
     assert!(alice.device.store_failure().is_none() && alice.device.deliveries(sent.id).unwrap().is_empty());
 }
+
+#[test]
+fn a_short_connection_lasts_until_every_cancellation_has_had_its_chance() {
+    for is_answered in [true, false] {
+        let (authority, mut alice, _, _) = pair();
+        let sent = Vec::from_iter((0..1_100).map(|_| alice.send("")));
+        alice.post(&authority);
+        sent.iter().for_each(|sent| alice.device.cancel(sent.id, &[]).unwrap());
+        alice.restart();
+        alice.connect(&authority, Mode::SendOnly);
+        let mut asked = std::collections::BTreeSet::new();
+        while alice.device.unfinished().is_some() {
+            assert!(alice.now.0 < MINUTE);
+            let batch = if is_answered { answer(&mut alice, vouched(true)) } else { questions(&mut alice) };
+            asked.extend(batch.into_iter().map(|it| it.seq));
+            alice.wait(millis(100));
+        }
+        assert_eq!(asked.len(), sent.len());
+        assert!(sent.into_iter().all(|sent| (alice.state(sent) == State::Cancelled) == is_answered));
+    }
+}

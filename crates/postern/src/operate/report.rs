@@ -19,7 +19,6 @@ use crate::table::table;
 
 /// Custodians testify just after they confirm, so a report asked for at the commit waits a moment.
 const TESTIMONY_WAIT: Duration = Duration::from_secs(3);
-/// A report can also be checked with the authority out of reach.
 const RETIREMENT_WAIT: Duration = Duration::from_secs(5);
 const ROWS_SHOWN: usize = 40;
 
@@ -37,7 +36,7 @@ pub(crate) struct Fetch {
 #[derive(clap::Args)]
 pub(crate) struct Verify {
     file: PathBuf,
-    /// The network's public root key [default: the one in your admin.toml]
+    /// The network's public root key, to check only the signature without asking the authority
     #[arg(long, value_name = "KEY")]
     root: Option<PublicKey>,
     /// Show every device and every named bundle, not only the first 40
@@ -51,6 +50,13 @@ struct Record<'a> {
     #[serde(flatten)]
     report: &'a RevocationReport,
     signed: &'a Attested<RevocationReport>,
+}
+
+#[derive(Serialize)]
+struct Verified<'a> {
+    #[serde(flatten)]
+    record: Record<'a>,
+    retirement_checked: bool,
 }
 
 pub(super) fn fetch(Fetch { number, out, all }: Fetch, context: &Context) -> Result<()> {
@@ -68,23 +74,27 @@ pub(super) fn verify(Verify { file, root, all }: Verify, context: &Context) -> R
         bad_input(format!("{} is not from `postern revocation report --out`: {error}", file.display()))
     })?;
     let report = signed.verify(root).context("the report was altered, or is another network's")?;
-    if is_offline || !check_retirement(&mut context.admin()?, &signed, &report)? {
-        context.out.hint("The authority was not asked whether the key that signed this is retired.");
+    if !is_offline {
+        check_retirement(&mut context.admin()?, &signed, &report)?;
     }
-    let text = format!("{}\nThe signature is good.", describe(&report, all));
-    context.out.result(&Record { report: &report, signed: &signed }, text)
+    let caveat = if is_offline { " The authority was not asked whether its key is retired." } else { "" };
+    let text = format!("{}\nThe signature is good.{caveat}", describe(&report, all));
+    let record = Record { report: &report, signed: &signed };
+    context.out.result(&Verified { record, retirement_checked: !is_offline }, text)
 }
 
-/// A report under a retired key stands only if the authority says the same today. Returns whether it could be asked.
+/// A report under a retired key stands only if the authority says the same today.
 fn check_retirement(
     admin: &mut Client,
     signed: &Attested<RevocationReport>,
     report: &RevocationReport,
-) -> Result<bool> {
+) -> Result<()> {
     admin.set_timeout(RETIREMENT_WAIT);
-    let Ok(status) = admin.status() else { return Ok(false) };
+    let status = admin.status().context(
+        "cannot ask the authority whether the key that signed this is retired; with --root, only the signature is checked",
+    )?;
     let oldest_signer = status.oldest_signer.unwrap_or(status.signer);
-    let Some(epoch) = signed.signer().filter(|epoch| *epoch < oldest_signer) else { return Ok(true) };
+    let Some(epoch) = signed.signer().filter(|epoch| *epoch < oldest_signer) else { return Ok(()) };
     let retired = || {
         format!(
             "the report is signed with key {epoch}, which is retired, and the authority does not confirm it; \
@@ -94,7 +104,7 @@ fn check_retirement(
     };
     let (_, present) = vouched(admin, report.number, Duration::ZERO).with_context(retired)?;
     anyhow::ensure!(*report == RevocationReport { reported_at: report.reported_at, ..present }, retired());
-    Ok(true)
+    Ok(())
 }
 
 /// The verified report, as soon as every custodian has vouched, or else as it stands after `patience`.

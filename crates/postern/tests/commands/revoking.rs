@@ -35,7 +35,9 @@ fn a_revoked_phone_gets_nothing_and_the_report_says_what_it_had() {
     let report = desk.json("revocation report 1 --out report.json");
     let total = json!({"acknowledged": 1, "maybe_handed": 0, "unknown": 0, "never_handed": 1});
     assert_eq!(report["devices"][0]["total"], total);
-    assert_eq!(desk.json("revocation verify report.json"), report);
+    let mut verified = desk.json("revocation verify report.json");
+    assert_eq!(verified.as_object_mut().unwrap().remove("retirement_checked"), Some(true.into()));
+    assert_eq!(verified, report);
     desk.write("forged.json", desk.read("report.json").replace("stolen", "mislaid"));
     desk.run("revocation verify forged.json").exits(1).says("altered");
 }

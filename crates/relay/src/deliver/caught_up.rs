@@ -21,7 +21,7 @@ use super::Delivering;
 use super::comparing::{Finding, Round};
 use super::stream::{EDGES_AT_ONCE, Stream, take_some};
 use crate::coverage::Coverage;
-use crate::custody::ValidCount;
+use crate::custody::{Edge, ValidCount};
 use crate::effect::MailboxCheck;
 use crate::fence::Sockets;
 use crate::work::{self, Slice};
@@ -211,7 +211,9 @@ impl Delivering<'_> {
         let (Some(mut request), Some(mut stream)) = (session.request.take(), session.stream.take()) else {
             return;
         };
-        let verdict = match self.advance(link, (device, partition), &mut request, &mut stream) {
+        let progress = self.advance(link, (device, partition), &mut request, &mut stream);
+        self.sessions.stranded.note(device, &progress, self.view.now);
+        let verdict = match progress {
             Ok(None) => None,
             Ok(Some(held)) => Some((Reason::Unspecified, held)),
             Err(reason) => (request.told != Some(reason)).then(|| (reason, Vec::new())),
@@ -328,7 +330,7 @@ impl Delivering<'_> {
         stream: &mut Stream,
     ) -> Result<Option<Vec<pb::Held>>, Reason> {
         let Progress::Writing { owed, .. } = &mut request.progress else { return Ok(None) };
-        match self.settle_owed(partition, stream, owed) {
+        match self.settle_owed((partition, request.asked_at), stream, owed) {
             Ok(true) => {
                 let held = std::mem::take(&mut owed.held);
                 (request.progress, request.retry_delay) = (Progress::Met, RETRY_DELAY_MIN);
@@ -342,10 +344,20 @@ impl Delivering<'_> {
         }
     }
 
+    /// Whether a grant that had lapsed may have been renewed before the device asked. Only a checkpoint from after that
+    /// names every renewal, and the stream takes a moment to try a renewed edge again.
+    fn may_be_renewed(&self, edge: &Edge, asked_at: BootTime) -> bool {
+        let (gate, now) = (self.view.gate, self.view.now);
+        let (Some(lease), Some(time)) = (gate.lease(), gate.time(now)) else { return true };
+        let asked_by = time.late.before(now - asked_at);
+        let is_recent = lease.age(now) <= now - asked_at || lease.checkpoint().time().early > asked_by;
+        !is_recent || edge.terms.not_before <= time.late && !gate.is_over(edge.terms.not_after, now)
+    }
+
     /// Strikes off the edges that are written or held. Returns whether none is left, or what is in doubt.
     fn settle_owed(
         &self,
-        partition: Partition,
+        (partition, asked_at): (Partition, BootTime),
         stream: &mut Stream,
         owed: &mut Owed,
     ) -> Result<bool, Reason> {
@@ -381,6 +393,11 @@ impl Delivering<'_> {
                         if !self.replicas.has_current_directory(self.view, partition) =>
                     {
                         return Err(Reason::DirectoryBehind);
+                    }
+                    Some(Reason::GrantLapsed)
+                        if queue.has_bodies() && edge.is_some_and(|it| self.may_be_renewed(it, asked_at)) =>
+                    {
+                        return Err(Reason::CheckpointStale);
                     }
                     Some(reason) if reason.concerns_relay() || reason == Reason::UpdateNeeded => {
                         return Err(reason);

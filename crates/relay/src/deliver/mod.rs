@@ -22,6 +22,7 @@ mod reminders;
 mod rotation;
 mod serving;
 mod session;
+mod stranded;
 mod stream;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -36,6 +37,7 @@ use self::line::Line;
 use self::load::Load;
 use self::receipts::ReceiptCopy;
 use self::session::Session;
+use self::stranded::Stranded;
 use crate::custody::Custody;
 use crate::effect::Effects;
 use crate::evidence::Evidence;
@@ -63,6 +65,7 @@ pub(crate) struct Sessions {
     receipt_copies: BTreeMap<(RelayId, bool), Vec<ReceiptCopy>>,
     rounds: u64,
     forgetful: Forgetful,
+    stranded: Stranded,
     /// Handshakes that are not counted against strangers.
     excuses: Allowances,
     /// Bundles, since the boot.

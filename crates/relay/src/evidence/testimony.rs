@@ -207,8 +207,15 @@ impl Summons {
         {
             return false;
         }
-        // A grant that it does not know yet may end in a mailbox whose clearances it has.
         let checkpoint = sources.view.gate.lease().map(|lease| lease.checkpoint());
+        // A leaver's other edges stay open, so what waits on them now may be read before the commit.
+        let committed = checkpoint.map_or(0, |it| it.revocation.saturating_sub(it.pending));
+        if committed < self.revocation.number
+            && ended(&self.revocation, MeasureKind::LeaveMission).next().is_some()
+        {
+            return false;
+        }
+        // A grant that it does not know yet may end in a mailbox whose clearances it has.
         let named = checkpoint.filter(|it| it.revocation >= self.revocation.number).map(|it| it.directory);
         self.directory = self.directory.or(named);
         self.directory.is_some_and(|number| replicas().all(|replica| replica.directory_through() >= number))
@@ -229,6 +236,7 @@ impl Summons {
             epoch,
             whole,
             after_purge,
+            is_intact: !self.is_repeat,
         };
         alike.into_iter().map(describe).collect()
     }

@@ -16,6 +16,7 @@ use postern_wire::{
     PublicKey, Service, Time,
 };
 
+use self::report::SyncWait;
 use crate::accept::Accepts;
 use crate::callers::Callers;
 use crate::custody::{Custody, Damage, Expiry, Reader};
@@ -44,6 +45,7 @@ pub struct Relay {
     failure: Option<String>,
     /// The places that could not be read at the boot.
     damaged_at_boot: u64,
+    sync_wait: SyncWait,
     effects: Effects,
 
     accepts: Accepts,
@@ -86,6 +88,7 @@ impl Relay {
             next_tick: now,
             failure: None,
             damaged_at_boot: recovered.damaged,
+            sync_wait: SyncWait::default(),
             damage: Damage::default(),
             effects: Effects::new(),
             fence: Fence::new(dead_man),
@@ -200,6 +203,7 @@ impl Relay {
 
     fn tick(&mut self, net: &mut Sockets) {
         self.next_tick = self.now + TICK;
+        self.sync_wait.follow(self.custody.store(), self.now);
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_gate::{Stamp, Verdict};
-use postern_store::{ReadLoad, Room};
+use postern_store::{ReadLoad, Room, Store, SyncPoint};
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, GrantId, Partition, Time};
 
@@ -11,6 +11,18 @@ use super::Relay;
 
 /// A relay is saturated while a device has got nothing for this long because of the disk.
 const SATURATED_AFTER: Duration = Duration::from_secs(2);
+
+/// What was durable when somebody began to wait for more, and when that was. All else that a relay reports comes from its
+/// memory, and looks well on a disk that hangs.
+#[derive(Default)]
+pub(super) struct SyncWait(Option<(SyncPoint, BootTime)>);
+
+impl SyncWait {
+    pub(super) fn follow(&mut self, store: &Store, now: BootTime) {
+        let unchanged = self.0.filter(|(durable, _)| *durable == store.durable());
+        self.0 = store.is_sync_awaited().then(|| unchanged.unwrap_or((store.durable(), now)));
+    }
+}
 
 impl Relay {
     pub fn read_load(&self) -> ReadLoad {
@@ -33,6 +45,8 @@ impl Relay {
         pb::RelayReport {
             drains_waiting: self.sessions.drains_waiting() as u64,
             longest_wait_ms: longest_wait.as_millis() as u64,
+            sync_wait_ms: self.sync_wait.0.map_or(0, |(_, since)| (now - since).as_millis() as u64),
+            stranded: self.sessions.devices_stranded(now) as u64,
             saturated: longest_wait >= SATURATED_AFTER,
             signer_saved: self.uplink.signer_saved(durable),
             oldest_signer_saved: self.ledger.oldest_signer_saved(durable),
@@ -90,6 +104,9 @@ impl Relay {
         let unexpired = Stamp { expires_at: Time(u64::MAX), received_at: Time(u64::MAX), mission: None };
         let blocked = match view.gate.check(self.now, &edge.terms, unexpired) {
             Verdict::Wait(reason) | Verdict::Refuse(reason) => reason,
+            _ if self.custody.directory().card(edge.terms.sender).is_none_or(|card| card.key.is_none()) => {
+                Reason::DirectoryBehind
+            }
             _ if self.sessions.needs_update(edge.terms.recipient, grant) => Reason::UpdateNeeded,
             Verdict::Release(_) | Verdict::Notice(_) => Reason::Unspecified,
         };

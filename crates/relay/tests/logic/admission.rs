@@ -374,3 +374,19 @@ fn a_bundle_that_is_dated_in_the_future_waits_for_its_time() {
     rig.run(50);
     assert_eq!(submit(&mut rig), Ok(()));
 }
+
+/// A relay that has just lost the authority still has a lease, and would not hear of a renewal.
+#[test]
+fn mail_under_a_lapsed_grant_counts_as_held_only_by_a_checkpoint_from_after_the_request() {
+    for is_cut in [false, true] {
+        let mut rig = Rig::new();
+        let sender = rig.connect(0, SENDER);
+        assert_eq!(send(&mut rig, sender, EDGE, 1, 10), Ok(()));
+        set_expiry(&mut rig, 20, START.0);
+        rig.members[0].is_cut_from_authority = is_cut;
+        let recipient = rig.connect(0, EDGE);
+        rig.send(recipient, collect(1));
+        rig.run(200);
+        assert_eq!(crate::rig::is_caught_up(&rig.told(recipient), 1), !is_cut);
+    }
+}

@@ -74,6 +74,8 @@ pub(crate) fn directory() -> pb::Directory {
 
 #[derive(Default)]
 pub(crate) struct Authority {
+    /// How many of its revocations are not committed.
+    pub pending: u64,
     revocations: Vec<pb::Signed>,
     /// Signs with its second key, and has retired the first.
     pub has_retired: bool,
@@ -183,6 +185,7 @@ impl Authority {
         placement.partitions.extend(self.elsewhere.map(|_| pb::Custody::default()));
         let checkpoint = pb::Checkpoint {
             rank: 0,
+            pending: self.pending,
             number: time + self.outbids_by,
             time_early: time,
             time_late: time + self.doubt,

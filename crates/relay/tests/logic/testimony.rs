@@ -350,3 +350,31 @@ fn no_receipt_makes_a_relay_forget_which_numbers_it_handed_over() {
     let claimed = vec![(1, READ + 2)];
     assert_eq!(said, [(vec![(1, READ)], claimed.clone()), (vec![], claimed.clone()), (vec![], claimed)]);
 }
+
+#[test]
+fn what_a_leaver_reads_on_an_open_edge_before_the_commit_is_in_the_testimony() {
+    let mut rig = Rig::new();
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    rig.authority.order(pb::MeasureKind::LeaveMission, EDGE);
+    rig.authority.pending = 1;
+    rig.run(STEPS_A_SECOND);
+    start_collecting(&mut rig, 0);
+    rig.authority.pending = 0;
+    rig.run(STEPS_A_SECOND);
+    let evidence = rig.members[0].testimony.clone().unwrap().evidence.unwrap();
+    assert_eq!(evidence.mailboxes[0].edges[0].handed.len(), 1);
+}
+
+#[test]
+fn a_relay_says_for_how_long_its_disk_has_finished_no_sync() {
+    let mut rig = Rig::new();
+    rig.members[0].disk.stall(true);
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    rig.run(6 * STEPS_A_SECOND);
+    assert_eq!([0, 1].map(|relay| rig.report(relay).sync_wait_ms / 5_000), [1, 0]);
+    rig.members[0].disk.stall(false);
+    rig.run(STEPS_A_SECOND);
+    assert!(rig.report(0).sync_wait_ms < 1_000);
+}

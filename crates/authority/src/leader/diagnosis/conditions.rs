@@ -15,11 +15,13 @@ const SETTLING: Duration = Duration::from_secs(5);
 const MISSED_WITHIN: Duration = Duration::from_secs(9);
 /// By then they have said that a relay is back.
 const FOUND_WITHIN: Duration = Duration::from_secs(3);
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Conditions {
     conditions: BTreeMap<RelayId, Condition>,
     /// Who cannot reach whom, among relays that report.
     cuts: BTreeSet<(RelayId, RelayId)>,
+    outdated: BTreeSet<RelayId>,
     are_known: bool,
 }
 
@@ -66,7 +68,10 @@ impl Conditions {
         let are_known = conditions
             .iter()
             .all(|(id, condition)| *condition != Condition::Unheard || survey.share(*id).partitions == 0);
-        Self { conditions, cuts, are_known }
+        // Release 0.2.0 calls itself 0.1.0.
+        let outdated =
+            reports.iter().filter(|(_, report)| report.version == "0.1.0").map(|(id, _)| *id).collect();
+        Self { conditions, cuts, outdated, are_known }
     }
 
     pub(super) fn of(&self, relay: RelayId) -> Condition {
@@ -80,6 +85,12 @@ impl Conditions {
     /// Whether every custodian has reported or is silent.
     pub(super) fn are_known(&self) -> bool {
         self.are_known
+    }
+
+    /// Whether it runs, but counts towards no bundle and no commit. A relay before release 0.3.0 refuses the envelopes of
+    /// updated phones, and does not say which checkpoint it has saved.
+    pub(super) fn saves_nothing(&self, relay: RelayId) -> bool {
+        self.of(relay) == Condition::DiskStuck || self.outdated.contains(&relay)
     }
 
     pub(super) fn is_cut(&self, from: RelayId, to: RelayId) -> bool {
@@ -113,7 +124,9 @@ fn of_absent(view: View, id: RelayId, is_missed: Option<bool>) -> Condition {
 }
 
 fn of_report(report: &pb::RelayReport, lacks_copies: bool) -> Condition {
-    if !is_fresh(report) {
+    if Duration::from_millis(report.sync_wait_ms) >= STUCK_AFTER {
+        Condition::DiskStuck
+    } else if !is_fresh(report) {
         Condition::Stale
     } else if report.disk_full {
         Condition::DiskFull

@@ -89,6 +89,7 @@ pub(super) fn diagnose(view: View) -> Findings {
     let is_counted = |relay| match conditions.of(relay) {
         Condition::Unheard => true,
         Condition::Silent => false,
+        _ if conditions.saves_nothing(relay) => false,
         _ => view.reign.relays().tracker.is_up(relay, view.now),
     };
     problems.extend(trailing_problems(view, &survey, is_counted));

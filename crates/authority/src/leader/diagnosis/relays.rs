@@ -38,6 +38,10 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
                 "heard by the authority but reaching no peer, so copies are missed; check the routes and firewalls between the zones",
             )),
             Condition::Unreachable => problems.extend(each(unreachable)),
+            Condition::DiskStuck => problems.extend(all(
+                "disk_stuck",
+                "the disk finishes no write, so storing nothing and helping no revocation to commit; mend the disk, or stop the relay so that others in its zone take over",
+            )),
             Condition::Stale => problems.extend(all(
                 "relay_stale",
                 "no fresh checkpoint, so releasing nothing; the relay's log says why",
@@ -59,6 +63,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
         }
     }
     problems.extend(saturated(view));
+    problems.extend(stranded(view));
     problems.extend(wakes_failing(view));
     let cuts: Vec<_> = conditions.other_cuts().collect();
     if !cuts.is_empty() {
@@ -104,6 +109,20 @@ fn saturated(view: View) -> Option<Problem> {
         subject(view, &ids)
     );
     Some(problem("relay_saturated", message, None))
+}
+
+fn stranded(view: View) -> Option<Problem> {
+    let report =
+        |id: &RelayId| Some((*id, view.reign.relays().tracker.recent_report(*id, view.now)?.stranded));
+    let (ids, counts): (Vec<_>, Vec<_>) =
+        view.state.roster.relays.keys().filter_map(report).filter(|(_, devices)| *devices > 0).unzip();
+    let devices = count(counts.into_iter().max()? as usize, "device");
+    let message = format!(
+        "{}: lacking grants or cards, for which the mail of at least {devices} has waited over 10 s; if this lasts, \
+         restart one such relay at a time",
+        subject(view, &ids)
+    );
+    Some(problem("mail_stranded", message, None))
 }
 
 fn wakes_failing(view: View) -> Option<Problem> {

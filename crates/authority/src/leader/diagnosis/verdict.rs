@@ -122,7 +122,9 @@ fn margin(
     let is_out = |node: &&AuthorityNode| matches!(node.state, NodeState::Silent | NodeState::Behind);
     let lacks_node = authority.len() - authority.iter().filter(is_out).count() <= authority.len() / 2 + 1;
     let is_up = |relay| {
-        conditions.of(relay) > Condition::CutFromAuthority && conditions.of(relay) != Condition::OutOfService
+        conditions.of(relay) > Condition::CutFromAuthority
+            && conditions.of(relay) != Condition::OutOfService
+            && !conditions.saves_nothing(relay)
     };
     let one_more = conditions
         .all()
@@ -176,7 +178,12 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
             let is_whole = survey.is_whole(partition, relay) || conditions.of(relay) == Condition::Unheard;
             let is_counted =
                 roster.custody(partition).is_some_and(|it| counts(it, zone, roster.effective_epoch));
-            Custodian { relay, stores: stores && is_counted, releases, is_whole }
+            Custodian {
+                relay,
+                stores: stores && is_counted && !conditions.saves_nothing(relay),
+                releases,
+                is_whole,
+            }
         };
         let custodians: Vec<_> = roster.custodians(partition).enumerate().map(custodian).collect();
         // The first of a pair is the one that a device talks to.

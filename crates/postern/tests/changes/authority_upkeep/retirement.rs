@@ -151,6 +151,14 @@ fn a_report_under_a_retired_key_stands_only_if_the_authority_confirms_it() {
     let (network, key, card) = first_signer(&cluster);
     let forged = serde_json::to_vec(&Attested::by_signer(&report, network, &key, &card)).unwrap();
     std::fs::write(cluster.dir().join("forged.json"), forged).unwrap();
+    let nowhere = postern_cluster::reserve_address().unwrap().to_string();
+    let mut profile = std::fs::read_to_string(cluster.admin_file()).unwrap();
+    for zone in ZONES {
+        profile = profile.replace(&cluster.authority(zone).unwrap().address.to_string(), &nowhere);
+    }
+    std::fs::write(cluster.dir().join("cut-off.toml"), profile).unwrap();
+    let unasked = command(&cluster, "--admin cut-off.toml revocation verify forged.json").output().unwrap();
+    assert_eq!(unasked.status.code(), Some(3), "{unasked:?}");
     let output = command(&cluster, "revocation verify forged.json").output().unwrap();
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("retired"),

@@ -251,6 +251,11 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
+    /// Whether more than headers wait.
+    pub(crate) fn has_bodies(&self) -> bool {
+        self.bundles > self.shrunk
+    }
+
     pub(crate) fn spans(&self) -> usize {
         self.spans.len()
     }

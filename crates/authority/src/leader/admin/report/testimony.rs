@@ -16,6 +16,8 @@ struct Custodian {
     epoch: u64,
     is_whole: bool,
     is_after_purge: bool,
+    /// It had purged nothing itself, whatever its peers had.
+    is_intact: bool,
     /// No other boot or custodian has had its place since this time.
     unbroken_since: Time,
 }
@@ -48,11 +50,17 @@ impl Testimony {
     pub(super) fn add(&mut self, relay: RelayId, testimony: pb::Testimony) {
         let Some(evidence) = testimony.evidence else { return self.first_release.add(relay, testimony) };
         self.testifiers.insert(relay, evidence.prompt);
-        for pb::Seats { partitions, tenure, epoch, whole, after_purge } in evidence.seats {
+        for pb::Seats { partitions, tenure, epoch, whole, after_purge, is_intact } in evidence.seats {
             // An epoch is a time. A replaced custodian may go on for one lease.
             let unbroken_since = Time(evidence.booted_by).max(Time(epoch) + LEASE_WAIT_OUT);
-            let custodian =
-                Custodian { tenure, epoch, is_whole: whole, is_after_purge: after_purge, unbroken_since };
+            let custodian = Custodian {
+                tenure,
+                epoch,
+                is_whole: whole,
+                is_after_purge: after_purge,
+                is_intact,
+                unbroken_since,
+            };
             self.custodians.extend(partitions.into_iter().map(|partition| ((relay, partition), custodian)));
         }
         for mailbox in evidence.mailboxes {
@@ -97,6 +105,17 @@ impl Testimony {
             || (*are_all && !keepers.is_empty() && keepers.iter().all(has_spoken))
     }
 
+    /// Custodians that return late cannot become whole, since the others have purged. But each still has its own copies, and
+    /// a bundle could be missing from all only if two zones had lost it.
+    fn are_all_intact(&self, Keepers { relays, are_all }: &Keepers, partition: Partition) -> bool {
+        let custodians = || relays.iter().map(|relay| self.custodians.get(&(*relay, partition)));
+        let first = custodians().flatten().find(|it| it.is_whole && !it.is_after_purge);
+        *are_all
+            && first.is_some_and(|first| {
+                custodians().all(|it| it.is_some_and(|it| it.is_intact && it.epoch == first.epoch))
+            })
+    }
+
     /// `logged` are the device's clearances in the authority's own log, which lacks those of the `lapses`.
     pub(super) fn certainty<'a>(
         &self,
@@ -113,7 +132,8 @@ impl Testimony {
             return Certainty { silent, is_vouched, bounds: Bounds::UNKNOWN };
         }
         let custodian = |relay: &RelayId| self.custodians.get(&(*relay, partition));
-        let is_vouched = self.is_enough(known, partition, |custodian| !custodian.is_after_purge);
+        let is_vouched = self.is_enough(known, partition, |custodian| !custodian.is_after_purge)
+            || self.are_all_intact(known, partition);
         let is_silent = |relay: &RelayId| match is_vouched {
             true => !self.testifiers.contains_key(relay),
             false => {
