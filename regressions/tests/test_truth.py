@@ -420,7 +420,7 @@ def test_status_does_not_count_a_relay_on_0_2_0_as_one_that_accepts(deploy, cont
         assert "Messages are accepted." not in net.advice()
 
 
-@open_bug("truth-12")
+@bug("truth-12")
 def test_the_preview_of_a_release_names_an_edge_that_stays_closed(net, control):
     net.pair("ana", "hq")
     net.send("ana", "hq", "report")

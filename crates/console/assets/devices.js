@@ -8,7 +8,12 @@ import { restrictButtons } from "./restrict.js";
 const STATES = ["active", "invited", "invite_expired", "suspended", "revoked"];
 
 function memberships({ missions }) {
-  const one = ({ mission, leads }, index) => [index > 0 && ", ", link("missions", mission), leads && " (lead)"];
+  const one = ({ mission, leads, suspended }, index) => [
+    index > 0 && ", ",
+    link("missions", mission),
+    leads && " (lead)",
+    suspended && " (membership suspended)",
+  ];
   return missions.length ? el("span", missions.map(one)) : "–";
 }
 

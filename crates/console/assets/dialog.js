@@ -29,6 +29,10 @@ function describe(hit, fate) {
     ],
     hit.skipped_count > 0 && [el("p.error", `Skipped ${count(hit.skipped_count, "name")}:`), faults(hit.skipped)],
     hit.ended > 0 && el("p.error", `Still closed afterwards, since they have left or nothing permits them: ${number(hit.ended)}.`),
+    hit.still_closed > 0 && [
+      el("p.error", `Still closed afterwards, for another reason: ${number(hit.still_closed)}.`),
+      hit.still_closed_names.slice(0, ROWS_SHOWN).map((line) => el("p.error", el("bdi", line))),
+    ],
     hit.already > 0 && el("p", `In that state already: ${number(hit.already)}.`),
     hit.revoked > 0 && el("p", `Left out, since revoked for good: ${number(hit.revoked)}.`),
     el("h3", "Selected"),

@@ -7,15 +7,18 @@ import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
 
 const TALK = { none: "by grants only", leads: "leads and members", all: "everyone" };
+const RULE_SUSPENDED = "with the key that set it, so mail waits until `postern resume --issued-by KEY`";
+
+const who = (talk, isSuspended) => (isSuspended ? `${TALK[talk]} (rule suspended)` : TALK[talk]);
 
 export function missionsPage(page) {
   const list = pagedList(page, {
     placeholder: "Search missions",
     load: (search, paging) => ask({ list_missions: { search, ...paging } }),
     headings: ["Mission", "Who may talk", "Ends", "Devices", "Leads", "Active", "Not joined", "Suspended", "Revoked"],
-    cells: ({ name, talk, until, devices, leads, active, unjoined, suspended, revoked }) => [
+    cells: ({ name, talk, rule_suspended, until, devices, leads, active, unjoined, suspended, revoked }) => [
       link("missions", name),
-      TALK[talk],
+      who(talk, rule_suspended),
       time(until),
       ...[devices, leads, active, unjoined, suspended, revoked].map(number),
     ],
@@ -34,7 +37,7 @@ export function missionPage(page, wanted) {
   });
 }
 
-function describe({ name, talk, until, term_ms, devices, leads, revoked }) {
+function describe({ name, talk, rule_suspended, until, term_ms, devices, leads, revoked }) {
   const actions = devices > revoked ? ["resume", "suspend", "revoke"] : [];
   const buttons = restrictButtons(actions, { mission: { line: 0, name } }, `mission ${name}`);
   const hasEnded = until && until <= Date.now();
@@ -42,7 +45,9 @@ function describe({ name, talk, until, term_ms, devices, leads, revoked }) {
     el("div.bar", el("h1", "Mission ", el("bdi", name)), buttons),
     el(
       "section.tiles.plain",
-      tile("Who may talk", TALK[talk], talk !== "none" && `in grants of ${span(term_ms)}, renewed by the rule`),
+      rule_suspended
+        ? tile("Who may talk", who(talk, true), RULE_SUSPENDED, "warn")
+        : tile("Who may talk", TALK[talk], talk !== "none" && `in grants of ${span(term_ms)}, renewed by the rule`),
       tile(hasEnded ? "Ended" : "Ends", until ? time(until) : "No end is set", "", hasEnded ? "warn" : ""),
       tile("Members", count(devices, "device"), [count(leads, "lead"), revoked > 0 && `, ${number(revoked)} revoked`]),
     ),

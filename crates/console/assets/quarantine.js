@@ -55,7 +55,7 @@ function release(edge) {
   openDialog({
     action: "release",
     title: ["Release", what(edge)],
-    consequence: `All that reached a relay before this time is delivered${whose}. That cannot be taken back.`,
+    consequence: `All that reached a relay before this time is freed${whose}, and is delivered unless the preview says what else holds it. That cannot be taken back.`,
     fate: (bundles) => `Waiting: ${bundles}. Those from after that time stay in quarantine.`,
     fields: [el("label", "When it was last surely in its owner's hands, in UTC", before)],
     read: () => ["release_quarantine", { devices: [edge.from], grant: edge.grant, before: before.valueAsNumber }],

@@ -7,7 +7,7 @@ import { el } from "./dom.js";
 const CONSEQUENCES = {
   revoke: "This cannot be undone. What waits for them is dropped, and what they sent is quarantined.",
   suspend: "They get nothing and can send nothing until they are resumed. Their queues are kept.",
-  resume: "They get what was kept for them.",
+  resume: "They get what was kept for them, unless the preview says what else holds it.",
 };
 
 export const roleNote = () => el("small.for-others", "Your role cannot revoke, suspend or release.");

@@ -95,7 +95,7 @@ function heading(entry, relays) {
         : tile(
             "Waits for",
             waits.join(", ") || "the next checkpoint",
-            "a silent relay is waited out",
+            entry.witnesses_missing ? "most relays must save it, so start the silent ones" : "a silent relay is waited out",
             "warn",
           ),
       tile(

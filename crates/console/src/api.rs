@@ -19,8 +19,12 @@ pub(crate) struct Login {
     token: String,
 }
 
-pub(crate) async fn login(State(shared): State<Arc<Shared>>, Json(login): Json<Login>) -> Response {
-    match lock(&shared.sessions).log_in(&login.token, Instant::now()) {
+pub(crate) async fn login(
+    State(shared): State<Arc<Shared>>,
+    headers: HeaderMap,
+    Json(login): Json<Login>,
+) -> Response {
+    match lock(&shared.sessions).log_in(&login.token, guard::session(&headers), Instant::now()) {
         Some(session) => Json(json!({"session": session})).into_response(),
         None => refusal(StatusCode::UNAUTHORIZED, "this link has been used, or has expired"),
     }

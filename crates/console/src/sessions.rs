@@ -18,9 +18,10 @@ impl Sessions {
         issue(&mut self.links, now + LINK_LIFE)
     }
 
-    /// Uses a link's token up, and returns a session's.
-    pub(crate) fn log_in(&mut self, link: &str, now: Instant) -> Option<String> {
+    /// Uses a link's token up, and returns a session's. The browser then forgets its `earlier` one, and could never end it.
+    pub(crate) fn log_in(&mut self, link: &str, earlier: &str, now: Instant) -> Option<String> {
         self.links.remove(&hash(link)).filter(|end| now < *end)?;
+        self.log_out(earlier);
         Some(issue(&mut self.open, now + SESSION_LIFE))
     }
 
@@ -52,10 +53,12 @@ mod tests {
         let (mut sessions, now) = (Sessions::default(), Instant::now());
         let (used, late) = (sessions.invite(now), sessions.invite(now));
         assert!(!sessions.is_open(&used, now));
-        let session = sessions.log_in(&used, now).unwrap();
-        assert_eq!(sessions.log_in(&used, now), None);
-        assert_eq!(sessions.log_in(&late, now + LINK_LIFE), None);
+        let session = sessions.log_in(&used, "", now).unwrap();
+        assert_eq!(sessions.log_in(&used, &session, now), None);
+        assert_eq!(sessions.log_in(&late, &session, now + LINK_LIFE), None);
         assert!(sessions.is_open(&session, now + LINK_LIFE));
         assert!(!sessions.is_open(&session, now + SESSION_LIFE));
+        let again = sessions.invite(now);
+        assert!(sessions.log_in(&again, &session, now).is_some() && !sessions.is_open(&session, now));
     }
 }

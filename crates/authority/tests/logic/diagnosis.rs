@@ -1,5 +1,6 @@
 //! What the status promises and advises while relays die.
 
+use postern_admin::{Request, Response};
 use postern_wire::{Node, pb};
 
 use crate::rig::{Rig, seconds};
@@ -59,6 +60,7 @@ fn a_second_death_counts_at_once_and_no_line_forbids_what_another_asks() {
     kill(&mut rig, 1);
     let (status, advice) = (rig.status(), advice(&mut rig));
     assert_eq!(status.copies.delayed, status.copies.partitions);
+    assert_eq!(status.diagnosis.delivering, postern_admin::Extent::Yes, "the survivor says caught up");
     assert!(!advice.contains("may restart") && advice.contains("no revocation commits"), "{advice}");
     for line in advice.lines().take(2) {
         assert!(
@@ -119,4 +121,22 @@ fn all_is_not_well_while_mail_waits_for_papers_that_a_relay_lacks() {
     let mut rig = Rig::new(1);
     live_on_with(&mut rig, 5, &pb::RelayReport { stranded: 2, ..Default::default() });
     assert!(advice(&mut rig).contains("the mail of at least 2 devices"));
+}
+
+#[test]
+fn why_finds_an_obstacle_in_custodians_that_block_the_mail_or_do_not_answer() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["a", "b"]);
+    rig.grant(&[("a", "b")]);
+    let last_obstacle = |rig: &mut Rig| {
+        let why =
+            crate::requests::ask!(rig, Request::Why { from: "a".into(), to: "b".into() } => Explanation);
+        why.obstacles.last().unwrap().code.clone()
+    };
+    let blocked = pb::Reason::UpdateNeeded.into();
+    rig.relays[0].edge =
+        pb::EdgeReport { bundles: 1, blocked, recipient_connected: true, ..Default::default() };
+    assert_eq!(last_obstacle(&mut rig), "update_needed");
+    rig.relays[..2].iter_mut().for_each(|relay| relay.silent = true);
+    assert_eq!(last_obstacle(&mut rig), "custodians_silent");
 }

@@ -262,13 +262,17 @@ impl Canceller {
             uplink.send(Kind::Cancel(request.question.clone()));
             self.asked.insert(subject(&request.question), request);
         }
+        if !self.is_open() {
+            self.due = None;
+            return Ok(None);
+        }
         let wait = match self.unasked.is_empty() {
             true => backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.rounds_in_vain),
             false => ASK_AGAIN_MIN,
         };
         // News must not put off the repeat of what was asked before.
         let earlier = self.due.filter(|_| has_news);
-        self.due = earliest(earlier, self.is_open().then(|| tx.now + wait + 2 * uplink.link_handshake()));
+        self.due = earliest(earlier, Some(tx.now + wait + 2 * uplink.link_handshake()));
         Ok(self.due)
     }
 

@@ -351,7 +351,7 @@ impl Delivering<'_> {
         let (Some(lease), Some(time)) = (gate.lease(), gate.time(now)) else { return true };
         let asked_by = time.late.before(now - asked_at);
         let is_recent = lease.age(now) <= now - asked_at || lease.checkpoint().time().early > asked_by;
-        !is_recent || edge.terms.not_before <= time.late && !gate.is_over(edge.terms.not_after, now)
+        !is_recent || !gate.is_over(gate.end(&edge.terms), now)
     }
 
     /// Strikes off the edges that are written or held. Returns whether none is left, or what is in doubt.

@@ -194,8 +194,30 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         {
             obstacles.push(problem("recipient_offline", "bundles wait for the recipient to connect", None));
         }
+        obstacles.extend(obstacle_at(&custodians, obstacles.is_empty()));
         done(Response::Explanation(Explanation { grant: Some(info.clone()), custodians, obstacles }))
     })
+}
+
+/// What only the custodians' answers show. One of them alone can be behind, and a phone then turns to another.
+fn obstacle_at(custodians: &[CustodianView], is_unexplained: bool) -> Option<Problem> {
+    let holding = || custodians.iter().filter(|view| view.bundles > 0);
+    let serving = holding().find(|view| view.recipient_connected);
+    let blocked = match serving {
+        Some(view) => view.blocked.as_ref(),
+        None => holding().find_map(|view| view.blocked.as_ref()),
+    };
+    if custodians.iter().filter(|view| view.answered).count() < 2 {
+        let message = "too few custodians have answered in time to say what waits; ask again";
+        Some(problem("custodians_silent", message, "postern status".to_owned()))
+    } else if blocked == Some(&Reason::UpdateNeeded.code()) {
+        let message = "the recipient's application is too old to read the next bundle; update it";
+        Some(problem("update_needed", message, None))
+    } else {
+        let message =
+            format!("a custodian holds the bundles back, as {}", blocked.filter(|_| is_unexplained)?);
+        Some(problem("blocked", message, "postern status".to_owned()))
+    }
 }
 
 fn why_held(

@@ -23,8 +23,10 @@ pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
 }
 
 pub(super) fn show(call: &Call, name: &str) -> Outcome {
-    let mission = &call.state().directory.missions()[check::mission(call.state(), name)?];
-    done(Response::Mission(describe(call, &mission.name, mission.rule)))
+    let (directory, index) = (&call.state().directory, check::mission(call.state(), name)?);
+    let (mission, rule_suspended) =
+        (&directory.missions()[index], directory.leavings().is_suspended(Footing::Rule(index)));
+    done(Response::Mission(MissionInfo { rule_suspended, ..describe(call, &mission.name, mission.rule) }))
 }
 
 fn members<'a>(state: &'a State, name: &str) -> impl Iterator<Item = DeviceIndex> + use<'a> {

@@ -75,8 +75,11 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
                 .flat_map(|(cause, [devices, grants])| measures_for(kinds, cause, [&devices, &grants])),
         ),
     };
-    let still_closed =
+    let mut still_closed =
         if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
+    if action == Action::Resume && undoing.is_empty() {
+        still_closed.extend(selected.on_suspended_footing(state));
+    }
     let mut summary = Restricted {
         still_closed: still_closed.len(),
         still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),

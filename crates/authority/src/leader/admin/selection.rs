@@ -10,7 +10,9 @@ use postern_wire::{GrantId, Partition, pb};
 
 use super::check::{self, Faults};
 use super::lost;
-use crate::state::{Device, DeviceIndex, GrantIndex, Issue, MissionIndex, Restriction, State, subjects};
+use crate::state::{
+    Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, subjects,
+};
 
 /// A device's or a grant's id, and what holds for it now.
 pub(super) type Subject = ([u8; 16], Restriction);
@@ -97,6 +99,25 @@ impl Selected {
             Some((format!("{}:{}", name(grant.sender), name(grant.recipient)), number))
         });
         devices.chain(edges).map(|(name, number)| format!("{name} (suspended by number {number})")).collect()
+    }
+
+    /// One line for each device whose membership or rule `suspend --issued-by` has suspended. Resuming the device leaves that.
+    pub(super) fn on_suspended_footing(&self, state: &State) -> Vec<String> {
+        let directory = &state.directory;
+        let describe = |device: &DeviceIndex| {
+            let missions = directory.missions().memberships(*device).iter().map(|it| it.mission);
+            let mut footings = missions.flat_map(|mission| {
+                [("membership", Footing::Membership(*device, mission)), ("rule", Footing::Rule(mission))]
+                    .map(|(word, footing)| (word, footing, mission))
+            });
+            let (word, _, mission) =
+                footings.find(|(_, footing, _)| directory.leavings().is_suspended(*footing))?;
+            let (name, mission) = (&directory.devices()[*device].name, &directory.missions()[mission].name);
+            Some(format!(
+                "{name} (the {word} in {mission} is suspended, until `postern resume --issued-by KEY`)"
+            ))
+        };
+        self.devices.iter().filter_map(describe).collect()
     }
 
     pub(super) fn of_grants(edges: BTreeSet<GrantIndex>) -> Self {

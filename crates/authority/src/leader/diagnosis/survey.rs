@@ -17,6 +17,8 @@ pub(in crate::leader) struct Survey {
     delayed: Vec<Partition>,
     /// For each partition, the custodians that have it whole.
     whole: Vec<Vec<RelayId>>,
+    /// The custodians that are one of two survivors, and so have every bundle of a partition by themselves.
+    paired: BTreeSet<(Partition, RelayId)>,
     /// For each relay, those that it shares a partition with.
     peers: BTreeMap<RelayId, BTreeSet<RelayId>>,
 }
@@ -41,6 +43,10 @@ impl Survey {
 
     pub(in crate::leader) fn is_whole(&self, partition: Partition, relay: RelayId) -> bool {
         self.whole.get(partition as usize).is_some_and(|whole| whole.contains(&relay))
+    }
+
+    pub(super) fn is_paired(&self, partition: Partition, relay: RelayId) -> bool {
+        self.paired.contains(&(partition, relay))
     }
 
     pub(in crate::leader) fn peers(&self, relay: RelayId) -> impl Iterator<Item = RelayId> {
@@ -122,6 +128,9 @@ pub(in crate::leader) fn survey(state: &State, reign: &Reign, now: BootTime) -> 
             let share = survey.relays.entry(*relay).or_default();
             (share.whole, share.in_step) = (share.whole + 1, share.in_step + usize::from(copy.in_step));
         }
+        survey
+            .paired
+            .extend(whole().filter(|(_, _, copy)| copy.paired).map(|(relay, ..)| (partition, *relay)));
         survey.whole.push(whole().map(|(relay, ..)| *relay).collect());
         let is_in_effect = (0..custody.since.len()).all(|zone| counts(custody, zone, roster.effective_epoch));
         let in_step = whole().filter(|(_, _, copy)| copy.in_step).count();

@@ -204,9 +204,14 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
         let all_meet = custodians.iter().all(|first| {
             first.releases && custodians.iter().all(|other| !conditions.is_cut(first.relay, other.relay))
         });
+        let has_survivor = custodians.iter().any(|it| {
+            it.releases
+                && survey.is_paired(partition, it.relay)
+                && conditions.of(it.relay) != Condition::Unreachable
+        });
         tally.refusing += usize::from(!accepts(None));
         tally.closed += usize::from(!releases);
-        tally.delayed += usize::from(releases && !vouches(None) && !all_meet);
+        tally.delayed += usize::from(releases && !vouches(None) && !all_meet && !has_survivor);
         tally.exposed += usize::from(
             custodians.iter().any(|lost| !accepts(Some(lost.relay)) || !vouches(Some(lost.relay))),
         );

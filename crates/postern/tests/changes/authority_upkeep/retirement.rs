@@ -156,7 +156,7 @@ fn a_report_under_a_retired_key_stands_only_if_the_authority_confirms_it() {
     for zone in ZONES {
         profile = profile.replace(&cluster.authority(zone).unwrap().address.to_string(), &nowhere);
     }
-    std::fs::write(cluster.dir().join("cut-off.toml"), profile).unwrap();
+    postern_net::write_secret(&cluster.dir().join("cut-off.toml"), profile.as_bytes()).unwrap();
     let unasked = command(&cluster, "--admin cut-off.toml revocation verify forged.json").output().unwrap();
     assert_eq!(unasked.status.code(), Some(3), "{unasked:?}");
     let output = command(&cluster, "revocation verify forged.json").output().unwrap();

@@ -120,3 +120,37 @@ fn a_closed_authority_is_shown_first_on_every_page_with_the_command_that_opens_i
     desk.cluster().start("relay-west-0").unwrap();
     browser.sees("#closure", &[""]);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn with_two_relays_down_phones_are_caught_up_and_no_revocation_waits_them_out() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    let (browser, _console) = Browser::at(&desk);
+    desk.cluster().kill("relay-west-0").unwrap();
+    browser.shows(".verdict", "may restart one at a time");
+    desk.cluster().kill("relay-south-0").unwrap();
+    browser.shows(".verdict.bad", "try again. Messages are delivered.");
+    desk.run("--home a recv").exits(0);
+    desk.run("revoke --device b --yes --timeout 1s").exits(3);
+    browser.go("revocations/1");
+    browser.shows(".tiles", "most relays must save it");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_second_login_ends_the_browsers_first() {
+    let desk = Desk::with_devices(&[]);
+    let mut command = desk.command("console --json");
+    command.stdin(std::process::Stdio::piped());
+    let (browser, mut console) = (Browser::start(), Running::start(command));
+    let session = || browser.run("return localStorage.getItem('postern-session')", "");
+    browser.visit(&console.next_object()["url"]);
+    browser.shows("#operator", "Log out");
+    let first = session();
+    std::io::Write::write_all(console.child.stdin.as_mut().unwrap(), b"\n").unwrap();
+    browser.visit(&console.next_object()["url"]);
+    eventually("it has logged in again", || session() != first);
+    let ask = "return fetch('/api/overview', { headers: { Authorization: `Bearer ${arguments[0]}` } })
+        .then((response) => response.status)";
+    assert_eq!(browser.run(ask, text(&first)), 401);
+}

@@ -90,3 +90,42 @@ fn a_leavers_mail_is_shown_as_kept_and_a_resumption_does_not_promise_it() {
     browser.click("button.proceed");
     browser.shows(".outcome", "Still closed afterwards");
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_release_that_would_deliver_nothing_says_so() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.send("ana", "hq", "report");
+    let before = desk.await_relay_dates().0.next_multiple_of(1_000);
+    desk.json("suspend --edge ana:hq --yes");
+    desk.json("revoke --device ana --yes");
+    desk.await_time(postern_wire::Time(before));
+    let (browser, _console) = Browser::at(&desk);
+    browser.go("quarantine");
+    browser.click("tbody button.release");
+    browser.run("document.querySelector('[name=before]').valueAsNumber = +arguments[0]", &before.to_string());
+    browser.click("button.proceed");
+    browser.shows(".outcome", "ana:hq (suspended)");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn what_is_suspended_with_a_key_is_shown_so_and_a_resumption_does_not_promise_its_mail() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.run("operator add kim --role admin --out kim.toml").exits(0);
+    desk.json("--admin kim.toml mission set red --talk all");
+    desk.json("--admin kim.toml mission join blue ana");
+    desk.json("suspend --issued-by kim --yes");
+    let (browser, _console) = Browser::at(&desk);
+    for (page, words) in [
+        ("missions", "everyone (rule suspended)"),
+        ("devices/ana", "blue (membership suspended)"),
+        ("missions/red", "everyone (rule suspended)"),
+    ] {
+        browser.go(page);
+        browser.shows("main", words);
+    }
+    browser.click("button.resume");
+    browser.click("button.proceed");
+    browser.shows(".outcome", "hq (the rule in red is suspended");
+}
