@@ -322,6 +322,14 @@ impl Client {
                     call.doubt = Some(doubt);
                     Some(contact.key)
                 }
+                Probed::Follows(Some(leader)) if self.profile.replaced.contains(&leader.key) => {
+                    call.trouble = format!(
+                        "the nodes follow {}, which your admin.toml lists as replaced; their folders are old, so \
+                         start the relays, which tell them",
+                        leader.address
+                    );
+                    None
+                }
                 Probed::Follows(leader) => {
                     if claims.is_empty() {
                         call.trouble =

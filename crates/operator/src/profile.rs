@@ -15,6 +15,9 @@ pub struct Profile {
     pub root: PublicKey,
     #[serde(with = "hex")]
     secret_key: [u8; 32],
+    /// The keys of nodes that were listed once. Rolled-back nodes may take one for their leader, but this client never does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<PublicKey>,
     pub authorities: Vec<Contact>,
 }
 
@@ -26,7 +29,7 @@ pub struct Contact {
 
 impl Profile {
     pub fn new(root: PublicKey, key: &SigningKey, authorities: Vec<Contact>) -> Self {
-        Self { version: VERSION, root, secret_key: *key.seed(), authorities }
+        Self { version: VERSION, root, secret_key: *key.seed(), replaced: Vec::new(), authorities }
     }
 
     /// Refuses a file that other users can read or change.
@@ -56,7 +59,15 @@ impl Profile {
 
     /// The same network, for the holder of another key.
     pub fn with_key(&self, key: &SigningKey) -> Self {
-        Self::new(self.root, key, self.authorities.clone())
+        Self { secret_key: *key.seed(), ..self.clone() }
+    }
+
+    /// Notes as replaced whichever nodes it listed and these are not.
+    pub fn set_authorities(&mut self, present: Vec<Contact>) {
+        self.replaced.extend(std::mem::replace(&mut self.authorities, present).iter().map(|node| node.key));
+        self.replaced.retain(|key| self.authorities.iter().all(|node| node.key != *key));
+        self.replaced.sort();
+        self.replaced.dedup();
     }
 
     pub fn key(&self) -> SigningKey {

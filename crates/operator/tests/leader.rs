@@ -110,3 +110,16 @@ fn an_earlier_release_is_not_asked_what_it_would_misunderstand() {
     assert!(ask(env!("CARGO_PKG_VERSION"), Request::SyncRoster(Default::default())));
     assert!(ask("0.1.0", Request::Restrict(Default::default())));
 }
+
+/// The operator would otherwise send it the next signing key.
+#[test]
+fn a_replaced_node_is_not_believed_even_if_rolled_back_nodes_follow_it() {
+    let replaced = node(1, 0, Reply::Done(Response::Done));
+    let followers = [2, 3].map(|seed| follower_of(seed, Some(&replaced)));
+    let mut profile = Profile::new(key(0).public(), &key(9), [&followers[..], &[replaced]].concat());
+    profile.set_authorities([&followers[..], &[follower_of(4, None)]].concat());
+    let mut client = Client::new(toml::from_str(&toml::to_string(&profile).unwrap()).unwrap());
+    client.act_as(&key(0));
+    client.set_timeout(ELECTION);
+    assert!(client.ask::<Response>(Request::WhoAmI).is_err());
+}

@@ -266,8 +266,8 @@ fn members(request: NodeRequest, save: bool, context: &Context) -> Result<()> {
     }
     if save {
         let mut profile = admin.profile().clone();
-        profile.authorities =
-            members.iter().map(|node| Contact { address: node.address.clone(), key: node.key }).collect();
+        let contact = |node: &Member| Contact { address: node.address.clone(), key: node.key };
+        profile.set_authorities(members.iter().map(contact).collect());
         profile.save(context.admin_file()?)?;
     }
     context.out.list(&members, ["zone", "address", "role", "entries behind", "key"], |node| {
