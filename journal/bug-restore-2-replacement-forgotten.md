@@ -19,6 +19,10 @@ node in doubt asks, and only relays that it knows. Changing Raft's members on th
 **A mistake on the way.** Three of the first thirty seeds of the new test hung. Empty nodes had heard the replaced node first and copied its vote, and openraft founds no log on a node
 that has voted. Where no log is left, votes are now dropped.
 
+**A second mistake,** which one of the next 200 seeds showed. A log counted as outdated only if it ended before the roster's placement, and that was checked once. Two rolled-back nodes heard
+of the replacement from the replaced node itself, under a placement that they had. They elected a leader, whose closed log then took the later placement and so never looked outdated again. The replaced node was back.
+Now the terms count too, and a node in doubt checks all the time.
+
 **Tests.** `recovery::` on real processes, scripted and seeded, and `restore::members` in the logic tests.
 
 **Cost.** `replace` waits for one placement. After a start, a relay with a later placement dials twice. Two nodes that were rolled back past a replacement now need the third, as the manual always said.

@@ -89,7 +89,7 @@ async fn take_highest_vote(node: &Node, round: &Round) -> Result<(), Error> {
 async fn settle_history(node: &Node, round: &Round) -> Result<bool, Error> {
     let (own, roster) = (node.standing(), node.roster());
     let may_begin = round.silent.is_empty() && roster.is_voter(node.key);
-    match histories::choose(own, &Vec::from_iter(round.standings(node)), may_begin) {
+    match histories::choose(own, &Vec::from_iter(round.standings(node)), may_begin, node.log.is_rejoining()) {
         Course::Join => Ok(true),
         Course::Wait => Ok(false),
         Course::DropBackup => {
@@ -99,9 +99,7 @@ async fn settle_history(node: &Node, round: &Round) -> Result<bool, Error> {
             Ok(true)
         }
         Course::DropLog => {
-            tracing::error!(
-                "the other nodes have begun anew since this log ended; setting this node's data aside"
-            );
+            tracing::error!("another node's log may be of a later history; setting this node's data aside");
             node.restart(Restart::Empty).await
         }
         Course::MakeBackup => {

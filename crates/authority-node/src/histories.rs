@@ -46,9 +46,10 @@ pub(crate) enum Course {
     Begin,
 }
 
-/// `may_begin` says that the node is a voter, and has heard all others.
-pub(crate) fn choose(own: Standing, others: &[Standing], may_begin: bool) -> Course {
+/// `may_begin` says that the node is a voter, and has heard all others. One that `is_rejoining` needs them anyway.
+pub(crate) fn choose(own: Standing, others: &[Standing], may_begin: bool, is_rejoining: bool) -> Course {
     let mut logs = others.iter().filter(|it| it.holding == Holding::Log && it.last.is_some());
+    let is_behind = logs.clone().any(|log| log.last > own.last);
     match own.holding {
         Holding::Backup if logs.any(|log| log.checkpoint >= own.checkpoint) => Course::DropBackup,
         Holding::Backup => {
@@ -59,7 +60,9 @@ pub(crate) fn choose(own: Standing, others: &[Standing], may_begin: bool) -> Cou
             };
             if may_begin && others.iter().all(is_beaten) { Course::Begin } else { Course::Wait }
         }
-        Holding::Outdated if logs.any(|log| log.last > own.last) => Course::Join,
+        // Nothing shows that the longer log is of the same history, and Raft cannot mend one with another.
+        _ if is_rejoining && own.last.is_some() && is_behind => Course::DropLog,
+        Holding::Outdated if is_behind => Course::Join,
         Holding::Outdated if may_begin => Course::MakeBackup,
         Holding::Outdated => Course::Wait,
         // It would found a log beside the one that is about to begin.
@@ -92,28 +95,31 @@ mod tests {
     #[test]
     fn of_two_histories_the_later_checkpoint_wins_whatever_the_terms() {
         let live = [1, 2].map(|key| standing(key, Holding::Log, 9_000, 1));
-        assert_eq!(choose(standing(0, Holding::Backup, 5_000, 0), &live, true), Course::DropBackup);
-        assert_eq!(choose(standing(0, Holding::Log, 5_000, 7), &live, true), Course::DropLog);
-        assert_eq!(choose(standing(0, Holding::Log, 8_990, 2), &live, true), Course::Join);
-        assert_eq!(choose(standing(0, Holding::Backup, 9_500, 0), &live, true), Course::Begin);
+        assert_eq!(choose(standing(0, Holding::Backup, 5_000, 0), &live, true, false), Course::DropBackup);
+        assert_eq!(choose(standing(0, Holding::Log, 5_000, 7), &live, true, false), Course::DropLog);
+        assert_eq!(choose(standing(0, Holding::Log, 8_990, 2), &live, true, false), Course::Join);
+        assert_eq!(choose(standing(0, Holding::Backup, 9_500, 0), &live, true, false), Course::Begin);
+        let longer = [standing(1, Holding::Log, 9_000, 8)];
+        assert_eq!(choose(standing(0, Holding::Log, 5_000, 7), &longer, true, true), Course::DropLog);
+        assert_eq!(choose(standing(0, Holding::Log, 5_000, 7), &longer, false, false), Course::Join);
     }
 
     #[test]
     fn exactly_one_backup_begins_and_only_once_all_nodes_are_heard() {
         let all = [0, 1, 2].map(|key| standing(key, Holding::Backup, 5_000, 0));
         let course =
-            |at: usize, may_begin| choose(all[at], &[all[(at + 1) % 3], all[(at + 2) % 3]], may_begin);
+            |at: usize, may_begin| choose(all[at], &[all[(at + 1) % 3], all[(at + 2) % 3]], may_begin, false);
         assert_eq!([0, 1, 2].map(|at| course(at, true)), [Course::Wait, Course::Wait, Course::Begin]);
         assert_eq!(course(2, false), Course::Wait);
-        assert_eq!(choose(standing(3, Holding::Log, 0, 0), &all[..2], true), Course::Wait);
+        assert_eq!(choose(standing(3, Holding::Log, 0, 0), &all[..2], true, false), Course::Wait);
     }
 
     #[test]
     fn a_log_that_names_a_replaced_node_only_ever_follows() {
         let own = standing(0, Holding::Outdated, 5_000, 3);
-        assert_eq!(choose(own, &[standing(1, Holding::Log, 6_000, 4)], false), Course::Join);
+        assert_eq!(choose(own, &[standing(1, Holding::Log, 6_000, 4)], false, false), Course::Join);
         let parted = [standing(1, Holding::Log, 6_000, 2), standing(2, Holding::Outdated, 5_000, 4)];
-        assert_eq!(choose(own, &parted, false), Course::Wait);
-        assert_eq!(choose(own, &parted, true), Course::MakeBackup);
+        assert_eq!(choose(own, &parted, false, false), Course::Wait);
+        assert_eq!(choose(own, &parted, true, false), Course::MakeBackup);
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use postern_authority::NodeList;
+use postern_authority::{Contact, NodeList};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;
 
@@ -29,7 +29,9 @@ pub(crate) async fn follow_log(node: Arc<Node>, raft: Raft) -> Result<(), Error>
             node.host.ask(|host| (host.logic.node_list(), host.logic.reach(), host.logic.is_closed()));
         let (list, reach, is_closed) = asked.await?;
         node.note_reach(reach);
-        if !is_current(&node, &raft) {
+        if must_not_vote(&node, &raft) {
+            return node.restart(Restart::AsItIs).await;
+        } else if !is_current(&node, &raft) {
             doubted_at = reach.checkpoint;
             node.set_doubt(true);
         } else if reach.checkpoint > doubted_at && !is_closed {
@@ -45,6 +47,16 @@ pub(crate) async fn follow_log(node: Arc<Node>, raft: Raft) -> Result<(), Error>
     }
 }
 
+/// The roster can overtake the log at any moment, and also between a node's start and its admission.
+fn must_not_vote(node: &Node, raft: &Raft) -> bool {
+    let own = node.roster();
+    let logged = read_metrics(raft, |metrics| Roster::of(&metrics.membership_config, own.number));
+    node.stage() == Stage::Member
+        && node.is_in_doubt()
+        && logged.is_some_and(|logged| !Contact::are_same(&logged.voters, &own.voters))
+        && node.is_log_outdated()
+}
+
 /// Whether the node has applied an entry of a leader that it is in touch with.
 fn is_current(node: &Node, raft: &Raft) -> bool {
     node.stage() == Stage::Member
@@ -58,7 +70,7 @@ fn is_current(node: &Node, raft: &Raft) -> bool {
 fn take_from_log(node: &Node, raft: &Raft) -> Result<(), Error> {
     let (is_current, membership) =
         (is_current(node, raft), read_metrics(raft, |it| it.membership_config.clone()));
-    let own = node.roster();
+    let (own, is_current) = (node.roster(), is_current && !must_not_vote(node, raft));
     // An old membership that a node meets while it catches up must not shut the leader out.
     match Roster::of(&membership, own.number) {
         Some(logged) if is_current || (logged.since > own.since && !node.is_log_outdated()) => {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
-use postern_authority::{Contact, Reach};
+use postern_authority::Reach;
 use postern_wire::{BootTime, PublicKey};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -138,13 +138,12 @@ impl Node {
         });
     }
 
-    /// Whether the log ends before the roster's placement, and names other nodes.
+    /// Whether the log names other nodes than the roster, and is the older of the two.
     pub(crate) fn is_log_outdated(&self) -> bool {
         let roster = self.roster();
         let membership = self.log.last_membership().or_else(|| self.snapshots.membership());
         let logged = membership.and_then(|membership| Roster::of(&membership, roster.number));
-        self.reach.borrow().placement_epoch < roster.number.epoch
-            && logged.is_some_and(|logged| !Contact::are_same(&logged.voters, &roster.voters))
+        logged.is_some_and(|logged| roster.outdates(&logged, self.reach.borrow().placement_epoch))
     }
 
     pub(crate) fn standing(&self) -> Standing {

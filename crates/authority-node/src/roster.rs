@@ -33,6 +33,15 @@ impl Roster {
         other.number > self.number && !Contact::are_same(&self.voters, &other.voters)
     }
 
+    /// Whether a log with those members and that placement is from before this roster's nodes took over.
+    ///
+    /// The placement alone does not tell: a closed log takes a later one from relays, and keeps its members. Nor do the
+    /// terms, which may be of different histories.
+    pub(crate) fn outdates(&self, logged: &Self, placement_epoch: u64) -> bool {
+        let is_passed = logged.since <= self.since && Contact::are_settled(&self.voters);
+        !Contact::are_same(&logged.voters, &self.voters) && (is_passed || placement_epoch < self.number.epoch)
+    }
+
     /// The newer of the two. Terms decide only under one placement, since they may be of different histories.
     pub(crate) fn or_newer(self, other: Self) -> Self {
         if self.is_superseded_by(&other) {
@@ -54,5 +63,38 @@ impl Roster {
 
     pub(crate) fn voters_by_id(&self) -> std::collections::BTreeMap<u64, Peer> {
         self.voters.iter().map(|voter| (node_id(voter.key), Peer(voter.clone()))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn roster(north: u8, (signer, epoch): (u32, u64), since: u64) -> Roster {
+        let node = |(zone, key): (&str, u8)| Contact {
+            zone: zone.into(),
+            address: key.to_string(),
+            key: PublicKey([key; 32]),
+        };
+        let voters = [("north", north), ("south", 1), ("west", 2)].map(node).into();
+        Roster { number: ListNumber { signer, epoch }, since: (since, 0), voters, learners: Vec::new() }
+    }
+
+    #[test]
+    fn a_later_key_wins_over_any_epoch_and_a_later_placement_over_any_term() {
+        for (old, new) in [
+            (roster(3, (1, u64::MAX), 9), roster(4, (2, 5), 1)),
+            (roster(3, (1, 4), 9), roster(4, (1, 5), 1)),
+        ] {
+            assert_eq!(old.clone().or_newer(new.clone()).voters, new.voters);
+            assert_eq!(new.clone().or_newer(old).voters, new.voters);
+        }
+    }
+
+    #[test]
+    fn a_log_stays_outdated_though_it_has_taken_the_rosters_placement() {
+        let (logged, present) = (roster(3, (1, 4), 7), roster(4, (1, 5), 7));
+        assert!(present.outdates(&logged, 4) && present.outdates(&logged, 5));
+        assert!(!present.outdates(&roster(5, (1, 5), 8), 5), "the log has the next replacement");
     }
 }

@@ -167,6 +167,8 @@ async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
         }
         let is_long =
             || node.log.bytes_after(metrics.snapshot) > SNAPSHOT_AFTER_BYTES.max(node.snapshots.bytes() / 2);
+        // After a panic its metrics only stand still.
+        raft.is_initialized().await.map_err(Error::stopped)?;
         if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long() {
             raft.trigger().snapshot().await.map_err(Error::stopped)?;
         }

@@ -63,6 +63,7 @@ impl Session<'_> {
             }
             Request::InstallSnapshot { vote, meta, records } => {
                 self.check_history(vote, meta.last_log_id)?;
+                self.check_snapshot(vote, meta.last_log_id)?;
                 let snapshot = Snapshot { meta, snapshot: self.take_arriving(records)? };
                 let installed = self.raft()?.install_full_snapshot(vote, snapshot).await;
                 Response::Installed(installed.map_err(io::Error::other)?.vote)
@@ -133,13 +134,21 @@ impl Session<'_> {
             id.cmp(&committed) != id.index.cmp(&committed.index)
                 || (id.index < committed.index && self.node.log.id_at(id.index).is_some_and(|own| own != id))
         };
-        if ids.into_iter().any(contradicts) {
-            tracing::error!(
-                "the other nodes were restored to an older state; setting this node's data aside"
-            );
-            self.node.wish_restart(Restart::Empty);
-            return Err(io::Error::other("the node's history differs from the leader's"));
-        }
-        Ok(())
+        if ids.into_iter().any(contradicts) { self.part() } else { Ok(()) }
+    }
+
+    /// Raft cannot put a snapshot of a lower term after the end of its log.
+    fn check_snapshot(&self, leader: Vote, id: Option<LogId>) -> io::Result<()> {
+        let own = self.node.log.position();
+        let is_foreign = id.zip(own.last).is_some_and(|(id, last)| id < last && id.index >= last.index);
+        if is_foreign && Some(leader) >= own.vote { self.part() } else { Ok(()) }
+    }
+
+    fn part(&self) -> io::Result<()> {
+        tracing::error!(
+            "the leader's log is of another history, as after a rollback; setting this node's data aside"
+        );
+        self.node.wish_restart(Restart::Empty);
+        Err(io::Error::other("the node's history differs from the leader's"))
     }
 }

@@ -77,6 +77,13 @@ fn a_relay_that_knows_only_replaced_nodes_learns_the_way_from_its_peers() {
     play([Step::ReplaceAllWithout(WEST), Step::WipeRelay(SOUTH)]);
 }
 
+#[test]
+fn rolled_back_nodes_do_not_go_on_with_a_node_that_tells_them_of_its_own_replacement() {
+    let rollback = Some(Loss::RolledBack { copy: 1, is_data_only: false });
+    let losses = Step::Lose([rollback, Some(restore(0, Folder::Stored)), rollback]);
+    play([Step::Copy, Step::Retire, Step::Replace(SOUTH, Old::RunsOn), losses]);
+}
+
 fn draw(dice: &mut Entropy, site: &Site) -> Step {
     let mut below = |bound: usize| dice.below(bound as u64) as usize;
     match below(13) {
