@@ -21,7 +21,7 @@ fn a_history_keeps_every_promise(release: Release, upgrade: fn(&Site)) {
 
     let output = run.wait_with_output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
-    let options = Options { has_released_senders: true, ..Options::default() };
+    let options = Options { has_released_senders: release < Release::Third, ..Options::default() };
     let report = check_folder(&desk.path("out/history"), &options).unwrap();
     assert!(report.passed() && report.accepted > 1_000, "{report}");
 }
@@ -42,4 +42,10 @@ fn a_history_keeps_every_promise_from_0_1_0_by_way_of_0_2_0() {
 #[ignore = "needs the releases"]
 fn a_history_keeps_every_promise_if_whole_zones_take_turns() {
     a_history_keeps_every_promise(Release::Second, Site::upgrade_by_zone);
+}
+
+#[test]
+#[ignore = "needs the releases"]
+fn a_history_keeps_every_promise_from_0_3_0() {
+    a_history_keeps_every_promise(Release::Third, Site::upgrade_live);
 }

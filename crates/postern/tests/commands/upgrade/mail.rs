@@ -147,3 +147,15 @@ fn stopped_folders_of_0_2_0_open_whole() {
 fn stopped_folders_of_0_1_0_open_whole() {
     nothing_is_lost_and_nothing_reopens(Release::First, Site::upgrade_stopped);
 }
+
+#[test]
+#[ignore = "needs the releases"]
+fn a_live_network_of_0_3_0_keeps_everything() {
+    nothing_is_lost_and_nothing_reopens(Release::Third, Site::upgrade_live);
+}
+
+#[test]
+#[ignore = "needs the releases"]
+fn stopped_folders_of_0_3_0_open_whole() {
+    nothing_is_lost_and_nothing_reopens(Release::Third, Site::upgrade_stopped);
+}

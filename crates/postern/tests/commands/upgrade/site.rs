@@ -19,6 +19,7 @@ const KILLS_AFTER_MS: [u64; 14] = [1, 2, 3, 4, 6, 8, 11, 15, 20, 30, 45, 70, 120
 pub(super) enum Release {
     First,
     Second,
+    Third,
     Present,
 }
 
@@ -37,6 +38,7 @@ impl Release {
         let folder = match self {
             Self::First => "../releases/0.1.0",
             Self::Second => "../releases/0.2.0",
+            Self::Third => "../releases/0.3.0",
             Self::Present => ".",
         };
         let program = Path::new(POSTERN).with_file_name(folder).join(name);
@@ -62,7 +64,7 @@ impl Site {
         Ran::of(&mut self.command(release, line))
     }
 
-    /// By way of each release in between.
+    /// From 0.1.0 by way of 0.2.0.
     pub(super) fn upgrade_live(&self) {
         if self.installed.get() < Release::Second {
             self.install_live(Release::Second);
