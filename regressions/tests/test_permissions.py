@@ -421,7 +421,7 @@ def miss_ana_and_mend(net, sender):
     rita = net.add_operator("rita", "admin", "--mission", "ridge")
     net.send(sender, "ana", "advice")
     net.sync("device,mission", "ben,ridge", key=rita, must=False)
-    net.sync("device,mission", "ana,ridge", "ben,ridge", key=rita, must=False)
+    net.sync("device,mission", "ana,ridge", "ben,ridge", options=["--same-people"], key=rita, must=False)
     assert net.recv("ana").texts == ["advice"]
 
 

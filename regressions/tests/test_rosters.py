@@ -88,7 +88,7 @@ def collects_finances_orders(net, phone):
     return net.recv(phone).texts
 
 
-@open_bug("roster-5")
+@bug("roster-5")
 @pytest.mark.parametrize(
     ("row", "options"), [("Ana Silva,finance,2002,Pre-hire", ()), ("Ana Silva,,2002,Active", ["--skip-unassigned"])]
 )
@@ -104,7 +104,7 @@ def test_a_future_hire_gives_no_id_to_a_leavers_phone(net, control, row, options
     assert not collects_finances_orders(net, "Ana Silva")
 
 
-@open_bug("roster-5")
+@bug("roster-5")
 def test_a_future_hire_hides_no_reused_id(net, control):
     head, lena = "name,department,employee id,status", f"{LENA},Active"
     net.enrol(head, lena, "Ana Silva,ridge,1002,Active")
@@ -116,7 +116,7 @@ def test_a_future_hire_hides_no_reused_id(net, control):
     assert not collects_finances_orders(net, "Ana Silva")
 
 
-@open_bug("roster-6")
+@bug("roster-6")
 def test_a_hire_with_someones_former_name_does_not_share_her_phone(net, control):
     head = "name,department,employee id"
     net.enrol(head, LENA, "Ana Silva,ridge,1001")
@@ -136,14 +136,14 @@ def hire_namesakes(net):
     net.op("mission", "set", "ridge", "--talk", "all")
 
 
-@open_bug("roster-7")
+@bug("roster-7")
 def test_revoke_wants_the_id_though_one_namesake_has_left(net, control):
     hire_namesakes(net)
     net.sync(*NAMESAKES[:2], NAMESAKES[3 if control else 2], options=("--max-ended", "4"))
     assert net.op("revoke", "--device", "Ana Silva", "--yes", must=False).code
 
 
-@open_bug("roster-7")
+@bug("roster-7")
 def test_discard_picks_no_namesake(net, control):
     hire_namesakes(net)
     net.send("Ana Silva", "hq", "a true report")
@@ -155,7 +155,7 @@ def test_discard_picks_no_namesake(net, control):
     assert "a true report" in net.recv("hq").texts
 
 
-@open_bug("roster-8")
+@bug("roster-8")
 def test_a_namesake_does_not_bring_a_leavers_phone_back(net, control):
     staff = ["name,mission" if control else "device,mission", "hq,ridge"]
     staff += ["Ben Okafor,ridge", "Cho Lin,ridge", "Dev Rao,ridge", "Eva Marsh,ridge"]
@@ -169,7 +169,7 @@ def test_a_namesake_does_not_bring_a_leavers_phone_back(net, control):
     assert not net.recv("Ana Silva").texts
 
 
-@open_bug("roster-9")
+@bug("roster-9")
 def test_a_file_cut_before_its_last_status_brings_no_leaver_back(net, control):
     head, lena, ana = "name,department,employee id,status", "Lena Berg,ridge,9001,Active", "Ana Silva,ridge,1001,"
     net.enrol(head, lena, f"{ana}Active")
@@ -181,7 +181,7 @@ def test_a_file_cut_before_its_last_status_brings_no_leaver_back(net, control):
     assert not net.recv("Ana Silva").texts
 
 
-@open_bug("roster-10")
+@bug("roster-10")
 def test_a_relisted_lead_gets_her_edges_back(net, control):
     head = "name,department,employee id"
     rows = ["Lena Berg,ridge,9001", "Ana Silva,ridge,1001", "Ben Ode,harbour,1002", "Cat Poe,harbour,1003"]
@@ -194,7 +194,7 @@ def test_a_relisted_lead_gets_her_edges_back(net, control):
     assert net.recv("Lena Berg").texts == ["report"]
 
 
-@open_bug("roster-10")
+@bug("roster-10")
 def test_an_import_does_not_drop_the_lead_column(net, control):
     file = net.sheet("roster.csv", "device,mission,lead", "hq,ridge,yes", "ana,ridge,no")
     done = net.op("device", *(("sync", "--yes") if control else ("import",)), file, must=False)
@@ -214,7 +214,7 @@ def test_the_date_order_holds_for_dotted_dates(net, control):
         assert utc(net.op("grant", "list").last["expires_at"] / 1000, "%F") == f"{year}-03-11"
 
 
-@open_bug("roster-12")
+@bug("roster-12")
 def test_narrowing_a_mistyped_mission_makes_none(net, control):
     net.import_devices("hq,ridge", "ana,ridge")
     net.op("mission", "set", "ridge", "--talk", "all")
@@ -222,7 +222,7 @@ def test_narrowing_a_mistyped_mission_makes_none(net, control):
     assert narrowed.code or [mission["talk"] for mission in net.op("mission", "list").records] == ["none"]
 
 
-@open_bug("roster-13")
+@bug("roster-13")
 def test_a_reused_id_with_a_new_hire_date_is_no_rename(net, control):
     staff = ["Employee ID,Name,Department,Hire Date", *(f"{row},2019-03-04" for row in STAYERS)]
     net.enrol(*staff, "E200,Ana Silva,ridge,2020-05-06")
@@ -233,7 +233,7 @@ def test_a_reused_id_with_a_new_hire_date_is_no_rename(net, control):
         assert not net.recv("Ana Silva").texts
 
 
-@open_bug("roster-14")
+@bug("roster-14")
 def test_look_alike_missions_that_are_added_at_once_do_not_both_pass(net, control):
     pairs = [(f"Ian {n}", f"lan {n}") for n in range(40)]
     for pair in pairs:
@@ -271,3 +271,31 @@ def test_rows_above_the_header_do_not_vanish(net, control):
     rows = ["device,mission", "ana,ridge", "hq,ridge"]
     done = net.op("device", "import", net.sheet("roster.csv", *(rows if control else sorted(rows))), must=control)
     assert done.code or done.last["added"] == 2
+
+
+@bug("roster-12")
+def test_a_cell_of_known_missions_makes_no_new_one(net, control):
+    rows = ["device,mission", "ana,finance", "ben,ridge", "cy,dam"]
+    net.sync(*rows, 'hq,"finance; ridge; dam"' if control else 'hq,"finance; ridge, dam"')
+    assert {mission["name"] for mission in net.op("mission", "list").records} == {"finance", "ridge", "dam"}
+
+
+@bug("roster-15")
+def test_a_file_cut_in_its_last_name_moves_no_phone(net, control):
+    rows = ["mission,device", "dam-1,unit-1", "dam-12,unit-12"]
+    net.enrol(*rows)
+    (net.root / "cut.csv").write_text("\n".join(rows)[: None if control else -1])
+    synced = net.op("device", "sync", "cut.csv", "--yes", must=control)
+    assert synced.code or synced.last["joined"] == 0
+
+
+@bug("roster-16")
+def test_an_empty_status_column_brings_no_leaver_back(net, control):
+    head, lena, ana = "name,department,employee id,status", "Lena Berg,ridge,9001,", "Ana Silva,ridge,1001,"
+    net.enrol(head, f"{lena}Active", f"{ana}Active")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    net.send("Lena Berg", "Ana Silva", "orders")
+    whole = [f"{lena}Active", f"{ana}Terminated"]
+    net.sync(head, *whole)
+    net.sync(head, *(whole if control else [lena, ana]), must=control)
+    assert not net.recv("Ana Silva").texts

@@ -3,7 +3,7 @@ use std::ops::Not;
 use postern_wire::{DeviceId, Partition, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{GrantInfo, MembersChanged, MembershipInfo, Paging};
+use crate::{GrantInfo, MembersChanged, MembershipInfo, Paging, RowError};
 
 /// Adds all of the devices or none. A name that is in the row's mission already only has its zone
 /// corrected, if the row gives one. A revoked one stays revoked.
@@ -45,6 +45,26 @@ pub struct DeviceRow {
     /// The operator knows that a leaver's name, or an id with a new name, still means the same person.
     #[serde(skip_serializing_if = "Not::not")]
     pub is_vouched_for: bool,
+    /// Other rows have ids, and this one has none.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub lacks_id: bool,
+    /// The file has a column of statuses, and that is empty throughout.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub lacks_status: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hired_at: Option<Time>,
+    /// The file ends in this cell of the row, with no line break, so the cell may be cut short.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_cell: Option<LastCell>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LastCell {
+    Name,
+    Id,
+    /// Or a last day.
+    Status,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -82,6 +102,9 @@ pub struct PeopleMatched {
     pub renamed: Vec<(String, String)>,
     /// The same for new people whose names others have or had.
     pub namesakes: Vec<(String, String)>,
+    /// The same for rows that would have brought a leaver's phone back on a guess. The sync goes on without them.
+    #[serde(default)]
+    pub kept_out: Vec<RowError>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

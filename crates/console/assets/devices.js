@@ -47,9 +47,21 @@ export function deviceList(page, mission) {
   return { ...list, state };
 }
 
+/** Links carry a device's own name. If a roster calls someone else so too, the authority wants the id. */
+async function show(name) {
+  try {
+    return { ...(await ask({ show_device: { name } })), asked: name };
+  } catch (error) {
+    const { items } = await ask({ list_devices: { search: name } });
+    const id = items.find((device) => device.name === name)?.id;
+    if (!id) throw error;
+    return { ...(await ask({ show_device: { name: id } })), asked: id };
+  }
+}
+
 export function devicePage(page, name) {
   page.every(2000, async () => {
-    const { device, custodians, grants, grant_count } = await ask({ show_device: { name } });
+    const { device, custodians, grants, grant_count, asked } = await show(name);
     const actions = { revoked: [], suspended: ["resume", "revoke"] }[device.state] ?? ["suspend", "revoke"];
     const end = (other) => (other === device.name ? other : link("devices", other));
     const rows = grants.map((grant) => [
@@ -64,7 +76,7 @@ export function devicePage(page, name) {
       el(
         "div.bar",
         el("h1", el("bdi", device.name), badge(device.state)),
-        el("a", { href: route("quarantine", name) }, "Its quarantine"),
+        el("a", { href: route("quarantine", asked) }, "Its quarantine"),
         // By its id, since two people can have one name, and the name may have a new phone by the time of the click.
         restrictButtons(actions, { device: { line: 0, name: device.id } }, `device ${device.name}`),
       ),

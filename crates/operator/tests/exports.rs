@@ -122,6 +122,11 @@ fn a_cell_may_list_several_missions() {
     gives("device,department\na,x\nb,y\nc,\"x, y\"\n", &["a//x", "b//y", "c//x", "c//y"]);
     stops("device,department\na,x\nc,\"x, y\"\n", 3, "one mission or several");
     stops("device,mission\na,x\nb,y\nc,x / y\n", 4, "\"x; y\"");
+    gives("device,mission\na,\"x; y, z\"\n", &["a//x", "a//y", "a//z"]);
+    for cell in ["x AND y", "x / y & x", "x y", "z; x+y", "x - y"] {
+        stops(&format!("device,mission\na,x\nb,y\nc,{cell}\n"), 4, "one mission or several");
+    }
+    gives("device,department\na,x\nb,y\nc,x y\n", &["a//x", "b//y", "c//x y"]);
     let known = Reading { is_mission: &|name| name == "Ridge, north", ..today() };
     assert_eq!(read("device,mission\na,\"Ridge, north\"\n", &known).unwrap(), ["a//Ridge, north"]);
     stops("device,department\na,\n", 2, "--skip-unassigned");

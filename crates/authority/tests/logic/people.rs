@@ -28,6 +28,22 @@ fn sync(rig: &mut Rig, rows: &[&str]) -> DevicesAdded {
     ask!(rig, Request::SyncRoster(roster(rows)) => DevicesAdded)
 }
 
+fn sync_with(rig: &mut Rig, rows: &[&str], change: impl Fn(&mut DeviceRow)) -> Result<DevicesAdded, Error> {
+    let mut roster = roster(rows);
+    roster.rows.iter_mut().for_each(|row| change(&mut row.device));
+    let Response::DevicesAdded(synced) = rig.ask(Request::SyncRoster(roster))? else {
+        panic!("another answer")
+    };
+    Ok(synced)
+}
+
+#[track_caller]
+fn kept_out(rig: &mut Rig, rows: &[&str], cause: &str) {
+    let before = network(rig);
+    assert!(sync(rig, rows).people.kept_out[0].message.contains(cause));
+    assert_eq!(network(rig), before);
+}
+
 #[track_caller]
 fn refused(rig: &mut Rig, rows: &[&str], cause: &str) {
     let before = network(rig);
@@ -93,31 +109,129 @@ fn an_id_that_passes_to_a_wholly_different_name_moves_no_phone() {
 }
 
 #[test]
-fn a_devices_name_mends_a_leaving_for_a_week_in_its_own_mission_while_it_has_no_id() {
+fn a_devices_name_brings_no_leaver_back_and_the_other_rows_go_in() {
     let mut rig = Rig::new(1);
-    let of_devices = |rig: &mut Rig, rows: &[&str]| {
-        let mut roster = roster(rows);
-        roster.rows.iter_mut().for_each(|row| row.device.names_a_device = true);
-        rig.ask(Request::SyncRoster(roster)).map(drop).map_err(|error| error.rows[0].message.clone())
-    };
-    let wait_days = |rig: &mut Rig, days: u64| {
-        rig.run(seconds(1));
-        rig.now = rig.now + seconds(days * 24 * 3600);
-        rig.await_ready();
-    };
-    let (whole, cut) = (["hq//red", "ana//red"], ["hq//red"]);
-    of_devices(&mut rig, &["hq//red", "ana//red", "ben/72/red"]).unwrap();
-    of_devices(&mut rig, &cut).unwrap();
-    for rows in
-        [&["hq//red", "ana//blue"][..], &["hq//red", "ana//red", "ana//blue"], &["hq//red", "ben//red"]]
-    {
-        assert!(of_devices(&mut rig, rows).unwrap_err().contains("has left"));
+    let of_devices =
+        |rig: &mut Rig, rows: &[&str]| sync_with(rig, rows, |row| row.names_a_device = true).unwrap();
+    of_devices(&mut rig, &["hq//red", "ana//red", "ben//red"]);
+    of_devices(&mut rig, &["hq//red", "ben//red"]);
+    assert_eq!(of_devices(&mut rig, &["hq//red", "ana//red"]).people.kept_out.len(), 1);
+    assert_eq!(network(&mut rig), ["ana//", "ben//", "hq//red"]);
+}
+
+#[test]
+fn a_row_that_counts_as_left_changes_no_identity() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, &["hq//red", "ana//red", "bo silva/72/red"]);
+    sync(&mut rig, &["hq//red"]);
+    sync(&mut rig, &["hq//red", "ana/71/", "rui silva/72/"]);
+    refused(&mut rig, &["hq//red", "rui silva/72/blue"], "another name and another mission");
+    sync(&mut rig, &["hq//red", "ana/71/blue"]);
+    assert_eq!(network(&mut rig), ["ana//", "ana (71)/71/blue", "bo silva/72/", "hq//red"]);
+}
+
+#[test]
+fn two_people_never_share_a_phone() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, &["ana silva/71/red", "hq/9/red"]);
+    sync(&mut rig, &["ana costa/71/red", "hq/9/red"]);
+    refused(&mut rig, &["ana costa/71/red", "hq/9/red", "ana silva//red"], "both mean");
+    refused(&mut rig, &["hq/9/red", "ana silva//blue"], "no id");
+    let hire =
+        sync_with(&mut rig, &["hq/9/red", "ana costa//red"], |row| row.lacks_id = row.person.is_empty());
+    assert!(hire.unwrap_err().message.contains("no id"));
+    assert_eq!(sync(&mut rig, &["hq//red", "ana silva//red"]).unchanged, 2);
+}
+
+#[test]
+fn a_name_that_fits_two_devices_means_neither_and_a_search_finds_both() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, &["ana/71/red", "hq//red"]);
+    sync(&mut rig, &["ana/71/red", "ana/72/red", "hq//red"]);
+    sync(&mut rig, &["ana/71/red", "hq//red"]);
+    let name = || "ana".to_owned();
+    for request in [
+        Request::Restrict(rig.restriction(Action::Revoke, vec![device("ana")])),
+        Request::IdentifyDevice { name: name(), id: "73".into() },
+        Request::ListQuarantine { device: Some(name()), revocation: None, paging: Paging::default() },
+        Request::Why { from: name(), to: "hq".into() },
+    ] {
+        assert!(rig.ask(request).unwrap_err().message.contains("\"ana (71)\" or \"ana (72)\""));
     }
-    wait_days(&mut rig, 6);
-    of_devices(&mut rig, &whole).unwrap();
-    of_devices(&mut rig, &cut).unwrap();
-    wait_days(&mut rig, 8);
-    assert!(of_devices(&mut rig, &whole).unwrap_err().contains("has left"));
+    assert_eq!(rig.show("ana (71)").device.name, "ana");
+    let search = AuditQuery { search: Some(name()), ..Default::default() };
+    let found = ask!(rig, Request::Audit(search) => Audit).items;
+    assert!(found.iter().any(|entry| entry.subject.contains("ana (72) leaves")), "{found:?}");
+}
+
+#[test]
+fn a_damaged_file_brings_no_leaver_back() {
+    let mut rig = Rig::new(1);
+    let all = ["hq/9/red", "a/71/red", "b/72/red", "c/73/red"];
+    sync(&mut rig, &all);
+    sync(&mut rig, &all[..2]);
+    sync(&mut rig, &all[..1]);
+    let damages: [fn(&mut DeviceRow); 2] =
+        [|row| row.lacks_status = true, |row| row.last_cell = Some(LastCell::Status)];
+    for damage in damages {
+        let synced = sync_with(&mut rig, &all[..2], damage).unwrap();
+        assert_eq!((synced.members.joined, synced.people.kept_out.len()), (0, 1));
+    }
+    assert!(sync_with(&mut rig, &all, |_| {}).unwrap_err().message.contains("3 leavers would come back"));
+    assert_eq!(sync_with(&mut rig, &all, |row| row.is_vouched_for = true).unwrap().members.joined, 3);
+}
+
+#[test]
+fn a_name_or_an_id_that_may_be_cut_short_moves_no_phone() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, &["u1/71/red", "u12/712/blue"]);
+    let mut cut = |last: &str, cell| {
+        let mut roster = roster(&["u1/71/red", last]);
+        roster.rows[1].device.last_cell = Some(cell);
+        rig.ask(Request::SyncRoster(roster)).is_err_and(|error| error.message.contains("cut short"))
+    };
+    assert!(
+        cut("u1/71/blue", LastCell::Name)
+            && cut("u//blue", LastCell::Name)
+            && cut("u12/7/blue", LastCell::Id)
+    );
+    assert!(!cut("u12/712/blue", LastCell::Name) && !cut("u12/712/blue", LastCell::Id));
+}
+
+#[test]
+fn a_new_name_with_a_new_hire_date_or_a_note_is_no_marriage() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, &["ana silva/71/red"]);
+    let added = rig.show("ana silva").device.issued_at;
+    let hire = sync_with(&mut rig, &["ana costa/71/red"], |row| row.hired_at = Some(added));
+    assert!(hire.unwrap_err().message.contains("hire date"));
+    refused(&mut rig, &["ana silva (gone)/71/red"], "a note");
+    sync_with(&mut rig, &["ana costa/71/red"], |row| row.hired_at = Some(postern_wire::Time(0))).unwrap();
+}
+
+#[test]
+fn a_lead_whom_one_file_has_missed_leads_again() {
+    let mut rig = Rig::new(1);
+    let mut whole = roster(&["lena/71/red", "ana/72/red"]);
+    whole.rows[0].leads = Some(true);
+    ask!(rig, Request::SyncRoster(whole) => DevicesAdded);
+    sync(&mut rig, &["ana/72/red"]);
+    sync(&mut rig, &["lena/71/red", "ana/72/red"]);
+    assert!(rig.show("lena").device.missions[0].leads);
+}
+
+#[test]
+fn narrowing_makes_no_mission() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, &["ana//ridge"]);
+    let mut set = |name: &str, talk| {
+        rig.ask(Request::SetMissions(SetMissions { missions: vec![name.into()], talk, ..Default::default() }))
+            .is_ok()
+    };
+    assert!(!set("dam", Some(Talk::None)) && !set("dam", None) && !set("rigde", Some(Talk::Leads)));
+    assert!(
+        set("ridge", Some(Talk::None)) && set("ridge2", Some(Talk::Leads)) && set("dam", Some(Talk::All))
+    );
 }
 
 #[test]
@@ -126,7 +240,7 @@ fn a_leavers_name_wants_the_operators_word_or_a_new_phone() {
     let (whole, cut) = (["hq//red", "ana//red"], ["hq//red"]);
     sync(&mut rig, &whole);
     sync(&mut rig, &cut);
-    refused(&mut rig, &whole, "--same-people");
+    kept_out(&mut rig, &whole, "--same-people");
     let mut vouched = roster(&whole);
     vouched.rows.iter_mut().for_each(|row| row.device.is_vouched_for = true);
     assert_eq!(ask!(rig, Request::SyncRoster(vouched) => DevicesAdded).members.joined, 1);
@@ -142,7 +256,7 @@ fn a_roster_gains_its_ids_later_and_guesses_at_no_phone() {
     let mut rig = Rig::new(1);
     sync(&mut rig, &["ana//red", "ben//red", "cy//red", "hq//red"]);
     sync(&mut rig, &["ana//red", "ben//red", "hq//red"]);
-    refused(&mut rig, &["ana//red", "ben//red", "hq//red", "cy//blue"], "has left");
+    kept_out(&mut rig, &["ana//red", "ben//red", "hq//red", "cy//blue"], "has left");
     let first = ["ana/1/", "ana/4/red", "ben/2/red", "cy/5/red", "hq//red"];
     refused(&mut rig, &first, "device identify");
     assert_eq!(rig.ask(Request::IdentifyDevice { name: "ana".into(), id: "1".into() }), Ok(Response::Done));
@@ -153,7 +267,8 @@ fn a_roster_gains_its_ids_later_and_guesses_at_no_phone() {
     );
 
     // It was the same cy after all.
-    rig.ask(Request::IdentifyDevice { name: "cy".into(), id: "5".into() }).unwrap();
+    let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
+    rig.ask(Request::IdentifyDevice { name: devices[3].id.to_string(), id: "5".into() }).unwrap();
     sync(&mut rig, &first);
     assert_eq!(network(&mut rig)[3..5], ["cy/5/red", "cy (5)//"]);
 }
@@ -229,9 +344,10 @@ fn a_limited_key_mends_its_own_roster_but_gets_no_outsider_by_id_and_no_shared_i
     let invited = sync(&mut rig, &["ana/1/red", "hq//red"]).invites;
     assert_eq!(Vec::from_iter(invited.iter().map(|it| &*it.name)), ["ana"]);
     sync(&mut rig, &["ana/1/red", "ben/2/red", "hq//red"]);
-    for outside in ["xia/3/red", "hq/7/red", "xia mole/3/"] {
+    for outside in ["xia/3/red", "hq/7/red", "xia/3/blue"] {
         refused(&mut rig, &["ana/1/red", "ben/2/red", outside], "limited");
     }
+    assert!(sync(&mut rig, &["ana/1/red", "ben/2/red", "hq//red", "xia mole/3/"]).people.renamed.is_empty());
     rig.operator = head_office;
     assert_eq!(network(&mut rig), ["ana/1/red", "ben/2/red", "hq//red", "xia/3/blue"]);
 }

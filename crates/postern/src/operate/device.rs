@@ -1,6 +1,7 @@
+use std::collections::BTreeMap;
+
 use anyhow::{Context as _, Result};
 use postern_admin::*;
-use postern_operator::sheet::Roster;
 use serde_json::json;
 
 use super::grant::{GRANT_HEADINGS, grant_cells};
@@ -122,7 +123,19 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 }
 
 fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
-    let (rows, invites_file) = (roster.read(context, Roster::into_devices)?, roster.invites_file()?);
+    let mut leads = BTreeMap::<_, Vec<_>>::new();
+    let rows = roster.read(context, |roster| {
+        for RosterRow { device: row, .. } in roster.rows.iter().filter(|row| row.leads == Some(true)) {
+            let name = if row.person.is_empty() {
+                row.name.clone()
+            } else {
+                format!("{} ({})", row.name, row.person)
+            };
+            leads.entry(row.mission.clone()).or_default().push(name);
+        }
+        roster.into_devices()
+    })?;
+    let invites_file = roster.invites_file()?;
     let size = rows.len();
     let add = AddDevices { rows, invite_valid_ms: roster.life.invite_for, dry_run, corrects_nothing: false };
     let answer: DevicesAdded =
@@ -139,6 +152,15 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
         format!("{verb} {}; {mended}{} unchanged.", count(added, "device"), human::number(unchanged as u64));
     text += &describe_people(&answer);
     let saved = if dry_run { None } else { invites_file.save(&answer.invites, &mut text)? };
+    let mut admin = context.admin()?;
+    for (mission, names) in leads {
+        text += &format!("\n  Leading {mission}: {}", human::some_of(&names, names.len()));
+        if !dry_run {
+            let join = ChangeMembers { names, join: Some(mission), leads: Some(true), ..Default::default() };
+            let failure = "the devices are imported, but not all of their leads: repeat the import";
+            admin.ask::<MembersChanged>(Request::ChangeMembers(join)).context(failure)?;
+        }
+    }
     context.out.result(&summary(&answer, saved, json!({"dry_run": dry_run})), text)
 }
 

@@ -1,7 +1,7 @@
 //! `device sync`.
 
 use anyhow::Result;
-use postern_admin::{DevicesAdded, Request, SyncRoster};
+use postern_admin::{DevicesAdded, Error, ErrorKind, Request, SyncRoster};
 use postern_operator::sheet::Roster;
 use serde_json::json;
 
@@ -67,12 +67,21 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         members.revocation,
         caution.dry_run,
         context,
-    )
+    )?;
+    let rows = synced.people.kept_out;
+    if rows.is_empty() || caution.dry_run {
+        return Ok(());
+    }
+    let message = "these rows have brought no phone back, and the rest of the file is applied".into();
+    Err(Error { kind: ErrorKind::Refused, message, row_count: rows.len(), rows }.into())
 }
 
 fn describe(synced: &DevicesAdded) -> String {
     let DevicesAdded { added, corrected, unchanged, members, .. } = synced;
     let counts = [count(*added, "joiner"), count(members.leavers, "leaver"), count(*corrected, "new zone")];
-    let text = format!("{}; {} unchanged.", counts.join(", "), count(*unchanged, "device"));
+    let mut text = format!("{}; {} unchanged.", counts.join(", "), count(*unchanged, "device"));
+    text.extend(
+        synced.people.kept_out.iter().map(|it| format!("\n  Kept out, line {}: {}", it.line, it.message)),
+    );
     format!("{text}{}\n{}", describe_people(synced), mission::describe(members))
 }

@@ -105,7 +105,7 @@ fn mission_keys(context: &Context) -> Result<HashSet<String>> {
 pub(super) fn describe_people(
     DevicesAdded { added, names, people, renewed_invites, others_invites, .. }: &DevicesAdded,
 ) -> String {
-    let PeopleMatched { identified, said_to_have_left, renamed, namesakes } = people;
+    let PeopleMatched { identified, said_to_have_left, renamed, namesakes, .. } = people;
     let pairs = |pairs: &[(String, String)], joint: &str| {
         let texts: Vec<_> =
             pairs.iter().map(|(person, device)| format!("{person} {joint} {device}")).collect();

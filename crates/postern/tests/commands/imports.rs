@@ -231,3 +231,11 @@ fn no_dead_invite_stays_in_the_file_after_a_sync() {
     desk.run("device sync roster.csv --yes").exits(0);
     assert_eq!(desk.read("roster.invites.csv"), "device,invite,expires\n");
 }
+
+#[test]
+fn an_import_makes_the_leads_that_its_file_names() {
+    let desk = Desk::with_devices(&[]);
+    desk.write("roster.csv", "device,mission,lead,employee id\nhq,dam,yes,E1\nana,dam,no,E2\n");
+    desk.json("device import roster.csv");
+    assert_eq!(desk.json("mission set dam --talk leads")["missions"][0]["leads"], 1);
+}

@@ -151,7 +151,7 @@ impl Month {
 
     fn sync(&mut self) {
         self.desk.write("roster.csv", self.roster());
-        let synced = self.desk.json("device sync roster.csv --yes --timeout 10m");
+        let synced = self.desk.json("device sync roster.csv --yes --same-people --timeout 10m");
         assert_eq!(synced["state"], "committed");
         self.members.iter().for_each(|(name, own)| self.ever.entry(name.clone()).or_default().extend(own));
         if synced["added"] != 0 {

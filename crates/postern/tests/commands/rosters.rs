@@ -18,6 +18,12 @@ pub(crate) fn sync(desk: &Desk, roster: &str, homes: &[&str]) -> Value {
     synced
 }
 
+/// Syncs a roster that has no ids, and lists leavers again.
+fn mend(desk: &Desk, roster: &str) -> Value {
+    desk.write("roster.csv", roster);
+    desk.json("device sync roster.csv --yes --same-people")
+}
+
 /// Rows for `count` plain members, whose names are the prefix and a number.
 fn members(prefix: &str, count: usize, mission: &str) -> String {
     (0..count).map(|number| format!("{prefix}{number},{mission},\n")).collect()
@@ -87,7 +93,7 @@ fn a_damaged_roster_is_refused_whatever_the_damage_and_correcting_it_loses_nothi
 
         assert_eq!(desk.json(&format!("device sync roster.csv --yes {insisting}"))["ended"], edges);
         assert_eq!(desk.collect("server"), [""; 0]);
-        assert_eq!(sync(&desk, &whole, &[])["reopened"], edges);
+        assert_eq!(mend(&desk, &whole)["reopened"], edges);
         assert_eq!(desk.collect("server"), ["report"]);
     }
 }
@@ -276,7 +282,7 @@ fn no_import_undoes_a_leaving() {
     let why = desk.run("why ben ana").says("the roster no longer lists");
     assert!(!why.stdout.contains("grant add"), "{why:?}");
 
-    sync(&desk, RIDGE, &[]);
+    mend(&desk, RIDGE);
     assert_eq!(desk.collect("ana"), ["secret"]);
 }
 

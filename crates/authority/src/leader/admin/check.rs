@@ -6,8 +6,9 @@ use postern_admin::limits::{LISTED_MAX, NAME_BYTES_MAX, REASON_BYTES_MAX, ROWS_M
 use postern_admin::{Error, ErrorKind, Request, RowError};
 use postern_wire::{RequestId, Time};
 
+pub(super) use super::lookup::device;
 pub(super) use crate::leader::wording::count;
-use crate::state::{DeviceIndex, MissionIndex, OperatorIndex, State, UNKNOWN_OPERATOR};
+use crate::state::{MissionIndex, OperatorIndex, State, UNKNOWN_OPERATOR};
 
 pub(super) fn bad_input(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::BadInput, message)
@@ -20,26 +21,6 @@ pub(super) fn refused(message: impl Into<String>) -> Error {
 pub(super) fn not_found(what: &str, name: &str) -> Error {
     let shown: String = name.chars().take(NAME_BYTES_MAX).collect();
     Error::new(ErrorKind::NotFound, format!("there is no {what} named {shown:?}"))
-}
-
-pub(super) fn device(state: &State, name: &str) -> Result<DeviceIndex, Error> {
-    let directory = &state.directory;
-    // The id reaches a twin from release 0.1.0 whose spelling no command line keeps.
-    let by_id = || {
-        directory.devices().by_id(name.parse().ok()?).filter(|device| directory.devices()[*device].holds_name)
-    };
-    directory
-        .devices()
-        .by_name(name)
-        .or_else(by_id)
-        .or_else(|| super::people::by_listed_name(state, name))
-        .ok_or_else(|| match directory.devices().name_like(name) {
-            Some(other) => Error::new(
-                ErrorKind::NotFound,
-                format!("{}; {other:?} looks like it", not_found("device", name)),
-            ),
-            None => not_found("device", name),
-        })
 }
 
 pub(super) fn mission(state: &State, name: &str) -> Result<MissionIndex, Error> {

@@ -43,7 +43,7 @@ impl DeviceRows {
             if self.names.len() < ROWS_MAX
                 && let Err(error) = self
                     .people
-                    .take(call, &scope, &mut row)
+                    .take(call, &scope, &mut row, false)
                     .and_then(|known| self.take(call.state(), &zones, &row, known))
             {
                 self.faults.add(row.line, error);

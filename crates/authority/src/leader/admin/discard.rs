@@ -24,7 +24,7 @@ pub(super) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
         grant.is_none_or(|id| id == edge.id) && phones.as_ref().is_none_or(|it| it.contains(&edge.sender))
     };
     for name in &devices {
-        let sent = state.directory.edges().grants_from_name(check::device(state, name)?);
+        let sent = state.directory.edges().grants_from_name(super::lookup::sender(state, name, grant)?);
         let edges: Vec<_> = sent.filter(is_meant).filter(|grant| is_quarantined(state, *grant)).collect();
         if edges.is_empty() {
             idle.add(0, check::refused(format!("device {name:?} has no quarantined edge")));

@@ -180,18 +180,16 @@ impl Census {
         {
             let (name, person) = (&*devices[index].name, state.people.of(&devices[index].name));
             let aliases = person.into_iter().flat_map(|it| [&*it.listed_as, &*it.id]);
-            let parts = [name]
-                .into_iter()
-                .chain(aliases)
-                .fold(0, |parts, text| parts | self.compare(index, name, text));
+            let parts =
+                [name].into_iter().chain(aliases).fold(0, |parts, text| parts | self.compare(index, text));
             self.parts.push(parts);
         }
         (self.parts.len() == devices.len()).then(|| self.conclude(state))
     }
 
-    /// `text` is the device's name, or what a roster calls its holder. Returns the words that are part of it.
-    fn compare(&mut self, device: DeviceIndex, name: &str, text: &str) -> Words {
-        let text = plain(text);
+    /// `name` is the device's own, or what a roster calls its holder. Returns the words that are part of it.
+    fn compare(&mut self, device: DeviceIndex, name: &str) -> Words {
+        let text = plain(name);
         if tokens(&text).all(|token| self.tokens.contains(token)) {
             for (run, typed) in self.runs.get(&sorted_tokens(&text)).into_iter().flatten() {
                 let named = self.named.entry(*run).or_default();

@@ -40,7 +40,7 @@ pub(super) struct GrantRows {
 
 impl GrantRows {
     pub(super) fn extend(&mut self, call: &Call, rows: Vec<GrantRow>) {
-        let end = |name| super::people::named(call.state(), name);
+        let end = |name| check::device(call.state(), name);
         self.count += rows.len();
         for &GrantRow { line, ref from, ref to, validity } in rows.iter().take(ROWS_MAX - self.rows.len()) {
             match end(from).and_then(|sender| Ok((sender, end(to)?))) {
@@ -334,7 +334,8 @@ impl Plan {
                 ..Default::default()
             };
             let population = call.state().directory.devices().unrevoked();
-            let effects = Effects { slip: None, population, leavers: 0, regroupings: &[], edges };
+            let effects =
+                Effects { slip: None, population, leavers: 0, returning: 0, regroupings: &[], edges };
             self.added.objection =
                 unusual::objection(call, &effects, Allowance { leavers: None, ended: self.ended_max });
             match self.added.objection.as_ref().filter(|_| !self.dry_run) {

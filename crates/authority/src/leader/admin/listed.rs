@@ -1,11 +1,12 @@
 //! What an import and a sync both do for the people whom they list, besides missions.
 
-use postern_admin::{DeviceRow, DevicesAdded, Error};
+use postern_admin::{DeviceRow, DevicesAdded, Error, RowError};
 use postern_wire::Time;
 
 use super::call::{Call, Outcome};
+use super::check;
 use super::dead_invites::DeadInvites;
-use super::people::People;
+use super::people::{self, People};
 use super::scope::Scope;
 use crate::state::DeviceIndex;
 
@@ -16,14 +17,26 @@ pub(super) struct ListedPeople {
 }
 
 impl ListedPeople {
-    /// Gives the row its device's name, and returns that device if it exists.
+    /// Gives the row its device's name, and returns that device if it exists. Where leavers `may_return`, a row
+    /// that leaves that in doubt is reported, and made a leaver's.
     pub(super) fn take(
         &mut self,
         call: &Call,
         scope: &Scope,
         row: &mut DeviceRow,
+        may_return: bool,
     ) -> Result<Option<DeviceIndex>, Error> {
-        let known = self.people.place(call.state(), row)?;
+        let known = self.people.place(call, row)?;
+        let doubt = known
+            .filter(|_| may_return)
+            .and_then(|it| people::doubt_of_return(call.state(), row, it, call.time().early));
+        if let Some(message) = doubt {
+            let (kept_out, line) = (&mut self.people.matched.kept_out, row.line);
+            if kept_out.last().is_none_or(|last| last.line != line) {
+                check::push_listed(kept_out, || RowError { line, message });
+            }
+            row.has_left = true;
+        }
         known.into_iter().filter(|_| !row.has_left).for_each(|it| self.invites.note(call, scope, it));
         Ok(known)
     }

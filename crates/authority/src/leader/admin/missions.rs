@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use postern_admin::limits::{GRANT_VALIDITY_MAX, RULE_TERM_DEFAULT, RULE_TERM_MIN};
-use postern_admin::{DeviceState, MissionInfo, MissionsSet, Response, SearchQuery, SetMissions};
+use postern_admin::{
+    DeviceState, Error, ErrorKind, MissionInfo, MissionsSet, Response, SearchQuery, SetMissions, Talk,
+};
 
 use super::call::{Call, Outcome, done};
 use super::listing::device_state;
 use super::newcomers::NewMissions;
-use super::search::Search;
+use super::search::{Search, plain};
+use super::spelling::is_slip;
 use super::{check, rearrange, rules};
 use crate::state::{DeviceIndex, Footing, Rearrangement, Rule, State};
 
@@ -76,6 +79,9 @@ pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
     for name in &missions {
         check::name("mission", name)?;
         let name = new_missions.open(state, name)?;
+        if directory.missions().by_name(&name).is_none() {
+            check_may_make(state, &name, talk, until.is_some())?;
+        }
         let old = directory.missions().by_name(&name).and_then(|mission| directory.missions()[mission].rule);
         let mut rule = Rule {
             talk: talk.or(old.map(|old| old.talk)).unwrap_or_default(),
@@ -113,6 +119,23 @@ pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
             rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
         })
     })
+}
+
+/// An operator who mistypes a mission that she means to narrow must not be told that it is done.
+fn check_may_make(state: &State, name: &str, talk: Option<Talk>, has_end: bool) -> Result<(), Error> {
+    let (missions, own) = (state.directory.missions(), plain(name));
+    let digits = |name: &str| name.matches(char::is_numeric).collect::<String>();
+    let is_meant = |other: &&str| digits(other) == digits(name) && is_slip(&own, &plain(other));
+    let meant = || missions.in_use().map(|it| &*missions[it].name).find(is_meant);
+    let advice = match talk {
+        None | Some(Talk::None) => "only `--talk all` or `--talk leads` makes one".to_owned(),
+        Some(Talk::All) if !has_end => return Ok(()),
+        Some(_) => match meant() {
+            Some(other) => format!("if you do not mean {other:?}, put a device into the new one first"),
+            None => return Ok(()),
+        },
+    };
+    Err(Error::new(ErrorKind::NotFound, format!("{}; {advice}", check::not_found("mission", name))))
 }
 
 fn outlasts(new: &Rule, old: &Rule) -> bool {

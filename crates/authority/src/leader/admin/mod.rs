@@ -6,6 +6,7 @@ mod call;
 mod check;
 mod closed;
 mod custodians;
+mod cut_row;
 mod dead_invites;
 mod devices;
 mod discard;
@@ -17,6 +18,7 @@ mod import;
 mod inspect;
 mod listed;
 mod listing;
+mod lookup;
 mod lost;
 mod members;
 mod missions;
@@ -258,7 +260,6 @@ impl Session {
             let call = &Call { turn, reign, link, operator, so_far: &mut self.so_far };
             closed::check_request(call, &request)?;
             check::repeat(call.state(), operator, &request)?;
-            people::check_request(call.state(), &request)?;
             scope::check_request(call, &request)?;
             Ok(operator)
         });

@@ -1,6 +1,6 @@
 //! The names of devices and missions that one request brings in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use postern_admin::Error;
@@ -92,6 +92,12 @@ impl Newcomers {
                     looks
                         .alike(other)
                         .map_or(Ok(()), |own| check::new_name("device's name", own, Some(other)))?;
+                }
+            }
+            let missions = call.state().directory.missions();
+            for mission in BTreeSet::from_iter(devices.iter().map(|it| &*it.mission)) {
+                if missions.by_name(mission).is_none() {
+                    check::new_name("mission", mission, missions.name_like(mission))?;
                 }
             }
             import(

@@ -7,27 +7,28 @@
 //!
 //! Ids can be wrong too. A column that was sorted by itself, or that only counts the rows, would give one person's
 //! phone another's missions. So a row that changes whose a phone may be, by a new name, a return or a choice
-//! between namesakes, needs an id that cannot be a row's number, or else the operator's word. A row that names a
-//! device and no person may undo a recent leaving without either.
+//! between namesakes, needs an id that cannot be a row's number, or else the operator's word. A row that counts
+//! as left changes nothing about who is who: it may be a future hire's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_admin::{ChangeMembers, DeviceRow, Error, PeopleMatched, Request, Response, Target};
-use postern_names::{id_key, is_same_name, name_key};
+use postern_admin::{DeviceRow, Error, LastCell, PeopleMatched, Response};
+use postern_names::{id_key, is_same_name, lowercase, name_key};
 use postern_wire::Time;
 use postern_wire::pb::PersonDossier as Person;
 
 use super::call::{Call, Outcome, done};
-use super::check::{self, Faults};
+use super::lookup::{self, qualified};
 use super::names::NAMES_IN_A_ROW;
+use super::{check, cut_row};
 use crate::proto::Proto;
 use crate::state::{Change, DeviceIndex, Part, State};
 
 /// About 5 ms of work to apply.
 const PEOPLE_AN_ENTRY: usize = 1_024;
-/// How long a bad file may go unnoticed.
-const MENDING_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// For so long a hire counts as new. A phone may also be added that long before the first day.
+const HIRING_TIME: Duration = Duration::from_secs(60 * 24 * 3600);
 const ROW_NUMBER_ADVICE: &str = "if the column only counts the rows, pass --column id=, and if a person keeps that \
     number for good, --column id=HEADING; --same-people settles it for one run";
 
@@ -53,61 +54,7 @@ pub(super) fn meaning(state: &State, row: &DeviceRow) -> Result<Meaning, Error> 
     };
     let known = state.directory.devices().by_name(&name);
     let name = known.map_or(name, |known| state.directory.devices()[known].name.to_string());
-    Ok(Meaning { name, known, is_news: is_news && (known.is_some() || !row.has_left) })
-}
-
-/// A device by what a roster calls its person: a later name, or a name with an id, as in `Ana Silva (E7)`.
-pub(super) fn by_listed_name(state: &State, name: &str) -> Option<DeviceIndex> {
-    let with_id = || {
-        let (name, id) = name.strip_suffix(')')?.rsplit_once(" (")?;
-        state.people.by_id(id).filter(|it| is_same_name(&it.listed_as, name))
-    };
-    let only = <[_; 1]>::try_from(Vec::from_iter(state.people.listed_as(name))).ok().map(|[only]| only);
-    state.directory.devices().by_name(&only.or_else(with_id)?.device)
-}
-
-/// Refuses to change a device by a name that two people have, though it is one device's very name. Whoever reports
-/// that Ana's phone is stolen may not know that there is another Ana.
-pub(super) fn check_request(state: &State, request: &Request) -> Result<(), Error> {
-    let check = |name: &String| check_unshared(state, name);
-    match request {
-        Request::Reinvite { name, .. }
-        | Request::ReplaceDevice { name, .. }
-        | Request::ShowDevice { name, replacement: Some(_) } => check(name),
-        Request::ReplaceRevoked { names, .. } | Request::ChangeMembers(ChangeMembers { names, .. }) => {
-            names.iter().try_for_each(check)
-        }
-        Request::Restrict(restrict) => {
-            Faults::of(restrict.selection.targets.iter().map(|target| match target {
-                Target::Device { line, name } => (*line, check(name)),
-                Target::Edge { line, from, to } => (*line, check(from).and_then(|()| check(to))),
-                Target::Mission { line, .. } => (*line, Ok(())),
-            }))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// The same for a row of grants.
-pub(super) fn named(state: &State, name: &str) -> Result<DeviceIndex, Error> {
-    check_unshared(state, name).and_then(|()| check::device(state, name))
-}
-
-fn check_unshared(state: &State, name: &str) -> Result<(), Error> {
-    let with_id = |it: &Person| qualified(&it.listed_as, &it.id);
-    let mut others =
-        state.people.listed_as(name).filter(|it| is_in_a_mission(state, &it.device)).map(with_id);
-    let Some(other) = others.next() else { return Ok(()) };
-    let devices = state.directory.devices();
-    let holder = person_named(state, name)
-        .map(with_id)
-        .or_else(|| Some(devices[devices.by_name(name)?].id.to_string()));
-    let Some(one) = holder.or_else(|| others.next()) else { return Ok(()) };
-    Err(check::refused(format!("{name:?} could be {one:?} or {other:?}: write one of those")))
-}
-
-fn qualified(name: &str, id: &str) -> String {
-    format!("{name} ({id})")
+    Ok(Meaning { name, known, is_news: is_news && !row.has_left })
 }
 
 /// The one whose device has that name.
@@ -124,38 +71,60 @@ fn is_in_a_mission(state: &State, device: &str) -> bool {
         .is_some_and(|it| !state.directory.leavings().is_in_no_mission(it))
 }
 
+/// For a row with no id.
 fn by_name<'a>(state: &'a State, row: &'a DeviceRow) -> Result<&'a str, Error> {
-    check_unshared(state, &row.name)?;
-    let devices = state.directory.devices();
-    let known = devices.by_name(&row.name).or_else(|| by_listed_name(state, &row.name));
-    Ok(known.map_or(&row.name, |known| &devices[known].name))
+    let Some(known) =
+        lookup::by_name(state, &row.name).or_else(|error| row.has_left.then_some(None).ok_or(error))?
+    else {
+        return Ok(&row.name);
+    };
+    let device = &state.directory.devices()[known].name;
+    let Some(person) = state.people.of(device).filter(|_| !row.has_left && !row.is_vouched_for) else {
+        return Ok(device);
+    };
+    let is_her_name = is_same_name(&person.listed_as, &row.name);
+    let is_with_id = row.name.ends_with(&qualified("", &person.id));
+    // A new hire's id is often still to come, and her name may be one that somebody else has or had.
+    let is_doubtful = row.lacks_id || !(is_her_name || row.names_a_device || stays(state, person, row));
+    if is_doubtful && !is_with_id {
+        return Err(check::refused(format!(
+            "this row has no id, and {:?} is the phone of {:?}; give the row its id, or pass --same-people if it is that person",
+            row.name,
+            qualified(&person.listed_as, &person.id)
+        )));
+    }
+    Ok(device)
 }
 
-/// Refuses to bring a leaver's phone back for a row that may be about someone else.
+/// Why a row does not bring a leaver's phone back: it may be about someone else, or have lost its status.
 ///
 /// Say that Ana Silva left ridge on Monday, and Tuesday's file lists that name there. Monday's file may have been
 /// wrong, or another Ana Silva may have been hired, and only an id or the operator can tell. Her mail stays held
-/// meanwhile. A name that was chosen for a device is not given out again so soon, so there the row mends the leaving:
-/// a refusal would also keep in all who really left that night. Nothing is at stake once the phone that left is revoked.
-pub(super) fn check_return(
+/// meanwhile. The other rows go in, since a refusal would keep in all who really left that night. Nothing is at stake
+/// once the phone that left is revoked, or if its invite has run out unused.
+pub(super) fn doubt_of_return(
     state: &State,
     row: &DeviceRow,
     known: DeviceIndex,
     now: Time,
-) -> Result<(), Error> {
+) -> Option<String> {
     let (directory, leavings) = (&state.directory, state.directory.leavings());
-    if is_proven(row) || !leavings.is_in_no_mission(known) {
-        return Ok(());
+    if row.has_left || row.is_vouched_for || !leavings.is_in_no_mission(known) {
+        return None;
     }
     let phone = &directory.devices()[known];
     let left_at = |mission| Some(state.revocations.get(leavings.number_of(known, mission)?)?.issue.at);
     let is_new_phone =
         leavings.former_missions(known).filter_map(left_at).max().is_some_and(|at| at < phone.issue.at);
-    let is_mended = row.names_a_device
-        && state.people.of(&phone.name).is_none()
-        && left_at(directory.missions().tag_of_name(&row.mission)).is_some_and(|at| now < at + MENDING_TIME);
-    if is_mended || is_new_phone || phone.restriction.is_revoked() {
-        return Ok(());
+    let is_unused = phone.keys.is_none() && phone.invite_expiry < now;
+    if row.last_cell == Some(LastCell::Status) || row.lacks_status {
+        let (cause, advice) = match row.lacks_status {
+            true => ("no row has a status", "if that is right, pass --same-people"),
+            false => ("the file may be cut short in this row", "if it is whole, end it with a line break"),
+        };
+        return Some(format!("{:?} has left, and {cause}; {advice}", phone.name));
+    } else if is_proven(row) || is_new_phone || is_unused || phone.restriction.is_revoked() {
+        return None;
     }
     let advice = if row.has_row_number {
         ROW_NUMBER_ADVICE
@@ -163,10 +132,10 @@ pub(super) fn check_return(
         "if it is, as when you correct a bad file, pass --same-people to bring the old phone back with its mail, \
          and if not, give the row another name or an employee number"
     };
-    Err(check::refused(format!(
+    Some(format!(
         "{:?} has left, and nothing shows that this row is about the same person; {advice}",
         phone.name
-    )))
+    ))
 }
 
 fn is_proven(row: &DeviceRow) -> bool {
@@ -209,6 +178,30 @@ fn has_nothing_in_common(one: &str, other: &str) -> bool {
     words(one).is_disjoint(&words(other))
 }
 
+fn has_new_note(old: &str, new: &str) -> bool {
+    ["(", "[", "*", " - ", " – "].iter().any(|mark| new.matches(mark).count() > old.matches(mark).count())
+}
+
+/// A new name with a new hire date is a new person, however much of the name is the same.
+fn check_hire_date(state: &State, row: &DeviceRow, known: DeviceIndex, now: Time) -> Result<(), Error> {
+    let devices = state.directory.devices();
+    let (name, added) = (&devices[known].name, devices[devices[known].line].issue.at);
+    let is_new = |hired: Time| hired > added + HIRING_TIME || hired + HIRING_TIME > now;
+    match state.people.of(name).filter(|_| !row.is_vouched_for && row.hired_at.is_some_and(is_new)) {
+        Some(Person { id, listed_as, .. }) => Err(check::refused(format!(
+            "the id {id:?} is that of {listed_as:?}, and this row gives it another name and a recent hire date; {}",
+            renaming_advice(name)
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn renaming_advice(device: &str) -> String {
+    format!(
+        "if it is the same person, pass --same-people, and if not, give {device:?} another id with `postern device identify`"
+    )
+}
+
 fn check_renaming(state: &State, person: &Person, row: &DeviceRow) -> Result<(), Error> {
     let Person { device, id, listed_as } = person;
     let holds_name = |other: &str| {
@@ -217,9 +210,7 @@ fn check_renaming(state: &State, person: &Person, row: &DeviceRow) -> Result<(),
     };
     let is_taken =
         holds_name(&row.name) || state.people.listed_as(&row.name).any(|it| holds_name(&it.device));
-    let advice = format!(
-        "if it is the same person, pass --same-people, and if not, give {device:?} another id with `postern device identify`"
-    );
+    let advice = renaming_advice(device);
     let doubt = if is_taken && !row.has_namesake {
         "another person's name; check that the column of ids has not slipped".to_owned()
     } else if row.is_vouched_for {
@@ -230,6 +221,8 @@ fn check_renaming(state: &State, person: &Person, row: &DeviceRow) -> Result<(),
         format!("another name and another mission; {advice}")
     } else if has_nothing_in_common(listed_as, &row.name) {
         format!("a wholly different name; {advice}")
+    } else if !row.has_left && has_new_note(listed_as, &row.name) {
+        format!("a note behind the name, which may say that she has left; {advice}")
     } else {
         return Ok(());
     };
@@ -248,7 +241,7 @@ fn for_new_id(state: &State, row: &DeviceRow) -> Result<String, Error> {
             "several rows have the name {:?}, and its phone has no id yet; say whose it is with `postern device identify NAME ID`",
             row.name
         ))),
-        false if is_holder || is_free || (is_known && has_no_id && row.has_left) => Ok(row.name.clone()),
+        false if is_holder || is_free => Ok(row.name.clone()),
         _ if person_named(state, &own).is_some() => {
             Err(check::refused(format!("{own:?} is another person's device")))
         }
@@ -261,13 +254,20 @@ fn for_new_id(state: &State, row: &DeviceRow) -> Result<String, Error> {
 pub(super) struct People {
     /// By the keys of their devices' names.
     news: BTreeMap<String, Person>,
+    /// For each device, the line, the name and the id of its first row.
+    firsts: BTreeMap<String, (u64, String, String)>,
     pub matched: PeopleMatched,
 }
 
 impl People {
     /// Gives the row its device's name, and returns that device if it exists.
-    pub(super) fn place(&mut self, state: &State, row: &mut DeviceRow) -> Result<Option<DeviceIndex>, Error> {
-        let Meaning { name, known, is_news } = meaning(state, row)?;
+    pub(super) fn place(&mut self, call: &Call, row: &mut DeviceRow) -> Result<Option<DeviceIndex>, Error> {
+        let state = call.state();
+        let meaning = meaning(state, row)?;
+        cut_row::check(state, row, &meaning)?;
+        let Meaning { name, known, is_news } = meaning;
+        known.filter(|_| is_news).map_or(Ok(()), |it| check_hire_date(state, row, it, call.time().late))?;
+        self.check_one_person(&name, row)?;
         let listed_as = std::mem::replace(&mut row.name, name);
         self.matched.said_to_have_left += usize::from(row.has_left);
         if !is_news {
@@ -289,6 +289,22 @@ impl People {
                 Ok(known)
             }
         }
+    }
+
+    /// A device answers to several names, and rows that use two of them may be about two people.
+    fn check_one_person(&mut self, device: &str, row: &DeviceRow) -> Result<(), Error> {
+        if row.has_left {
+            return Ok(());
+        }
+        let own = || (row.line, row.name.clone(), id_key(&row.person));
+        let (line, name, id) = self.firsts.entry(lowercase(device).into()).or_insert_with(own);
+        if is_same_name(name, &row.name) && *id == id_key(&row.person) {
+            return Ok(());
+        }
+        Err(check::bad_input(format!(
+            "this row and line {line}, which has {name:?}, both mean the phone {device:?}; \
+             give two people an id each, and one person the same name and id in all her rows"
+        )))
     }
 
     /// Call it before new devices are added, so that none is ever without its id.

@@ -100,7 +100,8 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
         return Err(check::bad_input("a release cannot reach into the future"));
     }
     let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
-    let phone = |name: &String| Ok(vouched_for(state, check::device(state, name)?, grant, before));
+    let phone =
+        |name: &String| Ok(vouched_for(state, super::lookup::sender(state, name, grant)?, grant, before));
     let phones = devices.iter().map(phone).collect::<Result<Vec<_>, Error>>()?;
     let dates_a_loss = phones.iter().any(|phone| cut_off_at(state, *phone) >= Some(before))
         || (is_list && has_loss_since(state, before));

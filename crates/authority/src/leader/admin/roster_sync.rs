@@ -1,6 +1,6 @@
 //! Takes a whole roster: joiners, movers and leavers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use postern_admin::limits::ROWS_MAX;
@@ -18,7 +18,7 @@ use super::scope::Scope;
 use super::selection::check_as_shown;
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
-use super::{names, people, rules};
+use super::{names, rules};
 use crate::state::{DeviceIndex, NewDevice, Part, State};
 
 /// A few milliseconds of look-ups.
@@ -42,6 +42,8 @@ pub(super) struct RosterRows {
     people: ListedPeople,
     missions: NewMissions,
     slips: Slips,
+    /// The leavers who come back by their ids alone.
+    returning: BTreeSet<DeviceIndex>,
     last: Option<RosterRow>,
     faults: Faults,
 }
@@ -54,7 +56,7 @@ impl RosterRows {
             if self.count <= ROWS_MAX
                 && let Err(error) = self
                     .people
-                    .take(call, &scope, &mut row.device)
+                    .take(call, &scope, &mut row.device, true)
                     .and_then(|known| self.take(call, &zones, &row, known))
             {
                 self.faults.add(row.device.line, error);
@@ -80,7 +82,9 @@ impl RosterRows {
         let name = Arc::<str>::from(&*row.name);
         let blank = || Listed { name: name.clone(), zone: zone.clone(), missions: Vec::new() };
         let listed = if let Some(known) = known {
-            people::check_return(state, row, known, call.time().late)?;
+            if !row.is_vouched_for && state.directory.leavings().is_leaver(known) {
+                self.returning.insert(known);
+            }
             self.slips.take(state, row.line, known, &mission);
             self.known.entry(state.directory.devices()[known].line).or_insert_with(blank)
         } else {
@@ -156,7 +160,16 @@ impl Comparison {
         let own = own.map(|it| &directory.missions()[it.mission].name);
         let dropped = own.filter(|name| wanted.iter().all(|(other, _)| other != *name));
         let dropped = dropped.map(|name| (name.clone(), Wanted::Out));
-        let mut regrouping = Regrouping::of(state, index, dropped.chain(wanted.iter().cloned()))?;
+        // A file that says nothing of leads gives a leaver back the part that a file took from her.
+        let as_before = |(mission, wanted): &(Arc<str>, Wanted)| {
+            let has_led =
+                || directory.leavings().led_until_unlisted(index, directory.missions().tag_of_name(mission));
+            (
+                mission.clone(),
+                if *wanted == Wanted::In(None) && has_led() { Wanted::In(Some(true)) } else { *wanted },
+            )
+        };
+        let mut regrouping = Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)))?;
         regrouping.is_leaver = listed.is_none()
             && regrouping.parts.len() == directory.missions().memberships(index).len()
             && (!regrouping.parts.is_empty()
@@ -217,6 +230,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             leavers: summary.leavers,
             regroupings: &regroupings,
             edges: &summary.edges,
+            returning: rows.returning.len(),
             slip: rows.slips.objection(),
         };
         let allowance = Allowance { leavers: sync.leavers_max, ended: sync.ended_max };
@@ -227,8 +241,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
         let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
         summary.fingerprint = Hash::of(&[&summary.fingerprint.0, joiners.join("\n").as_bytes()]);
         let changed = regroupings.iter().map(|it| &*call.state().directory.devices()[it.device].name);
-        let changed: std::collections::BTreeSet<_> =
-            changed.chain(corrections.iter().map(|it| &*it.name)).collect();
+        let changed: BTreeSet<_> = changed.chain(corrections.iter().map(|it| &*it.name)).collect();
         let unlisted = regroupings
             .iter()
             .filter(|it| !rows.known.contains_key(&call.state().directory.devices()[it.device].line));

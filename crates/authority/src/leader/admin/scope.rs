@@ -250,7 +250,7 @@ impl<'a> Scope<'a> {
     }
 
     fn find(&self, name: &str) -> Option<DeviceIndex> {
-        check::device(self.state, name).ok()
+        check::device(self.state, name).ok().or_else(|| self.state.directory.devices().by_name(name))
     }
 
     fn members(&self, mission: &str) -> impl Iterator<Item = DeviceIndex> {

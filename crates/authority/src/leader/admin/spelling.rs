@@ -1,7 +1,7 @@
 //! Which devices some words name, or would name but for a slip of the pen.
 
 use postern_admin::limits::{FRAME_ROWS_MAX, NAME_BYTES_MAX, SLIPS_MAX};
-use postern_admin::{KnownNames, Response};
+use postern_admin::{ErrorKind, KnownNames, Response};
 
 use super::call::{Outcome, Step, done, repeat};
 use super::check;
@@ -23,6 +23,8 @@ pub(super) fn find(state: &State, names: Vec<String>, forgives_slips: bool) -> O
     for name in names {
         match check::device(state, &name) {
             Ok(device) => _ = known.insert(name, state.directory.devices()[device].name.to_string()),
+            // It fits two devices.
+            Err(error) if error.kind != ErrorKind::NotFound => _ = known.insert(name.clone(), name),
             Err(_) if forgives_slips && name.len() <= NAME_BYTES_MAX => {
                 unknown.push((plain(&name).into_owned(), name))
             }
@@ -47,7 +49,7 @@ pub(super) fn find(state: &State, names: Vec<String>, forgives_slips: bool) -> O
     })
 }
 
-fn is_slip(written: &str, meant: &str) -> bool {
+pub(super) fn is_slip(written: &str, meant: &str) -> bool {
     let letters = meant.chars().count();
     let slips_max = usize::from(letters >= LETTERS_MIN) + usize::from(letters >= LETTERS_FOR_TWO_SLIPS);
     written.chars().count().abs_diff(letters) <= slips_max

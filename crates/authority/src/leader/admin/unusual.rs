@@ -42,6 +42,8 @@ pub(super) struct Effects<'a> {
     /// The devices that it could have changed.
     pub population: usize,
     pub leavers: usize,
+    /// The leavers who would come back without the operator's word.
+    pub returning: usize,
     pub regroupings: &'a [Regrouping],
     pub edges: &'a EdgesChanged,
     /// What the order of its rows gives away.
@@ -50,9 +52,16 @@ pub(super) struct Effects<'a> {
 
 /// Why the sync is to be refused, and how to insist on it.
 pub(super) fn objection(call: &Call, effects: &Effects, allowance: Allowance) -> Option<String> {
-    let Effects { population, leavers, edges, .. } = *effects;
+    let Effects { population, leavers, returning, edges, .. } = *effects;
     let (mut reasons, mut options) = (Vec::new(), Vec::new());
-    let allowed = allowance.leavers.unwrap_or((population / LEAVERS_ONE_IN).max(LEAVERS_ALWAYS_ALLOWED));
+    let usual = (population / LEAVERS_ONE_IN).max(LEAVERS_ALWAYS_ALLOWED);
+    if returning > usual {
+        reasons.push(format!(
+            "{returning} leavers would come back, and more than {usual} suggests an old file, or one that has lost its statuses"
+        ));
+        options.push("--same-people".into());
+    }
+    let allowed = allowance.leavers.unwrap_or(usual);
     if leavers > allowed {
         let devices = check::count(leavers, "device");
         reasons.push(format!(

@@ -32,6 +32,15 @@ impl Leavings<'_> {
         self.is_in_no_mission(device) && self.has_left(device, ROSTER)
     }
 
+    /// Whether it is a leaver, and led the mission until the roster left it out.
+    pub(crate) fn led_until_unlisted(self, device: DeviceIndex, mission: MissionTag) -> bool {
+        self.is_leaver(device) && {
+            let leavings = self.of(device);
+            let both = leavings.get(&mission).zip(leavings.get(&ROSTER));
+            both.is_some_and(|(own, roster)| own.has_led && own.number == roster.number)
+        }
+    }
+
     pub(crate) fn is_in_no_mission(self, device: DeviceIndex) -> bool {
         self.missions.memberships(self.devices.holder(device)).is_empty()
     }

@@ -116,6 +116,17 @@ impl Missions {
         }
     }
 
+    pub(super) fn is_unused(&self, mission: Name) -> bool {
+        !self.rules.contains_key(mission) && self.members.keys().all(|it| it.1 != mission)
+    }
+
+    pub(super) fn led_until_unlisted(&self, name: Name, mission: Name) -> bool {
+        let unlisted = self.left.get(&(name, ROSTER));
+        unlisted.is_some()
+            && self.left.get(&(name, mission)) == unlisted
+            && self.led.contains(&(name, mission))
+    }
+
     pub(super) fn is_leaver(&self, name: Name) -> bool {
         self.has_left(name, ROSTER)
     }

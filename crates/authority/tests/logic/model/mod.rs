@@ -12,7 +12,7 @@ mod rules;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use postern_admin::ErrorKind;
+use postern_admin::{ErrorKind, Talk};
 use rayon::prelude::*;
 
 use command::{Command, Dice, LIMITED};
@@ -61,6 +61,12 @@ fn play(seed: u64, story: &mut String) {
                 assert!(
                     command::NAMES.iter().all(|name| model.missions.of(name) == before.missions.of(name))
                 );
+                model = before;
+            }
+            // Nor does a rule that permits nothing make one.
+            (Err(error), Ok(())) if matches!(command, Command::SetRule { mission, talk: Talk::None, .. } if before.missions.is_unused(mission)) =>
+            {
+                assert_eq!(error.kind, ErrorKind::NotFound);
                 model = before;
             }
             (answer, _) => panic!("the authority answered {answer:?}"),

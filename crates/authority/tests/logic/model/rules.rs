@@ -428,6 +428,7 @@ impl Model {
         ended.into_iter().for_each(|ends| _ = self.edges.entry(ends).and_modify(|it| it.explicit_day = 0));
         for &(name, mission, leads) in rows {
             self.add_person(name, issue);
+            let leads = leads.or(earlier.led_until_unlisted(name, mission).then_some(true));
             self.missions.join(name, mission, leads, issue);
         }
         require(!rows.is_empty())

@@ -39,6 +39,16 @@ impl Calendar {
         }
     }
 
+    /// Of a day that decides nothing by itself, and so may be unclear.
+    pub(super) fn latest_reading(&self, cell: &str) -> Option<Timestamp> {
+        let orders = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|it| self.orders.of(cell).or(Some(it)));
+        orders
+            .into_iter()
+            .filter(|_| !is_no_date(cell))
+            .filter_map(|order| parse_date(cell, order).ok())
+            .max()
+    }
+
     /// For a cell that need not be a date at all.
     pub(super) fn may_be_past(&self, cell: &str) -> bool {
         let orders = [DateOrder::DayFirst, DateOrder::MonthFirst];

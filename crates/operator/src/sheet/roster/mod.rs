@@ -13,7 +13,7 @@ mod words;
 use std::collections::{HashMap, HashSet};
 
 use jiff::Timestamp;
-use postern_admin::{DeviceRow, RosterRow};
+use postern_admin::{DeviceRow, LastCell, RosterRow};
 use postern_names::{id_key, is_same_name, lowercase, name_key};
 
 pub use self::columns::Field;
@@ -22,7 +22,7 @@ use self::status::{Standing, Statuses};
 use self::unread::Unread;
 use super::table::{Layout, Row, Text, letters};
 use super::{Problems, filled, without_repeats};
-use crate::{DateOrder, parse_date};
+use crate::{DateOrder, authority_time, parse_date};
 
 /// What exports, and the people who fill them in, write for a value that is missing.
 const NO_VALUE: [&str; 14] =
@@ -119,6 +119,7 @@ struct Listed {
     has_left: bool,
     has_namesake: bool,
     has_status: bool,
+    hired: Option<Timestamp>,
 }
 
 impl Listed {
@@ -141,13 +142,26 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
     let last_cell = sheet.last_cell(&text, &listed)?;
     let marks = sheet.personal_marks(&text, &listed)?;
     let may_count_rows = sheet.may_count_rows(&listed);
+    let (last_line, has_ids) = (listed.last().map(|it| it.line), listed.iter().any(|it| !it.id.is_empty()));
+    let lacks_status =
+        sheet.statuses.worded_places().next().is_some() && !listed.iter().any(|it| it.has_status);
     let listed = people::tell_apart(listed, |one, other| sheet.doubt(&marks, one, other))?;
-    let rows = without_repeats(
+    let mut rows = without_repeats(
         sheet.memberships(listed, may_count_rows)?,
         |row| (row.device.line, (person_key(&row.device), name_key(&row.device.mission).into_owned())),
         |row, first| (row.leads, &row.device.zone) == (first.leads, &first.device.zone),
         "the same device and mission with another zone or lead",
     )?;
+    for RosterRow { device: row, .. } in &mut rows {
+        row.lacks_id = has_ids && row.person.is_empty();
+        row.lacks_status = lacks_status;
+        row.last_cell = match last_cell.filter(|_| Some(row.line) == last_line) {
+            Some(Field::Device) => Some(LastCell::Name),
+            Some(Field::Id) => Some(LastCell::Id),
+            Some(Field::Status | Field::LastDay) => Some(LastCell::Status),
+            _ => None,
+        };
+    }
     let ends_abruptly = last_cell == Some(Field::Mission);
     Ok(Roster { rows, ends_abruptly, columns: sheet.columns() })
 }
@@ -242,6 +256,7 @@ impl<'a> Sheet<'a> {
             leads: None,
             has_left,
             has_namesake: false,
+            hired: self.statuses.calendar.latest_reading(hired),
             has_status: self.statuses.worded_places().any(|place| !row.cell(place).is_empty()),
         };
         // A leaver's other cells are often blank, or out of date.
@@ -338,6 +353,8 @@ impl<'a> Sheet<'a> {
                     names_a_device: self.name_heading.starts_with("device"),
                     has_row_number: may_count_rows && row.number().is_some(),
                     is_vouched_for: self.reading.has_same_people,
+                    hired_at: row.hired.map(authority_time),
+                    ..Default::default()
                 },
                 leads: *leads,
             }));

@@ -1,0 +1,11 @@
+# An empty status column brought every leaver's phone back
+
+**Found** by an independent tester of the operator's tools. Half of the staff was rehired with exit 0.
+
+**Cause.** An empty status meant "stays", and the checks for a damaged file counted only what closes.
+
+**Fix.** A file in which no row has a status brings nobody back. A column can also be missing altogether, so more returns than an ordinary day has leavers are refused too.
+
+**Test.** `crates/authority/tests/logic/people.rs`: `a_damaged_file_brings_no_leaver_back`.
+
+**Cost and limits.** Mending a file that had dropped many people takes `--same-people`, even with ids. One or two leavers still come back if the column is missing, since that file equals a rehire's.
