@@ -13,6 +13,7 @@
 | A verdict's held edges | All in one | The rest goes ahead of it, in `MoreHeld` |
 | Papers to a device, to a peer in a merge, and to a restored authority | 64, all, and 1,000 | By bytes |
 | One grant that names 5,000 missions of 128 bytes | About 700 KB, which cannot be split | A device reads 1 MiB. A constant's check ties the two limits together |
+| A relay's list of its partitions, which opens the feed | Over a stranger's 512 KiB at about 50,000 | An empty frame goes first, and earns the link its trust |
 | The feed | By the cost of signing | Long papers cost more |
 | An inspection of edges | Up to two million in one | About 5,000 to a frame |
 | Logbooks, their summaries, and a merge's unsure edges | By count, or all | By bytes, or up to a limit past which the merge goes on |

@@ -18,8 +18,8 @@ import pytest
 
 from harness.command import CURRENT, MIB, Answer, need, wait_for
 from harness.deployment import ZONES
-from harness.library import HOUR, accepted, load, seconds
-from harness.links import route_to_authority, wake_calls
+from harness.library import HOUR, accepted, bundles, load, seconds
+from harness.links import Paths, Proxy, route_to_authority, wake_calls
 from harness.machines import Machines
 from harness.network import side_by_side
 from harness.nodes import host_and_port
@@ -567,3 +567,70 @@ def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, 
         text = recv.communicate(timeout=80)[0].decode()
     assert recv.returncode == 0
     assert order in [bundle["id"] for bundle in Answer(0, text).bundles]
+
+
+@heavy
+@bug("custody-22")
+def test_delivered_bodies_stop_no_sender_at_the_slowest_custodian(deploy, control):
+    net, piece = deploy(partitions=4, start=False), (256 << 10) - control
+    net.found()
+    relays = {zone: net.invite_relay(f"{zone}-0") for zone in ZONES}
+    slow = Proxy(relays["west"].address, bytes_per_second=10 * MIB)
+    relays["north"].configure(f'routes."{relays["west"].address}" = "{slow.address}"')
+    net.nodes.start(*net.nodes.relays)
+    net.settle()
+    net.add("hq", zone="north")
+    net.add("ana", zone="south")
+    net.grant("hq", "ana")
+    paths = Paths(net)
+    paths[relays["south"].address].delay = 0.15
+    paths[relays["north"].address].address = relays["north"].address
+    hq, ana = load(net, "hq", paths), load(net, "ana")
+    hq.follow()
+    ana.follow()
+
+    def arrive(count, size):
+        got = []
+        hq.send_all([postern.Outgoing(to=["ana"], payload=os.urandom(size), valid_for=HOUR) for _ in range(count)])
+
+        def has_all():
+            got.extend(ana.confirm(bundle.number) for bundle in bundles(ana))
+            return len(got) >= count
+
+        return wait_for(has_all, 60, 0.02)
+
+    for _ in range(30):
+        need(arrive(64, piece), "a file did not arrive")
+        time.sleep(1)
+    time.sleep(35)
+    net.nodes.stop("north-0")
+    time.sleep(3)
+    assert arrive(1, 100_000)
+
+
+@bug("custody-23")
+def test_a_restored_senders_reports_do_not_restart_a_long_download(net, control):
+    photo = 1_500_000
+    net.pair("ana", "hq")
+    net.copy("ana", "backup")
+    net.send_bytes("ana", "hq", photo)
+    if not control:
+        net.copy("backup", "ana")
+    time.sleep(3)
+    ana, sizes = load(net, "ana"), []
+
+    def report():
+        for text in (b"position", b"battery"):
+            ana.send(["hq"], text, HOUR)
+        ana.sync(seconds(3))
+        time.sleep(5)
+
+    def has_photo():
+        sizes.extend(len(bundle.payload) for bundle in bundles(hq))
+        return photo in sizes
+
+    with again_and_again(report):
+        time.sleep(1)
+        hq = load(net, "hq", Paths(net, bytes_per_second=100_000))
+        hq.follow()
+        assert wait_for(has_photo, 90)

@@ -13,7 +13,7 @@ import device_pb2 as pb
 from client.dialling import dial
 from client.formats import Header, Position, Receipt, Skip, seal_body, sha256
 from client.sealing import Sealer
-from harness.command import need
+from harness.command import CURRENT, need, released, wait_for
 from harness.library import HOUR, accepted, faulty_phone, seconds
 from harness.network import side_by_side
 
@@ -67,6 +67,29 @@ def test_revoking_a_phone_with_many_receipts_stops_nobody_else(net, control, edg
     net.add("late")
     net.grant("ana", "late")
     assert net.op("revocation", "report", 1).last["devices"][0]["vouched"]
+
+
+@heavy
+@bug("custody-1")
+@pytest.mark.parametrize("edges", [22, 42], ids=["over-an-entry", "over-a-frame"])
+def test_a_network_that_a_testimony_has_stopped_recovers_when_it_is_upgraded(deploy, control, edges):
+    net = deploy(released("0.3.0"))
+    net.pair("ana", "ben")
+    invites = net.import_devices("stolen,dam", *(f"mate{n},dam" for n in range(edges)))
+    net.grant_all([(f"mate{n}", "stolen") for n in range(edges)])
+    sign_many_receipts(faulty_phone(invites["stolen"]), skips=0 if control else 64)
+    net.op("revoke", "--device", "stolen", "--yes", must=False)
+    time.sleep(20)
+    # A testimony that is over a frame only breaks the relays' feeds.
+    need(control or edges > 22 or not flows(net, "stuck"), "the network has not stopped")
+    for name in net.nodes.relays:
+        net.nodes.stop(name)
+        net.nodes.start(name, program=CURRENT)
+    net.upgrade([])
+    assert wait_for(lambda: flows(net, "after"), 90)
+    net.add("late")
+    net.grant("ana", "late")
+    assert wait_for(lambda: net.op("revocation", "report", 1, must=False).last["devices"][0]["vouched"], 60)
 
 
 @heavy

@@ -57,10 +57,9 @@ impl Heard<'_> {
 
     /// If none is left, the one zone that may have lost a bundle has not lost its other copy.
     pub(crate) fn unheard(&self) -> impl Iterator<Item = RelayId> {
-        let is_awaited = |relay: &RelayId| self.layout.members.get(relay).is_none_or(|it| !it.is_written_off);
         self.layout
             .sources(self.partition, self.own.0)
-            .filter(move |source| self.coverage(*source).is_none() && is_awaited(source))
+            .filter(move |source| self.coverage(*source).is_none() && !self.layout.is_written_off(*source))
     }
 
     /// Short of a conclusion: they have every bundle that was accepted before this time. `None` if a cancellation,

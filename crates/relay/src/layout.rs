@@ -95,6 +95,10 @@ impl Layout {
         self.custodians(partition).iter().find(|custodian| custodian.relay == relay).copied()
     }
 
+    pub(crate) fn is_written_off(&self, relay: RelayId) -> bool {
+        self.members.get(&relay).is_some_and(|member| member.is_written_off)
+    }
+
     /// The partition's custodians other than `own`.
     pub(crate) fn co_custodians(&self, partition: Partition, own: RelayId) -> impl Iterator<Item = RelayId> {
         self.custodians(partition).iter().map(|custodian| custodian.relay).filter(move |relay| *relay != own)

@@ -158,7 +158,9 @@ impl Delivering<'_> {
 
     /// Whether the other two custodians could be accepting bundles behind this relay's back.
     fn is_isolated(&self, partition: Partition) -> bool {
+        let may_accept = |relay| !self.view.layout.is_written_off(relay);
         !self.replicas.is_paired(self.view, partition)
+            && self.view.co_custodians(partition).any(may_accept)
             && !self.view.co_custodians(partition).any(|co_custodian| {
                 self.peers.answers_within(co_custodian, self.view.now, ISOLATION_PATIENCE)
             })

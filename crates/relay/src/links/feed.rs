@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_wire::pb::feed_request::Kind as Request;
-use postern_wire::{BootTime, LinkId, PublicKey, Service, WireError, pb};
+use postern_wire::{BootTime, LinkId, Message, PublicKey, Service, WireError, pb};
 
 use super::followed::Followed;
 use super::lease::{Following, Uplink};
@@ -108,7 +108,12 @@ impl Following<'_> {
             .map(|(partition, replica)| (partition, if has_all { replica.directory_through() } else { 0 }))
             .unzip();
         let common_after = if has_all { self.custody.directory().highest_common } else { 0 };
-        self.uplink.tell_feed(net, Request::Follow(pb::Follow { partitions, after, common_after }));
+        let follow = pb::Follow { partitions, after, common_after };
+        // Until the authority has read a frame on this link, it takes none longer than a stranger's.
+        if let Some(link) = self.uplink.feed.link.filter(|_| follow.encoded_len() > net.frame_budget()) {
+            net.send(link, &pb::FeedRequest::default());
+        }
+        self.uplink.tell_feed(net, Request::Follow(follow));
     }
 
     /// How far a holder of a retired key has said that the directory goes is worth nothing.

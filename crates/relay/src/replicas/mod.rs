@@ -19,6 +19,8 @@ use crate::view::View;
 const MERGE_DELAY: Duration = Duration::from_millis(100);
 const LOST_PEER_MERGE_DELAY: Duration = Duration::from_secs(1);
 const MERGE_PATIENCE: Duration = Duration::from_secs(1);
+/// By then every caught-up device has been compared again. A merge from a dead peer is overdue for ever.
+const MISS_REMEMBERED: Duration = Duration::from_secs(10);
 
 /// A merge that is to be made.
 #[derive(Debug, Clone, Copy)]
@@ -123,7 +125,8 @@ impl Replica {
     /// When it last missed something, if the merge that would bring that is overdue, as on a slow or a full disk.
     pub(crate) fn missed_unmended(&self, now: BootTime) -> Option<BootTime> {
         let is_overdue = |due: &Due| due.missed_since.is_some_and(|since| since + MERGE_PATIENCE <= now);
-        self.missed_at.filter(|_| self.due.iter().chain(&self.running).any(is_overdue))
+        self.missed_at
+            .filter(|at| now < *at + MISS_REMEMBERED && self.due.iter().chain(&self.running).any(is_overdue))
     }
 
     pub(crate) fn directory_through(&self) -> u64 {

@@ -95,6 +95,8 @@ pub(crate) struct Authority {
     pub elsewhere: Option<u64>,
     /// Each makes an epoch.
     pub written_off: Vec<u32>,
+    /// Like the first.
+    pub further_partitions: usize,
 }
 
 /// The same paper under the second key.
@@ -182,6 +184,7 @@ impl Authority {
             }],
             ..Default::default()
         };
+        placement.partitions.resize(1 + self.further_partitions, placement.partitions[0].clone());
         placement.partitions.extend(self.elsewhere.map(|_| pb::Custody::default()));
         let checkpoint = pb::Checkpoint {
             rank: 0,

@@ -111,3 +111,16 @@ fn grants_that_name_many_missions_reach_a_device_a_peer_and_a_restored_authority
     assert_eq!(recalled.sum::<usize>(), rig.directory.grants.len());
     assert!(rig.longest_frame() <= DEVICE_FRAME_BYTES_MAX);
 }
+
+#[test]
+fn a_relay_with_many_partitions_opens_its_feed_with_a_frame_that_a_stranger_may_send() {
+    let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), Default::default());
+    rig.apart = vec![(0, 1), (0, 2), (1, 2)];
+    rig.members[1..].iter_mut().for_each(|member| member.is_cut_from_authority = true);
+    (rig.authority.further_partitions, rig.directory.through) = ((1 << 16) - 1, 1 << 50);
+    rig.run(40);
+    rig.tell_feed(0, pb::feed_reply::Kind::Elsewhere(Default::default()));
+    rig.run(40);
+    assert!(rig.longest_frame() > DEVICE_FRAME_BYTES_MAX);
+    assert!(rig.members[0].first_feed_frames.values().all(|bytes| *bytes <= DEVICE_FRAME_BYTES_MAX));
+}

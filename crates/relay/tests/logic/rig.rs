@@ -103,6 +103,8 @@ pub(crate) struct Member {
     pub testimony: Option<pb::Testimony>,
     /// The feed links that it has dialled.
     pub feeds: usize,
+    /// The length of the first frame on each of them.
+    pub first_feed_frames: BTreeMap<LinkId, usize>,
     /// The directory number that it has last called saved.
     pub followed: u64,
     pub testimony_parts: Vec<pb::TestimonyPart>,
@@ -138,6 +140,7 @@ impl Member {
             recalled: Vec::new(),
             testimony: None,
             feeds: 0,
+            first_feed_frames: BTreeMap::new(),
             followed: 0,
             testimony_parts: Vec::new(),
             ends: BTreeMap::new(),
@@ -508,6 +511,7 @@ impl Rig {
                 _ => {}
             },
             Some(End::Feed) => {
+                member.first_feed_frames.entry(link).or_insert(frame.len());
                 let request = pb::FeedRequest::decode(frame).unwrap().kind;
                 let is_follow = matches!(request, Some(pb::feed_request::Kind::Follow(_)));
                 if let Some(pb::feed_request::Kind::ListClearances(asked)) = &request {
@@ -547,7 +551,8 @@ impl Rig {
                 }
                 let feed = pb::Feed {
                     directory: is_follow.then(|| self.directory.clone()),
-                    partitions: vec![0],
+                    partitions: (0..=self.authority.further_partitions as u32 * u32::from(is_follow))
+                        .collect(),
                     ..Default::default()
                 };
                 member.deliver(now, link, &pb::FeedReply { kind: Some(pb::feed_reply::Kind::Feed(feed)) });

@@ -86,3 +86,17 @@ fn an_empty_disk_shows_nothing_to_be_in_order_but_a_run_that_the_phone_has_begun
     rig.run(200);
     assert_eq!(ask(&mut rig, 0), (1, false));
 }
+
+#[test]
+fn the_last_custodian_says_caught_up_once_when_both_others_are_written_off() {
+    let mut rig = without_the_third();
+    rig.apart.push((0, 1));
+    (rig.authority.written_off, rig.grants_clearances) = (vec![1, 2], true);
+    rig.run(400);
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(600);
+    let told = rig.told(phone);
+    assert!(is_caught_up(&told, 1));
+    assert_eq!(told.iter().filter(|it| matches!(it, ToDevice::Verdict(_))).count(), 1);
+}
