@@ -19,3 +19,9 @@ and allow no wrong *expired*. The Python client asks too.
 
 **Cost.** One inquiry for each skipped bundle, at 500 a second for a sender, where one receipt settled them all. The word comes a round trip later. It is *unknown* for a download
 that broke off, and where a relay that could have served the bundle has restarted. `device.db` goes to format 4, since 0.3.0 would never settle a claim.
+
+**A reviewer then found** that a standby still heard *expired* of its repeat of an order that had been read: custodians vouch for a bundle, and the repeat is another one. A device that
+sees a receipt for a run that is not its own now says *unknown* of keyed bundles that expire no later (`a_standby_is_not_told_that_its_repeat_of_a_read_order_has_expired`). That leaves a
+primary whose orders were read and never signed for. To say *unknown* of every keyed bundle would close it, and take the exact word from every primary.
+
+**Still open,** from the same review: each stopped order's claim is a fence, so those past the edge's 1,000th end as *unknown*. A custodian that holds the receipt should need no fence.

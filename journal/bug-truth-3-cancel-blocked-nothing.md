@@ -20,3 +20,5 @@ A finished bundle whose state changed once more would have been filed for forget
 **Tests.** `a_cancellation_reaches_the_custodians_whatever_the_copys_state…` and its neighbours in the device, and `at_the_edges_limit_no_answer_passes_for_a_fence` in the relay.
 
 **Cost.** `Cancelled` has two more values, which a program that matches all of them must add.
+
+**A reviewer then found** that a queued bundle can leave as a bare header before `over_limit` comes back, and so never arrives. Its sender wanted it stopped, so we changed only the page.

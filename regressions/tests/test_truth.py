@@ -12,7 +12,7 @@ from contextlib import nullcontext
 import pytest
 from postern import Outgoing, PosternError, State
 
-from harness.command import need, released, sleep_until, wait_for
+from harness.command import need, released, sleep_until, utc, wait_for
 from harness.library import HOUR, accepted, bundles, load, read_without_signing, seconds
 from harness.links import Paths, route_to_authority
 from harness.machines import Machines, let_hours_pass
@@ -293,7 +293,7 @@ def queue_offline(net, *, mission=None):
     return sent.id
 
 
-@open_bug("truth-7")
+@bug("truth-7")
 def test_a_restored_senders_old_order_does_not_pass_for_a_late_joiners_newest(net, control):
     net.team("hq", "ana")
     net.add("cy", mission="harbour")
@@ -310,7 +310,7 @@ def test_a_restored_senders_old_order_does_not_pass_for_a_late_joiners_newest(ne
     assert in_order(before, net.recv("cy")) == ["2 retreat"]
 
 
-@open_bug("truth-7")
+@bug("truth-7")
 def test_with_both_ends_restored_an_old_order_does_not_pass_for_the_newest(net, control):
     net.pair("hq", "ana")
     net.recv("hq")
@@ -370,7 +370,7 @@ def test_a_valid_bundle_is_not_called_expired_after_two_reboots(net, control):
     assert "expired" not in told + net.outcomes("hq", bundle, wait=3) + [it["reason"] for it in got.of("skipped")]
 
 
-@open_bug("truth-9")
+@bug("truth-9")
 def test_an_accepted_copy_is_not_dropped_for_another_copys_earlier_date(net, control):
     machine, bundle = queue_after_a_reboot(net, silence=40, validity=30)
     queued, got = time.monotonic(), []
@@ -435,7 +435,8 @@ def test_the_preview_of_a_release_names_an_edge_that_stays_closed(net, control):
 
 
 @pytest.mark.parametrize(
-    "outage", [pytest.param("two-relays", marks=bug("truth-14")), pytest.param("every-node", marks=open_bug("truth-14"))]
+    "outage",
+    [pytest.param("two-relays", marks=bug("truth-14")), pytest.param("every-node", marks=open_bug("truth-14"))],
 )
 def test_a_report_is_vouched_for_once_every_node_is_back(deploy, control, outage):
     net = deploy(partitions=16)
@@ -576,3 +577,38 @@ def test_a_pending_cancellation_goes_with_the_next_connection(net, control):
     need(cancel(net, sent, "0s") == "pending", "the cancellation is not pending")
     net.dev("hq", "recv")
     assert not net.recv("ana").texts
+
+
+@bug("truth-2")
+def test_a_standby_is_not_told_that_a_read_order_has_expired(net, control):
+    net.pair("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    net.copy("hq", "standby")
+    until = time.time() + 20
+    keyed = ("--idempotency-key", "order-17", "--valid-until", utc(until))
+    net.send("hq", "ana", "hold the bridge", *keyed)
+    need(net.recv("ana").texts == ["hold the bridge"], "the order did not come")
+    net.recv("standby")
+    repeat = net.send("standby", "ana", "hold the bridge", *keyed).last["id"]
+    if control:
+        net.recv("ana")
+    sleep_until(until)
+    told = net.outcomes("standby", repeat, 8)
+    net.recv("ana")
+    assert "expired" not in told + net.outcomes("standby", repeat, 4)
+
+
+@open_bug("truth-25")
+def test_every_stopped_order_of_many_ends_as_not_member(net, control):
+    net.team("hq", "ana")
+    net.grant("hq", "ana")
+    hq = load(net, "hq")
+    hq.sync(seconds(20))
+    sent = [hq.send_to_mission("ridge", b"order", HOUR) for _ in range(900 if control else 1500)]
+    accepted(hq, sent[-1])
+    hq.go_offline()
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    need(not net.recv("ana").texts, "an order came")
+    hq.follow()
+    assert wait_for(lambda: all(hq.deliveries(it.id)[0].state == State.NOT_MEMBER for it in sent), 30)

@@ -244,6 +244,9 @@ pub struct Bundle {
     /// When it was queued, in authority time by its sender's count. Unknown for a bundle from an old release.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub sent_at: Option<Time>,
+    /// Its sender was restored from a backup, and a bundle that has come already may have been queued after this one.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub late: bool,
 }
 
 impl fmt::Debug for Bundle {

@@ -128,6 +128,8 @@ pub enum Event {
         mission: Option<String>,
         /// When it was queued, by its sender's count.
         sent_at: Option<u64>,
+        /// Its sender was restored, and a bundle that has come already may have been queued after this one.
+        late: bool,
     },
     /// Stands in the place of bundles that will not come, and is confirmed like one.
     Skipped {
@@ -174,6 +176,7 @@ impl Event {
                 payload,
                 mission,
                 sent_at,
+                late,
             }) => Self::Bundle {
                 number,
                 id: id.to_string(),
@@ -183,6 +186,7 @@ impl Event {
                 payload: payload.into(),
                 mission,
                 sent_at: sent_at.map(|time| time.0),
+                late,
             },
             device::Event::Skipped(device::Skipped { number, from, count, reason, ids, at_least }) => {
                 let ids = ids.iter().map(ToString::to_string).collect();

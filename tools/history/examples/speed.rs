@@ -50,7 +50,7 @@ fn write(folder: &Path, file: u64, bundles: u64) -> std::io::Result<()> {
             asked_at: START,
             id: Some(id),
         })?;
-        writer.write(&Event::Delivered { at: at + 3, id, device, from, digest: id })?;
+        writer.write(&Event::Delivered { at: at + 3, id, device, from, digest: id, late: false })?;
     }
     writer.write(&Event::<&str>::Settled { at: START + 10 * bundles, timed_out: false })?;
     writer.flush()

@@ -50,6 +50,9 @@ pub enum Event<S = String> {
         device: S,
         from: S,
         digest: S,
+        /// The application was told that it may be behind a later one.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        late: bool,
     },
     /// The application was told of bundles that it will not get.
     Skipped {

@@ -76,13 +76,14 @@ impl<'a> Recorder<'a> {
                 let id = id.as_ref().map(|id| Id::of(id.as_ref()));
                 self.records.handovers.push(Handover { ends, at: *at, relay, id });
             }
-            Event::Delivered { at, id, device, from, digest } => {
+            Event::Delivered { at, id, device, from, digest, late } => {
                 let (ends, id) = (self.ends(from, device), Id::of(id.as_ref()));
                 self.records.deliveries.push(Delivery {
                     ends,
                     at: *at,
                     id,
                     digest: fingerprint(digest.as_ref()),
+                    late: *late,
                 });
             }
             Event::Skipped { at, device, from, count, reason, ids, at_least } => {

@@ -67,6 +67,7 @@ pub(crate) struct Delivery {
     pub(crate) at: Micros,
     pub(crate) id: Id,
     pub(crate) digest: u64,
+    pub(crate) late: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

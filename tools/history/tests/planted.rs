@@ -311,26 +311,26 @@ fn a_notice_stands_only_for_what_had_expired() {
 }
 
 #[test]
-fn only_restores_at_both_ends_bring_a_bundle_back_after_its_notice_and_later_ones() {
-    let story = |restored: &[&str]| {
+fn only_a_restored_sender_brings_a_bundle_behind_a_later_one_and_it_is_marked() {
+    let story = |restored_at: f64, late: bool| {
         let notice = json!({"device": "b", "from": "a", "count": 1, "reason": "cancelled", "ids": ["x"]});
-        let mut story = Story::new().sent(5.0, "x", FAR).sent(5.5, "y", FAR);
-        story = story.line("cancel_asked", 6.5, json!({"id": "x", "to": "b"})).line("skipped", 7.0, notice);
-        for device in restored {
-            story = story.fault(6.0, "snapshot", device).fault(8.0, "rollback", device);
-        }
-        check_events(&story.got(9.0, "y").got(10.0, "x").settled().0, &Options::default())
+        let x = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": late});
+        let story = Story::new().sent(5.0, "x", FAR).sent(5.5, "y", FAR);
+        let story =
+            story.fault(restored_at - 2.0, "snapshot", "device:a").fault(restored_at, "rollback", "device:a");
+        let story =
+            story.line("cancel_asked", 6.5, json!({"id": "x", "to": "b"})).line("skipped", 7.0, notice);
+        let story = story.fault(6.0, "snapshot", "device:b").fault(8.0, "rollback", "device:b");
+        check_events(
+            &story.got(9.0, "y").handed(10.0, "x").line("delivered", 10.0, x).settled().0,
+            &Options::default(),
+        )
     };
-    let is_out_of_order = |restored| story(restored).broken().any(|finding| finding.check.starts_with("P5"));
-    assert!(story(&["device:a", "device:b"]).passed(), "{}", story(&["device:a", "device:b"]));
-    assert!(is_out_of_order(&["device:a"]) && is_out_of_order(&["device:b"]));
+    assert!(story(8.0, true).passed(), "{}", story(8.0, true));
     // A restore of the sender that has not brought the bundle back is no excuse.
-    let notice = json!({"device": "b", "from": "a", "count": 1, "reason": "cancelled", "ids": ["x"]});
-    let story = Story::new().fault(3.0, "snapshot", "device:a").fault(4.0, "rollback", "device:a");
-    let story = story.sent(5.0, "x", FAR).sent(5.5, "y", FAR).fault(6.0, "snapshot", "device:b");
-    let story = story.line("cancel_asked", 6.5, json!({"id": "x", "to": "b"})).line("skipped", 7.0, notice);
-    let story = story.fault(8.0, "rollback", "device:b").got(9.0, "y").got(10.0, "x").settled();
-    assert!(check_events(&story.0, &Options::default()).broken().any(|it| it.check.starts_with("P5")));
+    for report in [story(8.0, false), story(4.0, true)] {
+        assert!(report.broken().any(|it| it.check.starts_with("P5")));
+    }
 }
 
 #[test]
@@ -454,8 +454,12 @@ fn a_released_sender_may_say_withheld_of_what_came_but_only_after_a_revocation()
 fn a_forgotten_bundle_comes_behind_later_ones_only_if_a_backup_of_its_sender_brought_it_back() {
     let story = |snapshot, rollback| {
         let story = Story::new().sent(5.0, "x", FAR).sent(5.5, "y", FAR).fault(6.0, "snapshot", "device:b");
-        let story = story.got(7.0, "x").fault(8.0, "rollback", "device:b").got(9.0, "y").got(10.0, "x");
-        story.fault(snapshot, "snapshot", "device:a").fault(rollback, "rollback", "device:a")
+        let story = story.got(7.0, "x").fault(8.0, "rollback", "device:b").got(9.0, "y").handed(10.0, "x");
+        let late = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": true});
+        story
+            .line("delivered", 10.0, late)
+            .fault(snapshot, "snapshot", "device:a")
+            .fault(rollback, "rollback", "device:a")
     };
     story(6.0, 8.0).passes();
     story(6.0, 20.0).breaks(&["P5"]);

@@ -6,6 +6,7 @@ mod download;
 mod gaps;
 mod intake;
 mod items;
+mod lateness;
 mod open;
 mod order;
 mod repeats;

@@ -34,6 +34,7 @@ impl Inbox {
         missed: Option<SkipReason>,
     ) -> Result<()> {
         let Header { grant, place, .. } = *header;
+        self.note_queueing(header);
         let mut run = self.ancestry(tx, grant, place)?;
         if self.follows_a_rival(header) {
             run = run.cut(place.first - 1);
@@ -94,6 +95,7 @@ impl Inbox {
     /// Goes by a receipt that this device signed before it was restored, and counts the positions that it passes.
     pub(super) fn move_to_receipt(&mut self, tx: &mut Transaction, receipt: &Receipt) -> Result<Count> {
         let Receipt { grant, place, .. } = *receipt;
+        self.note_forgetting(tx, grant);
         let known = self.ancestry(tx, grant, place)?.tip.seq;
         let count = self.count_reminded(tx, grant, known, place.seq);
         let run = Run { tip: place, skips: receipt.skips.iter().copied().map(SkipRange).collect() };

@@ -12,7 +12,10 @@ const DAY_MS: u64 = 86_400_000;
 #[derive(Clone, Copy)]
 pub(super) enum Fate {
     Delivered,
+    /// It has had a notice.
     Expired,
+    /// That notice went by a date which its sender could not be sure of.
+    Outlived,
 }
 
 /// Files the bundle under the day after its expiry, or after today if that is later.
@@ -51,5 +54,6 @@ fn key(until: u64, sender: DeviceId, header: &Header, fate: Fate) -> Key<()> {
     match fate {
         Fate::Delivered => key,
         Fate::Expired => key.id(b"x"),
+        Fate::Outlived => key.id(b"o"),
     }
 }

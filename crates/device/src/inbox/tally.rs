@@ -100,7 +100,7 @@ fn approach(receiving: &mut Receiving, tx: &Transaction, header: &Header) {
     receiving.tally.queued_by = before.max(Some(queued_by));
 }
 
-fn leaves_line(receiving: &Receiving, place: Place) -> bool {
+pub(super) fn leaves_line(receiving: &Receiving, place: Place) -> bool {
     let tip = receiving.current.tip;
     place.run != tip.run && (place.parent != tip.run || place.first <= tip.seq)
 }

@@ -4,6 +4,7 @@ use postern_wire::{Lineage, Place, Receipt, SkipReason};
 
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
+use super::repeats::note_rival;
 use crate::directory::Directory;
 use crate::records::{Entry, Sending};
 use crate::transaction::Transaction;
@@ -51,6 +52,9 @@ impl Outbox {
         let key = directory.find_peer(edge.recipient).and_then(|peer| peer.keys).filter(|_| is_news);
         if key.is_none_or(|(key, _)| Receipt::verify(signed, tx.me.network, &key).is_err()) {
             return Ok(false);
+        }
+        if tx.records.find(&entry_key(grant, place.seq))?.is_none_or(|entry| entry.run != place.run) {
+            note_rival(tx, receipt)?;
         }
         let is_doubted = self.is_contested(tx, receipt)?;
         if is_doubted {

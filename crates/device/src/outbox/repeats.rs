@@ -7,10 +7,10 @@ use bytes::Bytes;
 use postern_names::name_key;
 use postern_seal::{PayloadKey, RepeatId};
 use postern_wire::limits::{CHUNK_TAG_BYTES, PAYLOAD_BYTES_MAX};
-use postern_wire::{BundleId, Hash, Time, chunk_count};
+use postern_wire::{BundleId, Hash, Receipt, Time, chunk_count};
 
 use super::bundles::{deliveries, sent_bundle};
-use crate::records::{self, Intent};
+use crate::records::{self, Intent, SentBundle};
 use crate::transaction::Transaction;
 use crate::{Error, Outgoing, Reason, Result, Sent};
 
@@ -60,6 +60,23 @@ pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
         Duration::ZERO => Err(Error::BadInput("its deadline has passed, so nothing is queued")),
         left => Ok(left),
     }
+}
+
+/// For a receipt that another copy of this device has earned, such as the primary whose standby this is.
+pub(super) fn note_rival(tx: &mut Transaction, receipt: &Receipt) -> Result<()> {
+    match receipt.expires_at {
+        Some(until) if Some(until) > tx.records.find(&records::rivalled_until())? => {
+            tx.records.put(&records::rivalled_until(), &until)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether another copy may have sent the same order as a bundle of its own. Custodians do not vouch for that one.
+pub(super) fn may_be_a_repeat(tx: &mut Transaction, sent: &SentBundle) -> Result<bool> {
+    Ok(sent.idempotency.is_some()
+        && tx.settings.failover
+        && tx.records.find(&records::rivalled_until())?.is_some_and(|until| sent.expires_at <= until))
 }
 
 /// The bundle that has the key, if `outgoing` asks for the same.

@@ -164,6 +164,19 @@ pub(crate) struct Receiving {
     /// Of the current run's tip, if that is known.
     #[serde(deserialize_with = "added_later")]
     pub lineage: Option<Lineage>,
+    #[serde(deserialize_with = "added_later")]
+    pub lateness: Lateness,
+}
+
+/// Times of queueing, which tell whether a bundle of a restored sender comes behind a later one.
+#[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lateness {
+    /// Of the newest bundle that the device has had on the edge.
+    pub newest: Time,
+    /// None that it had before a restore of its own is newer.
+    pub forgotten_by: Time,
+    /// Of the newest on another branch than the current one.
+    pub elsewhere: Time,
 }
 
 /// What keeps the counts of an edge's notices from being too high.

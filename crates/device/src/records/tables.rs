@@ -115,6 +115,8 @@ tables! {
     lapsed = b"J": ();
     /// No copy that has a position and may still come expires before this.
     first_expiry = b"Z": Time;
+    /// No bundle that another copy of this device is known to have sent expires later.
+    rivalled_until = b"^": Time;
     /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
     counted_times = b"q": Time;
     /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up

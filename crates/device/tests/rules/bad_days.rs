@@ -76,6 +76,23 @@ fn across_two_reboots_no_wall_clock_lengthens_a_validity() {
 }
 
 #[test]
+fn a_bundle_that_has_had_its_notice_under_an_earlier_date_comes_marked_on_another_branch() {
+    let (authority, mut alice, mut bob, _) = pair();
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    alice.send("1");
+    let backup = alice.store.snapshot();
+    bob.wait(2 * HOUR);
+    bob.connect(&authority, Mode::Collect);
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
+    bob.hear_all(alice.post(&authority));
+    assert_eq!(bob.story(), ["1 expired"]);
+    alice.store = backup;
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    bob.hear_all(alice.post(&authority));
+    assert_eq!(crate::branches::marks(&mut bob), [("1".to_owned(), true)]);
+}
+
+#[test]
 fn where_the_system_names_no_boot_a_restart_shortens_no_validity() {
     for wall in [EPOCH + 3 * DAY, EPOCH + 400 * DAY] {
         let (authority, mut alice, _, _) = pair();

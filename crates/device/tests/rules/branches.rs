@@ -668,3 +668,45 @@ fn a_relay_gets_no_receipt_for_a_duplicate_that_it_has_altered() {
         assert!(bob.receipts().receipts.is_empty());
     }
 }
+
+/// Each bundle's text, and whether it is marked as late.
+pub(crate) fn marks(bob: &mut Phone) -> Vec<(String, bool)> {
+    let mark = |event| match event {
+        postern_device::Event::Bundle(it) => {
+            Some((String::from_utf8_lossy(&it.payload).into_owned(), it.late))
+        }
+        _ => None,
+    };
+    bob.events().into_iter().filter_map(mark).collect()
+}
+
+#[test]
+fn an_order_that_a_backup_brings_behind_a_later_one_is_marked_and_a_new_one_is_not() {
+    for has_forgotten_both in [false, true] {
+        let mut authority = Authority::default();
+        let (mut alice, mut bob) = (Phone::join(&mut authority, "alice"), Phone::join(&mut authority, "bob"));
+        alice.send("advance");
+        let backups = [alice.store.snapshot(), bob.store.snapshot()];
+        authority.grant(alice.device.id(), bob.device.id(), EPOCH);
+        [&mut alice, &mut bob].into_iter().for_each(|phone| phone.wait(millis(1_000)));
+        alice.send("retreat");
+        let original = alice.post(&authority);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(original[..if has_forgotten_both { 2 } else { 1 }].to_vec());
+        let receipts = bob.receipts();
+
+        let [of_alice, of_bob] = backups;
+        alice.restore(of_alice);
+        bob.restore(of_bob);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all([Down::Reminders(receipts), original[1].clone()]);
+        alice.wait(millis(1_000));
+        alice.send("regroup");
+        bob.hear_all(alice.post(&authority));
+        let expected = [("retreat", false), ("advance", true), ("regroup", false)];
+        assert_eq!(
+            marks(&mut bob),
+            expected.map(|(text, late)| (text.to_owned(), late))[usize::from(has_forgotten_both)..]
+        );
+    }
+}

@@ -274,3 +274,32 @@ fn a_short_connection_lasts_until_every_cancellation_has_had_its_chance() {
         assert!(sent.into_iter().all(|sent| (alice.state(sent) == State::Cancelled) == is_answered));
     }
 }
+
+#[test]
+fn a_standby_is_not_told_that_its_repeat_of_a_read_order_has_expired() {
+    for (was_read, told) in [(true, State::Unknown), (false, State::Expired)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        alice.device.set_failover(true).unwrap();
+        alice.send("earlier");
+        let mut parcels = alice.post(&authority);
+        let standby = alice.store.snapshot();
+        let send = |alice: &mut Phone| {
+            alice.device.send_until(alice.now, &["bob".into()], b"go", EPOCH + MINUTE, Some("17")).unwrap()
+        };
+        if was_read {
+            send(&mut alice);
+            parcels.extend(alice.post(&authority));
+            alice.restore(standby);
+        }
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels);
+        bob.events();
+        let sent = send(&mut alice);
+        alice.post(&authority);
+        alice.wait(2 * MINUTE);
+        alice.connect(&authority, Mode::SendOnly);
+        alice.hear(Down::Receipts(bob.receipts()));
+        assert!(!answer(&mut alice, vouched(true)).is_empty());
+        assert_eq!(alice.state(sent), told);
+    }
+}

@@ -43,6 +43,8 @@ enum Line<'a> {
         mission: Option<&'a str>,
         #[serde(skip_serializing_if = "Option::is_none")]
         sent_at: Option<Time>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        late: bool,
     },
     Skipped {
         from: &'a str,
@@ -214,6 +216,7 @@ fn print(event: &Event, options: &Options, out: Output, reader: &Reader) -> Resu
                 payload_base64: BASE64_STANDARD.encode(payload),
                 mission: mission.as_deref(),
                 sent_at: sent_at.filter(|_| mission.is_some()),
+                late: bundle.late,
             };
             let text = if out.json { String::new() } else { describe(bundle, options.save.is_some()) };
             reader.print(out.line(&line, text)?)?;
@@ -254,13 +257,15 @@ fn print_delay(delay: Delay, out: Output) -> Result<()> {
     out.result(&Line::Delayed { reason: delay.code() }, format!("Delayed: {delay}."))
 }
 
-fn describe(Bundle { id, from, seq, payload, mission, sent_at, .. }: &Bundle, saved: bool) -> String {
+fn describe(Bundle { id, from, seq, payload, mission, sent_at, late, .. }: &Bundle, saved: bool) -> String {
     let body = match str::from_utf8(payload) {
         // Indented, so that a payload cannot pose as a line from another sender.
         Ok(text) => text.trim_end_matches('\n').replace('\n', "\n    "),
         Err(_) if saved => format!("({}, saved as {id})", count(payload.len(), "byte")),
         Err(_) => format!("(not text; in base64) {}", BASE64_STANDARD.encode(payload)),
     };
+    let seq =
+        if *late { format!("{seq} (late: it may be older than what came before)") } else { seq.to_string() };
     match mission.as_ref().zip(*sent_at) {
         Some((mission, sent_at)) => {
             format!("{from} #{seq} to {mission}, sent {}: {body}", human::time(sent_at))

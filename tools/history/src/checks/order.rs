@@ -2,7 +2,7 @@
 //!
 //! A sender that is restored from a backup starts a branch, so an edge's bundles form a tree, and
 //! order holds from each bundle up to the root. Between branches it holds by time.
-//! A restored recipient may get again what it forgot.
+//! A restored recipient may get again what it forgot. What comes behind a later bundle must be marked as late.
 
 use super::Check;
 use super::notices::Notices;
@@ -37,12 +37,17 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
             Some(Passed::Delivered(at)) => {
                 finding.violation(|| format!("{} and at {}", delivered(), time(at)))
             }
-            // With both ends restored, it can come again on a second branch, which no history shows.
-            Some(Passed::Overtaken(_)) if came_before(edge, &edge.parcels[index], now) => {}
+            // A backup of its sender can bring it back on a second branch, which no history shows.
+            Some(Passed::Overtaken(_))
+                if delivery.late && edge.sender.restored_with(edge.parcels[index].sent.at, now) => {}
             Some(Passed::Overtaken(at)) => {
                 finding.violation(|| format!("{}, after a later one at {}", delivered(), time(at)));
             }
             None => {}
+        }
+        // Only a restore, or two copies that run at once, can put anything out of its order.
+        if delivery.late && !has_branches && edge.recipient.restores.is_empty() {
+            finding.violation(|| format!("{} as late, though nobody was restored", delivered()));
         }
         passed[index] = Some(Passed::Delivered(now));
 
@@ -68,13 +73,6 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     if has_branches {
         branches_go_by_time(edge, finding);
     }
-}
-
-/// Whether the recipient has had the bundle, or has forgotten its notice, and a backup of the sender brought it back.
-fn came_before(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
-    let notices = [parcel.withdrawn_at, parcel.stopped_at];
-    edge.sender.restored_with(parcel.sent.at, now)
-        && (parcel.delivered_at < now || notices.into_iter().any(|at| edge.recipient.forgot(at, now)))
 }
 
 /// A bundle that was already waiting when another was sent comes first, on whichever branch it is.

@@ -168,7 +168,8 @@ impl World {
         match event {
             Event::Bundle(bundle) => {
                 let (id, digest) = (bundle.id.to_string(), Hash::of(&[&bundle.payload]).to_string());
-                self.observer.record(Line::Delivered { at, id, device, from: bundle.from, digest });
+                let (from, late) = (bundle.from, bundle.late);
+                self.observer.record(Line::Delivered { at, id, device, from, digest, late });
                 confirmed = Some(bundle.number);
             }
             Event::Skipped(Skipped { number, from, count, reason, ids, at_least }) => {

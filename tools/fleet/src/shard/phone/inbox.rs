@@ -142,7 +142,8 @@ impl Phone {
     fn receive(&mut self, bundle: &Bundle, at: Micros, world: &mut World) {
         let (id, digest) = (Hex::of(bundle.id.0), Hex::of(payload::digest(&bundle.payload)));
         let (id, digest) = (id.as_str(), digest.as_str());
-        world.observer.record(Event::Delivered { at, id, device: &self.name, from: &bundle.from, digest });
+        let (device, from, late) = (&*self.name, bundle.from.as_str(), bundle.late);
+        world.observer.record(Event::Delivered { at, id, device, from, digest, late });
         world.observer.phase_of(at).delivered += 1;
         let Some(session) = &mut self.session else { return };
         session.bundles += 1;

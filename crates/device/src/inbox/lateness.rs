@@ -1,0 +1,42 @@
+//! Tells a bundle that comes behind one which was queued after it.
+//!
+//! That takes a restored sender. Its backup may hold an order that the lost phone has since overruled, and nothing can
+//! put that order back in its place once the later one is delivered. To drop it would lose an accepted bundle. So it is
+//! delivered, and marked. A line holds its bundles in order, so only other branches count.
+
+use postern_wire::{GrantId, Header, Time};
+
+use super::Inbox;
+use super::tally::leaves_line;
+use crate::records::{Lateness, Receiving};
+use crate::transaction::Transaction;
+
+/// Each of these is called before the edge moves.
+impl Inbox {
+    pub(super) fn is_late(&self, header: &Header) -> bool {
+        header.queued_after < elsewhere(self.receiving.get(header.grant), header)
+    }
+
+    pub(super) fn note_queueing(&mut self, header: &Header) {
+        let receiving = self.receiving.get_mut(header.grant);
+        let elsewhere = elsewhere(receiving, header);
+        let newest = receiving.lateness.newest.max(header.queued_after);
+        receiving.lateness = Lateness { newest, elsewhere, ..receiving.lateness };
+    }
+
+    /// For positions that the device had before it was restored. Nothing says when those were queued.
+    pub(super) fn note_forgetting(&mut self, tx: &Transaction, grant: GrantId) {
+        self.receiving.get_mut(grant).lateness.forgotten_by = tx.clock.counted(tx.now);
+    }
+}
+
+/// By when the newest bundle was queued that the device has had on a branch other than the header's.
+fn elsewhere(receiving: &Receiving, header: &Header) -> Time {
+    let Lateness { newest, forgotten_by, elsewhere } = receiving.lateness;
+    match leaves_line(receiving, header.place) {
+        true if header.place.first <= receiving.highest => newest.max(forgotten_by),
+        // Past the end of all others, it may as well be the same line after some runs that have expired.
+        true if elsewhere > Time(0) => newest.max(elsewhere),
+        _ => elsewhere,
+    }
+}

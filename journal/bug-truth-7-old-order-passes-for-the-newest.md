@@ -1,0 +1,19 @@
+# A restored sender's old order passed for its newest
+
+**Found by** independent readers of the promises, where it stood as a limit, who then showed it on the real programs. The simulator had met one case, and its checker excused it.
+
+**How it showed.** *Retreat* came, and then the older *advance* from a backup of the sender, with nothing to tell which was the last word.
+
+**Cause.** A backup can bring back a bundle after a later one has been delivered.
+
+**Fix.** The recipient keeps the newest time of queueing that it has had on other branches, and marks what is older as `late`. The checker's
+excuse is gone: what comes behind a later bundle must be marked, and nothing may be marked unless somebody was restored.
+
+**Test.** `an_order_that_a_backup_brings_behind_a_later_one_is_marked_and_a_new_one_is_not`.
+
+**Dropped on paper.** Dropping the old bundle, which would lose one that was accepted.
+
+**Cost.** Applications must look at `late`. A new bundle can be marked after a restore, as the mark goes by bounds on the sender's clock.
+
+**Still open.** A sender whose clocks all went back with a snapshot signs too early a time, and its new bundle goes ahead of an older one that waits. Ordering by arrival alone would mend
+that, but would put behind later ones what had only waited in an outbox. The sender should rather notice that its time has jumped, and then not call its bundles closely timed.
