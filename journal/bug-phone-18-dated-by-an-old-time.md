@@ -9,7 +9,7 @@
 **Fix.**
 
 - No new position leaves before the link's Welcome has borne out the time.
-- If the time has been set, bundles that have never left are dated anew and sealed in a new run (`outbox/redating.rs`). Other processes take the correction from the store.
+- If the time has been set, bundles that have never left are dated anew and sealed in a new run (`outbox/redating.rs`). One with a deadline keeps it. Other processes take the correction from the store.
 - A relay resets its devices' links when its time jumps, so that those who stay connected hear of it.
 
 **Tests.** `corrections::` in the device's rules.

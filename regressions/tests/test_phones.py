@@ -524,7 +524,7 @@ def test_recv_does_not_cut_off_a_backlog_for_a_slow_reader(deploy, control):
     assert recv.wait() == 0
 
 
-@open_bug("phone-17")
+@bug("phone-17")
 def test_a_phone_that_is_newer_than_its_relays_is_not_told_malformed(deploy, control):
     net = deploy(CURRENT if control else released("0.2.0"))
     net.pair("hq", "ana")

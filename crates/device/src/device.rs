@@ -389,7 +389,8 @@ impl Device {
 
     /// Whether relays have yet to say what became of bundles that can go no more.
     pub fn awaits_custodians(&self) -> bool {
-        self.parts.outbox.awaits_custodians() && !self.parts.directory.is_revoked()
+        (self.parts.outbox.awaits_custodians() || self.links.awaits_answers())
+            && !self.parts.directory.is_revoked()
     }
 
     /// Erases what lingers of deleted data at once, where `poll` does so every second.

@@ -132,7 +132,7 @@ impl Device {
 
     /// Authority time in Unix milliseconds, by which validities count. After a reboot it is unknown until a relay has told it.
     pub fn time(&self) -> Result<Option<u64>> {
-        self.call(|client| Ok(client.time().map(|time| time.0)))
+        self.call(|client| client.check_open().map(|()| client.time().map(|time| time.0)))
     }
 
     /// All or none, with one write to the disk.
@@ -241,11 +241,11 @@ impl Device {
     }
 
     pub fn status(&self) -> Result<Status> {
-        self.call(|client| Ok(client.status().into()))
+        self.call(|client| client.check_open().map(|()| client.status().into()))
     }
 
     pub fn settings(&self) -> Result<Settings> {
-        self.call(|client| Ok(client.settings()))
+        self.call(|client| client.check_open().map(|()| client.settings()))
     }
 
     /// Lets a copy of the folder take over: receipts wait for `confirm`, and recipients drop a repeated order.

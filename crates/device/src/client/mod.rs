@@ -312,6 +312,7 @@ impl Client {
 
     /// The ends of sent bundles that are not confirmed, oldest first.
     pub fn outcomes(&self) -> Result<Vec<Delivery>> {
+        self.check_open()?;
         self.lock()?.device.outcomes()
     }
 
@@ -322,6 +323,7 @@ impl Client {
 
     /// A sent bundle as it is dated now. `None` if it is unknown or forgotten.
     pub fn sent(&self, id: BundleId) -> Result<Option<Sent>> {
+        self.check_open()?;
         self.lock()?.device.sent(id)
     }
 
@@ -342,6 +344,7 @@ impl Client {
 
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.
     pub fn deliveries(&self, id: BundleId) -> Result<Vec<Delivery>> {
+        self.check_open()?;
         self.lock()?.device.deliveries(id)
     }
 
@@ -444,6 +447,11 @@ impl Client {
             state.collector_lock = Some(file);
         }
         Ok(())
+    }
+
+    /// Fails after a wipe or a fork, which the calls that return no `Result` cannot tell.
+    pub fn check_open(&self) -> Result<()> {
+        if self.lock()?.device.is_wiped() { Err(Error::NotJoined) } else { Ok(()) }
     }
 
     fn check_process(&self) -> Result<()> {

@@ -466,7 +466,13 @@ impl Link {
                 self.synced = true;
                 inbox.end_reminders(tx)?;
             }
-            (Frame::Answers(answers), _) => {
+            (Frame::Answers(mut answers), _) => {
+                let is_too_new = |it: &&mut pb::Refusal| !self.marks_ends && it.reason() == Reason::Malformed;
+                answers
+                    .refused
+                    .iter_mut()
+                    .filter(is_too_new)
+                    .for_each(|it| it.set_reason(Reason::RelaysOutdated));
                 self.submitter.take_answers(tx, directory, outbox, &answers)?;
                 self.watcher.retry_early(tx, directory, outbox)?;
             }

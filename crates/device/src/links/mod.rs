@@ -390,6 +390,11 @@ impl Links {
         link.has_spent || budget.is_spent() && (is_silent || is_greeting && !link.submitter.awaits_answer())
     }
 
+    /// About bundles that have expired.
+    pub(crate) fn awaits_answers(&self) -> bool {
+        self.serving.as_ref().is_some_and(|link| link.overdue.awaits_answers())
+    }
+
     /// Whether all that the relay has sent was too much for the disk.
     pub(crate) fn lacks_room(&self) -> bool {
         self.serving.as_ref().is_some_and(|link| link.lacks_room())

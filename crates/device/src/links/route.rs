@@ -57,6 +57,8 @@ pub(super) enum Choice {
     CustodiansFirst,
     /// For dials that are seconds apart, when some custodian would always be free again.
     InTurn,
+    /// The same, just after another address. Many that are gone must not all go before the custodians.
+    CustodiansTurn,
 }
 
 #[derive(Clone, Copy)]
@@ -103,8 +105,9 @@ impl Router {
             self.successor_of(&custodian).filter(|_| choice != Choice::Custodians).unwrap_or(custodian)
         });
         let (mut targets, mut next) = (Vec::from_iter(custodians.chain(fallbacks)), None);
-        if choice == Choice::InTurn {
-            targets.sort_by_key(|target| self.strikes(&target.address) / 2);
+        if matches!(choice, Choice::InTurn | Choice::CustodiansTurn) {
+            let waits = |target: &Target| choice == Choice::CustodiansTurn && !target.is_custodian;
+            targets.sort_by_key(|target| (waits(target), self.strikes(&target.address) / 2));
         }
         for target in targets {
             if is_out(&target.address) || target.key.is_some_and(|key| directory.is_revoked_relay(key)) {

@@ -114,6 +114,7 @@ pub(super) struct Search {
     /// Whether the last connect, answer or refusal to come took that long.
     is_slow: Option<bool>,
     dialled_at: Option<BootTime>,
+    was_fallback: bool,
     pub router: Router,
     approaches: Approaches,
     /// Links that the network has yet to be told to reset.
@@ -310,6 +311,7 @@ impl Search {
             };
             let choice = match serving {
                 Some(_) => Choice::Custodians,
+                None if is_slow && self.was_fallback => Choice::CustodiansTurn,
                 None if is_slow => Choice::InTurn,
                 None => Choice::CustodiansFirst,
             };
@@ -345,7 +347,7 @@ impl Search {
         let (id, way) = self.approaches.dial(tx, net, &target);
         net.hold(id);
         tracing::trace!(link = id.0, target.address, "dialling");
-        self.dialled_at = Some(tx.now);
+        (self.dialled_at, self.was_fallback) = (Some(tx.now), !target.is_custodian);
         self.dials.push(Dial {
             id,
             target,

@@ -34,6 +34,8 @@ const RECENT: Duration = Duration::from_secs(4);
 /// About 10 MB of memory.
 pub(super) const FOUND_AT_ONCE_MAX: usize = 50_000;
 const ASKED_AT_ONCE_MAX: usize = 256;
+/// A question and its answer, with room to spare, so that a budget does not end before the answers have come.
+const EXCHANGE_BYTES: u64 = 500;
 const ASK_AGAIN_MIN: Duration = Duration::from_secs(1);
 const ASK_AGAIN_MAX: Duration = Duration::from_secs(8);
 const ASKS_MAX: u32 = 4;
@@ -212,7 +214,8 @@ impl OverdueWatcher {
             if uplink.is_over_budget() && !self.unasked.is_empty() {
                 return Ok(None);
             }
-            self.asked = self.unasked.drain(..self.unasked.len().min(ASKED_AT_ONCE_MAX)).collect();
+            let count = (uplink.budget_left() / EXCHANGE_BYTES).clamp(1, ASKED_AT_ONCE_MAX as u64) as usize;
+            self.asked = self.unasked.drain(..self.unasked.len().min(count)).collect();
             self.asks = 0;
         } else if self.ask_again_at > tx.now {
             return Ok(Some(self.ask_again_at));

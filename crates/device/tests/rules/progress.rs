@@ -99,3 +99,39 @@ fn an_edge_that_is_refused_does_not_take_every_budget() {
         assert!(alice.device.cut_short_by().is_some());
     }
 }
+
+#[test]
+fn a_relay_of_an_earlier_release_is_named_as_what_a_bundle_waits_for() {
+    let (authority, mut alice, _, _) = pair();
+    alice.send("1");
+    alice.connect(&authority, Mode::SendOnly);
+    let submits = alice.submits();
+    alice.refuse(&submits[0], Reason::Malformed, 0);
+    assert_eq!(alice.device.outbox().unwrap()[0].waits_for.code(), "relays_outdated");
+}
+
+#[test]
+fn on_a_slow_link_a_custodian_is_dialled_after_each_other_address() {
+    let (authority, _, mut bob, _) = pair();
+    let gone = ["gone1", "gone2", "gone3", "gone4"];
+    for custodians in [&gone[..], &ZONES, &ZONES] {
+        bob.set_mode(Mode::SendOnly);
+        bob.now = bob.now + millis(7_000);
+        bob.shake_hands();
+        bob.now = bob.now + millis(1_000);
+        let welcome = authority.welcome(&bob.wires.dialled[bob.link.0 as usize], bob.time());
+        let custodians = custodians.iter().map(|address| contact(address)).collect();
+        bob.hear(Down::Welcome(pb::Welcome { custodians, ..welcome }));
+        bob.set_mode(Mode::Offline);
+    }
+    bob.wires.unreachable = [&gone[..], &ZONES, &["authority"]].concat();
+    let before = bob.wires.dialled.len();
+    bob.set_mode(Mode::SendOnly);
+    bob.wait(millis(120_000));
+    let is_custodian = Vec::from_iter(bob.wires.dialled[before..].iter().map(|it| ZONES.contains(&&it[..])));
+    assert!(
+        is_custodian.contains(&false) && !is_custodian.windows(2).any(|pair| pair == [false, false]),
+        "{:?}",
+        &bob.wires.dialled[before..]
+    );
+}

@@ -54,7 +54,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let device = super::open(context)?;
     if let Some(Text { text, may_be_name: true }) = &text
         && !to.iter().any(|name| is_same_name(name, text))
-        && is_contact(&device, &to[0], &normal_name(text), context.timeout())?
+        && is_contact(&device, &normal_name(text), context.timeout())?
     {
         bail!(bad_input(format!(
             "{text:?} is a device's name: add the text, or put -- before it if it is the text"
@@ -160,9 +160,9 @@ fn check_deadline(device: &Client, deadline: Timestamp, timeout: Duration) -> Re
     }
 }
 
-/// A device that does not even know the recipient has yet to fetch its grants.
-fn is_contact(device: &Client, recipient: &str, word: &str, timeout: Duration) -> Result<bool> {
-    if !device.can_reach(recipient) && !word.contains(char::is_whitespace) {
+/// The word may name a device that was granted since the last connection.
+fn is_contact(device: &Client, word: &str, timeout: Duration) -> Result<bool> {
+    if !device.can_reach(word) && !word.contains(char::is_whitespace) {
         device.sync(SyncLimits { timeout: timeout.min(GRANTS_TIME_MAX), bytes: None, collect: false })?;
     }
     Ok(device.can_reach(word))

@@ -63,7 +63,10 @@ fn a_wipe_is_of_the_folder_that_was_opened() {
     std::env::set_current_dir(other).unwrap();
     a.wipe().unwrap();
     assert!(site.b.home.join("device.db").exists() && !site.a.home.join("device.db").exists());
-    assert_eq!((beside.outcomes(), beside.follow()), (Err(Error::NotJoined), Err(Error::NotJoined)));
+    for client in [a, beside] {
+        assert_eq!((client.outcomes(), client.follow()), (Err(Error::NotJoined), Err(Error::NotJoined)));
+    }
+    assert!(!site.a.home.join("collector.lock").exists());
 }
 
 #[test]
@@ -166,4 +169,18 @@ fn send_takes_earlier_bundles_along() {
     send(&site.a.open(), "b", &vec![b'x'; 12 << 20]).unwrap();
     site.a.send("c", "short");
     assert_eq!(site.b.receive().len(), 1);
+}
+
+#[test]
+fn a_new_contact_is_not_taken_for_the_text() {
+    let site = Site::launch();
+    // On a busy machine the relays may not answer within the second for which `send` asks them.
+    let mut names = (0..).map(|index| format!("newcomer-{index}-x"));
+    eventually("it has asked the relays", || {
+        let name = names.next().unwrap();
+        site.operate(&format!("device add {name} --mission relief"));
+        site.c.run("contacts");
+        Phone::grant(&site.cluster, "c", &name);
+        site.c.run(&format!("send --to b {name}")).code == Some(2)
+    });
 }
