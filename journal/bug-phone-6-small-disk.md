@@ -10,6 +10,6 @@
 
 **Tests.** `progress::a_body_needs_no_room_for_the_part_that_has_come`, `an_edge_flows_again_once_the_bundle_that_did_not_fit_has_shrunk`, and the seeded `budgets::` test.
 
-**Wrong first.** I took the relay to send a cancelled bundle's header by itself, and mended only the device. The tester's script still failed.
+**Wrong first.** I took the relay to send a cancelled bundle's header by itself, and mended only the device. The tester's script still failed. And my first version no longer emptied the log after a refusal, so a short bundle behind a photo could wait until that was confirmed. The scene's control showed it on a loaded machine.
 
 **Cost.** A cancellation makes a collecting recipient get that edge's unsigned bundles again.

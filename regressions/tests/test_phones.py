@@ -664,6 +664,27 @@ def freeze_in_a_write(net, app, is_writing):
     need(False, "it was never caught")
 
 
+@heavy
+@open_bug("phone-27")
+def test_members_who_have_not_joined_slow_nothing(net, control):
+    net.team("hq", "ana")
+    mission = "other" if control else "ridge"
+    net.op("mission", "join", "ridge", "hq", "--lead")
+    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.import_devices(*(f"phone-{index}-x,{mission}" for index in range(1000, 1900)))
+    net.op("mission", "join", mission, "hq", "--lead")
+    net.op("mission", "set", mission, "--talk", "leads")
+    with contextlib.closing(load(net, "hq")) as hq:
+        while len(hq.contacts()) < 901:
+            hq.sync(seconds(20))
+        for _ in range(700):
+            hq.send_to_mission("ridge", b"hold", 24 * HOUR)
+        need(hq.sync(seconds(300)).is_done(), "the orders did not leave")
+    began = time.monotonic()
+    net.send("hq", "ana", "by name", "--timeout", "120s")
+    assert time.monotonic() - began < 5
+
+
 @bug("phone-21")
 def test_a_frozen_process_makes_no_other_overrun_its_timeout(net, control):
     net.team("hq", "ana", "ben")

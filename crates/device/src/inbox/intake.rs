@@ -66,6 +66,8 @@ impl Intake {
         } else if directory.sender_key(grant).is_some() && inbox.fit(tx, envelope.header())? != Fit::Duplicate
         {
             self.refuse(tx, inbox, header)?;
+            // The log may be what takes the room.
+            tx.needs_scrub = true;
             return Ok(false);
         }
         Ok(true)

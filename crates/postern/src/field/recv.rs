@@ -14,7 +14,7 @@ use crate::human::{self, count};
 use crate::output::Output;
 
 /// Events that are printed before one confirmation covers them all.
-const BATCH: usize = 1_024;
+const BATCH: usize = 256;
 /// More than pings and repeated requests account for in one timeout.
 const FLOWING_BYTES: u64 = 32 << 10;
 const FOLLOW_WAIT: Duration = Duration::from_secs(3600);
