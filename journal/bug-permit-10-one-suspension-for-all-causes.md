@@ -11,3 +11,6 @@
 **Tests.** `resuming_a_mission_leaves_a_missing_phone_suspended`, and the model.
 
 **Cost.** A suspension from before 0.4.0 has no cause on record, and must be resumed by name or by a list.
+
+**Review.** A reviewer saw `resume --mission` exit with 0 after an upgrade and resume nobody. It names them as still closed, and the changelog has the step.
+Refusing such a resumption was tried and taken out again: an existing test, like scripts that follow the manual, expects counts and exit 0 from a selection that needs nothing.

@@ -14,3 +14,6 @@ Otherwise nobody can tell a repeat from a second loss. A phone that has joined t
 **Wrong turns.** Taking every recent replacement for a repeat was dropped on paper: a second theft would have exited with 0 and revoked nothing.
 
 **Cost.** A repeat after a change of leader exits with 1 if the new phone has joined, and says that it is done.
+
+**Review.** A reviewer showed that the first fix leaked. If a thief had joined with the invite, a second `device replace` within ten minutes was taken for the repeat, and exited with 0.
+Now no run that revokes nothing exits with 0 once the new phone has joined. A regression scene shows it.

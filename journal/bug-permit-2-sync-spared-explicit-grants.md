@@ -14,3 +14,5 @@ A row whose end has passed counts as not listed. Before, it had the whole file r
 **Wrong turns.** Marking a held edge as withdrawn looked simpler. But the daily `grant sync` follows the daily roster, and would have made every leaver's last reports unreleasable.
 
 **Cost.** A sync now shortens a grant that someone has made longer by hand. Its answer counts those as `shortened`.
+
+**Review.** A reviewer found a relative: `grant add --regrant` for five seconds brought back all 300 days that a sync had withdrawn. A regrant now lasts as long as it says (`a_regrant_brings_back_none_of_the_withdrawn_term`).

@@ -13,4 +13,11 @@ If `--before` dates a later loss, a phone that was revoked or suspended before i
 
 **Wrong turns.** At first every listed phone that was revoked before the time was left out. An existing test releases a whole list with `--before 1s`, which is fair use. So the time must now be followed by some revocation or suspension of a phone or a key.
 
-**Cost.** A lead who left under 0.3.0 is not known to have led, so her last words to plain members are no longer released. Nor are those of a mover whose explicit grant kept the edge open until it ran out.
+**Cost.** If a second mission kept a leaver's edge open and an operator then closes that, her reports are no longer released.
+
+**Review.** A reviewer broke the first fix in four ways. Each has a test in `permissions::ends::`, or for the last a regression scene.
+
+- A later sync's cut counted as proof that an explicit grant had been in force, even if it had lapsed. The cut now leaves the term that says so.
+- Reports were stranded if an explicit grant or a second mission kept the edge open for a while. A hold now says whether its permission ran out by itself, and then earlier leavings count.
+- A release's limit could fall below an explicit term, which no renewal then mended.
+- A lead who had left under 0.3.0 was not known to have led. That is now inferred where the rule and the recipient are unchanged.

@@ -567,3 +567,51 @@ def test_the_command_promises_nothing_that_an_older_authority_will_not_do(deploy
         words = ["--admin", net.admin, "--json", "mission", change, "ridge", "ana", "--yes"]
         net.call("operator", words, control, CURRENT)
     assert net.recv("ana").texts == ["orders"]
+
+
+@bug("permit-12")
+def test_a_replacement_that_revokes_nothing_does_not_pass_for_done(net, control):
+    net.team("hq", "ana")
+    if not control:
+        net.nodes.kill("north-0")
+    first = net.op("device", "replace", "ana", "--yes", "--timeout", "5s", must=False)
+    need(first.last.get("invite"), first)
+    net.dev("thief", "join", first.last["invite"])
+    net.send("hq", "ana", "orders")
+    second = net.op("device", "replace", "ana", "--yes", "--reason", "stolen", must=False)
+    if second.code:
+        net.op("device", "replace", "ana", "--yes", "--again")
+    assert not net.recv("thief").texts
+
+
+@bug("permit-7")
+def test_a_lead_who_left_under_0_3_0_has_her_last_reports_released(deploy, control):
+    net = deploy(CURRENT if control else released("0.3.0"))
+    net.enrol("device,mission,lead", "hq,ridge,no", "ana,ridge,yes")
+    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.send("ana", "hq", "last report")
+    time.sleep(1)
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    if not control:
+        net.upgrade(net.nodes.relays)
+        net.settle()
+    time.sleep(2)
+    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", must=False)
+    assert net.recv("hq").texts == ["last report"]
+
+
+@open_bug("permit-26")
+def test_an_order_waits_for_the_new_phone_of_a_suspended_member(net, control):
+    net.add("hq")
+    net.add("ana", mission="depot")
+    net.grant("hq", "ana")
+    net.op("mission", "join", "ridge", "ana", key=net.add_operator("kim", "issuer"))
+    if not control:
+        net.op("suspend", "--issued-by", "kim", "--yes")
+    net.replace_phone("ana", "ana2")
+    net.recv("hq")
+    net.order("hq", "ridge", "orders", "--timeout", "4s", must=False)
+    if not control:
+        net.op("resume", "--issued-by", "kim", "--yes")
+    net.recv("hq")
+    assert net.recv("ana2").texts == ["orders"]

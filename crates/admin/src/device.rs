@@ -190,4 +190,7 @@ pub struct DeviceReplaced {
     pub grants: usize,
     /// Suspended edges, which it takes over once they are resumed.
     pub suspended: usize,
+    /// The phone was called broken, but was cut off just before. So what it has sent is in quarantine all the same.
+    #[serde(default)]
+    pub was_cut_off: bool,
 }

@@ -18,24 +18,27 @@ pub(super) enum Lane {
     /// These only extend grants, so any number go together.
     Grants,
     GrantSync,
+    /// Comes with [`Self::Missions`], and is kept while that is left for joiners to be added.
+    Roster,
 }
 
 /// Holds a lane until it is dropped.
 pub(super) struct Place {
     lane: Lane,
     _token: Arc<()>,
+    roster: Option<Box<Place>>,
 }
 
 /// For each lane: who is in it, and what they last proposed. That outlives a request whose link ends.
 #[derive(Default)]
-pub(super) struct Lanes([(Weak<()>, Ticket); 3]);
+pub(super) struct Lanes([(Weak<()>, Ticket); 4]);
 
 impl Lane {
     pub(super) fn of(request: &Request) -> Option<Self> {
         let (lane, only_looks) = match request {
             Request::SetMissions(it) => (Self::Missions, it.dry_run),
             Request::ChangeMembers(it) => (Self::Missions, it.dry_run),
-            Request::SyncRoster(it) => (Self::Missions, it.dry_run),
+            Request::SyncRoster(it) => (Self::Roster, it.dry_run),
             Request::ReleaseQuarantine(it) => (Self::Missions, it.preview),
             Request::Restrict(it) if it.selection.issued_by.is_some() => (Self::Missions, it.preview),
             Request::AddGrants(it) if it.sync.is_some() => (Self::GrantSync, it.dry_run),
@@ -43,6 +46,12 @@ impl Lane {
             _ => return None,
         };
         (!only_looks).then_some(lane)
+    }
+}
+
+impl Place {
+    pub(super) fn take_roster(&mut self) -> Option<Box<Place>> {
+        self.roster.take()
     }
 }
 
@@ -56,13 +65,21 @@ impl Lanes {
         let (issued, activated) = state.directory.imports.progress();
         let may_enter = match lane {
             Lane::Missions => is_clear(Lane::Missions),
+            Lane::Roster => is_clear(Lane::Roster) && is_clear(Lane::Missions),
             Lane::Grants => is_clear(Lane::GrantSync),
             Lane::GrantSync => is_clear(Lane::GrantSync) && is_clear(Lane::Grants) && issued == activated,
         };
+        may_enter.then(|| match lane {
+            Lane::Roster => Place { roster: Some(Box::new(self.take(lane))), ..self.take(Lane::Missions) },
+            _ => self.take(lane),
+        })
+    }
+
+    fn take(&mut self, lane: Lane) -> Place {
         let shared = &mut self.0[lane as usize].0;
-        let token = may_enter.then(|| shared.upgrade().unwrap_or_default())?;
+        let token = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&token);
-        Some(Place { lane, _token: token })
+        Place { lane, _token: token, roster: None }
     }
 
     pub(super) fn note_proposal(&mut self, place: &Place, proposal: Ticket) {

@@ -95,7 +95,9 @@ impl Tending {
     pub(super) fn note_applied(&mut self, state: &State, change: &Change) {
         let directory = &state.directory;
         match change {
-            Change::Rearrange { change, .. } => self.unseen.extend(change.devices(directory)),
+            Change::Rearrange { change, .. } | Change::Relist { change, .. } => {
+                self.unseen.extend(change.devices(directory))
+            }
             Change::Retime { rules, .. } => {
                 self.unseen.extend(Rearrangement::retiming(rules).devices(directory))
             }

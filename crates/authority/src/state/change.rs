@@ -224,6 +224,12 @@ pub(crate) enum Change {
     },
     /// As [`Change::Restrict`], and issues at once the grants that it extends.
     Release(Order),
+    /// As [`Change::Rearrange`], for the held edges that a file lists. It relists none whose leaving that would undo.
+    Relist {
+        change: Rearrangement,
+        order: Order,
+        now: Time,
+    },
     /// Gives a card to each commit that has none.
     WitnessCommits,
 }

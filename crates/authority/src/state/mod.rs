@@ -350,6 +350,7 @@ impl State {
                 self.rearrange(&Rearrangement::retiming(rules), order, *now)
             }
             Change::SyncGrants { cuts, order, now } => self.sync_grants(cuts, order, *now),
+            Change::Relist { change, order, now } => self.relist(change, order, *now),
             Change::Release(order) => self.restrict_and_reissue(order),
             Change::TagGrants => {
                 directory.outdate_live_grants();

@@ -10,7 +10,7 @@ use postern_wire::{DeviceId, Hash, OperatorId, Partition, RelayId, RequestId, Si
 
 use super::State;
 use super::change::Ending;
-use super::directory::{Cut, Difference, Outlook, Part, Rearrangement};
+use super::directory::{Cut, Difference, GrantIndex, Outlook, Part, Rearrangement};
 use super::measures::{describe, measure, subjects};
 use super::operators::Issue;
 use super::revocations::{Order, Revocation};
@@ -91,6 +91,14 @@ impl State {
             self.restrict(&order);
             self.directory.reissue_since(outdated);
         }
+    }
+
+    pub(super) fn relist(&mut self, change: &Rearrangement, order: &Order, now: Time) {
+        let (directory, mut change) = (&self.directory, change.clone());
+        let ends =
+            |grant: GrantIndex| (directory.grants()[grant].sender, directory.grants()[grant].recipient);
+        change.relisted.retain(|grant| directory.departed_end(ends(*grant).0, ends(*grant).1).is_none());
+        self.rearrange(&change, order, now);
     }
 
     pub(super) fn sync_grants(&mut self, cuts: &[Cut], order: &Order, now: Time) {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use postern_admin::{
     CommitState, DeviceDetail, DeviceInfo, DeviceInvite, DeviceReplaced, DeviceState, DevicesAdded, Request,
     SlowReplacement,
@@ -98,18 +98,24 @@ fn one(
     let device = detail.device;
     out.note(consequences(&device, is_broken));
     out.confirm(&format!("Replace {name}'s phone?"), yes)?;
-    let DeviceReplaced { invite, revocation, grants, suspended } = admin.ask(Request::ReplaceDevice {
-        request: new_request_id(),
-        name,
-        reason,
-        shown: Some(device.id),
-        is_broken,
-    })?;
+    let DeviceReplaced { invite, revocation, grants, suspended, was_cut_off } =
+        admin.ask(Request::ReplaceDevice {
+            request: new_request_id(),
+            name,
+            reason,
+            shown: Some(device.id),
+            is_broken,
+        })?;
+    if was_cut_off {
+        out.note(
+            "The old phone was cut off a moment before, so what it has sent is quarantined all the same.",
+        );
+    }
     let status = revocation::follow_number(&mut admin, revocation, context)?;
     let DeviceInvite { name, id, invite: text, expires_at } = &invite;
     let replaced = json!({
         "name": name, "id": id, "invite": text, "expires_at": expires_at, "grants": grants,
-        "suspended": suspended, "sent": fate_of_sent(is_broken), "waiting": "dropped",
+        "suspended": suspended, "sent": fate_of_sent(is_broken && !was_cut_off), "waiting": "dropped",
         "number": status.number, "state": status.state
     });
     display.show(&invite, &replaced, out)?;
@@ -142,35 +148,30 @@ fn finish(
     display: &invites::Display,
     context: &Context,
 ) -> Result<()> {
-    let (has_joined, note) = (device.state == DeviceState::Active, replaced_already(&device, earlier));
-    // The new phone may as well be lost in its turn, and then this must not pass for done.
-    ensure!(earlier.is_unfinished || !has_joined, note);
+    let note = replaced_already(&device, earlier);
+    if device.state == DeviceState::Active {
+        revocation::require_committed(&revocation::follow_number(admin, earlier.revocation, context)?)?;
+        // The new phone may as well be stolen in its turn, and then this must not pass for done.
+        bail!("{note}");
+    }
     context.out.note(format!("{note}."));
     let name = device.id.to_string();
-    let invite = if has_joined {
-        None
-    } else if earlier.is_unfinished {
+    let invite = if earlier.is_unfinished {
         let (request, reason) = (earlier.request, String::new());
         let same = Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false };
-        Some(admin.ask::<DeviceReplaced>(same)?.invite)
+        admin.ask::<DeviceReplaced>(same)?.invite
     } else {
         // If the first invite has gone astray, this is as good as a replacement.
         context.out.note("Its earlier invite stops working.");
-        Some(admin.ask::<DeviceInvite>(Request::Reinvite { name, invite_valid_ms: None })?)
+        admin.ask(Request::Reinvite { name, invite_valid_ms: None })?
     };
     let status = revocation::follow_number(admin, earlier.revocation, context)?;
     let replaced = json!({
-        "name": device.name, "id": device.id, "invite": invite.as_ref().map(|it| &it.invite),
-        "expires_at": invite.as_ref().map(|it| it.expires_at), "grants": grant_count, "repeat": true,
-        "number": status.number, "state": status.state
+        "name": device.name, "id": device.id, "invite": invite.invite, "expires_at": invite.expires_at,
+        "grants": grant_count, "repeat": true, "number": status.number, "state": status.state
     });
-    match &invite {
-        Some(invite) => {
-            display.show(invite, &replaced, context.out)?;
-            context.out.hint(revocation::verdict(&status));
-        }
-        None => context.out.result(&replaced, revocation::verdict(&status))?,
-    }
+    display.show(&invite, &replaced, context.out)?;
+    context.out.hint(revocation::verdict(&status));
     revocation::require_committed(&status)
 }
 

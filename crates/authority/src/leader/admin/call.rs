@@ -9,7 +9,7 @@ use postern_wire::{BootTime, COMMON, LinkId, Partition, RequestId, Time, TimeBou
 
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
-use crate::leader::lanes::Place;
+use crate::leader::lanes::{Lane, Place};
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::proto::Proto;
@@ -223,6 +223,19 @@ impl<'t> Call<'_, 't> {
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
         when(move |call| call.reign.log.is_applied(ticket), then)
+    }
+
+    /// For a request that has more to plan after it has waited.
+    pub(super) fn enter_lane(
+        lane: Lane,
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        let has_entered = move |call: &mut Call| {
+            let (state, Reign { lanes, log, .. }) = (call.state(), &mut *call.reign);
+            call.so_far.lane = call.so_far.lane.take().or_else(|| lanes.enter(lane, state, log));
+            call.so_far.lane.is_some()
+        };
+        when(has_entered, then)
     }
 
     /// For a request whose plan is carried out. No other should wait while it waits for relays.

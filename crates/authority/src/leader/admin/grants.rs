@@ -8,12 +8,14 @@ use postern_admin::{
     AddGrants, ChangeKind, EdgesChanged, Error, ErrorKind, GrantChange, GrantRow, GrantsAdded, MissionGrant,
     Response, Role, RowError, Validity,
 };
+use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, Partition, RequestId, Time};
 
-use super::call::{Call, Outcome, Step, done, repeat, when};
+use super::call::{Call, Outcome, Step, done, in_steps, repeat, when};
 use super::check::{self, Faults};
 use super::custodians::{ask_custodians, waiting_on};
-use super::import::import;
+use super::import::{BATCH_ROWS, import};
+use super::overtaken::{self, Planned};
 use super::quarantine::needs_renewals;
 use super::reopening::{Manner, Reopening};
 use super::selection::{check_as_shown, check_subject_count};
@@ -91,7 +93,9 @@ struct Plan {
     listed: BTreeMap<(DeviceIndex, DeviceIndex), Listed>,
     /// The late bound on the time at `added.at`.
     latest_start: Time,
-    new: Vec<NewGrant>,
+    new: Vec<Planned>,
+    /// The latest when the first row was checked.
+    revocation: u64,
     /// The last revocation that closed an edge which is now granted again.
     last_reopened: u64,
     /// Those of the recipients, of unchanged edges too: an earlier attempt may still be pending.
@@ -99,6 +103,8 @@ struct Plan {
     /// For a sync: the next grant to look for among the listed edges.
     scanned: GrantIndex,
     cuts: Vec<Cut>,
+    /// Unless it is a sync: the withdrawn edges that it grants again.
+    regranted: BTreeSet<GrantIndex>,
     withdrawn: BTreeSet<GrantIndex>,
     reopening: Reopening,
     withdrawals: Vec<GrantChange>,
@@ -129,6 +135,7 @@ pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outco
         dry_run,
         added,
         latest_start: call.time().late,
+        revocation: call.state().revocations.latest(),
         ..Default::default()
     };
     repeat(move |call| {
@@ -237,8 +244,10 @@ impl Plan {
                 if directory.edges().is_held(&directory.grants()[known]) =>
             {
                 self.reopening.add(state, known, self.manner)?;
-                let kept =
-                    if self.sync.is_some() { Time(0) } else { directory.grants().explicit_until(known) };
+                let is_withdrawn = directory.holds().is_withdrawn(directory.grants()[known].id);
+                self.regranted.extend((is_withdrawn && self.sync.is_none()).then_some(known));
+                let is_kept = self.sync.is_none() && !is_withdrawn;
+                let kept = if is_kept { directory.grants().explicit_until(known) } else { Time(0) };
                 (ChangeKind::Regranted, 0, not_after.max(kept))
             }
             Edge::Granted(known) | Edge::Held(known) => match directory.grants().explicit_until(known) {
@@ -259,10 +268,11 @@ impl Plan {
         };
         let reopened = if edge == Edge::Ungranted { ended().unwrap_or(0) } else { overrules };
         self.last_reopened = self.last_reopened.max(reopened);
-        if change != ChangeKind::Unchanged {
-            self.new.push(NewGrant { sender: row.sender, recipient: row.recipient, not_after, overrules });
-        }
         let is_first = self.list(state, row, change == ChangeKind::Unchanged);
+        if change != ChangeKind::Unchanged {
+            let new = NewGrant { sender: row.sender, recipient: row.recipient, not_after, overrules };
+            self.new.push(Planned { new, line: row.line, counted_as: is_first.then_some(change) });
+        }
         let added = &mut self.added;
         if let Edge::Granted(known) | Edge::Held(known) = edge {
             added.suspended += usize::from(is_first && directory.grants()[known].restriction.is_suspended());
@@ -293,7 +303,7 @@ impl Plan {
         if listed.is_some_and(|it| directory.grants().explicit_until(index) <= it.at_most) {
             return;
         }
-        let cut = Cut { grant: index, until: listed.map(|it| it.until) };
+        let cut = Cut { grant: index, until: listed.map(|it| it.until), only_if_withdrawn: false };
         let (change, expires_at) = match directory.loss(cut, self.added.at) {
             Some(Loss::Withdrawal) => {
                 self.withdrawn.extend(directory.edges().grants_in_force(index));
@@ -372,22 +382,56 @@ impl Plan {
             changes.push(Change::SyncGrants { cuts, order, now: call.time().early });
             changes.push(call.audit_of_revocation(request, "grant sync", subject, reason));
         }
+        let directory = &call.state().directory;
+        let cut = |grant: GrantIndex| {
+            let key = directory
+                .edges()
+                .edge_key(directory.grants()[grant].sender, directory.grants()[grant].recipient);
+            Cut { grant, until: Some(self.listed[&key].until), only_if_withdrawn: true }
+        };
+        let cuts = self.regranted.into_iter().map(cut).filter(|it| directory.loss(*it, added.at).is_some());
+        let cuts = Vec::from_iter(cuts);
+        if !cuts.is_empty() {
+            let (request, reason) = (RequestId(call.turn.entropy.bytes()), "granted again for less long");
+            let audit =
+                call.audit_of_revocation(request, "shorten", check::count(cuts.len(), "edge"), reason);
+            let (order, now) = (call.bare_order(request, Vec::new(), reason), call.time().early);
+            changes.extend([Change::SyncGrants { cuts, order, now }, audit]);
+        }
         let (not_before, total) = (call.time().early, new.len());
-        let then = move |call: &mut Call| {
-            reopening.log(call, move |call, reopening| {
-                let revocations = &call.state().revocations;
-                let withdrawal = sync.and_then(|request| {
-                    revocations.number_of(request).or_else(|| revocations.pending_rearrangement())
-                });
-                // Commits go in order, so the later of the two speaks for both.
-                added.revocation = withdrawal.max(reopening);
-                call.spread(partitions, total, |_| done(Response::GrantsAdded(added)))
+        let rows = new.iter().map(|it| it.new).collect();
+        let reopening_id = RequestId(call.turn.entropy.bytes());
+        let mut reopening = reopening.changes(call, reopening_id, manner);
+        // So that no leaving falls between the two.
+        if total <= BATCH_ROWS {
+            changes.append(&mut reopening);
+        }
+        let answer = move |call: &mut Call| {
+            // An earlier attempt may have done either.
+            let revocations = &call.state().revocations;
+            let reopening = revocations
+                .number_of(reopening_id)
+                .or_else(|| revocations.last_pending(&[MeasureKind::ReopenGrant]));
+            let withdrawal = sync.and_then(|request| {
+                revocations.number_of(request).or_else(|| revocations.pending_rearrangement())
+            });
+            // Commits go in order, so the later of the two speaks for both.
+            added.revocation = withdrawal.max(reopening);
+            let checked = if revocations.latest() == self.revocation { Vec::new() } else { new };
+            in_steps(call, (checked, ROWS_A_STEP), added, overtaken::take_out, move |call, _, added| {
+                match added.skipped.first().filter(|_| manner.is_by_hand) {
+                    Some(row) => Err(check::refused(format!("{}; any other edge is granted", row.message))),
+                    None => call.spread(partitions, total, |_| done(Response::GrantsAdded(added))),
+                }
             })
+        };
+        let then = move |call: &mut Call| {
+            if reopening.is_empty() { answer(call) } else { call.log(reopening, answer) }
         };
         let wrap = move |rows| match manner.is_by_hand {
             true => Rows::Grants { not_before, rows },
             false => Rows::ListedGrants { not_before, rows },
         };
-        import(call, new, wrap, changes, then)
+        import(call, rows, wrap, changes, then)
     }
 }

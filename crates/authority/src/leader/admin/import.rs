@@ -9,7 +9,7 @@ use crate::leader::proposer::BULK_IN_FLIGHT_MAX;
 use crate::state::{Batch, Change, Rows};
 
 /// About 5 ms of work to apply.
-const BATCH_ROWS: usize = 4_096;
+pub(super) const BATCH_ROWS: usize = 4_096;
 
 /// Logs the rows together with `changes`, and goes on with `then` once they are issued.
 pub(super) fn import<R: Clone + Send + 'static>(

@@ -25,6 +25,7 @@ mod missions;
 mod names;
 mod newcomers;
 mod operators;
+mod overtaken;
 mod pages;
 mod parts;
 mod people;

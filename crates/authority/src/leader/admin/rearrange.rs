@@ -49,7 +49,7 @@ pub(super) fn forecast(
         let edges = EdgesChanged {
             ended: held.len(),
             ending_later: ending_later.len(),
-            reopened: reopened.len(),
+            reopened: difference.count_reopened(directory),
             kept: kept.len(),
             ..Default::default()
         };

@@ -1,11 +1,11 @@
 //! Which closed edges a request for grants may open again.
 
 use postern_admin::{Error, ErrorKind};
-use postern_wire::pb::MeasureKind;
+use postern_wire::RequestId;
 
-use super::call::{Call, Outcome};
-use super::{check, rearrange};
-use crate::state::{DeviceIndex, GrantIndex, Rearrangement, State};
+use super::call::Call;
+use super::check;
+use crate::state::{Change, DeviceIndex, GrantIndex, Rearrangement, State};
 
 type Ends = (DeviceIndex, DeviceIndex);
 
@@ -68,21 +68,17 @@ impl Reopening {
         Ok(())
     }
 
-    /// For when their grants are renewed. `then` gets the revocation to wait for.
-    pub(super) fn log(
-        self,
-        call: &mut Call,
-        then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
-    ) -> Outcome {
-        match self.0.reviewed.len() + self.0.relisted.len() {
-            // An earlier attempt may have reopened them.
-            0 => then(call, call.state().revocations.last_pending(&[MeasureKind::ReopenGrant])),
-            edges => rearrange::log(
-                call,
-                self.0,
-                ("reopen", vec![check::count(edges, "edge")], "granted again"),
-                then,
-            ),
+    /// These must follow the renewal of their grants.
+    pub(super) fn changes(self, call: &Call, request: RequestId, manner: Manner) -> Vec<Change> {
+        let (edges, reason) = (self.0.reviewed.len() + self.0.relisted.len(), "granted again");
+        if edges == 0 {
+            return Vec::new();
         }
+        let (change, order, now) = (self.0, call.bare_order(request, Vec::new(), reason), call.time().early);
+        let change = match manner.is_by_hand {
+            true => Change::Rearrange { change, order, now },
+            false => Change::Relist { change, order, now },
+        };
+        vec![change, call.audit_of_revocation(request, "reopen", check::count(edges, "edge"), reason)]
     }
 }

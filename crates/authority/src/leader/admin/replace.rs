@@ -69,12 +69,13 @@ pub(super) fn one(
     let state = call.state();
     let old = check::device(state, &name)?;
     let new = new_phone(request);
-    let mut changes = Vec::new();
+    let (mut changes, mut releases) = (Vec::new(), false);
     if state.revocations.number_of(request).is_none() {
         let present = state.directory.devices()[old].id;
         check_as_shown(shown, present)?;
         let mut measures = vec![measure(MeasureKind::RevokeDevice, [present.0].into_iter())];
         measures.extend(is_broken.then(|| release_all(call, old)).transpose()?);
+        releases = measures.get(1).is_some_and(|release| !release.subjects.is_empty());
         let subject = if is_broken { format!("{name}, whose phone is broken") } else { name };
         changes = call.order(request, measures, "device replace", subject, reason);
         changes.push(Change::Replace {
@@ -107,7 +108,10 @@ pub(super) fn one(
         let suspended = state.directory.edges().held_edges_of(index);
         // The old phone is being shut out already. A send that follows the answer must reach the new one.
         let open = call.turn.now + call.wait_for_senders(revocation);
-        let answer = Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants, suspended });
+        let was_cut_off =
+            releases && state.revocations.get(revocation).is_some_and(|it| it.measures().len() == 1);
+        let answer =
+            Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants, suspended, was_cut_off });
         call.spread([state.directory.devices()[index].partition], grants, move |call| {
             rules::await_grants(call, vec![index], move |_| {
                 when(move |call| call.has_reached(open), |_| done(answer))

@@ -19,6 +19,7 @@ use super::selection::check_as_shown;
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
 use super::{names, rules};
+use crate::leader::lanes::{Lane, Place};
 use crate::state::{DeviceIndex, NewDevice, Part, State};
 
 /// A few milliseconds of look-ups.
@@ -275,6 +276,7 @@ fn carry_out(
     let Comparison { rows: RosterRows { known, joiners, newcomers, people, .. }, corrections, .. } =
         comparison;
     let invite_expiry = invite_expiry(call, sync.invite_valid_ms)?;
+    let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
         (regroupings.iter().map(|it| it.device).collect(), ("device sync", sync.reason));
     members::log(call, regroupings, (deed.0, &deed.1.clone()), move |call, revocation| {
@@ -290,16 +292,20 @@ fn carry_out(
             let is_plain =
                 |it: &&Listed| it.missions.len() == 1 && it.missions[0].1 != Wanted::In(Some(true));
             for joiner in joiners.values().filter(|it| !is_plain(it)) {
-                rest.push(Regrouping::of(
-                    state,
-                    check::device(state, &joiner.name)?,
-                    joiner.missions.clone(),
-                )?);
+                let (device, leavings) = (check::device(state, &joiner.name)?, state.directory.leavings());
+                // It is new, so another command has taken it out since it was added.
+                let has_left = |mission: &str| {
+                    leavings.is_leaver(device)
+                        || leavings.has_left(device, state.directory.missions().tag_of_name(mission))
+                };
+                let wanted = joiner.missions.iter().filter(|(mission, _)| !has_left(mission));
+                rest.push(Regrouping::of(state, device, wanted.cloned())?);
             }
             rest.retain(|it| !it.parts.is_empty());
             changed.extend(rest.iter().map(|it| it.device));
             let listed = known.into_values().chain(joiners.into_values()).map(|listed| listed.name).collect();
             members::log(call, rest, (deed.0, &deed.1), move |call, later| {
+                drop(only_roster);
                 added.members.revocation = revocation.or(later);
                 // All of them: an earlier attempt may have changed devices that are no longer listed.
                 let (partitions, rows) = (0..call.state().directory.partitions(), added.members.edges.ended);
@@ -309,7 +315,7 @@ fn carry_out(
             })
         };
         people.log(call, ("device sync", invite_expiry), move |_| {
-            newcomers.issue(corrections, invite_expiry, audit, finish)
+            newcomers.issue(corrections, invite_expiry, audit, |_| Call::enter_lane(Lane::Missions, finish))
         })
     })
 }

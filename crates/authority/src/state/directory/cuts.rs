@@ -1,6 +1,7 @@
 //! What a sync of grants takes away. The log has what its file says, and each edge is judged when that is applied.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Time, pb};
@@ -16,6 +17,8 @@ pub(crate) struct Cut {
     pub grant: GrantIndex,
     /// Absent if the file has no row for it.
     pub until: Option<Time>,
+    /// It comes with a regrant, which is to bring back none of the term that was withdrawn.
+    pub only_if_withdrawn: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,9 +31,13 @@ pub(crate) enum Loss {
 
 impl Directory {
     /// For an edge's latest grant.
-    pub(crate) fn loss(&self, Cut { grant: index, until }: Cut, now: Time) -> Option<Loss> {
+    pub(crate) fn loss(
+        &self,
+        Cut { grant: index, until, only_if_withdrawn }: Cut,
+        now: Time,
+    ) -> Option<Loss> {
         let (grant, edges) = (&self.grants()[index], self.edges());
-        if !edges.is_standing(index) {
+        if !edges.is_standing(index) || (only_if_withdrawn && !self.holds().is_withdrawn(grant.id)) {
             return None;
         } else if let Some(until) = until {
             return (self.grants().explicit_until(index) > until).then_some(Loss::Shortening(until));
@@ -38,9 +45,14 @@ impl Directory {
         let ruled_until = Outlook::PRESENT.ruled_until(self, grant);
         let is_explicit = self.grants().has_explicit_term(index, now);
         match ruled_until {
-            // To withdraw it would take back the release of a leaver's last reports.
-            _ if edges.is_held(grant) => {
-                (is_explicit && !self.holds().is_withdrawn(grant.id)).then_some(Loss::Shortening(Time(0)))
+            // To withdraw it would take back the release of a leaver's last reports. Those ask whether the grant
+            // outlasted the hold's start, so a term that did is left just that.
+            _ if let Some(hold) = self.holds().on(grant.id) => {
+                let just_after = hold.since + Duration::from_millis(1);
+                let (until, is_cut) = (self.grants().explicit_until(index), self.grants().is_by_rule(index));
+                let end = if until > just_after { just_after } else { Time(0) };
+                (is_explicit && !hold.is_withdrawal && !(is_cut && until == just_after))
+                    .then_some(Loss::Shortening(end))
             }
             Some(_) if !is_explicit => None,
             Some(end) if now < end => Some(Loss::Shortening(Time(0))),

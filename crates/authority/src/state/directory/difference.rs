@@ -45,6 +45,13 @@ impl Rearrangement {
         Self { rules: rules.to_vec(), keeps_talk: true, ..Self::default() }
     }
 
+    fn is_only_review(&self) -> bool {
+        self.rules.is_empty()
+            && self.moves.is_empty()
+            && self.leavers.is_empty()
+            && self.suspensions.is_empty()
+    }
+
     /// All whose edges it can change.
     pub(crate) fn devices(&self, directory: &Directory) -> BTreeSet<DeviceIndex> {
         let ruled = self.rules.iter().filter_map(|(name, _)| directory.missions().by_name(name));
@@ -86,6 +93,7 @@ pub(crate) struct Difference {
     /// Leavings whose releases are yet to be looked for.
     leaving: Vec<(DeviceIndex, MissionTag)>,
     undecided: BTreeSet<DeviceIndex>,
+    is_only_review: bool,
     now: Time,
 }
 
@@ -107,6 +115,7 @@ impl Difference {
             leaving: Vec::new(),
             moves_seen: Some(0),
             undecided: change.undecided.clone(),
+            is_only_review: change.is_only_review() && !directory.is_replaying_release,
             now,
         }
     }
@@ -208,17 +217,24 @@ impl Difference {
         let held = &in_force(&self.held) | &(&self.unreleased - &reopened);
         let withdrawn = in_force(&self.overruled(directory));
         let edges = [
-            of_grants(MeasureKind::HoldGrant, held),
+            pb::Measure { has_run_out: self.is_only_review, ..of_grants(MeasureKind::HoldGrant, held) },
             of_grants(MeasureKind::ReopenGrant, &reopened - &withdrawn),
             pb::Measure { is_withdrawal: true, ..of_grants(MeasureKind::ReopenGrant, withdrawn) },
         ];
         let left = self.left.iter().map(|it| of_phones(MeasureKind::LeaveMission, it));
         let returned = self.returned.iter().map(|it| of_phones(MeasureKind::ReturnToMission, it));
         let leads = self.left_as_leads.iter().map(|it| of_phones(MeasureKind::LeaveMission, it));
-        let left = left.chain(leads.map(|it| pb::Measure { were_leads: true, ..it }));
+        let were_leads = (!directory.is_replaying_release).then_some(false);
+        let left = left.map(|it| pb::Measure { were_leads, ..it });
+        let left = left.chain(leads.map(|it| pb::Measure { were_leads: Some(true), ..it }));
         let limits = directory.limit_measures(self.limited.clone());
         let all = edges.into_iter().chain(limits).chain(left).chain(returned);
         all.filter(|it| !it.subjects.is_empty()).collect()
+    }
+
+    /// Without those that reopen only so that a renewal can reach their lapsed grants.
+    pub(crate) fn count_reopened(&self, directory: &Directory) -> usize {
+        self.reopened.iter().filter(|edge| self.now < self.outlook.permitted_until(directory, **edge)).count()
     }
 
     /// The edges that a sync of grants has withdrawn, and that a rule now reopens.

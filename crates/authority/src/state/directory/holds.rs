@@ -25,6 +25,8 @@ pub(crate) struct Hold {
     pub since: Time,
     /// A sync of grants has left the edge out. It takes a rule, or an operator who lists it again, to reopen it.
     pub is_withdrawal: bool,
+    /// What permitted the edge has run out. No operator has closed it.
+    pub has_run_out: bool,
     /// A restore has brought it back from a relay, perhaps without the cards that say why it was made.
     pub is_recovered: bool,
     /// An operator has let through what reached a relay before this time.
@@ -36,7 +38,7 @@ pub(crate) struct Leaving {
     /// Its revocation, and when that was.
     pub number: u64,
     pub since: Time,
-    pub has_led: bool,
+    pub has_led: Option<bool>,
 }
 
 #[derive(Default)]
@@ -48,6 +50,8 @@ pub(crate) struct Holds {
     grants: BTreeMap<GrantId, Hold>,
     left_to_rules: BTreeMap<GrantId, u64>,
     leavings: BTreeMap<(DeviceId, MissionTag), Leaving>,
+    /// When each phone last left or returned.
+    pub(super) last_moves: BTreeMap<DeviceId, Time>,
     /// Those of the leavings that only suspend a membership or a rule, which a key in doubt has made.
     suspensions: BTreeSet<(DeviceId, MissionTag)>,
 }
@@ -100,8 +104,14 @@ impl Holds {
         let memberships = subjects(measure).filter_map(|phone| Some((DeviceId(phone), mission?)));
         match measure.kind() {
             MeasureKind::HoldGrant => {
-                let new =
-                    Hold { number, since: at, is_withdrawal: false, is_recovered, released_before: None };
+                let new = Hold {
+                    number,
+                    since: at,
+                    is_withdrawal: false,
+                    has_run_out: measure.has_run_out,
+                    is_recovered,
+                    released_before: None,
+                };
                 for grant in grants {
                     let hold = self.grants.entry(grant).or_insert(new);
                     hold.is_withdrawal |= measure.is_withdrawal;
@@ -128,6 +138,7 @@ impl Holds {
                 }
                 let leaving = Leaving { number, since: at, has_led: measure.were_leads };
                 for membership in memberships {
+                    self.last_moves.insert(membership.0, at);
                     self.leavings.remove(&membership);
                     self.suspensions.remove(&membership);
                     if kind == MeasureKind::LeaveMission {

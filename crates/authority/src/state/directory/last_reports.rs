@@ -6,9 +6,9 @@
 
 use postern_wire::Time;
 
-use super::holds::{Hold, ROSTER};
+use super::holds::{Leaving, ROSTER};
 use super::rules::NEVER;
-use super::{Directory, Footing, GrantIndex, Outlook};
+use super::{Directory, Footing, GrantIndex, Outlook, Rule};
 
 impl Outlook {
     /// Until when the held grant's bundles may be released, if at all.
@@ -20,9 +20,9 @@ impl Outlook {
             return None;
         }
         let (mut until, mut is_off_roster, mut have_left_together) = (None, false, false);
-        // The edge has outlived her earlier leavings, so they are not why it is held.
-        for (tag, leaving) in leavings.of(grant.sender).into_iter().filter(|(_, it)| it.number >= hold.number)
-        {
+        // If an operator has closed the edge after a leaving, that leaving is not why it is held.
+        let counts = |leaving: &Leaving| hold.has_run_out || leaving.number >= hold.number;
+        for (tag, leaving) in leavings.of(grant.sender).into_iter().filter(|(_, it)| counts(it)) {
             is_off_roster |= tag == ROSTER;
             let Some(mission) = directory.missions().by_tag(tag) else { continue };
             let Some(own) = self.membership(directory, recipient, mission) else {
@@ -33,19 +33,23 @@ impl Outlook {
             let is_suspended = [Footing::Rule(mission), Footing::Membership(recipient, mission)]
                 .into_iter()
                 .any(|footing| self.is_suspended(directory, footing));
+            // Where nothing says whether she led, the edge shows it: it was open until she left, and all else is the same.
+            let has_led = |rule: &Rule| {
+                leaving
+                    .has_led
+                    .unwrap_or(leaving.number == hold.number && own.issue.at.max(rule.issue.at) < hold.since)
+            };
             let rule =
-                self.rule(directory, mission).filter(|rule| rule.lets_talk(leaving.has_led || own.leads));
+                self.rule(directory, mission).filter(|rule| rule.lets_talk(own.leads || has_led(rule)));
             until = until.max(rule.filter(|_| !is_suspended).map(|rule| rule.until.unwrap_or(NEVER)));
         }
-        let is_explicit = is_off_roster && !have_left_together && was_explicit(directory, index, hold);
-        if is_explicit { Some(NEVER) } else { until }
+        let latest = directory.edges().latest_grant(grant.sender, grant.recipient).unwrap_or(index);
+        let explicit_until = directory.grants().explicit_until(latest);
+        // An explicit grant that was in force when she left would have been renewed.
+        if is_off_roster && !have_left_together && explicit_until > hold.since {
+            return Some(NEVER);
+        }
+        // A shorter limit would take from the explicit grant, which her return reopens.
+        until.map(|until| until.max(explicit_until))
     }
-}
-
-/// Whether an explicit grant was in force when the edge was held. A sync may have ended it since.
-fn was_explicit(directory: &Directory, index: GrantIndex, hold: Hold) -> bool {
-    let grant = &directory.grants()[index];
-    let latest = directory.edges().latest_grant(grant.sender, grant.recipient).unwrap_or(index);
-    let cut = directory.holds().limits.on_explicit_term(grant.id);
-    directory.grants().explicit_until(latest) > hold.since || cut.is_some_and(|cut| cut.number > hold.number)
 }

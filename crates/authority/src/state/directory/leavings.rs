@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use postern_wire::{DeviceId, MissionTag};
+use postern_wire::{DeviceId, MissionTag, Time};
 use serde::{Deserialize, Serialize};
 
 use super::devices::Devices;
@@ -37,7 +37,7 @@ impl Leavings<'_> {
         self.is_leaver(device) && {
             let leavings = self.of(device);
             let both = leavings.get(&mission).zip(leavings.get(&ROSTER));
-            both.is_some_and(|(own, roster)| own.has_led && own.number == roster.number)
+            both.is_some_and(|(own, roster)| own.has_led == Some(true) && own.number == roster.number)
         }
     }
 
@@ -70,7 +70,16 @@ impl Leavings<'_> {
         self.of(device).into_keys().filter(|tag| *tag != ROSTER)
     }
 
-    /// Those of them that it has left last, in one revocation.
+    /// When the name last left anything, or returned.
+    pub(super) fn last_move(self, device: DeviceIndex) -> Time {
+        self.phones(device)
+            .filter_map(|phone| self.holds.last_moves.get(&phone))
+            .copied()
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Those of the former missions that it has left last, in one revocation.
     pub(crate) fn last_missions(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {
         let mut all = self.of(device);
         all.remove(&ROSTER);

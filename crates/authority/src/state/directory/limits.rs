@@ -9,7 +9,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Time, pb};
 
 use super::records::Term;
-use super::{Directory, GrantIndex};
+use super::{Directory, Grant, GrantIndex};
 use crate::state::measures::{measure, subjects};
 
 #[derive(Debug, Clone, Copy)]
@@ -62,6 +62,14 @@ impl Limits {
 }
 
 impl Directory {
+    /// The limit at which the grant ends. A new phone has its term from the grant before it.
+    pub(super) fn present_limit(&self, grant: &Grant) -> Option<Limit> {
+        let limits = Some(&self.holds().limits).filter(|it| !it.whole.is_empty())?;
+        let all = self.edges().grants_between(grant.sender, grant.recipient);
+        let last = all.filter_map(|it| limits.on(self.grants()[it].id)).max_by_key(|it| it.number);
+        last.filter(|it| it.end == grant.not_after)
+    }
+
     /// One measure for each of the ends.
     pub(crate) fn limit_measures(
         &self,

@@ -175,6 +175,7 @@ impl Outlook {
             (None, Some(end)) => Shift::HoldAt(end),
             // A new leader's time may be a little behind that of the one who held the edge.
             (Some(hold), Some(end)) if end <= now.max(hold.since) => return None,
+            (Some(hold), None) if self.is_over(directory, index, now.max(hold.since)) => return None,
             (Some(hold), _)
                 if hold.is_recovered && !self.permits_anew(directory, index, now.max(hold.since)) =>
             {
@@ -200,7 +201,8 @@ impl Outlook {
     fn permits_anew(&self, directory: &Directory, index: GrantIndex, now: Time) -> bool {
         let Grant { sender, recipient, .. } = directory.grants()[index];
         let is_new = |mission| {
-            let mut earlier = Self::PRESENT.permits_between(directory, sender, recipient);
+            let earlier = Self::PRESENT.permits_between(directory, sender, recipient);
+            let mut earlier = earlier.filter(|permit| now < permit.until || directory.is_replaying_release);
             (self.sets_talk && self.rules.contains_key(&mission))
                 || earlier.all(|permit| permit.mission != mission)
         };
@@ -209,8 +211,11 @@ impl Outlook {
             let holder = directory.devices().holder(end);
             self.leavers.get(&holder) == Some(&false) && directory.leavings().is_leaver(end)
         };
-        let is_explicit =
-            now < directory.grants().explicit_until(index) && !self.is_withdrawn(directory, index);
+        let is_explicit = match directory.is_replaying_release {
+            true => now < directory.grants().explicit_until(index),
+            false => directory.grants().has_explicit_term(index, now),
+        };
+        let is_explicit = is_explicit && !self.is_withdrawn(directory, index);
         (is_explicit && (self.relisted.contains(&index) || returns(sender) || returns(recipient)))
             || permits.any(|permit| now < permit.until && is_new(permit.mission))
     }
@@ -245,12 +250,26 @@ impl Outlook {
         Some(self.permitted_until(directory, index)).filter(|end| *end < not_after)
     }
 
-    /// The end to which the grant is limited, unless something permits more or a routine renewal may extend it.
+    /// Whether all that permits the edge has run out, and is more than an explicit grant that has simply lapsed.
+    fn is_over(&self, directory: &Directory, index: GrantIndex, now: Time) -> bool {
+        let grant = &directory.grants()[index];
+        !directory.is_replaying_release
+            && (self.explicit_until(directory, index) < grant.not_after
+                || directory.present_limit(grant).is_some())
+            && self.permitted_until(directory, index) <= now
+    }
+
+    /// The end to which the grant is limited, if that is a mission's, or an explicit grant's that has outlived a leaving.
     fn final_limit(&self, directory: &Directory, index: GrantIndex) -> Option<Time> {
         let grant = &directory.grants()[index];
-        let limit = directory.holds().limits.on(grant.id).filter(|it| it.end == grant.not_after)?;
-        let is_final = directory.grants().is_by_rule(index)
-            || directory.departed_end(grant.sender, grant.recipient).is_some();
+        let limit = directory.present_limit(grant)?;
+        // What has merely lapsed stays so, whoever leaves afterwards.
+        let has_moved_since = |end| directory.leavings().last_move(end) > limit.end;
+        let is_for_leaving = || {
+            directory.departed_end(grant.sender, grant.recipient).is_some()
+                && ![grant.sender, grant.recipient].into_iter().any(has_moved_since)
+        };
+        let is_final = directory.grants().is_by_rule(index) || is_for_leaving();
         (is_final && self.permitted_until(directory, index) <= limit.end).then_some(limit.end)
     }
 
@@ -358,8 +377,7 @@ impl Directory {
 
     /// A restore can bring a limit back and lose its cause, as it can a hold. Only a later permit passes such a one.
     fn recovered_limit(&self, grant: &Grant) -> Option<Limit> {
-        let limit = self.holds.limits.on(grant.id).filter(|it| it.is_recovered)?;
-        (grant.not_after <= limit.end && limit.number > self.holds.last_resumption).then_some(limit)
+        self.present_limit(grant).filter(|it| it.is_recovered && it.number > self.holds.last_resumption)
     }
 
     fn ruled_edge(&self, ends: (DeviceIndex, DeviceIndex), now: Time) -> Option<RuledEdge> {

@@ -14,12 +14,13 @@ pub(super) const MISSIONS: [Name; 2] = ["red", "blue"];
 const ROLES: [Role; 4] = [Role::Viewer, Role::Issuer, Role::Revoker, Role::Admin];
 /// With the roles that they start with. The first is the network's own, and stays an admin.
 pub(super) const OPERATORS: [(Name, Role); 5] = [
-    ("first", Role::Admin),
+    (FIRST, Role::Admin),
     ("ivy", Role::Issuer),
     ("rex", Role::Revoker),
     ("val", Role::Viewer),
     (LIMITED, Role::Admin),
 ];
+pub(super) const FIRST: Name = "first";
 /// This operator's key is limited to the first mission.
 pub(super) const LIMITED: Name = "lim";
 
@@ -30,6 +31,11 @@ pub(super) enum Command {
     SetRule {
         mission: Name,
         talk: Talk,
+        until_day: u64,
+    },
+    /// Only the rule's end.
+    SetEnd {
+        mission: Name,
         until_day: u64,
     },
     ChangeMembers {
@@ -76,13 +82,65 @@ pub(super) enum Command {
     BackUp,
     /// Done at the machines, so it takes no role.
     Mishap(Mishap),
+    /// The authority is down for so long.
+    Outage {
+        days: u64,
+    },
+}
+
+#[derive(Debug)]
+pub(super) enum Turn {
+    Alone(Name, Command),
+    /// While a relay is silent, so that the first attempt is still pending.
+    Repeated(Command),
+    /// Both are under way before either is applied.
+    Overlapping([Command; 2]),
+}
+
+impl Turn {
+    pub(super) fn commands(&self) -> &[Command] {
+        match self {
+            Self::Alone(_, command) | Self::Repeated(command) => std::slice::from_ref(command),
+            Self::Overlapping(commands) => commands,
+        }
+    }
+
+    pub(super) fn steps(&self) -> usize {
+        self.commands().len()
+    }
 }
 
 impl Command {
+    fn changes_permissions(&self) -> bool {
+        use Command::*;
+        let is_about_edges = matches!(self, Grant { .. } | Renew { .. } | Restrict(..) | Release { .. });
+        is_about_edges
+            || matches!(self, SetRule { .. } | SetEnd { .. } | ChangeMembers { .. } | SyncRoster { .. })
+            || self.is_replacement()
+    }
+
+    /// One of their orders may refuse either. Where they overlap, the authority takes the safer part of each and says so.
+    fn contradicts(&self, other: &Self) -> bool {
+        (self.is_replacement() && other.is_replacement())
+            || matches!((self, other), (Self::Grant { .. }, Self::Restrict(Action::Revoke, _)))
+            || matches!(
+                (self, other),
+                (Self::Grant { edges: Edges::Typed(_) | Edges::Mission(_), .. }, Self::SyncRoster { .. })
+            )
+            || matches!(
+                (self, other),
+                (Self::ReplaceBroken(_), Self::Restrict(Action::Revoke | Action::Suspend, _))
+            )
+    }
+
+    fn is_replacement(&self) -> bool {
+        matches!(self, Self::Replace(_) | Self::ReplaceBroken(_))
+    }
+
     /// What it takes in any case. Granting a revoked edge again takes more.
     pub(super) fn role(&self) -> Role {
         match self {
-            Self::Mishap(_) => Role::Viewer,
+            Self::Mishap(_) | Self::Outage { .. } => Role::Viewer,
             Self::AddDevices(_)
             | Self::Grant { edges: Edges::Import(_) | Edges::Typed(_) | Edges::Mission(_), .. } => {
                 Role::Issuer
@@ -174,11 +232,24 @@ pub(super) struct Dice {
     entropy: Entropy,
     names: &'static [Name],
     mix: Vec<Draw>,
+    events: Option<Events>,
 }
+
+#[derive(Default)]
+struct Events {
+    has_outages: bool,
+    today: u64,
+    /// The first steps of overlapping commands. No moment follows those.
+    overlaps: Vec<Step>,
+}
+
+/// Each doubles the histories that may have to be followed.
+const OVERLAPS_MAX: usize = 4;
 
 impl Dice {
     pub(super) fn new(seed: u64) -> Self {
-        let mut dice = Self { entropy: Entropy::from_seed(seed), names: &NAMES, mix: Vec::new() };
+        let mut dice =
+            Self { entropy: Entropy::from_seed(seed), names: &NAMES, mix: Vec::new(), events: None };
         dice.names = &NAMES[..2 + dice.below(NAMES.len() - 1)];
         for (weight, draw) in KINDS {
             let times = weight * dice.pick(&[0, 1, 1, 3]);
@@ -187,8 +258,48 @@ impl Dice {
         dice
     }
 
+    pub(super) fn eventful(seed: u64) -> Self {
+        let mut dice = Self::new(seed);
+        let has_outages = dice.one_in(2);
+        let set_end: Draw =
+            |dice, _| Command::SetEnd { mission: dice.pick(&MISSIONS), until_day: dice.day() };
+        let outage: Draw = |dice, _| Command::Outage { days: 1 + dice.entropy.below(8) };
+        let share = 1 + dice.mix.len() / 20;
+        dice.mix.extend(std::iter::repeat_n(set_end, share));
+        dice.mix.extend(std::iter::repeat_n(outage, if has_outages { 3 * share } else { 0 }));
+        Self { events: Some(Events { has_outages, ..Events::default() }), ..dice }
+    }
+
+    pub(super) fn is_eventful(&self) -> bool {
+        self.events.is_some()
+    }
+
+    pub(super) fn draw_turn(&mut self, step: Step) -> Turn {
+        let (operator, command) = self.draw(step);
+        if self.events.is_none() || step <= 2 {
+            return Turn::Alone(operator, command);
+        }
+        let (fortune, other) = (self.below(10), self.draw(step).1);
+        let events = self.events.get_or_insert_default();
+        match command {
+            Command::Outage { days } => events.today += days,
+            _ if !command.changes_permissions() => {}
+            _ if fortune == 0 && !command.is_replacement() => return Turn::Repeated(command),
+            _ if fortune < 3
+                && other.changes_permissions()
+                && !(command.contradicts(&other) || other.contradicts(&command))
+                && events.overlaps.len() < OVERLAPS_MAX =>
+            {
+                events.overlaps.push(step);
+                return Turn::Overlapping([command, other]);
+            }
+            _ => {}
+        }
+        Turn::Alone(operator, command)
+    }
+
     /// The command and who gives it. The first two steps set up a network in which things can happen.
-    pub(super) fn draw(&mut self, step: Step) -> (Name, Command) {
+    fn draw(&mut self, step: Step) -> (Name, Command) {
         let command = match step {
             1 => {
                 Command::AddDevices(self.first_names().iter().map(|name| (*name, mission_of(name))).collect())
@@ -281,15 +392,19 @@ impl Dice {
         (self.names[from], self.names[(from + hops) % self.names.len()])
     }
 
-    /// Later than any bundle expires, so that no release has to make a grant longer.
+    /// Unless days pass, it is later than any bundle expires, so that no release has to make a grant longer.
     fn day(&mut self) -> u64 {
-        40 + self.entropy.below(99)
+        match self.events.as_ref().filter(|it| it.has_outages) {
+            Some(events) => events.today + 1 + self.entropy.below(20),
+            None => 40 + self.entropy.below(99),
+        }
     }
 
     /// Often a recent one.
     fn moment(&mut self, step: Step) -> Step {
         let reach = if self.one_in(2) { step } else { step.min(4) };
-        step - 1 - self.below(reach)
+        let moment = step - 1 - self.below(reach);
+        moment - usize::from(self.events.as_ref().is_some_and(|it| it.overlaps.contains(&moment)))
     }
 
     fn some<T>(&mut self, most: usize, draw: impl Fn(&mut Self) -> T) -> Vec<T> {

@@ -8,15 +8,21 @@ use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
 use super::command::{MISSIONS, Step};
 use super::network::Network;
 use super::rules::{Fate, Model, PhoneId};
+use super::{Agreement, agree};
 
+#[derive(Clone)]
 struct Bundle {
     number: usize,
     grant: GrantId,
     from: PhoneId,
     to: PhoneId,
     sent: Step,
+    day: u64,
     stamp: Stamp,
 }
+
+/// Of a bundle.
+const VALIDITY_DAYS: u64 = 30;
 
 struct Custodian {
     gate: Gate,
@@ -24,17 +30,23 @@ struct Custodian {
     terms: BTreeMap<GrantId, (Terms, pb::Grant)>,
 }
 
-/// Every bundle that has been accepted. None is ever collected, so each is judged again after every command.
-#[derive(Default)]
-pub(super) struct Mailboxes(Vec<Bundle>);
+#[derive(Clone, Default)]
+pub(super) struct Mailboxes {
+    /// Every bundle that has been accepted. None is ever collected, so each is judged after every command until it expires.
+    bundles: Vec<Bundle>,
+    /// The grants' editions before the last command, as a relay with a slow feed still has them.
+    earlier: BTreeMap<GrantId, Terms>,
+}
 
 impl Mailboxes {
     /// Sends on every edge that a gate admits, and compares every verdict with the model's.
-    pub(super) fn judge(&mut self, network: &Network, model: &mut Model, step: Step) {
+    pub(super) fn judge(&mut self, network: &Network, model: &mut Model, step: Step) -> Agreement {
         let custodians = custodians(network);
-        self.send(&custodians, network, model, step);
+        self.check_earlier_editions(&custodians)?;
+        self.bundles.retain(|bundle| model.today < bundle.day + VALIDITY_DAYS);
+        self.send(&custodians, network, model, step)?;
         let mut open = BTreeSet::new();
-        for Bundle { number, grant, from, to, sent, stamp } in &self.0 {
+        for Bundle { number, grant, from, to, sent, stamp, .. } in &self.bundles {
             let (mut asked, due) = (0, model.fate(*number));
             for Custodian { gate, terms } in &custodians {
                 let Some((terms, _)) = terms.get(grant) else { continue };
@@ -45,30 +57,54 @@ impl Mailboxes {
                     Verdict::Wait(_) => Fate::Kept,
                     Verdict::Refuse(_) => Fate::Destroyed,
                 };
-                assert_eq!(fate, due, "what {from:?} sent to {to:?} after step {sent} gets {verdict:?}");
+                agree(fate, due, || {
+                    format!("what {from:?} sent to {to:?} after step {sent} gets {verdict:?}")
+                })?;
                 asked += 1;
                 open.extend(
                     (due == Fate::Collected && *sent == step).then_some(((from.0, to.0), gate.end(terms))),
                 );
             }
-            assert!(
-                asked >= 3 || due == Fate::Destroyed,
-                "only {asked} custodians have the grant from {from:?} to {to:?}"
-            );
+            let is_kept = asked >= 3 || due == Fate::Destroyed;
+            agree(is_kept, true, || {
+                format!("only {asked} custodians have the grant from {from:?} to {to:?}")
+            })?;
         }
         let expected = model.open_edges().map(|(ends, day)| (ends, network.day(day))).collect();
-        assert_eq!(open, expected, "other edges are open than should be, or for longer or shorter");
+        agree(open, expected, || "other edges are open than should be, or for longer or shorter".into())
+    }
+
+    fn check_earlier_editions(&mut self, custodians: &[Custodian]) -> Agreement {
+        let earlier = std::mem::take(&mut self.earlier);
+        for Custodian { gate, terms } in custodians {
+            for (id, (present, _)) in terms {
+                let end = earlier.get(id).map(|it| gate.end(it));
+                agree(end <= Some(gate.end(present)), true, || {
+                    "only a new edition tells of an earlier end".into()
+                })?;
+                self.earlier.insert(*id, *present);
+            }
+        }
+        Ok(())
     }
 
     /// One plain bundle on each edge, and an order for one of the missions in turn.
-    fn send(&mut self, custodians: &[Custodian], network: &Network, model: &mut Model, sent: Step) {
+    fn send(
+        &mut self,
+        custodians: &[Custodian],
+        network: &Network,
+        model: &mut Model,
+        sent: Step,
+    ) -> Agreement {
         let mut admitted = BTreeMap::new();
         for Custodian { gate, terms } in custodians {
             for (terms, signed) in terms.values() {
                 let (from, to) = (network.phone(terms.sender), network.phone(terms.recipient));
                 if gate.ended(terms).is_none() {
                     let is_held = gate.revocations.is_grant_held(terms.grant);
-                    assert_eq!(signed.is_held, is_held, "{from:?} is misinformed about its edge to {to:?}");
+                    agree(signed.is_held, is_held, || {
+                        format!("{from:?} is misinformed about its edge to {to:?}")
+                    })?;
                 }
                 if gate.admit(terms).is_err() || gate.is_over(gate.end(terms), network.rig().now) {
                     continue;
@@ -78,10 +114,9 @@ impl Mailboxes {
                     let (tag, tags) = (network.tag(mission), || MissionTag::list(signed.missions()));
                     let answers = [gate.admit_order(terms, tag, tags()).is_ok(), tags().any(|it| it == tag)];
                     let due = model.takes_order((from.0, to.0), mission);
-                    assert_eq!(
-                        answers, [due; 2],
-                        "the gate and the grant, on {mission} from {from:?} to {to:?}"
-                    );
+                    agree(answers, [due; 2], || {
+                        format!("the gate and the grant, on {mission} from {from:?} to {to:?}")
+                    })?;
                 }
             }
         }
@@ -89,17 +124,20 @@ impl Mailboxes {
             let order = Some(MISSIONS[sent % 2]).filter(|mission| model.takes_order((from.0, to.0), mission));
             for mission in [None].into_iter().chain(order.map(Some)) {
                 let tag = mission.map(|mission| network.tag(mission));
-                let stamp = Stamp { received_at: network.now(), expires_at: network.day(365), mission: tag };
-                self.0.push(Bundle {
-                    number: model.send(from, to, mission, sent),
+                let stamp =
+                    Stamp { received_at: network.now(), expires_at: network.day(3_650), mission: tag };
+                self.bundles.push(Bundle {
+                    number: model.send(from, to, mission, sent)?,
                     grant,
                     from,
                     to,
                     sent,
+                    day: model.today,
                     stamp,
                 });
             }
         }
+        Ok(())
     }
 }
 

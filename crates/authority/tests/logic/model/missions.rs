@@ -31,6 +31,12 @@ impl Missions {
         self.suspended.remove(&(RULE, mission));
     }
 
+    pub(super) fn set_end(&mut self, mission: Name, until_day: u64, issue: Issue) {
+        let is_suspended = self.is_suspended(RULE, mission);
+        let rule = self.rules.entry(mission).or_insert((Talk::None, until_day, issue));
+        *rule = (rule.0, until_day, if until_day > rule.1 && !is_suspended { issue } else { rule.2 });
+    }
+
     /// Returns whether that changes anything.
     pub(super) fn join(&mut self, name: Name, mission: Name, leads: Option<bool>, issue: Issue) -> bool {
         let before = self.members.get(&(name, mission)).map(|(leads, _)| *leads);
@@ -78,6 +84,12 @@ impl Missions {
         self.left.contains_key(&(name, mission))
     }
 
+    /// Those that have left or returned since.
+    pub(super) fn movers_since(&self, before: &Self) -> Vec<Name> {
+        let all = self.left.keys().chain(before.left.keys());
+        all.filter(|it| self.left.get(it) != before.left.get(it)).map(|it| it.0).collect()
+    }
+
     pub(super) fn is_suspended(&self, name: Name, mission: Name) -> bool {
         self.suspended.contains(&(name, mission))
     }
@@ -97,9 +109,16 @@ impl Missions {
     }
 
     /// Until when the edge would be open, had its sender left nothing since it was `held`.
-    pub(super) fn had_sender_stayed(&self, (from, to): Ends, held: Step, was_explicit: bool) -> Option<u64> {
+    pub(super) fn had_sender_stayed(
+        &self,
+        (from, to): Ends,
+        held: Step,
+        has_run_out: bool,
+        was_explicit: bool,
+    ) -> Option<u64> {
         let has_left = |name, mission| self.left.get(&(name, mission)).is_some_and(|step| *step >= held);
-        let left = || MISSIONS.into_iter().filter(|mission| has_left(from, mission));
+        let counts = |mission| has_left(from, mission) || (has_run_out && self.has_left(from, mission));
+        let left = || MISSIONS.into_iter().filter(|mission| counts(mission));
         let permit = |mission| {
             let (&(talk, until_day, _), &(leads, _)) =
                 (self.rules.get(mission)?, self.members.get(&(to, mission))?);

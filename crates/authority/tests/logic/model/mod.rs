@@ -1,5 +1,6 @@
 //! Plays random operators' commands on the real authority and on a model of what becomes of each accepted bundle,
-//! and checks that no restore changes what the authority remembers.
+//! and checks that no restore changes what the authority remembers. In *eventful* seeds commands also overlap, are repeated
+//! while a relay is silent, and days pass with the authority down.
 //! `POSTERN_MODEL_SEEDS=FROM..TO` sets the seeds.
 
 mod command;
@@ -9,13 +10,14 @@ mod missions;
 mod network;
 mod rules;
 
+use std::fmt::Debug;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use postern_admin::{ErrorKind, Talk};
+use postern_admin::{EdgesChanged, Error, ErrorKind, Talk};
 use rayon::prelude::*;
 
-use command::{Command, Dice, LIMITED};
+use command::{Command, Dice, FIRST, LIMITED, Name, Step, Turn};
 use gates::Mailboxes;
 pub(crate) use gates::terms;
 use network::Network;
@@ -24,54 +26,126 @@ use rules::{Model, Refusal};
 const STEPS: usize = 60;
 const QUICK_SEEDS: Range<u64> = 0..200;
 
-/// Adds a line to `story` for each command.
-fn play(seed: u64, story: &mut String) {
-    let (mut dice, mut network) = (Dice::new(seed), Network::new(seed));
-    let (mut model, mut mailboxes) = (Model::new(), Mailboxes::default());
-    for step in 1..=STEPS {
-        let (operator, command) = dice.draw(step);
-        *story += &format!("\n{step:3} {operator:5} {command:?}");
-        let (answer, before) = (network.obey(operator, &command), model.clone());
+/// What the commands so far may have led to. Two that overlap leave one of these for each of their orders.
+#[derive(Clone)]
+struct History {
+    model: Model,
+    mailboxes: Mailboxes,
+}
+
+/// A command, who gave it, and the authority's answer.
+type Act<'a> = (Name, &'a Command, &'a Result<(), Error>);
+
+impl History {
+    fn follow(
+        &mut self,
+        (operator, command, answer): Act,
+        step: Step,
+        preview: Option<&EdgesChanged>,
+    ) -> Agreement {
+        let (before, model) = (self.model.clone(), &mut self.model);
         // The model does not say which of these must be refused, only that a refusal changes nothing.
         let is_excused = answer.as_ref().is_err_and(|error| match command {
             _ if operator == LIMITED && error.kind == ErrorKind::Forbidden => true,
             Command::SyncRoster { insists: false, .. } => error.message.contains("--dry-run"),
             _ => false,
         });
-        let expected = if is_excused { Err(Refusal) } else { model.obey(operator, &command, step) };
-        *story += &format!(": {expected:?}");
-        if operator == LIMITED {
-            assert_eq!(model.beyond_limit(), before.beyond_limit(), "a limited key has reached too far");
+        let expected = if is_excused { Err(Refusal) } else { model.obey(operator, command, step) };
+        if operator == LIMITED && !matches!(command, Command::Outage { .. }) {
+            agree(model.beyond_limit(), before.beyond_limit(), || {
+                "a limited key has reached too far".into()
+            })?;
         }
-        if let Some(preview) = network.preview.as_ref().filter(|_| answer.is_ok()) {
+        if let Some(preview) = preview.filter(|_| answer.is_ok()) {
             let (before, after) = (before.held_edges(), model.held_edges());
-            let done = ((&after - &before).len(), (&before - &after).len());
-            assert_eq!((preview.ended, preview.reopened), done, "the preview is not what is done");
+            let done = (
+                (&after - &before).len(),
+                before.difference(&after).filter(|ends| !model.has_lapsed(**ends)).count(),
+            );
+            agree((preview.ended, preview.reopened), done, || "the preview is not what is done".into())?;
         }
         match (answer, expected) {
-            (Ok(()), Ok(())) => {}
-            (Err(error), Err(_)) if error.kind != ErrorKind::Unavailable => {}
+            (Ok(()), Ok(())) => Ok(()),
+            (Err(error), Err(_)) if error.kind != ErrorKind::Unavailable => Ok(()),
             // With nothing to free or drop these are refused. The gates show whether there was nothing.
             (Err(error), Ok(())) if matches!(command, Command::Release { .. } | Command::Discard(_)) => {
-                assert_eq!(error.kind, ErrorKind::Refused)
+                agree(error.kind, ErrorKind::Refused, || error.to_string())
             }
             // A mission that has neither members nor a rule may be forgotten.
             (Err(error), Ok(())) if matches!(command, Command::ChangeMembers { leave: Some(_), .. }) => {
-                assert_eq!(error.kind, ErrorKind::NotFound);
-                assert!(
-                    command::NAMES.iter().all(|name| model.missions.of(name) == before.missions.of(name))
-                );
-                model = before;
+                let members = |model: &Model| command::NAMES.map(|name| model.missions.of(name));
+                agree((error.kind, members(model)), (ErrorKind::NotFound, members(&before)), || {
+                    error.to_string()
+                })?;
+                *model = before;
+                Ok(())
             }
             // Nor does a rule that permits nothing make one.
-            (Err(error), Ok(())) if matches!(command, Command::SetRule { mission, talk: Talk::None, .. } if before.missions.is_unused(mission)) =>
-            {
-                assert_eq!(error.kind, ErrorKind::NotFound);
-                model = before;
+            (Err(error), Ok(())) if silenced(command).is_some_and(|it| before.missions.is_unused(it)) => {
+                *model = before;
+                agree(error.kind, ErrorKind::NotFound, || error.to_string())
             }
-            (answer, _) => panic!("the authority answered {answer:?}"),
+            (answer, expected) => {
+                Err(format!("the authority answered {answer:?}, and the model {expected:?}"))
+            }
         }
-        mailboxes.judge(&network, &mut model, step);
+    }
+}
+
+/// The mission that would have no right to talk by the command, if it had no rule.
+fn silenced(command: &Command) -> Option<Name> {
+    match *command {
+        Command::SetRule { mission, talk: Talk::None, .. } | Command::SetEnd { mission, .. } => Some(mission),
+        _ => None,
+    }
+}
+
+type Agreement = Result<(), String>;
+
+fn agree<T: PartialEq + Debug>(found: T, due: T, what: impl FnOnce() -> String) -> Agreement {
+    if found == due { Ok(()) } else { Err(format!("{}\n found: {found:?}\n   due: {due:?}", what())) }
+}
+
+/// Adds a line to `story` for each command.
+fn play(mut dice: Dice, seed: u64, story: &mut String) {
+    let mut network = Network::new(seed, dice.is_eventful());
+    let (mut histories, mut step) =
+        (vec![History { model: Model::new(), mailboxes: Mailboxes::default() }], 1);
+    while step <= STEPS {
+        let turn = dice.draw_turn(step);
+        let is_unmodelled = |command| histories.iter().any(|it: &History| it.model.leaves_out(command));
+        if turn.commands().iter().any(is_unmodelled) {
+            continue;
+        }
+        *story += &format!("\n{step:3} {turn:?}");
+        let answers = network.play(&turn);
+        *story += &format!(": {:?}", Vec::from_iter(answers.iter().map(Result::is_ok)));
+        let act = |operator, command, at: usize| (operator, command, &answers[at]);
+        let orders = match &turn {
+            Turn::Alone(operator, command) => vec![vec![(act(*operator, command, 0), step)]],
+            Turn::Repeated(command) => {
+                vec![vec![(act(FIRST, command, 0), step), (act(FIRST, command, 1), step)]]
+            }
+            Turn::Overlapping(commands) => {
+                let order = |all: [usize; 2]| {
+                    all.into_iter().map(|at| act(FIRST, &commands[at], at)).zip(step..).collect()
+                };
+                vec![order([0, 1]), order([1, 0])]
+            }
+        };
+        step += turn.steps();
+        let outcome = |(mut history, order): (History, &Vec<(Act, Step)>)| {
+            order.iter().try_for_each(|(act, step)| history.follow(*act, *step, network.preview.as_ref()))?;
+            history.mailboxes.judge(&network, &mut history.model, step - 1).map(|()| history)
+        };
+        let tried = histories.iter().flat_map(|history| orders.iter().map(|order| (history.clone(), order)));
+        let (agreeing, others): (Vec<_>, Vec<_>) = tried.map(outcome).partition(Result::is_ok);
+        assert!(
+            !agreeing.is_empty(),
+            "{}",
+            Vec::from_iter(others.into_iter().filter_map(Result::err)).join("\n")
+        );
+        histories = agreeing.into_iter().flatten().collect();
     }
 }
 
@@ -83,9 +157,18 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn random_commands_let_phones_collect_only_what_the_model_does() {
+    play_seeds(Dice::new);
+}
+
+#[test]
+fn random_commands_agree_with_the_model_through_overlaps_repeats_and_outages() {
+    play_seeds(Dice::eventful);
+}
+
+fn play_seeds(dice: fn(u64) -> Dice) {
     let failure = |seed| {
         let mut story = String::new();
-        let panic = catch_unwind(AssertUnwindSafe(|| play(seed, &mut story))).err()?;
+        let panic = catch_unwind(AssertUnwindSafe(|| play(dice(seed), seed, &mut story))).err()?;
         let message = panic.downcast_ref::<String>().map_or("see above", String::as_str);
         Some((story.lines().count(), format!("seed {seed}:{story}\n{message}")))
     };

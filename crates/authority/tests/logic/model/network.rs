@@ -7,11 +7,13 @@ use postern_admin::*;
 use postern_seal::NamesKey;
 use postern_wire::{DeviceId, Entropy, MissionTag, PublicKey, RequestId, SigningKey, Time, pb};
 
-use super::command::{Command, Edges, Ends, LIMITED, MISSIONS, Mishap, Name, OPERATORS, Selector};
+use super::command::{
+    Command, Edges, Ends, FIRST, LIMITED, MISSIONS, Mishap, Name, OPERATORS, Selector, Turn,
+};
 use super::memory::Memory;
 use super::rules::PhoneId;
 use crate::relay::Relay;
-use crate::requests::{DAY_MS, device, edge};
+use crate::requests::{DAY_MS, device, edge, enrolment};
 use crate::rig::{Rig, seconds};
 
 pub(super) struct Network {
@@ -25,12 +27,15 @@ pub(super) struct Network {
     /// Relays' invites that are open.
     invites: Vec<String>,
     tags: BTreeMap<Name, MissionTag>,
+    /// Or else their invites would expire in an outage, and the next roster would issue them anew.
+    joins_phones: bool,
+    unjoined: Vec<String>,
     /// What the last command said it would do to edges, if it says that.
     pub preview: Option<EdgesChanged>,
 }
 
 impl Network {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64, joins_phones: bool) -> Self {
         let mut rig = Rig::without_relays(4);
         rig.entropy = Entropy::from_seed(!seed);
         rig.add_relays(1 + seed as usize % 2);
@@ -47,6 +52,8 @@ impl Network {
             signer: 1,
             invites: Vec::new(),
             tags: BTreeMap::new(),
+            joins_phones,
+            unjoined: Vec::new(),
             preview: None,
         };
         for (name, role) in &OPERATORS[1..] {
@@ -76,16 +83,89 @@ impl Network {
         Time(self.moments[0].0 + day * DAY_MS)
     }
 
-    /// Returns once every relay has what came of it.
-    pub(super) fn obey(&mut self, operator: Name, command: &Command) -> Result<(), Error> {
+    /// Returns the answers once every relay has what came of them.
+    pub(super) fn play(&mut self, turn: &Turn) -> Vec<Result<(), Error>> {
         self.preview = None;
-        let outcome = self.carry_out(operator, command);
-        self.settle();
-        outcome
+        let answers = match turn {
+            Turn::Alone(operator, command) => vec![self.carry_out(operator, command)],
+            Turn::Repeated(command) => self.repeat(command),
+            Turn::Overlapping(commands) => self.overlap(commands),
+        };
+        for invite in std::mem::take(&mut self.unjoined) {
+            // The other command may have revoked it.
+            let key = self.rig.new_key();
+            _ = self.rig.join(enrolment(&invite, key));
+        }
+        (0..turn.steps()).for_each(|_| self.settle());
+        answers
+    }
+
+    fn repeat(&mut self, command: &Command) -> Vec<Result<(), Error>> {
+        let (before, mut first) = (self.rig.status().revocation, None);
+        self.rig.relays[0].silent = true;
+        let attempt = |_| {
+            let (request, named) = self.request(command);
+            let answer = self.rig.ask(request);
+            let status = self.rig.status();
+            let logged = *first.get_or_insert(status.revocation);
+            if let Ok(response) = &answer {
+                let awaited = revocation_in(response).unwrap_or(0).max(status.revocation_committed);
+                assert!(logged == before || awaited >= logged, "it says done while {logged} is pending");
+            }
+            self.take_answer(answer, named)
+        };
+        let answers = (0..2).map(attempt).collect();
+        self.rig.relays[0].silent = false;
+        answers
+    }
+
+    fn overlap(&mut self, commands: &[Command; 2]) -> Vec<Result<(), Error>> {
+        self.rig.stuck = true;
+        let sent = commands.each_ref().map(|command| {
+            let (request, named) = self.request(command);
+            let link = self.rig.send(self.keys[FIRST], request);
+            self.rig.run(Duration::from_millis(300));
+            (link, named)
+        });
+        self.rig.stuck = false;
+        let answers = sent.map(|(link, named)| match self.rig.answer(link, seconds(60)) {
+            Some(Step::Finished(answer)) => (answer, named),
+            other => panic!("unexpected answer {other:?}"),
+        });
+        answers.into_iter().map(|(answer, named)| self.take_answer(answer, named)).collect()
     }
 
     fn carry_out(&mut self, operator: Name, command: &Command) -> Result<(), Error> {
-        let (key, request) = (self.keys[operator], RequestId(self.rig.entropy.bytes()));
+        let key = self.keys[operator];
+        match *command {
+            Command::RotateKey { retire_older } => return self.rotate_key(key, retire_older),
+            Command::ReplaceNode => return self.replace_node(key),
+            Command::AddRelay => return self.add_relay(key),
+            Command::BackUp => {
+                return self
+                    .ask_node(key, NodeRequest::Backup)
+                    .map(|()| self.backups.push(self.rig.backup()));
+            }
+            Command::Mishap(mishap) => self.suffer(mishap),
+            Command::Outage { days } => self.let_days_pass(days),
+            _ => return self.preview_and_ask(key, command),
+        }
+        Ok(())
+    }
+
+    fn let_days_pass(&mut self, days: u64) {
+        self.try_invites();
+        // A little more at first, so that no end is ever near.
+        let margin = if self.now() < self.day(1) { seconds(600) } else { Duration::ZERO };
+        self.rig.now = self.rig.now + margin + Duration::from_millis(days * DAY_MS);
+        self.rig.take_over(Some(&self.rig.backup()));
+        self.rig.await_ready();
+        self.rig.run(seconds(1));
+    }
+
+    /// With the names that may get new phones by it.
+    fn request(&mut self, command: &Command) -> (Request, Vec<Name>) {
+        let request = RequestId(self.rig.entropy.bytes());
         let (reason, mut named) = (String::new(), Vec::new());
         let request = match command.clone() {
             Command::AddDevices(rows) => {
@@ -100,6 +180,12 @@ impl Network {
                 talk: Some(talk),
                 until: Some(self.day(until_day)),
                 // So long that each grant runs to the mission's end.
+                term_ms: Some(3_000 * DAY_MS),
+                ..Default::default()
+            }),
+            Command::SetEnd { mission, until_day } => Request::SetMissions(SetMissions {
+                missions: vec![mission.into()],
+                until: Some(self.day(until_day)),
                 term_ms: Some(3_000 * DAY_MS),
                 ..Default::default()
             }),
@@ -169,30 +255,24 @@ impl Network {
                 name: name.into(),
                 key: self.keys[name],
                 role,
-                valid_ms: DAY_MS,
+                valid_ms: 3_000 * DAY_MS,
                 missions: Vec::from_iter((name == LIMITED).then(|| MISSIONS[0].into())),
             }),
-            Command::RotateKey { retire_older } => return self.rotate_key(key, retire_older),
-            Command::ReplaceNode => return self.replace_node(key),
             Command::ConfirmTime => {
                 // It draws the late bound in, and the model's moments must rise.
                 self.rig.run(self.now() - self.rig.true_time());
                 Request::ConfirmClocks { now: self.rig.true_time() }
             }
-            Command::AddRelay => return self.add_relay(key),
             Command::ChangeRelay { relay, change } => {
                 Request::ChangeRelay { name: format!("r{relay}"), change }
             }
-            Command::BackUp => {
-                return self
-                    .ask_node(key, NodeRequest::Backup)
-                    .map(|()| self.backups.push(self.rig.backup()));
-            }
-            Command::Mishap(mishap) => {
-                self.suffer(mishap);
-                return Ok(());
-            }
+            other => unreachable!("{other:?} is no plain request"),
         };
+        (request, named)
+    }
+
+    fn preview_and_ask(&mut self, key: PublicKey, command: &Command) -> Result<(), Error> {
+        let (request, named) = self.request(command);
         self.preview = self.try_out(key, request.clone());
         let foreseen = match &request {
             Request::ReplaceDevice { name, is_broken, .. } => {
@@ -205,11 +285,19 @@ impl Network {
         if let Some(refusal) = foreseen {
             assert_eq!(refusal.as_ref(), answer.as_ref().err(), "the preview is not what is done");
         }
-        if let Response::DevicesAdded(added) = answer?
-            && let Some(first) = added.invites.first()
-        {
-            let names = NamesKey::parse(&pb::Invite::from_text(&first.invite).unwrap().names_key).unwrap();
+        self.take_answer(answer, named)
+    }
+
+    fn take_answer(&mut self, answer: Result<Response, Error>, named: Vec<Name>) -> Result<(), Error> {
+        let invites = match answer? {
+            Response::DevicesAdded(added) => added.invites,
+            Response::DeviceReplaced(replaced) => vec![replaced.invite],
+            _ => Vec::new(),
+        };
+        for DeviceInvite { invite, .. } in invites {
+            let names = NamesKey::parse(&pb::Invite::from_text(&invite).unwrap().names_key).unwrap();
             self.tags = MISSIONS.map(|mission| (mission, names.mission_tag(mission))).into();
+            self.unjoined.extend(self.joins_phones.then_some(invite));
         }
         named.into_iter().for_each(|name| self.learn_phone(name));
         Ok(())
@@ -342,6 +430,18 @@ impl Network {
             assert!(self.rig.now < deadline, "the relays never caught up: {:?}", status.problems);
             self.rig.run(Duration::from_millis(100));
         }
+    }
+}
+
+/// The one that the command would wait for.
+fn revocation_in(response: &Response) -> Option<u64> {
+    match response {
+        Response::MissionsSet(it) => it.revocation,
+        Response::MembersChanged(it) => it.revocation,
+        Response::DevicesAdded(it) => it.members.revocation,
+        Response::GrantsAdded(it) => it.revocation,
+        Response::Restricted(it) => it.revocation.as_ref().map(|it| it.number),
+        _ => None,
     }
 }
 

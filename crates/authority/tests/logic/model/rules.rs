@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Role};
 
+use super::agree;
 use super::command::{Command, Edges, Ends, LIMITED, MISSIONS, Name, OPERATORS, Selector, Step};
 use super::missions::Missions;
 
@@ -59,10 +60,15 @@ struct Edge {
     explicit_day: u64,
     /// Since when nothing permits it. Its status is another matter.
     held_since: Option<Step>,
+    held_on: u64,
+    /// No command has held it.
+    has_run_out: bool,
     /// A sync of grants has left it out.
     is_withdrawn: bool,
     /// A sync has ended its explicit grant since it is held.
     was_explicit: bool,
+    /// The last end to which it was brought forward.
+    limit: Option<u64>,
     issue: Issue,
 }
 
@@ -102,6 +108,10 @@ pub(super) struct Model {
     edges: BTreeMap<Ends, Edge>,
     reopenings: Vec<(Ends, Issue)>,
     bundles: Vec<Bundle>,
+    /// The day on which each name last left or returned.
+    last_moves: BTreeMap<Name, u64>,
+    /// How many days have passed. What lasts until one of them is over.
+    pub(super) today: u64,
 }
 
 impl Status {
@@ -131,15 +141,37 @@ impl Edge {
             until_day,
             explicit_day,
             held_since: None,
+            held_on: 0,
+            has_run_out: false,
             is_withdrawn: false,
             was_explicit: false,
+            limit: None,
             issue,
         }
     }
 
     fn last_reports_until(&self, ends: Ends, missions: &Missions) -> Option<u64> {
         let held = self.held_since.filter(|_| !self.is_withdrawn)?;
-        missions.had_sender_stayed(ends, held, self.explicit_day > 0 || self.was_explicit)
+        missions.had_sender_stayed(
+            ends,
+            held,
+            self.has_run_out,
+            self.explicit_day > self.held_on || self.was_explicit,
+        )
+    }
+
+    /// Once a rule has carried the edge past it, an explicit grant that has lapsed is gone.
+    fn has_explicit_term(&self, today: u64) -> bool {
+        today < self.explicit_day || self.explicit_day >= self.until_day
+    }
+
+    /// Whether a file or a renewal would undo a leaving.
+    fn has_departed(&self, ends @ (from, to): Ends, missions: &Missions) -> bool {
+        let has_parted = match self.held_since.is_some() && !self.status.is_revoked() {
+            true => missions.parting(from, to).or(missions.parting(to, from)).is_some(),
+            false => missions.have_parted_since(ends, self.issue.step),
+        };
+        has_parted || missions.of(from).is_empty() || missions.of(to).is_empty()
     }
 
     fn is_closed(&self) -> bool {
@@ -156,13 +188,21 @@ impl Model {
             edges: BTreeMap::new(),
             reopenings: Vec::new(),
             bundles: Vec::new(),
+            last_moves: BTreeMap::new(),
+            today: 0,
         }
     }
 
     /// Returns the bundle's number.
-    pub(super) fn send(&mut self, from: PhoneId, to: PhoneId, mission: Option<Name>, sent: Step) -> usize {
+    pub(super) fn send(
+        &mut self,
+        from: PhoneId,
+        to: PhoneId,
+        mission: Option<Name>,
+        sent: Step,
+    ) -> Result<usize, String> {
         let is_open = self.edges.get(&(from.0, to.0)).is_some_and(|edge| !edge.is_closed());
-        assert!(is_open, "the closed edge from {from:?} to {to:?} takes bundles");
+        agree(is_open, true, || format!("the closed edge from {from:?} to {to:?} takes bundles"))?;
         self.bundles.push(Bundle {
             from,
             to,
@@ -172,7 +212,7 @@ impl Model {
             is_released: false,
             passes_hold: false,
         });
-        self.bundles.len() - 1
+        Ok(self.bundles.len() - 1)
     }
 
     /// On an edge that takes bundles.
@@ -194,6 +234,7 @@ impl Model {
         let is_suspended = |end: PhoneId| mission.is_some_and(|it| self.missions.is_suspended(end.0, it));
         let may_flow = edge.status == Status::Good
             && (edge.held_since.is_none() || passes_hold)
+            && self.today < edge.until_day
             && self.status(to) == Status::Good
             && (self.status(from) == Status::Good || is_released);
         match () {
@@ -203,6 +244,11 @@ impl Model {
             () if is_suspended(to) || (is_suspended(from) && !passes_hold) => Fate::Kept,
             () => Fate::Collected,
         }
+    }
+
+    pub(super) fn has_lapsed(&self, ends: Ends) -> bool {
+        let ruled = self.missions.permit(ends).map_or(0, |(until_day, _)| until_day);
+        ruled.max(self.edges[&ends].explicit_day) <= self.today
     }
 
     pub(super) fn held_edges(&self) -> BTreeSet<Ends> {
@@ -223,8 +269,10 @@ impl Model {
             .iter()
             .filter(|(ends, it)| is_within(ends) && (it.status != Status::Good || it.explicit_day > 0));
         let edges: Vec<_> = edges.map(|(ends, edge)| (*ends, edge.status, edge.explicit_day)).collect();
-        let is_theirs =
-            |it: &Bundle| it.mission != Some(MISSIONS[0]) && other.permit((it.from.0, it.to.0)).is_some();
+        let is_theirs = |it: &Bundle| {
+            it.mission != Some(MISSIONS[0])
+                && other.permit((it.from.0, it.to.0)).is_some_and(|(day, _)| self.today < day)
+        };
         let fates: Vec<_> = (0..self.bundles.len())
             .filter(|it| is_theirs(&self.bundles[*it]))
             .map(|it| self.fate(it))
@@ -236,17 +284,41 @@ impl Model {
     pub(super) fn open_edges(&self) -> impl Iterator<Item = (Ends, u64)> {
         let is_good = |name| self.phone_of(name).is_ok_and(|phone| self.status(phone) == Status::Good);
         let is_open = move |((from, to), edge): &(&Ends, &Edge)| {
-            edge.status == Status::Good && !edge.is_closed() && is_good(from) && is_good(to)
+            edge.status == Status::Good
+                && !edge.is_closed()
+                && is_good(from)
+                && is_good(to)
+                && self.today < edge.until_day
         };
         self.edges.iter().filter(is_open).map(|(ends, edge)| (*ends, edge.until_day))
+    }
+
+    /// A release makes a held grant last about as long as its bundles, and a renewal covers a revoked sender's for as long.
+    /// The model keeps no such terms, so it leaves these out where they would show.
+    pub(super) fn leaves_out(&self, command: &Command) -> bool {
+        let is_short =
+            |(_, edge): &(&Ends, &Edge)| edge.until_day < self.today + 33 && !edge.status.is_revoked();
+        let mut short = self.edges.iter().filter(is_short);
+        let is_revoked = |name| self.phone_of(name).is_ok_and(|phone| self.status(phone).is_revoked());
+        match command {
+            Command::Release { name, .. } => {
+                short.any(|(ends, edge)| ends.0 == *name && (edge.held_since.is_some() || is_revoked(name)))
+            }
+            Command::Renew { .. } | Command::Grant { edges: Edges::Sync(_), .. } => {
+                short.any(|(ends, _)| is_revoked(ends.0))
+            }
+            _ => false,
+        }
     }
 
     /// A command that is refused changes nothing.
     pub(super) fn obey(&mut self, operator: Name, command: &Command, step: Step) -> Result<(), Refusal> {
         let mut next = self.clone();
         next.carry_out(command, Issue { by: operator, step })?;
+        next.last_moves
+            .extend(next.missions.movers_since(&self.missions).into_iter().map(|it| (it, self.today)));
         next.follow_rules();
-        next.review_holds(&self.missions, Issue { by: operator, step });
+        next.review_holds(&self.missions, Issue { by: operator, step }, next.today > self.today);
         *self = next;
         Ok(())
     }
@@ -258,7 +330,7 @@ impl Model {
         {
             let Some((until_day, issue)) = self.missions.permit(ends) else { continue };
             let edge = match self.edges.get(&ends).cloned() {
-                _ if self.has_revoked_phone(ends) => continue,
+                _ if self.has_revoked_phone(ends) || until_day <= self.today => continue,
                 Some(edge) if edge.status.is_revoked() || edge.until_day >= until_day => {
                     continue;
                 }
@@ -273,21 +345,35 @@ impl Model {
         }
     }
 
-    fn review_holds(&mut self, before: &Missions, issue: Issue) {
+    fn review_holds(&mut self, before: &Missions, issue: Issue, has_time_passed: bool) {
         let (missions, step) = (&self.missions, issue.step);
         for (&(from, to), edge) in &mut self.edges {
-            if edge.is_withdrawn && missions.permit((from, to)).is_some() {
-                (edge.is_withdrawn, edge.explicit_day) = (false, 0);
-            }
-            let is_permitted = (edge.explicit_day > 0 || missions.permit((from, to)).is_some())
-                && !(edge.is_withdrawn || missions.is_leaver(from) || missions.is_leaver(to));
+            let ruled = missions.permit((from, to)).map_or(0, |(until_day, _)| until_day);
+            let permitted = ruled.max(if edge.is_withdrawn { 0 } else { edge.explicit_day });
+            // A grant that runs out as it was given has only lapsed, and so has one that a renewal may extend.
+            let limit = edge.limit.filter(|day| *day == edge.until_day);
+            let is_for_leaving = |day| {
+                let has_moved_since = |name| self.last_moves.get(name).is_some_and(|moved| *moved >= day);
+                edge.has_departed((from, to), missions) && !has_moved_since(from) && !has_moved_since(to)
+            };
+            let is_by_rule = edge.is_withdrawn || edge.explicit_day < edge.until_day;
+            let is_cut_short = permitted < edge.until_day
+                || limit.is_some_and(|it| permitted <= it && (is_by_rule || is_for_leaving(it)));
+            let stays_held = edge.held_since.is_some() && (is_by_rule || limit.is_some());
+            let is_permitted = (self.today < permitted || !(is_cut_short || stays_held))
+                && !(missions.is_leaver(from) || missions.is_leaver(to));
             let reopens = is_permitted && edge.held_since.is_some() && !edge.status.is_revoked();
             self.reopenings.extend(reopens.then_some(((from, to), issue)));
+            if edge.held_since.is_none() {
+                (edge.held_on, edge.has_run_out) = (self.today, has_time_passed);
+            }
             edge.held_since = (!is_permitted).then(|| edge.held_since.unwrap_or(step));
             if is_permitted {
-                let ruled = missions.permit((from, to)).map_or(0, |(until_day, _)| until_day);
-                (edge.until_day, edge.was_explicit) =
-                    (edge.until_day.min(ruled.max(edge.explicit_day)), false);
+                if std::mem::take(&mut edge.is_withdrawn) {
+                    edge.explicit_day = 0;
+                }
+                edge.limit = if permitted < edge.until_day { Some(permitted) } else { edge.limit };
+                (edge.until_day, edge.was_explicit) = (edge.until_day.min(permitted), false);
             }
         }
         for Bundle { from, to, passes_hold, .. } in self.bundles.iter_mut().filter(|it| it.passes_hold) {
@@ -325,6 +411,8 @@ impl Model {
             Command::SetRule { mission, talk, until_day } => {
                 self.missions.set_rule(mission, *talk, *until_day, issue)
             }
+            Command::SetEnd { mission, until_day } => self.missions.set_end(mission, *until_day, issue),
+            Command::Outage { days } => self.today += days,
             Command::ChangeMembers { names, join, leave } => {
                 require(join.map(|(mission, _)| mission) != *leave)?;
                 for name in names {
@@ -342,10 +430,10 @@ impl Model {
             Command::SyncRoster { rows, .. } => self.sync_roster(rows, issue)?,
             Command::Renew { within_days, until_day } => {
                 for (ends, edge) in self.edges.clone() {
-                    let is_due = (1..=*within_days).contains(&edge.explicit_day)
+                    let is_due = (1..=self.today + within_days).contains(&edge.explicit_day)
+                        && edge.has_explicit_term(self.today)
                         && edge.explicit_day < *until_day
-                        && ![ends.0, ends.1].iter().any(|end| self.missions.of(end).is_empty())
-                        && !self.missions.have_parted_since(ends, edge.issue.step);
+                        && !edge.has_departed(ends, &self.missions);
                     let both = [ends.0, ends.1];
                     let is_own = both.iter().all(|end| self.missions.of(end).contains(&MISSIONS[0]))
                         && both.iter().any(|end| !self.missions.of(end).contains(&MISSIONS[1]));
@@ -413,7 +501,7 @@ impl Model {
             }
             let explicit = self.edges.iter_mut().filter(|(ends, it)| {
                 [ends.0, ends.1].contains(&name)
-                    && it.explicit_day > 0
+                    && it.explicit_day > self.today
                     && !it.is_withdrawn
                     && !it.status.is_revoked()
             });
@@ -456,11 +544,7 @@ impl Model {
             let phones = [self.phone_of(ends.0)?, self.phone_of(ends.1)?];
             let (known, missions) = (before.get(&ends), &self.missions);
             let has_outsider = missions.of(ends.0).is_empty() || missions.of(ends.1).is_empty();
-            let has_parted = missions.parting(ends.0, ends.1).or(missions.parting(ends.1, ends.0)).is_some();
-            let is_held = known.is_some_and(|edge| edge.held_since.is_some() && !edge.status.is_revoked());
-            let is_left_to_lapse =
-                known.is_some_and(|edge| missions.have_parted_since(ends, edge.issue.step));
-            let undoes_leaving = has_outsider || if is_held { has_parted } else { is_left_to_lapse };
+            let undoes_leaving = has_outsider || known.is_some_and(|edge| edge.has_departed(ends, missions));
             if missions.is_leaver(ends.0) || missions.is_leaver(ends.1) || (undoes_leaving && !is_by_hand) {
                 require(!is_by_hand)?;
                 continue;
@@ -482,15 +566,19 @@ impl Model {
                 }
                 None => Edge::new(until_day, until_day, issue),
             };
-            self.edges.insert(ends, Edge { is_withdrawn: false, ..edge });
+            let explicit_day = if edge.is_withdrawn { until_day } else { edge.explicit_day };
+            self.edges.insert(ends, Edge { is_withdrawn: false, explicit_day, ..edge });
         }
         for (ends, edge) in self.edges.iter_mut().filter(|(_, edge)| is_sync && !edge.status.is_revoked()) {
+            let ruled = self.missions.permit(*ends).map(|(until_day, _)| until_day);
             if listed.contains(ends) {
                 edge.explicit_day = edge.explicit_day.min(until_day);
-            } else if !edge.is_closed() && self.missions.permit(*ends).is_none() {
+            } else if !edge.has_explicit_term(self.today) && (edge.is_closed() || ruled.is_some()) {
+                continue;
+            } else if !edge.is_closed() && ruled.is_none_or(|until_day| until_day <= self.today) {
                 edge.is_withdrawn = true;
             } else if !edge.is_withdrawn {
-                edge.was_explicit |= std::mem::take(&mut edge.explicit_day) > 0;
+                edge.was_explicit |= std::mem::take(&mut edge.explicit_day) > edge.held_on;
             }
         }
         Ok(())

@@ -121,3 +121,50 @@ fn an_explicit_grant_that_outlives_its_rule_is_listed_and_renewed() {
     rig.obey(renewal());
     assert!(rig.is_open("hq", "ana"));
 }
+
+#[test]
+fn a_regrant_brings_back_none_of_the_withdrawn_term() {
+    let mut rig = ridge();
+    rig.sync_grants(rows_for(&[("hq", "ana")], 300 * DAY_MS));
+    rig.sync_grants(rows_for(&[("hq", "ben")], DAY_MS));
+    rig.obey(Request::AddGrants(AddGrants { regrant: true, ..rows_for(&[("hq", "ana")], 6_000) }));
+    assert!(rig.is_open("hq", "ana"));
+    rig.run(seconds(4));
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_sync_makes_no_mail_releasable_whose_grant_had_lapsed() {
+    let mut rig = ridge();
+    rig.sync_grants(rows_for(&[("ana", "hq")], 1_000));
+    rig.obey(roster(&[("hq", "ridge", false), ("ben", "ridge", false)]));
+    rig.sync_grants(rows_for(&[("hq", "ben")], DAY_MS));
+    let release = rig.release_of(&["ana"], rig.true_time());
+    assert_eq!(rig.ask(Request::ReleaseQuarantine(release)).unwrap_err().kind, ErrorKind::Refused);
+}
+
+#[test]
+fn last_reports_can_be_released_once_a_kept_edge_has_run_out() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    rig.obey(Request::AddGrants(rows_for(&[("ana", "hq")], 8_000)));
+    let report = rig.mail("ana", "hq");
+    rig.obey(regroup("ana", Some("ridge"), None));
+    rig.run(seconds(5));
+    rig.release("ana");
+    assert!(rig.hands_over(report));
+}
+
+#[test]
+fn a_release_takes_nothing_from_an_explicit_grant() {
+    let mut rig = ridge();
+    let stayers = [("hq", "ridge", false), ("ben", "ridge", false)];
+    ["ana", "hq"].into_iter().for_each(|name| _ = rig.obey(regroup(name, None, Some(("drill", false)))));
+    rig.set(SetMissions { until: Some(rig.true_time() + seconds(15)), ..rule("ridge", Talk::All) });
+    rig.grant(&[("ana", "hq")]);
+    rig.obey(roster(&stayers));
+    rig.release("ana");
+    rig.obey(roster(&[stayers[0], stayers[1], ("ana", "ridge", false)]));
+    rig.run(seconds(10));
+    assert!(rig.is_open("ana", "hq"));
+}

@@ -32,10 +32,9 @@ fn a_new_term_undoes_no_narrowing() {
 fn an_import_undoes_no_leaving() {
     let mut rig = ridge();
     rig.set(rule("ridge", Talk::All));
-    overlap(
-        &mut rig,
-        [regroup("ana", Some("ridge"), None), Request::AddGrants(grant_rows(&[("hq", "ana")]))],
-    );
+    let requests = [regroup("ana", Some("ridge"), None), Request::AddGrants(grant_rows(&[("hq", "ana")]))];
+    let [_, Response::GrantsAdded(added)] = overlap(&mut rig, requests) else { panic!() };
+    assert_eq!((added.renewed, added.skipped_count), (0, 1));
     assert!(!rig.is_open("hq", "ana"));
 }
 
@@ -54,6 +53,26 @@ fn a_leaving_tells_of_a_grant_that_is_just_ahead_of_it() {
     let requests = [Request::AddGrants(grant_rows(&[("hq", "ana")])), regroup("ana", Some("ridge"), None)];
     let [_, Response::MembersChanged(left)] = overlap(&mut rig, requests) else { panic!() };
     assert_eq!((left.edges.ended, left.edges.kept), (3, 1));
+}
+
+#[test]
+fn a_sync_reopens_no_edge_of_someone_who_leaves_meanwhile() {
+    let mut rig = ridge();
+    rig.grant(&[("hq", "ana")]);
+    rig.sync_grants(grant_rows(&[("hq", "ben")]));
+    let sync = rig.sync_of(grant_rows(&[("hq", "ana"), ("hq", "ben")]));
+    overlap(&mut rig, [regroup("ana", Some("ridge"), None), sync]);
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_broken_phone_that_is_reported_stolen_meanwhile_is_not_said_to_deliver() {
+    let mut rig = ridge();
+    rig.grant(&[("ana", "hq")]);
+    let stolen = Request::Restrict(rig.restriction(Action::Revoke, vec![crate::requests::device("ana")]));
+    let requests = [stolen, rig.replacement("ana", true)];
+    let [_, Response::DeviceReplaced(replaced)] = overlap(&mut rig, requests) else { panic!() };
+    assert!(replaced.was_cut_off);
 }
 
 #[test]
@@ -82,4 +101,13 @@ fn a_release_reaches_nobody_who_leaves_meanwhile() {
     let release = Request::ReleaseQuarantine(rig.release_of(&["ana"], rig.true_time()));
     overlap(&mut rig, [regroup("hq", Some("ridge"), None), release]);
     assert!(!rig.hands_over(report));
+}
+
+#[test]
+fn a_roster_undoes_no_leaving_of_its_own_joiner() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let rows = ["hq", "ana", "ben", "cem"].map(|name| (name, "ridge", name == "cem"));
+    overlap(&mut rig, [roster(&rows), regroup("cem", Some("ridge"), None)]);
+    assert_eq!(rig.show("cem").device.missions, []);
 }
