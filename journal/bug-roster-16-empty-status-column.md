@@ -4,7 +4,7 @@
 
 **Cause.** An empty status meant "stays", and the checks for a damaged file counted only what closes.
 
-**Fix.** A file in which no row has a status brings nobody back. A column can also be missing altogether, so more returns than an ordinary day has leavers are refused too.
+**Fix.** An empty status brings nobody back, unless the file gives a status only to leavers. A first version asked only whether the whole column was empty, which missed a column that is half lost. A column can also be missing altogether, so more returns than an ordinary day has leavers are refused too.
 
 **Test.** `crates/authority/tests/logic/people.rs`: `a_damaged_file_brings_no_leaver_back`.
 

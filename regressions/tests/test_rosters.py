@@ -299,3 +299,21 @@ def test_an_empty_status_column_brings_no_leaver_back(net, control):
     net.sync(head, *whole)
     net.sync(head, *(whole if control else [lena, ana]), must=control)
     assert not net.recv("Ana Silva").texts
+
+
+@open_bug("roster-14")
+def test_a_rule_and_a_device_do_not_bring_look_alike_missions_at_once(net, control):
+    pairs = [(f"Ian {n}", f"lan {n}") for n in range(20)]
+    for n, (one, other) in enumerate(pairs):
+        commands = [("device", "add", f"phone {n}", "--mission", one), ("mission", "set", other, "--talk", "all")]
+        side_by_side(lambda words: net.op(*words, must=False), commands, 1 if control else 2)
+    listed = {mission["name"] for mission in net.op("mission", "list").records}
+    assert not [pair for pair in pairs if set(pair) <= listed]
+
+
+@open_bug("roster-15")
+def test_a_list_cut_in_its_last_name_revokes_no_other_phone(net, control):
+    net.import_devices("unit-1,dam", "unit-12,dam")
+    (net.root / "cut.txt").write_text("unit-12" if control else "unit-1")
+    net.op("revoke", "--file", "cut.txt", "--yes", must=control)
+    assert net.op("device", "show", "unit-1").last["device"]["state"] != "revoked"

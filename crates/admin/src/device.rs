@@ -48,7 +48,7 @@ pub struct DeviceRow {
     /// Other rows have ids, and this one has none.
     #[serde(skip_serializing_if = "Not::not")]
     pub lacks_id: bool,
-    /// The file has a column of statuses, and that is empty throughout.
+    /// The row's status is empty, in a file that should give one to those who stay.
     #[serde(skip_serializing_if = "Not::not")]
     pub lacks_status: bool,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -65,7 +65,8 @@ fn a_column_that_may_say_who_has_left_is_read_or_stops_the_run() {
         ("Left", "", "yes"),
         ("Account Disabled", "FALSE", "TRUE"),
         ("Ausgeschieden", "nein", "ja"),
-        ("Gone", "", "✓"),
+        ("Weg", "", "✓"),
+        ("No longer with company", "", "yes"),
         ("Austritt", "", "31.01.2027"),
         ("Contract until", "2028-01-01", "2027-01-31"),
         ("Stage", "Active", "Let go"),
@@ -143,4 +144,12 @@ fn a_file_that_stops_before_its_last_status_is_refused() {
     stops(staying(file("status", "Active", "").trim_end(), &today()), 3, "middle of this row");
     stops(staying("name,team,x,Left\na,red,,\nb,red,", &today()), 3, "middle of this row");
     assert_eq!(staying(file("status", "Active", "Active").trim_end(), &today()).unwrap(), ["a", "b"]);
+}
+
+#[test]
+fn a_status_that_is_missing_is_told_from_one_that_only_leavers_have() {
+    for (a, lacks_status) in [("Active", true), ("", true), ("Terminated", false)] {
+        let rows = read_roster(file("status", a, "").as_bytes(), &today()).unwrap().rows;
+        assert_eq!(rows[1].device.lacks_status, lacks_status, "{a}");
+    }
 }

@@ -119,7 +119,7 @@ pub(super) fn doubt_of_return(
     let is_unused = phone.keys.is_none() && phone.invite_expiry < now;
     if row.last_cell == Some(LastCell::Status) || row.lacks_status {
         let (cause, advice) = match row.lacks_status {
-            true => ("no row has a status", "if that is right, pass --same-people"),
+            true => ("this row's status is empty", "if that is right, pass --same-people"),
             false => ("the file may be cut short in this row", "if it is whole, end it with a line break"),
         };
         return Some(format!("{:?} has left, and {cause}; {advice}", phone.name));

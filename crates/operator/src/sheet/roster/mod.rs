@@ -143,8 +143,6 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
     let marks = sheet.personal_marks(&text, &listed)?;
     let may_count_rows = sheet.may_count_rows(&listed);
     let (last_line, has_ids) = (listed.last().map(|it| it.line), listed.iter().any(|it| !it.id.is_empty()));
-    let lacks_status =
-        sheet.statuses.worded_places().next().is_some() && !listed.iter().any(|it| it.has_status);
     let listed = people::tell_apart(listed, |one, other| sheet.doubt(&marks, one, other))?;
     let mut rows = without_repeats(
         sheet.memberships(listed, may_count_rows)?,
@@ -154,7 +152,6 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
     )?;
     for RosterRow { device: row, .. } in &mut rows {
         row.lacks_id = has_ids && row.person.is_empty();
-        row.lacks_status = lacks_status;
         row.last_cell = match last_cell.filter(|_| Some(row.line) == last_line) {
             Some(Field::Device) => Some(LastCell::Name),
             Some(Field::Id) => Some(LastCell::Id),
@@ -336,6 +333,10 @@ impl<'a> Sheet<'a> {
     fn memberships(&self, listed: Vec<Listed>, may_count_rows: bool) -> Result<Vec<RosterRow>, Problems> {
         let alone: HashSet<_> = listed.iter().map(|it| name_key(&it.missions)).collect();
         let lists = self.mission_heading == "teams" || is_among(&self.mission_heading, columns::MISSION);
+        // Some files give a status only to those who have left.
+        let with_status = || listed.iter().filter(|it| it.has_status);
+        let marks_only_leavers = with_status().next().is_some() && with_status().all(|it| it.has_left);
+        let needs_status = self.statuses.worded_places().next().is_some() && !marks_only_leavers;
         let (mut rows, mut problems) = (Vec::with_capacity(listed.len()), Problems::default());
         for row @ Listed { line, name, id, missions, zone, leads, has_left, has_namesake, .. } in &listed {
             let stands_alone = |part: &str| alone.contains(&name_key(part));
@@ -353,6 +354,7 @@ impl<'a> Sheet<'a> {
                     names_a_device: self.name_heading.starts_with("device"),
                     has_row_number: may_count_rows && row.number().is_some(),
                     is_vouched_for: self.reading.has_same_people,
+                    lacks_status: needs_status && !row.has_status,
                     hired_at: row.hired.map(authority_time),
                     ..Default::default()
                 },

@@ -17,7 +17,9 @@ use crate::sheet::{Problems, Reading};
 
 /// Parts of headings that speak of leaving, so that even a column in which all rows agree is a sign.
 const OF_LEAVING: &str = "terminat leaver leaving leavedate exitdate resign offboard departure departed separation \
-                          dismiss disabled deleted deactivat inactive suspend lastday enddate";
+                          dismiss disabled deleted deactivat inactive suspend lastday lastworking enddate nolonger";
+const WORDS_OF_LEAVING: &str =
+    "left exit exited gone quit fired retired deceased separated revoked removed blocked locked archived ex";
 /// Words of headings that are about something else.
 const OF_OTHER_THINGS: &str = "\
     birth birthday birthdate born dob age hire hired rehire start started joined since seniority service anniversary \
@@ -27,7 +29,7 @@ const OF_OTHER_THINGS: &str = "\
     gender veteran citizen citizenship tax flsa exempt overtime union benefits pension bonus salary salaried pay hourly fte \
     time remote hybrid onsite travel driver drives driving vehicle car parking aid aider medic warden volunteer \
     manager supervisor supervisory reports lead admin administrator mfa 2sv 2fa password protection verified consent \
-    invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
+    gemini usage invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
     name title job role grade level floor room desk building office site location address street city province country \
     language languages speaks diet vegetarian department division company cost id number";
 /// Headings over free text.
@@ -59,7 +61,7 @@ impl Topic {
         // The end of a probation or of a leave is not that of the employment.
         let is_of_a_spell = has_any(&words, "probation leave visa permit training shift vacation holiday");
         let is_of_leaving = |part: &str| letters.contains(part) && !(is_of_a_spell && part == "enddate");
-        if OF_LEAVING.split(' ').any(is_of_leaving) || has_any(&words, "left exit") {
+        if OF_LEAVING.split(' ').any(is_of_leaving) || has_any(&words, WORDS_OF_LEAVING) {
             Self::Leaving
         } else if letters.contains("status") && (!is_other || has_any(&words, "job role company service")) {
             Self::Status
