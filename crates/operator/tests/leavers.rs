@@ -153,3 +153,33 @@ fn a_status_that_is_missing_is_told_from_one_that_only_leavers_have() {
         assert_eq!(rows[1].device.lacks_status, lacks_status, "{a}");
     }
 }
+
+#[test]
+fn the_further_columns_of_wide_exports_make_no_difference() {
+    for (heading, a, b) in [
+        ("Last Sign In [READ ONLY]", "Never logged in", "2027/01/02 10:00:00"),
+        ("2sv Enrolled [READ ONLY]", "True", "False"),
+        ("Change Password at Next Sign-In", "False", "True"),
+        ("Advanced Protection Program enrollment", "False", "True"),
+        ("onPremisesSyncEnabled", "", "True"),
+        ("directorySynced", "No", "Yes"),
+        ("createdDateTime", "", "2020-01-02T10:00:00Z"),
+        ("invitationState", "", "Accepted"),
+        ("userType", "Member", "Guest"),
+        ("Employee Type", "Regular", "Fixed Term"),
+        ("Time Type", "Full time", "Part time"),
+        ("On Leave", "", "Yes"),
+        ("Leave Type", "", "Parental"),
+        ("Leave Status", "", "Approved"),
+        ("Eligible For Re-hire", "", "Yes"),
+        ("Employment Status: Date", "2019-01-02", "2020-01-02"),
+        ("Status Effective Date", "", "2020-01-02"),
+        ("Termination Reason", "", "N/A"),
+        ("Emergency Contact", "", "Ex-wife"),
+        ("Is Manager", "0", "1"),
+        ("Dependents", "0", "1"),
+        ("State", "OH", "IN"),
+    ] {
+        assert_eq!(staying(&file(heading, a, b), &today()), Ok(vec!["a".into(), "b".into()]), "{heading}");
+    }
+}

@@ -391,3 +391,18 @@ fn a_server_leads_every_mission_and_its_card_and_grants_stay_small() {
         assert!(papers.map(|signed| signed.payload.len()).max().unwrap() < 400);
     }
 }
+
+#[test]
+fn look_alike_missions_that_are_added_at_once_do_not_both_pass() {
+    let mut rig = Rig::new(1);
+    rig.stuck = true;
+    let links = ["ana//Ian", "ben//lan"].map(|row| {
+        let rows = vec![roster(&[row]).rows.remove(0).device];
+        let link = rig.send(rig.operator, Request::AddDevices(AddDevices { rows, ..Default::default() }));
+        rig.run(seconds(1) / 2);
+        link
+    });
+    rig.stuck = false;
+    links.into_iter().for_each(|link| _ = rig.answer(link, seconds(30)));
+    assert_eq!(network(&mut rig), ["ana//Ian"]);
+}

@@ -29,7 +29,7 @@ const OF_OTHER_THINGS: &str = "\
     gender veteran citizen citizenship tax flsa exempt overtime union benefits pension bonus salary salaried pay hourly fte \
     time remote hybrid onsite travel driver drives driving vehicle car parking aid aider medic warden volunteer \
     manager supervisor supervisory reports lead admin administrator mfa 2sv 2fa password protection verified consent \
-    gemini usage invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
+    gemini usage eligible dependents children contact invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
     name title job role grade level floor room desk building office site location address street city province country \
     language languages speaks diet vegetarian department division company cost id number";
 /// Headings over free text.
@@ -63,6 +63,9 @@ impl Topic {
         let is_of_leaving = |part: &str| letters.contains(part) && !(is_of_a_spell && part == "enddate");
         if OF_LEAVING.split(' ').any(is_of_leaving) || has_any(&words, WORDS_OF_LEAVING) {
             Self::Leaving
+        } else if letters.contains("status") && has_any(&words, "date") {
+            // Since when a status holds.
+            Self::Other
         } else if letters.contains("status") && (!is_other || has_any(&words, "job role company service")) {
             Self::Status
         } else if is_other && (is_of_a_spell || !has_any(&words, "end ended ends until")) {
