@@ -221,7 +221,7 @@ def send_on_two_branches(net, control, count):
         net.send("hq", "ana", f"new {n}", "--valid-for", "10m")
 
 
-@open_bug("truth-6")
+@bug("truth-6")
 def test_a_report_counts_what_was_read_on_a_second_branch(net, control):
     send_on_two_branches(net, control, 1)
     thief, read = read_without_signing(net, "ana", 11)
@@ -237,7 +237,7 @@ def test_a_report_counts_what_was_read_on_a_second_branch(net, control):
     assert may_have_been_read(net.revoke_and_report("ana")) >= 11
 
 
-@open_bug("truth-6")
+@bug("truth-6")
 def test_a_report_counts_what_was_signed_for_on_an_old_branch(net, control):
     send_on_two_branches(net, control, 10)
     need(len(net.recv("ana").texts) == 20, "the bundles did not come")
@@ -612,3 +612,19 @@ def test_every_stopped_order_of_many_ends_as_not_member(net, control):
     need(not net.recv("ana").texts, "an order came")
     hq.follow()
     assert wait_for(lambda: all(hq.deliveries(it.id)[0].state == State.NOT_MEMBER for it in sent), 30)
+
+
+@open_bug("truth-26")
+def test_a_bundle_whose_cancellation_is_over_the_limit_comes(net, control):
+    net.pair("hq", "ana")
+    hq = load(net, "hq")
+    sent = hq.send_all([Outgoing(to=["ana"], payload=b"x", valid_for=HOUR)] * (10 if control else 1100))
+    accepted(hq, sent[-1])
+    for bundle in sent:
+        hq.cancel(bundle.id, seconds(0))
+    need(wait_for(lambda: all(hq.deliveries(it.id)[0].state == State.CANCELLED for it in sent), 60), "not cancelled")
+    net.recv("ana")
+    hq.go_offline()
+    answer = hq.cancel(hq.send(["ana"], b"queued offline", HOUR).id, seconds(10))[0].answer.name
+    time.sleep(2)
+    assert (answer == "OVER_LIMIT") == bool(net.recv("ana").texts)

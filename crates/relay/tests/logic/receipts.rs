@@ -94,6 +94,22 @@ fn a_receipt_goes_only_after_all_that_it_covers_has_expired() {
 }
 
 #[test]
+fn receipts_stay_for_the_report_where_a_restored_sender_has_used_a_number_twice() {
+    let mut rig = Rig::new();
+    exchange(&mut rig, 1..21, START + HOUR);
+    let [signed_for, waiting] = [3, 6].map(|seq| Place { run: 100 + seq, ..alone(seq) });
+    submit(&mut rig, [signed_for, waiting].map(|place| header(place, START + HOUR)));
+    let plain = Receipt::parse(&receipt(EDGE, signed_for)).unwrap();
+    let receipts = vec![signed_receipt(EDGE, &Receipt { expires_at: Some(START + HOUR), ..plain })];
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts }));
+    rig.run(20);
+    rig.start = START + 4 * HOUR;
+    rig.run(300);
+    assert_eq!(kept(&mut rig, 1), Vec::from_iter([3, 3, 6].into_iter().chain(13..21)));
+}
+
+#[test]
 fn a_reconnect_costs_the_custodians_no_more_for_old_receipts() {
     let [few, many] = [20, 1_000].map(|runs| {
         let mut rig = Rig::new();

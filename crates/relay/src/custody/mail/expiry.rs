@@ -8,6 +8,7 @@ use postern_store::Room;
 use postern_wire::{BootTime, GrantId, Partition, Place, Time, TimeBounds};
 
 use super::queue::{Entry, Queue, after};
+use super::receipts::BRANCHED_KEPT_MAX;
 use super::receipts::drop_period;
 use super::record::{self, Form, StoredBundle};
 use super::{MailWriter, ReadAhead, Reader};
@@ -82,7 +83,12 @@ impl Expiry {
                 self.scan = Some(Scan { grant, from: Place::default(), leftovers: 0 });
             }
             if queue.receipts.may_have_spare(self.drop_period) {
-                writer.change_receipts(grant, |receipts| receipts.remove_spare(self.drop_period));
+                let highest = queue.receipts.highest_seq();
+                let places =
+                    queue.iter_from(Place::default()).map(|(place, _)| place).take(BRANCHED_KEPT_MAX);
+                let waiting =
+                    places.take_while(|place| place.first <= highest).map(|place| place.seq).collect();
+                writer.change_receipts(grant, |receipts| receipts.remove_spare(self.drop_period, &waiting));
                 let has_more = |queue: &mut Queue| queue.receipts.may_have_spare(self.drop_period);
                 self.edges.extend(writer.queue_mut(grant).is_some_and(has_more).then_some(grant));
             }

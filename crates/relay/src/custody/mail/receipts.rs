@@ -1,7 +1,7 @@
 //! One edge's receipts, one for each run. None is dropped while a bundle can still need it as proof that its
 //! predecessor was collected. Their bytes stay on disk, but for those of the highest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ const DROP_PERIOD: Duration = Duration::from_secs(3600);
 pub(super) const PARENT_SEARCH_MAX: usize = 64;
 /// An edge can have millions.
 const SIFTED_AT_ONCE: usize = 8_192;
+/// Of those sifted at once. Beyond it none is kept, or an edge's two ends could fill a relay with branches.
+pub(super) const BRANCHED_KEPT_MAX: usize = 2_048;
 
 /// A run's first sequence number, and its id. That puts ancestors first.
 pub(crate) type RunKey = (u64, u64);
@@ -176,7 +178,9 @@ impl Receipts {
 
     /// Removes some that have expired, but for the recent ones, the highest and the newest. The highest tells
     /// a restored recipient how far it had come, and the newest speaks of a restored sender's short branch.
-    pub(super) fn remove_spare(&mut self, period: u32) -> Vec<Location> {
+    /// `waiting` has the sequence numbers of bundles that no receipt has freed.
+    pub(super) fn remove_spare(&mut self, period: u32, waiting: &BTreeSet<u64>) -> Vec<Location> {
+        let branched = self.branched(self.next_spare.unwrap_or_default(), waiting);
         let (recent, highest) =
             (self.start_of_last(RECENT_RUNS), self.highest().map(|(top, _)| run_key(&top)));
         let (newest, mut next) = (self.serial_max, self.next_spare);
@@ -184,10 +188,33 @@ impl Receipts {
             self.spare_from = period + 1;
         }
         let removed = self.remove_some(&mut next, |key, held| {
-            held.spare_from <= period && key < recent && Some(key) != highest && held.serial < newest
+            held.spare_from <= period
+                && key < recent
+                && Some(key) != highest
+                && held.serial < newest
+                && !branched.contains(&key)
         });
         self.next_spare = next;
         removed
+    }
+
+    /// The runs that share a number with another, or with a waiting bundle. A report counts each number that has no
+    /// receipt once, so it would miss a branch if these went.
+    fn branched(&self, from: RunKey, waiting: &BTreeSet<u64>) -> BTreeSet<RunKey> {
+        let before = self.by_run.range(..from).rev().take(PARENT_SEARCH_MAX);
+        let mut reached = before.map(|(_, held)| held.seq).max().unwrap_or(0);
+        let (mut runs, mut branched) =
+            (self.iter_from(from).take(SIFTED_AT_ONCE + 1).peekable(), BTreeSet::new());
+        while let Some((key @ (first, _), held)) = runs.next() {
+            if first <= reached
+                || runs.peek().is_some_and(|((next, _), _)| *next <= held.seq)
+                || waiting.range(first..).next().is_some_and(|seq| *seq <= held.seq)
+            {
+                branched.insert(key);
+            }
+            reached = reached.max(held.seq);
+        }
+        if branched.len() > BRANCHED_KEPT_MAX { BTreeSet::new() } else { branched }
     }
 
     /// Where the last `count` runs start, or the least key if there are no others.
