@@ -18,6 +18,10 @@ Once one new bundle had come on the link, every duplicate behind it waited for t
 
 The tester proposed a stored mark of what is confirmed on each run. Stored receipts need no such mark: a receipt that is lost brings duplicates once, which are stored and signed for in turn.
 
+**The first fix brought a standstill of its own.** It sent all confirmed receipts in a link's first flight, whatever the budget. An independent tester of the fix showed that with 80 senders they
+outweighed a budget of 5,000 or 10,000 bytes, so every `sync` ended before a relay had answered, and kept them all. My scene had four senders. Under a budget the receipts now wait until the relay
+serves, go as far as the budget pays, and come before the request for mail. That costs such a `sync` one more round trip. The scene is `test_held_receipts_over_the_budget_go_bit_by_bit`.
+
 **Tests.** `device/tests/rules/held_receipts.rs`, and the tester's scene, `test_a_server_with_failover_that_syncs_signs_for_what_it_has_confirmed`. All fail without the fix.
 
 **Cost.** With failover on, one more short record is read and written for each bundle, in the transaction that stores it. That was not timed. The record is of a new kind, which needs no migration.

@@ -732,3 +732,33 @@ def test_a_server_with_failover_that_syncs_signs_for_what_it_has_confirmed(net, 
     hq.sync(seconds(20))
     ana.follow()
     assert wait_for(lambda: not ana.outbox(), 30)
+
+
+@bug("phone-28")
+@pytest.mark.parametrize("budget", [1, 5_000])
+def test_held_receipts_over_the_budget_go_bit_by_bit(net, control, budget):
+    names = lead_with_members(net, 80)
+    side_by_side(lambda name: net.send(name, "hq", "all well"), names)
+    hq = load(net, "hq")
+    hq.set_failover(not control)
+    need(hq.sync(seconds(60)).is_done(), "the reports did not come")
+    hq.go_offline()
+    time.sleep(1)
+    hq.confirm(bundles(hq)[-1].number)
+    net.send(names[0], "hq", "help")
+    got = []
+    for _ in range(200):
+        hq.sync(seconds(30), byte_budget=budget)
+        if got := [bundle.payload for bundle in bundles(hq)]:
+            break
+    assert got == [b"help"]
+
+
+@open_bug("phone-39")
+def test_with_failover_unconfirmed_mail_does_not_use_up_every_budget(net, control):
+    net.team("hq", "ana")
+    hq, ana = load(net, "hq"), load(net, "ana")
+    hq.set_failover(not control)
+    accepted(ana, ana.send_all([Outgoing(to=["hq"], payload=os.urandom(2000), valid_for=HOUR) for _ in range(100)])[-1])
+    assert any(hq.sync(seconds(20), byte_budget=50_000).is_done() for _ in range(40))
+    assert len(bundles(hq)) == 100

@@ -236,12 +236,13 @@ impl Link {
             self.lease.is_some() && !self.is_doubted() && !tx.clock.disputes(directory.anchor());
         self.submitter.follow_budget(tx, outbox, has_budget)?;
         self.uplink.set_aside(self.watcher.awaited_bytes());
-        if collect {
-            let before = self.uplink.sent_bytes();
-            self.collector.get_or_insert_default().acknowledge(tx, inbox, &mut self.uplink)?;
-            if self.uplink.sent_bytes() > before {
-                self.receipts_through = self.uplink.sent_bytes();
-            }
+        let (before, is_serving) = (self.uplink.sent_bytes(), self.serving && self.synced);
+        let has_signed_for_all = collect
+            && self.collector.get_or_insert_default().acknowledge(tx, inbox, &mut self.uplink, is_serving)?;
+        if self.uplink.sent_bytes() > before {
+            self.receipts_through = self.uplink.sent_bytes();
+        }
+        if has_signed_for_all {
             if self.intake.resume(tx, directory, inbox, &mut self.uplink)? {
                 self.collector.iter_mut().for_each(Collector::ask_again);
             }

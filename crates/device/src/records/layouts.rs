@@ -324,6 +324,8 @@ pub(crate) enum InboxItem {
 /// A position to sign for once the application has confirmed it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeldReceipt {
+    /// The inbox must be confirmed this far.
+    pub number: u64,
     pub header: Vec<u8>,
     pub serial: u64,
 }

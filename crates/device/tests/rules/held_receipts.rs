@@ -55,3 +55,15 @@ fn turning_failover_off_signs_for_nothing_beyond_a_held_receipts_position() {
     bob.connect(&authority, Mode::Collect);
     assert_eq!(signed_for(&mut bob), [2]);
 }
+
+#[test]
+fn a_budget_pays_for_held_receipts_only_once_the_relay_serves() {
+    let (authority, mut bob) = confirmed_offline();
+    bob.device.set_budget(Some(5_000));
+    bob.set_mode(Mode::Collect);
+    let first_flight = &bob.wires.open[&bob.link];
+    assert!(!first_flight.iter().any(|frame| matches!(frame, Up::Acknowledge(_) | Up::Collect(_))));
+    bob.welcome(&authority, bob.link);
+    let said = bob.drain().into_iter().filter(|frame| matches!(frame, Up::Acknowledge(_) | Up::Collect(_)));
+    assert!(matches!(Vec::from_iter(said)[..], [Up::Acknowledge(_), Up::Collect(_)]));
+}
