@@ -352,14 +352,14 @@ def joining_that_one_relay_knows(net, paths, loss):
     net.settle()
 
 
-def order_under_a_lost_joining(net, control, loss, sender, recipient):
+def order_under_a_lost_joining(net, control, loss, sender, recipient, roster=ROSTER):
     paths = route_to_authority(net, *RELAYS[1:])
-    net.enrol(*ROSTER)
+    net.enrol(*roster)
     net.grant(sender, recipient)
     net.recv(sender)
     with joining_that_one_relay_knows(net, paths, None if control else loss):
         net.order(sender, "ridge", "ridge's orders", "--timeout", "10s")
-    net.sync(*ROSTER)
+    net.sync(*roster)
     return net.recv(recipient).texts
 
 
@@ -371,6 +371,12 @@ def test_no_order_under_a_recipients_lost_joining_passes_a_roster(net, control):
 @open_bug("restore-9")
 def test_no_order_under_a_senders_lost_joining_passes_a_roster(net, control):
     assert not order_under_a_lost_joining(net, control, "restore", "ben", "hq")
+
+
+@open_bug("restore-9")
+def test_no_order_under_a_lost_joining_reaches_someone_in_65_missions(net, control):
+    roster = [*ROSTER, *(f"ben,north,area {n:02}" for n in range(64))]
+    assert not order_under_a_lost_joining(net, control, "rollback", "hq", "ben", roster)
 
 
 @bug("restore-9")
@@ -501,6 +507,23 @@ def test_a_revocation_is_taken_while_the_time_is_unknown(small, control):
     net.op("revoke", "--device", "ben", "--yes", "--timeout", "10s", must=False)
     net.nodes.start(RELAYS[2])
     time.sleep(3)
+    net.op("authority", "confirm-time")
+    net.settle()
+    assert not net.recv("ben").texts
+
+
+@open_bug("restore-13")
+def test_a_leaving_is_taken_while_the_time_is_unknown(net, control):
+    net.enrol("device,mission", "hq,ridge", "ben,ridge")
+    net.grant("hq", "ben")
+    net.order("hq", "ridge", "last night's orders", "--valid-for", "1d")
+    net.nodes.kill(*net.nodes)
+    machines = Machines(net, *net.nodes, "operator")
+    machines.boot("later")
+    machines.shift_clocks(1800 if control else 7200)
+    net.nodes.start(*net.nodes)
+    time.sleep(8)
+    net.op("mission", "leave", "ridge", "ben", "--yes", "--timeout", "10s", must=False)
     net.op("authority", "confirm-time")
     net.settle()
     assert not net.recv("ben").texts
