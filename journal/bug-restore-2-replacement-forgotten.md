@@ -23,6 +23,9 @@ that has voted. Where no log is left, votes are now dropped.
 of the replacement from the replaced node itself, under a placement that they had. They elected a leader, whose closed log then took the later placement and so never looked outdated again. The replaced node was back.
 Now the terms count too, and a node in doubt checks all the time.
 
+**A third,** from one seed of the next 200, on a crowded machine. A node's doubt was to end with the first checkpoint of a leader that had heard the relays. But replaying its own old log raised the
+checkpoint too, so the doubt could end with the first election. Now only a checkpoint counts that comes after the leader's first entry. The scripted test of it failed in one run of six without this, since the fault needs a race on both nodes.
+
 **Tests.** `recovery::` on real processes, scripted and seeded, and `restore::members` in the logic tests.
 
 **Cost.** `replace` waits for one placement. After a start, a relay with a later placement dials twice. Two nodes that were rolled back past a replacement now need the third, as the manual always said.

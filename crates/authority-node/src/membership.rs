@@ -22,19 +22,20 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Also ends the node's doubt, once a leader that has heard the relays signs checkpoints. The doubt is back whenever
 /// the node is out of touch, since it may then miss a replacement.
 pub(crate) async fn follow_log(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
-    // The last checkpoint when the node was last out of touch.
-    let mut doubted_at = u64::MAX;
+    // The last checkpoint when the node was first found current. Any up to it may be an earlier leader's.
+    let mut earlier = None;
     loop {
+        let was_current = is_current(&node, &raft);
         let asked =
             node.host.ask(|host| (host.logic.node_list(), host.logic.reach(), host.logic.is_closed()));
         let (list, reach, is_closed) = asked.await?;
         node.note_reach(reach);
         if must_not_vote(&node, &raft) {
             return node.restart(Restart::AsItIs).await;
-        } else if !is_current(&node, &raft) {
-            doubted_at = reach.checkpoint;
+        } else if !was_current {
+            earlier = None;
             node.set_doubt(true);
-        } else if reach.checkpoint > doubted_at && !is_closed {
+        } else if reach.checkpoint > *earlier.get_or_insert(reach.checkpoint) && !is_closed {
             node.set_doubt(false);
         }
         take_from_log(&node, &raft)?;

@@ -84,6 +84,12 @@ fn rolled_back_nodes_do_not_go_on_with_a_node_that_tells_them_of_its_own_replace
     play([Step::Copy, Step::Retire, Step::Replace(SOUTH, Old::RunsOn), losses]);
 }
 
+#[test]
+fn a_leader_that_has_heard_no_relay_does_not_settle_who_the_nodes_are() {
+    let rollback = Loss::RolledBack { copy: 1, is_data_only: false };
+    play([Step::Copy, Step::Replace(WEST, Old::Dead), Step::LoseUnheard(rollback, [NORTH, SOUTH])]);
+}
+
 fn draw(dice: &mut Entropy, site: &Site) -> Step {
     let mut below = |bound: usize| dice.below(bound as u64) as usize;
     match below(13) {

@@ -31,6 +31,8 @@ pub(super) enum Step {
     ReplaceAllWithout(usize),
     /// By zone.
     Lose([Option<Loss>; 3]),
+    /// Of these zones' nodes, which have a leader again before any relay is back.
+    LoseUnheard(Loss, [usize; 2]),
 }
 
 /// What becomes of a node that is replaced.
@@ -160,6 +162,19 @@ impl Site {
                 self.cluster.kill(&relay).unwrap();
                 ALL.into_iter().for_each(|zone| self.replace(zone, Old::Dead));
                 self.cluster.start(&relay).unwrap();
+            }
+            Step::LoseUnheard(loss, zones) => {
+                let relays = ZONES.map(|zone| self.cluster.relay(zone, 0).unwrap().name);
+                let hit = zones.map(|zone| self.nodes[zone].clone());
+                relays
+                    .iter()
+                    .chain(hit.iter().map(|node| &node.name))
+                    .for_each(|it| self.cluster.kill(it).unwrap());
+                hit.iter().for_each(|node| self.lose(node, loss));
+                hit.iter().for_each(|node| self.cluster.start(&node.name).unwrap());
+                hit.iter().for_each(await_ready);
+                await_rise(&hit, "authority_probe_rounds_total", 6);
+                relays.iter().for_each(|relay| self.cluster.start(relay).unwrap());
             }
             Step::Lose(losses) => {
                 let hit = || self.nodes.iter().zip(losses).filter_map(|(node, loss)| Some((node, loss?)));
