@@ -17,3 +17,6 @@
 **Dropped on paper.** Moving expiries with every jump. To a phone, a jump forward looks just like its own machine having been paused, and old orders would then gain validity. So it counts only if the phone's wall clock had the new time all along. Otherwise the bundle keeps its expiry, and its sender hears `expired`, not *accepted*. Across a reboot, only a bundle that seems to come from the future is mended. A step within the 1% that drift explains is not noticed.
 
 **Cost.** Over TLS a new bundle leaves one round trip later, and it waits while the relay's time is doubted.
+
+**Found in review.** A wrong step ahead was ignored, and its correction was not, which took an hour off a waiting bundle. The device now remembers the last step that it has not followed
+(`corrections::a_wrong_step_and_its_correction_cut_no_validity`).

@@ -11,3 +11,8 @@
 **Tests.** `damage::an_unreadable_item_becomes_a_notice_and_the_rest_go_on` and `an_unreadable_part_of_a_download_is_fetched_again`.
 
 **Cost.** A new skip reason, and one more row for a bundle of 2 KiB or more. The bundle itself is lost: it was signed for while it was whole, so relays have freed it.
+
+**Found in review.** With failover on, the bundle was not signed for yet, and confirming its notice signed for it: the sender heard `delivered`, and the standby lost it.
+There the fix is undone, and the inbox stops with an error that says to let the standby take over. Fetching it again was not built.
+
+**Still open.** Rows have no checksum without a store key, so a flipped bit in `device.db` is given out as genuine. With a key, a damaged row other than a payload's can stop the device.

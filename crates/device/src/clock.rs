@@ -27,6 +27,8 @@ const WALL_ERROR_MAX: Duration = Duration::from_secs(60);
 pub(crate) enum Correction {
     Ahead(Duration),
     Back(Duration),
+    /// Ahead, unless the device's own clock has stood still.
+    Doubtful(Duration),
     /// No monotonic clock connects them.
     Unknown,
 }
@@ -244,7 +246,11 @@ impl Anchor {
             Some(Correction::Back(counted - told))
         } else {
             let is_borne_out = ahead.abs_diff(wall_ahead) <= WALL_ERROR_MAX.min(ahead / 2);
-            is_borne_out.then_some(Correction::Ahead(ahead.min(wall_ahead)))
+            Some(if is_borne_out {
+                Correction::Ahead(ahead.min(wall_ahead))
+            } else {
+                Correction::Doubtful(ahead)
+            })
         }
     }
 

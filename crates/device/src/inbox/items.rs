@@ -53,6 +53,12 @@ pub(super) fn read(tx: &mut Transaction, first: u64, last: u64, bytes: usize) ->
     };
     // If this fails too, the damage is not the item's.
     tx.records.get(&records::counters())?;
+    // Confirming a notice would sign for it, and relays would free the copy that a standby can still collect.
+    if !tx.records.all(&records::held_receipts().number(number))?.is_empty() {
+        return Err(Error::Damaged(format!(
+            "{cause}; relays still have that bundle, so let the standby take over"
+        )));
+    }
     tracing::warn!(number, cause, "an item of the inbox cannot be read");
     let (from, id) = tx.records.find(&records::labels().number(number)).unwrap_or_default().unzip();
     let (from, ids) = (from.unwrap_or_default(), Vec::from_iter(id));

@@ -23,6 +23,16 @@ impl Outbox {
         directory: &Directory,
         correction: Correction,
     ) -> Result<()> {
+        let unfollowed = match correction {
+            Correction::Doubtful(span) => {
+                return tx.records.put(&records::unfollowed_step(), &(tx.counters.sent, span));
+            }
+            Correction::Back(_) => tx.records.find(&records::unfollowed_step())?,
+            _ => None,
+        };
+        if unfollowed.is_some() {
+            tx.records.delete(&records::unfollowed_step())?;
+        }
         let mut edges = Vec::new();
         for &grant in &self.unaccepted {
             edges.push((grant, self.never_submitted(tx, directory, grant)?));
@@ -32,6 +42,13 @@ impl Outbox {
         let mut copies = BTreeMap::<BundleId, u16>::new();
         placed.chain(waiting.map(|it| it.copy)).for_each(|copy| *copies.entry(copy.bundle).or_default() += 1);
         for (bundle, count) in std::mem::take(&mut copies) {
+            let correction = match (correction, unfollowed) {
+                // It was dated before the step that this one undoes.
+                (Correction::Back(back), Some((last, ahead))) if sent_bundle(tx, bundle)?.number <= last => {
+                    Correction::Back(back.saturating_sub(ahead))
+                }
+                _ => correction,
+            };
             if date_anew(tx, bundle, count, correction)? {
                 copies.insert(bundle, count);
             }
@@ -93,7 +110,7 @@ fn date_anew(
         Correction::Back(span) => span,
         // It was not queued in the future.
         Correction::Unknown if queued > tx.clock.latest(tx.now) => queued - tx.clock.counted(tx.now),
-        Correction::Unknown => return Ok(false),
+        Correction::Unknown | Correction::Doubtful(_) => return Ok(false),
         // When it was queued stays as it is: a later time could take it past a revocation.
         Correction::Ahead(span) => {
             sent.expires_at = sent.expires_at + span;

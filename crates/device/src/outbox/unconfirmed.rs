@@ -14,7 +14,7 @@ use crate::transaction::Transaction;
 use crate::{Delivery, Event, Result, State};
 
 impl CopyId {
-    fn unconfirmed_key(self) -> Key<()> {
+    pub(super) fn unconfirmed_key(self) -> Key<()> {
         records::unconfirmed().id(&self.bundle.0).number(self.index)
     }
 }

@@ -103,6 +103,8 @@ tables! {
     order_keys = b"1": Hash;
     /// By bundle: those whose expiry the application gave as a time.
     deadlines = b"9": ();
+    /// The last bundle's number when the time went ahead and bundles were left as they were, and by how much.
+    unfollowed_step = b"_": (u64, Duration);
     /// By bundle.
     intents = b"j": Intent;
     /// When a bundle was queued and how long it is valid, by bundle, until it can be dated.

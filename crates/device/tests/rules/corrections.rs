@@ -110,3 +110,17 @@ fn a_deadline_stays_where_it_is() {
     alice.booted_after = Duration::ZERO;
     assert_near(&expiries(&mut alice, &authority), &[EPOCH + 2 * HOUR]);
 }
+
+#[test]
+fn a_wrong_step_and_its_correction_cut_no_validity() {
+    let (mut authority, mut alice, _) = alice_who_heard(Duration::ZERO, Duration::ZERO);
+    let unjoined = postern_wire::DeviceId::parse(&authority.invite("carol").subject).unwrap();
+    authority.grant(alice.device.id(), unjoined, EPOCH);
+    expiries(&mut alice, &authority);
+    let sent = alice.send_for(&["carol"], b"", 3 * HOUR);
+    for ahead in [HOUR, Duration::ZERO] {
+        alice.booted_after = ahead;
+        expiries(&mut alice, &authority);
+    }
+    assert_near(&[alice.device.sent(sent.id).unwrap().unwrap().expires_at], &[sent.expires_at]);
+}

@@ -237,3 +237,16 @@ fn an_outcome_whose_event_is_dropped_still_comes() {
     alice.device.keep_latest_events(1);
     assert_eq!(alice.story(), ["delivered"; 3]);
 }
+
+#[test]
+fn with_failover_no_notice_signs_for_a_bundle_that_relays_still_have() {
+    let folder = tempfile::tempdir().unwrap();
+    let (authority, mut alice, mut bob) = pair_with_folder("bob", folder.path());
+    bob.device.set_failover(true).unwrap();
+    alice.send_for(&["bob"], &vec![7; LONG_BYTES], HOUR);
+    bob.hear_all(alice.post_with_chunks(&authority));
+    MISHAPS[0](&side_file(folder.path()));
+    assert!(matches!(bob.device.next_event(), Err(Error::Damaged(_))) && bob.device.confirm(1).is_err());
+    bob.poll();
+    assert_eq!(bob.wires.acknowledgements, 0);
+}

@@ -135,3 +135,27 @@ fn on_a_slow_link_a_custodian_is_dialled_after_each_other_address() {
         &bob.wires.dialled[before..]
     );
 }
+
+#[test]
+fn a_budget_is_not_spent_on_what_another_stale_relay_has_stored() {
+    let (authority, mut alice, _, _) = pair();
+    (0..2).for_each(|_| _ = alice.send_for(&["bob"], &[7; 12_000], HOUR));
+    alice.wait(millis(20_000));
+    let places =
+        |submits: &[pb::Submit]| Vec::from_iter(submits.iter().map(|it| envelope(it).header().place.seq));
+    for seq in 1..=2 {
+        alice.device.set_budget(Some(5_000));
+        alice.set_mode(Mode::SendOnly);
+        alice.answer(Down::Welcome(authority.stale_welcome("north", EPOCH, alice.time())));
+        alice.hear(authority.directory());
+        alice.answer_ping();
+        alice.wait(millis(1_100));
+        let submits = alice.submits();
+        assert_eq!(places(&submits), [seq]);
+        alice.stored(&submits);
+        alice.set_mode(Mode::Offline);
+    }
+    alice.device.set_budget(Some(100_000));
+    alice.connect(&authority, Mode::SendOnly);
+    assert_eq!(places(&alice.submits()), [1, 2]);
+}
