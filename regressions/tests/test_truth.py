@@ -628,3 +628,39 @@ def test_a_bundle_whose_cancellation_is_over_the_limit_comes(net, control):
     answer = hq.cancel(hq.send(["ana"], b"queued offline", HOUR).id, seconds(10))[0].answer.name
     time.sleep(2)
     assert (answer == "OVER_LIMIT") == bool(net.recv("ana").texts)
+
+
+@open_bug("truth-2")
+def test_a_standby_is_not_told_that_an_order_read_without_signing_has_expired(net, control):
+    net.pair("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    net.copy("hq", "standby")
+    until = time.time() + 20
+    keyed = ("--idempotency-key", "order-17", "--valid-until", utc(until))
+    net.send("hq", "ana", "hold the bridge", *keyed)
+    if control:
+        net.recv("ana")
+    else:
+        read_without_signing(net, "ana", 1)[0].close()
+    net.recv("standby")
+    repeat = net.send("standby", "ana", "hold the bridge", *keyed).last["id"]
+    sleep_until(until)
+    assert "expired" not in net.outcomes("standby", repeat, 8)
+
+
+@bug("truth-6")
+def test_a_report_counts_a_branch_whose_receipts_had_gone_before_the_restore(net, control):
+    send_on_two_branches(net, True, 2)
+    need(len(net.recv("ana").texts) == 12, "the bundles did not come")
+    time.sleep(7)
+    let_hours_pass(net, 3, "hq", "ana")
+    net.send("hq", "ana", "has relays sift the receipts")
+    time.sleep(8)
+    if not control:
+        net.copy("backup", "hq")
+    net.recv("hq")
+    for n in range(4):
+        net.send("hq", "ana", f"later {n}")
+    need(len(net.recv("ana").texts) == 5, "the later bundles did not come")
+    assert may_have_been_read(net.revoke_and_report("ana")) >= 17
