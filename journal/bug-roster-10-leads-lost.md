@@ -9,3 +9,5 @@
 **Test.** `crates/authority/tests/logic/people.rs`: `a_lead_whom_one_file_has_missed_leads_again`, and `an_import_makes_the_leads_that_its_file_names` among the commands' tests.
 
 **Cost and limits.** Leavings that 0.3.0 logged do not say who led. An import's leads are further requests; if one fails, the command says to repeat it.
+
+**A reviewer's finds.** The first fix let a repeated import undo a demotion, and gave a revoked lead's place to a namesake. An import now promotes only devices that have yet to join, and a place comes back only by id or `--same-people`.

@@ -9,3 +9,5 @@
 **Test.** `narrowing_makes_no_mission`, `a_cell_may_list_several_missions`, and three tests in `crates/operator/tests/leavers.rs`. Each case has a scene.
 
 **Cost and limits.** `--talk leads` with a name that is far from every mission's still makes one, since that is how a rule is set ahead of a roster.
+
+**A reviewer's finds.** A title with `by` or `site` in it still hid names, and rows of names such as `#truck1` were dropped as tags. A header that reads as prose now excuses no column, and only the row under the header can be tags.

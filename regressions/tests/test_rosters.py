@@ -317,3 +317,26 @@ def test_a_list_cut_in_its_last_name_revokes_no_other_phone(net, control):
     (net.root / "cut.txt").write_text("unit-12" if control else "unit-1")
     net.op("revoke", "--file", "cut.txt", "--yes", must=control)
     assert net.op("device", "show", "unit-1").last["device"]["state"] != "revoked"
+
+
+@open_bug("roster-3")
+def test_unknown_codes_under_an_unknown_heading_keep_no_leaver(net, control):
+    assert not cells_that_keep_a_leaver(net, "Status" if control else "Lage", "Active" if control else "A", ["T"])
+
+
+@open_bug("roster-3")
+def test_a_later_row_that_says_terminated_outweighs_an_earlier_one(net, control):
+    staff = ["Employee ID,Name,Department,Status", *(f"{row},Active" for row in STAYERS)]
+    active = "E200,Ana Silva,ridge,Active"
+    net.enrol(*staff, active)
+    synced = net.sync(*staff, *([] if control else [active]), "E200,Ana Silva,ridge,Terminated", must=control)
+    assert synced.code or synced.last["leavers"] == 1
+
+
+@bug("roster-10")
+def test_a_repeated_import_undoes_no_demotion(net, control):
+    rows = ["device,mission,lead", "hq,ridge,yes", "ana,ridge,no" if control else "ana,ridge,yes"]
+    net.enrol(*rows)
+    net.op("mission", "join", "ridge", "ana", "--no-lead", "--yes")
+    net.op("device", "import", net.sheet("old.csv", *rows))
+    assert net.op("mission", "list").last["leads"] == 1

@@ -78,6 +78,11 @@ pub fn parse_date(text: &str, order: Option<DateOrder>) -> Result<Timestamp, Str
             other.strftime("%-d %B %Y"),
             one.strftime("%Y-%m-%d"),
         )),
+        [Some(time), _] | [_, Some(time)]
+            if !text.contains("1999") && time.strftime("%F").to_string() == "1999-12-31" =>
+        {
+            Err(format!("{text:?} could be in 1999, or mean never: write the year in full"))
+        }
         [Some(time), _] | [_, Some(time)] => Ok(time),
         _ if text.parse::<f64>().is_ok() => {
             Err(format!("{text:?} is a number, not a date: format the column as dates and save it again"))

@@ -66,6 +66,10 @@ fn a_column_that_may_say_who_has_left_is_read_or_stops_the_run() {
         ("Account Disabled", "FALSE", "TRUE"),
         ("Ausgeschieden", "nein", "ja"),
         ("Weg", "", "✓"),
+        ("Pay Status", "Active", "Terminated With Pay"),
+        ("Sign-in status", "Allowed", "Blocked"),
+        ("Date of Leave", "", "2027-01-31"),
+        ("Display name", "A", "B (Terminated)"),
         ("No longer with company", "", "yes"),
         ("Austritt", "", "31.01.2027"),
         ("Contract until", "2028-01-01", "2027-01-31"),
@@ -83,7 +87,12 @@ fn a_column_that_may_say_who_has_left_is_read_or_stops_the_run() {
     assert_eq!(staying(&file("Left", "", "yes"), &told).unwrap(), ["a"]);
     stops(staying(&file("Left,Suspended", ",", ",yes"), &told), 3, "\"Suspended\" is not read");
     let days = file("Termination Date,Last Day of Work", ",", ",2027-01-31");
-    assert_eq!(staying(&days, &today()).unwrap(), ["a"]);
+    stops(staying(&days, &today()), 3, "--column last-day=");
+    let columns = ["Termination Date", "Last Day of Work"].map(|it| (Field::LastDay, it.into())).into();
+    assert_eq!(staying(&days, &Reading { columns, ..today() }).unwrap(), ["a"]);
+    stops(staying(&file("Status,Account Active", "Active,True", "Active,False"), &today()), 2, "is not read");
+    let visa = Reading { columns: vec![(Field::Unread, "Status (Visa)".into())], ..today() };
+    assert_eq!(staying(&file("Status,Status (Visa)", "Active,B", "Terminated,B"), &visa).unwrap(), ["a"]);
 }
 
 #[test]
@@ -128,6 +137,7 @@ fn a_list_hands_back_what_may_be_a_name_in_a_cell_that_is_not_read() {
         )
     };
     assert_eq!(passed_over("Devices, lost today:\nana, ben\ncarl, dora\n"), ["ben", "dora"]);
+    assert_eq!(passed_over("Device, stolen by Lena\nana, ben\n"), ["ben"]);
     assert_eq!(passed_over("device,reported by\nana,\"hq\nben\ncarl\"\n"), ["ben", "carl"]);
 }
 
@@ -137,6 +147,11 @@ fn rows_above_the_header_are_refused_and_titles_and_tags_are_not() {
     stops(read_grants(b"a,b,30d\nfrom,to,valid_for\nhq,a,30d\n", None), 1, "above the header");
     let titled = "Roster, March\nAs of,2027-03-01\nname,team\n#contact+name,#org\nhq,red\n";
     assert_eq!(staying(titled, &today()).unwrap(), ["hq"]);
+    assert_eq!(
+        staying("Run by,Jo,\nname,team,id\nhq,red,E1\n#van,#red,E2\n", &today()).unwrap(),
+        ["hq", "#van"]
+    );
+    stops(read_grants(b"from,to,valid_until\na,b,31/12/99\n", None), 2, "in full");
 }
 
 #[test]

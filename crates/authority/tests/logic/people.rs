@@ -406,3 +406,16 @@ fn look_alike_missions_that_are_added_at_once_do_not_both_pass() {
     links.into_iter().for_each(|link| _ = rig.answer(link, seconds(30)));
     assert_eq!(network(&mut rig), ["ana//Ian"]);
 }
+
+#[test]
+fn a_namesake_does_not_inherit_a_revoked_leads_place() {
+    let mut rig = Rig::new(1);
+    let mut whole = roster(&["lena//red", "ana//red"]);
+    whole.rows[0].leads = Some(true);
+    ask!(rig, Request::SyncRoster(whole) => DevicesAdded);
+    sync(&mut rig, &["ana//red"]);
+    let theft = Request::Restrict(rig.restriction(Action::Revoke, vec![device("lena")]));
+    rig.ask(theft).unwrap();
+    sync(&mut rig, &["lena//red", "ana//red"]);
+    assert!(!rig.show("lena").device.missions[0].leads);
+}

@@ -62,7 +62,8 @@ pub fn read_list(bytes: &[u8]) -> Result<List, Problems> {
         let heading = layout.heading_at(*place).to_lowercase();
         heading.split(|it: char| !it.is_alphanumeric()).any(|word| OF_OTHERS.split(' ').any(|it| it == word))
     };
-    let unread: Vec<_> = layout.unread().map(|place| (place, is_about_others(&place))).collect();
+    let unread: Vec<_> =
+        layout.unread().map(|place| (place, !layout.is_prose() && is_about_others(&place))).collect();
     text.read_whole_rows(&layout, |line, cells, row| {
         for &(place, is_about_others) in &unread {
             let (heading, mut lines) = (layout.heading_at(place), row.whole_cell(place).lines());

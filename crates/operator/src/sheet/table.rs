@@ -265,6 +265,11 @@ impl<const N: usize> Layout<N> {
         self.places[column].is_some()
     }
 
+    /// Whether the header may be a title with a comma in it.
+    pub(super) fn is_prose(&self) -> bool {
+        Row(&self.header).is_prose()
+    }
+
     pub(super) fn width(&self) -> usize {
         self.header.len()
     }
@@ -279,7 +284,7 @@ impl<const N: usize> Layout<N> {
         let is_rule = whole.len() >= 3 && whole.chars().all(|c| "-=_:+ ".contains(c));
         let is_header = || record.iter().zip(&self.header).all(|(cell, heading)| same_text(cell, heading));
         record[0].starts_with("# ")
-            || self.is_tags(record)
+            || (self.is_tags(record) && whole.contains('+'))
             || whole.starts_with("```")
             || is_rule
             || (self.has_headings(record) && is_header())
@@ -293,7 +298,9 @@ impl<const N: usize> Layout<N> {
             rest.is_some_and(|rest| rest.chars().all(|it| it.is_ascii_alphanumeric() || "_+ ".contains(it)))
         };
         let filled = || record.iter().map(clean).filter(|cell| !cell.is_empty());
-        filled().all(is_tag) && filled().count() > 1
+        let number = |record: &StringRecord| record.position().map(|it| it.record());
+        let is_first = number(&self.header).map(|it| it + 1) == number(record);
+        is_first && filled().all(is_tag) && filled().count() > 1
     }
 
     /// Whether each wanted cell holds one of the header's headings.
@@ -313,6 +320,9 @@ impl<const N: usize> Layout<N> {
             return Err(
                 "this is a survey tool's row of tags: delete it, and the row of questions above it".into()
             );
+        }
+        if self.is_tags(record) {
+            return Err("this may be a row of tags: delete it, or if these are names, put a line \"# names\" above it".into());
         }
         if let Some(surplus) = record.iter().skip(self.header.len()).find(|cell| !clean(cell).is_empty()) {
             let separator = self.separator as char;

@@ -1,7 +1,8 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result};
 use postern_admin::*;
+use postern_names::name_key;
 use serde_json::json;
 
 use super::grant::{GRANT_HEADINGS, grant_cells};
@@ -131,7 +132,7 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
             } else {
                 format!("{} ({})", row.name, row.person)
             };
-            leads.entry(row.mission.clone()).or_default().push(name);
+            leads.entry(row.mission.clone()).or_default().push((row.name.clone(), name));
         }
         roster.into_devices()
     })?;
@@ -153,7 +154,20 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
     text += &describe_people(&answer);
     let saved = if dry_run { None } else { invites_file.save(&answer.invites, &mut text)? };
     let mut admin = context.admin()?;
-    for (mission, names) in leads {
+    // A phone that has joined keeps its part, or an old file would undo a demotion.
+    let invited = BTreeSet::from_iter(answer.invites.iter().map(|it| name_key(&it.name)));
+    for (mission, rows) in leads {
+        let is_new = |(listed, name): &(String, String)| {
+            [listed, name].iter().any(|it| invited.contains(&name_key(it)))
+        };
+        let (new, known): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| dry_run || is_new(it));
+        if !known.is_empty() {
+            context.out.note(format!("In {mission}, devices that were there before keep their parts. `postern device sync` changes who leads."));
+        }
+        let names = Vec::from_iter(new.into_iter().map(|(_, name)| name));
+        if names.is_empty() {
+            continue;
+        }
         text += &format!("\n  Leading {mission}: {}", human::some_of(&names, names.len()));
         if !dry_run {
             let join = ChangeMembers { names, join: Some(mission), leads: Some(true), ..Default::default() };

@@ -138,7 +138,7 @@ pub(super) fn doubt_of_return(
     ))
 }
 
-fn is_proven(row: &DeviceRow) -> bool {
+pub(super) fn is_proven(row: &DeviceRow) -> bool {
     row.is_vouched_for || !(id_key(&row.person).is_empty() || row.has_row_number)
 }
 

@@ -18,7 +18,7 @@ use super::scope::Scope;
 use super::selection::check_as_shown;
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
-use super::{names, rules};
+use super::{names, people, rules};
 use crate::leader::lanes::{Lane, Place};
 use crate::state::{DeviceIndex, NewDevice, Part, State};
 
@@ -45,6 +45,8 @@ pub(super) struct RosterRows {
     slips: Slips,
     /// The leavers who come back by their ids alone.
     returning: BTreeSet<DeviceIndex>,
+    /// The leavers whose rows may be namesakes'. Their old phones are out of use, and they inherit no place as a lead.
+    unproven: BTreeSet<DeviceIndex>,
     last: Option<RosterRow>,
     faults: Faults,
 }
@@ -86,6 +88,11 @@ impl RosterRows {
             if !row.is_vouched_for && state.directory.leavings().is_leaver(known) {
                 self.returning.insert(known);
             }
+            self.unproven.extend(
+                (!people::is_proven(row))
+                    .then_some(known)
+                    .filter(|it| state.directory.leavings().is_leaver(*it)),
+            );
             self.slips.take(state, row.line, known, &mission);
             self.known.entry(state.directory.devices()[known].line).or_insert_with(blank)
         } else {
@@ -167,7 +174,11 @@ impl Comparison {
                 || directory.leavings().led_until_unlisted(index, directory.missions().tag_of_name(mission));
             (
                 mission.clone(),
-                if *wanted == Wanted::In(None) && has_led() { Wanted::In(Some(true)) } else { *wanted },
+                if *wanted == Wanted::In(None) && !self.rows.unproven.contains(&index) && has_led() {
+                    Wanted::In(Some(true))
+                } else {
+                    *wanted
+                },
             )
         };
         let mut regrouping = Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)))?;

@@ -23,7 +23,10 @@ impl Sheet<'_> {
         let lacks_status = self.statuses.worded_places().any(|it| it == place)
             && !last.has_status
             && others.iter().all(|it| it.has_status);
-        if lacks_column || (!others.is_empty() && (lacks_status || is_short())) {
+        if lacks_column
+            || (!others.is_empty()
+                && (lacks_status || (self.layout.unread().any(|it| it > place) && is_short())))
+        {
             let message = "the file ends in the middle of this row; if it is whole, end it with a line break";
             return Err(Problems::one(last.line, message));
         }

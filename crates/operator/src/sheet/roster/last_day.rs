@@ -21,9 +21,7 @@ impl Calendar {
         }
         let judge = |end_order, start_order| {
             let end = parse_date(last_day, end_order)?;
-            if end.strftime("%F").to_string() == "1999-12-31" && !last_day.contains("1999") {
-                return Err(format!("{last_day:?} could be in 1999, or mean never: write the year in full"));
-            } else if end.checked_add(DAY).unwrap_or(Timestamp::MAX) > self.now {
+            if end.checked_add(DAY).unwrap_or(Timestamp::MAX) > self.now {
                 return Ok(false);
             } else if is_no_date(hired) {
                 return Ok(true);

@@ -74,7 +74,9 @@ impl Reading<'_> {
     }
 
     fn is_left_unread(&self, heading: &str) -> bool {
-        self.columns.iter().any(|(field, it)| *field == Field::Unread && letters(it) == letters(heading))
+        // `Status (Visa)` is not `Status`.
+        let with_note = |heading: &str| letters(&heading.replace(['(', '['], ""));
+        self.columns.iter().any(|(field, it)| *field == Field::Unread && with_note(it) == with_note(heading))
     }
 }
 
@@ -254,7 +256,7 @@ impl<'a> Sheet<'a> {
             has_left,
             has_namesake: false,
             hired: self.statuses.calendar.latest_reading(hired),
-            has_status: self.statuses.worded_places().any(|place| !row.cell(place).is_empty()),
+            has_status: self.statuses.worded_places().next().is_some_and(|place| !row.cell(place).is_empty()),
         };
         // A leaver's other cells are often blank, or out of date.
         if !has_left {
@@ -297,7 +299,7 @@ impl<'a> Sheet<'a> {
 
     /// A title may have commas too, but not a mission in the right place, nor a value wherever the header has one.
     fn check_titles(&self, text: &Text, listed: &[Listed]) -> Result<(), Problems> {
-        text.check_titles(&self.layout, |[name, missions, .., last, address, _], row| {
+        text.check_titles(&self.layout, |[name, missions, _, _, id, _, last, address, _], row| {
             let is_known = || {
                 listed.iter().any(|it| is_same_name(&it.missions, missions))
                     || (self.reading.is_mission)(missions)
@@ -307,7 +309,9 @@ impl<'a> Sheet<'a> {
             };
             let fits =
                 || row.cells().count() == self.layout.width() && !row.is_prose() && is_date() == [false; 2];
-            [name, last, address] != [""; 3] && !missions.is_empty() && (is_known() || fits())
+            [name, last, address] != [""; 3]
+                && !missions.is_empty()
+                && (is_known() || (fits() && (!id.is_empty() || listed.iter().any(|it| it.id.is_empty()))))
         })
     }
 

@@ -4,7 +4,7 @@ use postern_names::is_same_name;
 
 use super::columns::{Field, HIRE_DATE, LAST_DAY};
 use super::last_day::Calendar;
-use super::words::{says_left, yes_or_no};
+use super::words::{has_any, says_left, words, yes_or_no};
 use super::{COUNT, is_among};
 use crate::date::DateOrders;
 use crate::sheet::table::{Column, Layout, Row, Text, letters};
@@ -89,7 +89,15 @@ impl<'a> Statuses<'a> {
             }
         };
         let statuses = places(Field::Status, &[STATUS, ACCOUNT_STATUS, ACTIVE, ENABLED, BLOCKED].concat());
-        let (last_days, mut orders) = (places(Field::LastDay, LAST_DAY), DateOrders::new(reading.date_order));
+        let (mut last_days, mut orders) =
+            (places(Field::LastDay, LAST_DAY), DateOrders::new(reading.date_order));
+        if reading.chosen(Field::LastDay).is_none() {
+            // A second column may be about a leave or a probation. It is left to stop the run if it has a past day.
+            let best = last_days.first().map(|it| letters(layout.heading_at(*it)));
+            last_days.retain(|it| Some(letters(layout.heading_at(*it))) == best);
+            last_days.sort_by_key(|it| layout.heading_at(*it).len());
+            last_days.truncate(1);
+        }
         if !last_days.is_empty() {
             text.read_whole_rows(layout, |_, cells, row| {
                 let dates = last_days.iter().map(|place| row.cell(*place)).chain([cells[HIRE_DATE]]);
@@ -156,7 +164,10 @@ impl<'a> Statuses<'a> {
         };
         match is_gone {
             Some(true) => Ok(Standing::Gone),
-            Some(false) if *is_of_employment => Ok(Standing::Employed),
+            // `Full-Time` is a kind of contract, which a leaver's row may keep.
+            Some(false) if *is_of_employment && !has_any(&words(cell), "time fulltime parttime") => {
+                Ok(Standing::Employed)
+            }
             Some(false) => Ok(Standing::HasAccount),
             None => Err(format!(
                 "{heading:?} holds {cell:?}, which could mean either: pass --active {cell:?} or --left {cell:?}"

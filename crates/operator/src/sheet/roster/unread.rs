@@ -8,10 +8,13 @@ use std::collections::HashSet;
 
 use postern_names::name_key;
 
-use super::columns::Field;
+use super::columns::{Field, LAST_DAY};
+use super::is_among;
 use super::last_day::is_no_date;
 use super::status::{Standing, Statuses};
-use super::words::{has_any, hints_at_leaving, is_word_for_leaving, says_left, words, yes_or_no};
+use super::words::{
+    has_any, hints_at_leaving, is_word_for_leaving, says_left, split_from_name, words, yes_or_no,
+};
 use crate::sheet::table::{Row, letters};
 use crate::sheet::{Problems, Reading};
 
@@ -32,6 +35,9 @@ const OF_OTHER_THINGS: &str = "\
     gemini usage eligible dependents children contact invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
     name title job role grade level floor room desk building office site location address street city province country \
     language languages speaks diet vegetarian department division company cost id number";
+/// An everyday word is not enough to make a status harmless: `Pay Status` says who has left.
+const OF_OTHER_STATUSES: &str = "marital civil visa tax flsa exempt veteran citizen citizenship disability union leave \
+                                 training vaccination 2sv 2fa mfa gemini";
 /// Headings over free text.
 const OF_NOTES: &str = "note notes comment comments remark remarks description";
 /// Ticks, and yes and no as spreadsheets write them in other languages.
@@ -61,13 +67,17 @@ impl Topic {
         // The end of a probation or of a leave is not that of the employment.
         let is_of_a_spell = has_any(&words, "probation leave visa permit training shift vacation holiday");
         let is_of_leaving = |part: &str| letters.contains(part) && !(is_of_a_spell && part == "enddate");
-        if OF_LEAVING.split(' ').any(is_of_leaving) || has_any(&words, WORDS_OF_LEAVING) {
+        if OF_LEAVING.split(' ').any(is_of_leaving)
+            || has_any(&words, WORDS_OF_LEAVING)
+            || words == ["date", "of", "leave"]
+            || is_among(&letters, LAST_DAY)
+        {
             Self::Leaving
         } else if letters.contains("status") && has_any(&words, "date") {
             // Since when a status holds.
             Self::Other
-        } else if letters.contains("status") && (!is_other || has_any(&words, "job role company service")) {
-            Self::Status
+        } else if letters.contains("status") || has_any(&words, "stat statut stato estado") {
+            if has_any(&words, OF_OTHER_STATUSES) { Self::Other } else { Self::Status }
         } else if is_other && (is_of_a_spell || !has_any(&words, "end ended ends until")) {
             Self::Other
         } else if has_any(&words, OF_NOTES) {
@@ -85,6 +95,10 @@ struct Column {
     place: usize,
     heading: String,
     topic: Topic,
+    /// Of the row's person, and not of her manager.
+    is_own_name: bool,
+    /// Its heading is so near to the matter that no status outweighs it.
+    is_of_employment: bool,
     /// Whether it has a word such as `Active`.
     has_statuses: bool,
     has_more_than_marks: bool,
@@ -107,6 +121,11 @@ impl Unread {
             place,
             heading: heading.to_owned(),
             topic: Topic::of(heading),
+            is_own_name: letters(heading).ends_with("name")
+                && !["manager", "supervis"].iter().any(|it| letters(heading).contains(it)),
+            is_of_employment: ["employ", "activ", "account", "last", "final", "contract"]
+                .iter()
+                .any(|it| letters(heading).contains(it)),
             has_statuses: false,
             has_more_than_marks: false,
             marks: HashSet::new(),
@@ -158,7 +177,8 @@ impl Column {
             }
         };
         if self.topic == Topic::Other {
-            return note(&mut self.sure_status, is_word_for_leaving(cell));
+            let is_marked = self.is_own_name && split_from_name(cell).1;
+            return note(&mut self.sure_status, is_marked || is_word_for_leaving(cell));
         }
         let (is_blank, is_past) = (is_no_date(cell) && cell != "0", statuses.calendar.may_be_past(cell));
         self.is_always_past &= is_past;
@@ -170,7 +190,7 @@ impl Column {
         let is_mark = yes_or_no(cell).is_some()
             || MARKS.split(' ').any(|mark| mark == key)
             || (words.is_empty() && cell.chars().count() <= 2);
-        self.has_more_than_marks |= !is_mark;
+        self.has_more_than_marks |= !is_mark && says_left(cell).is_none();
         self.marks.extend(is_mark.then(|| key.to_string()));
         let own = statuses.is_said_to_be_gone(cell).filter(|_| !is_mark);
         let is_gone = own.or_else(|| says_left(cell));
@@ -196,7 +216,7 @@ impl Column {
             }
             Topic::Status => note(&mut self.sure_status, is_gone != Some(false)),
             // Where HR says in so many words that she is employed, a mere mark or date is about something else.
-            Topic::Unknown | Topic::Notes if standing != Standing::Employed => {
+            Topic::Unknown | Topic::Notes if self.is_of_employment || standing != Standing::Employed => {
                 note(&mut self.mark, is_mark);
                 note(&mut self.past_day, is_past);
             }

@@ -7,8 +7,8 @@ use postern_names::name_key;
 const STAYING: [(&str, &str); 3] = [
     (
         "active enabled employed current full part fulltime parttime permanent temporary seasonal casual \
-         contractor intern probation probationary",
-        "time currently employee regular staff worker on",
+         contractor intern temp probation probationary",
+        "time currently employee regular staff worker on exempt hourly salaried",
     ),
     (
         "leave loa sabbatical",
