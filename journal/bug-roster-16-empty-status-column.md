@@ -8,4 +8,4 @@
 
 **Test.** `crates/authority/tests/logic/people.rs`: `a_damaged_file_brings_no_leaver_back`.
 
-**Cost and limits.** Mending a file that had dropped many people takes `--same-people`, even with ids. One or two leavers still come back if the column is missing, since that file equals a rehire's.
+**Cost and limits.** Mending a file that had dropped many people takes `--same-people`, even with ids. One or two leavers still come back if the column is missing, or if it is one of last days and has been emptied, since that file equals a rehire's.

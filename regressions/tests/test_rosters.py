@@ -340,3 +340,19 @@ def test_a_repeated_import_undoes_no_demotion(net, control):
     net.op("mission", "join", "ridge", "ana", "--no-lead", "--yes")
     net.op("device", "import", net.sheet("old.csv", *rows))
     assert net.op("mission", "list").last["leads"] == 1
+
+
+@open_bug("roster-4")
+def test_an_address_of_two_lines_is_no_stray_quote(net, control):
+    address = "12 Main St, Springfield" if control else "12 Main St\nSpringfield, IL"
+    assert net.sync("Name,Address,Department", f'Ana Silva,"{address}",ridge', must=False).code == 0
+
+
+@open_bug("roster-16")
+def test_an_emptied_column_of_last_days_brings_no_leaver_back(net, control):
+    staff = ["Employee ID,Name,Department,Termination Date", *(f"{row}," for row in STAYERS)]
+    ana = "E200,Ana Silva,ridge,"
+    net.enrol(*staff, ana)
+    net.sync(*staff, f"{ana}2020-01-31")
+    synced = net.sync(*staff, f"{ana}2020-01-31" if control else ana, must=control)
+    assert synced.code or synced.last["joined"] == 0
