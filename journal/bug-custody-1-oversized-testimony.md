@@ -18,7 +18,7 @@ the feed, and was sent again on each new link. A phone could also swell its own 
 - A relay no longer leaves a leader as silent in the middle of a long frame. By reading, a revocation of 32 MB would never have crossed a link of 100 Mbit/s.
 
 **Tests.** `frame_sizes::` in the relay, the two `reports::` tests of long testimonies in the authority, and
-`an_authority_node_reads_a_log_entry_of_any_length…` in `net`. The simulator fails on a frame over its reader's limit, and every fourth seed splits each list item by item.
+`an_authority_node_reads_a_log_entry_of_any_length…` in `net`. The simulator fails on a frame over its reader's limit, and every fourth seed from 10,000 on splits each list item by item. At first that included the tests' own seeds, which a review refused as a change of their workload.
 
 **Dropped on paper.** Sending parts as ordinary `Testimony` frames: relays are upgraded first, and an authority of 0.3.0 would have vouched for a report from the first part alone.
 A limit on `mission set` turned out to be there already, in its forecast.

@@ -364,8 +364,9 @@ def order_under_a_lost_joining(net, control, loss, sender, recipient, roster=ROS
 
 
 @bug("restore-9")
-def test_no_order_under_a_recipients_lost_joining_passes_a_roster(net, control):
-    assert not order_under_a_lost_joining(net, control, "rollback", "hq", "ben")
+@pytest.mark.parametrize("loss", ["rollback", "restore"])
+def test_no_order_under_a_recipients_lost_joining_passes_a_roster(net, control, loss):
+    assert not order_under_a_lost_joining(net, control, loss, "hq", "ben")
 
 
 @open_bug("restore-9")

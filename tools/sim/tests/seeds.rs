@@ -15,6 +15,13 @@ fn a_quick_batch_of_seeds_keeps_every_promise() {
 }
 
 #[test]
+fn so_do_seeds_that_split_every_list_item_by_item() {
+    (0..QUICK_SEEDS / 4).into_par_iter().map(|index| 10_003 + 4 * index).for_each(|seed| {
+        assert_eq!(postern_sim::run(seed, false).failures, [""; 0], "seed {seed}");
+    });
+}
+
+#[test]
 fn an_overloaded_relay_finishes_one_drain_after_another() {
     (0..4).into_par_iter().for_each(|seed| {
         assert_eq!(postern_sim::run_scene(Scene::Storm, seed, false).failures, [""; 0], "seed {seed}");

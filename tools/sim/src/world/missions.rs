@@ -23,6 +23,8 @@ pub(crate) struct Mission {
     members: BTreeMap<HostId, Micros>,
     /// Those that have ever asked to join.
     veterans: BTreeSet<HostId>,
+    /// Those that have ever been asked to leave.
+    leavers: BTreeSet<HostId>,
     /// Those whose joining or leaving is under way.
     moving: BTreeSet<HostId>,
     /// Those whose first joining is pending, and whether a restore may have undone it.
@@ -48,9 +50,10 @@ impl Mission {
         self.members.contains_key(&phone)
     }
 
-    /// Whether both have been in it, so that one may have left the other there.
+    /// Whether both have been in it, and one has left.
     pub(crate) fn may_have_parted(&self, ends: [HostId; 2]) -> bool {
         ends.iter().all(|phone| self.veterans.contains(phone))
+            && ends.iter().any(|phone| self.leavers.contains(phone))
     }
 }
 
@@ -79,6 +82,7 @@ impl World {
     fn begin_move(&mut self, phone: HostId) -> Call {
         let (at, device, mission) = (unix(self.now()), self.name(phone), String::from(MISSION));
         if self.mission.members.remove(&phone).is_some() {
+            self.mission.leavers.insert(phone);
             self.mission
                 .orders
                 .iter_mut()
@@ -115,6 +119,7 @@ impl World {
         let undone = Vec::from_iter(undone.map(|(phone, _)| *phone));
         for phone in undone {
             self.mission.joining.insert(phone, true);
+            self.mission.leavers.insert(phone);
             let (at, device, mission) = (unix(self.now()), self.name(phone), MISSION.into());
             self.observer.record(Event::LeaveAsked { at, device, mission });
             // With no other member, the restored log may not know the mission.
