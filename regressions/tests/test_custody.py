@@ -16,7 +16,7 @@ import time
 import postern
 import pytest
 
-from harness.command import CURRENT, MIB, Answer, need, wait_for
+from harness.command import CURRENT, MIB, Answer, need, released, wait_for
 from harness.deployment import ZONES
 from harness.library import HOUR, accepted, bundles, load, seconds
 from harness.links import Paths, Proxy, route_to_authority, wake_calls
@@ -126,6 +126,49 @@ def test_a_broken_phones_mail_comes_before_its_successors(net, control):
     assert net.recv("hq").texts == texts
 
 
+@bug("custody-6")
+def test_also_when_the_recipient_is_short_of_disk(net, control):
+    net.mount(net.home("hq"), 8)
+    net.team("hq", "ana")
+    net.send_bytes("ana", "hq", 10 * MIB)
+    net.send("ana", "hq", "1: advance")
+    time.sleep(2)
+    if not control:
+        net.replace_phone("ana", "ana2", "--broken")
+    net.send("ana" if control else "ana2", "hq", "2: do not advance")
+    first = net.recv("hq", "8s").texts
+    subprocess.run(["mount", "-o", "remount,size=100m", net.home("hq")], check=True)
+    assert [it for it in first + net.recv("hq").texts if len(it) < 99] == ["1: advance", "2: do not advance"]
+
+
+@open_bug("custody-25")
+def test_also_when_the_phone_was_replaced_before_the_upgrade(deploy, control):
+    net = deploy(released("0.3.0"), partitions=16)
+    net.team("hq", "ana")
+    for text in "01234":
+        net.send("ana", "hq", text)
+    time.sleep(2)
+    if not control:
+        net.replace_phone("ana", "ana2", "--broken")
+    net.upgrade(RELAYS)
+    net.settle()
+    if control:
+        net.replace_phone("ana", "ana2", "--broken")
+    net.send("ana2", "hq", "5")
+    assert net.recv("hq").texts == list("012345")
+
+
+@open_bug("custody-7")
+def test_a_new_run_is_delivered_by_two_that_return_from_a_power_cut_of_all_three(net, control):
+    net.pair("hq", "ana")
+    net.nodes.kill(*(["west-0"] if control else RELAYS))
+    if not control:
+        net.nodes.start("north-0", "south-0")
+    time.sleep(5)
+    net.send("hq", "ana", "after", "--timeout", "30s")
+    assert net.recv("ana").texts == ["after"]
+
+
 @bug("custody-7")
 def test_a_write_off_ends_the_delay_of_two_restarted_survivors(deploy, control):
     net = deploy(partitions=64)
@@ -222,6 +265,24 @@ def test_one_full_disk_stops_no_sender(deploy, control):
     need(control or is_full(net, "north-0"), "north-0 is not full")
     assert net.send("hq", "away", "evacuate", "--timeout", "15s", must=False).code == 0
     assert net.send_bytes("hq", "online", 20_000, "--timeout", "15s", must=False).code == 0
+
+
+@bug("custody-9")
+@pytest.mark.parametrize(("free", "zone"), [(12, "south"), (40, "north")])
+def test_nor_does_a_disk_that_other_files_are_filling(deploy, control, free, zone):
+    net = deploy(partitions=16, disks=dict.fromkeys(RELAYS, 400))
+    net.add("hq", "away", "online", zone=zone)
+    net.grant_all([("hq", "away"), ("hq", "online")])
+    for _ in range(10):
+        net.send_bytes("hq", "away", 4 * MIB)
+    net.fill_disk("north-0")
+    filler = net.nodes["north-0"].data / "other-file"
+    os.truncate(filler, 0 if control else filler.stat().st_size - free * MIB)
+    time.sleep(6)
+    assert net.send("hq", "away", "evacuate", "--timeout", "30s", must=False).code == 0
+    for size in (20_000, 8 * MIB):
+        assert net.send_bytes("hq", "online", size, "--timeout", "30s", must=False).code == 0
+    assert len(net.recv("online").bundles) == 2
 
 
 def with_north_full(deploy, is_filled=True):

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::{self, from_device::Kind};
-use postern_wire::{BootTime, Envelope, GrantId, Header, Signable, chunk_count};
+use postern_wire::{BootTime, Envelope, GrantId, Header, Signable, Time, chunk_count};
 
 use super::Inbox;
 use super::download::Downloads;
@@ -56,6 +56,10 @@ impl Intake {
             }
             return Ok(false);
         }
+        if self.waits_for_earlier_phone(directory, grant) {
+            self.refused.insert(grant, header);
+            return Ok(false);
+        }
         let bytes = Downloads::room_needed(tx, &header)?;
         if self.take_room(tx, bytes, SENDING_BYTES)? {
             if chunk_count(body_bytes) > 1 {
@@ -71,6 +75,14 @@ impl Intake {
             return Ok(false);
         }
         Ok(true)
+    }
+
+    /// An edge runs between two names, so what a name's earlier phone has sent is not passed by its next phone's mail.
+    fn waits_for_earlier_phone(&self, directory: &Directory, grant: GrantId) -> bool {
+        self.refused.keys().any(|other| {
+            directory.sender_of(*other) == directory.sender_of(grant)
+                && seniority(directory, *other) < seniority(directory, grant)
+        })
     }
 
     /// The part that has come is kept for as long as confirming or emptying the log may make room for the rest.
@@ -109,7 +121,13 @@ impl Intake {
         uplink: &mut Uplink,
     ) -> Result<bool> {
         let before = self.refused.len();
-        for (grant, header) in std::mem::take(&mut self.refused) {
+        let mut refused = Vec::from_iter(std::mem::take(&mut self.refused));
+        refused.sort_by_key(|(grant, _)| seniority(directory, *grant));
+        for (grant, header) in refused {
+            if self.waits_for_earlier_phone(directory, grant) {
+                self.refused.insert(grant, header);
+                continue;
+            }
             let has_expired = header.body_bytes > 0 && tx.clock.has_expired(tx.now, header.expires_at);
             let bytes = Downloads::room_needed(tx, &header)?;
             // Each rewind wastes what is on the way, so it waits for room for more than one.
@@ -176,4 +194,11 @@ impl Intake {
         self.measured = fits.then(|| (tx.now, room - bytes));
         Ok(fits)
     }
+}
+
+/// Sorts the edges from one name's phones, the earliest phone first.
+fn seniority(directory: &Directory, grant: GrantId) -> Option<(bool, Time)> {
+    let edge = directory.find_edge(grant)?;
+    let is_present = !directory.find_peer(edge.sender)?.revoked;
+    Some((is_present, if is_present { Time(0) } else { edge.not_before }))
 }

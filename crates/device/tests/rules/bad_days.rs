@@ -284,6 +284,42 @@ fn what_does_not_fit_holds_up_only_its_own_edge() {
 }
 
 #[test]
+fn but_also_the_mail_of_its_senders_next_phone() {
+    let (mut authority, mut alice, mut bob, _) = pair();
+    let long = "x".repeat(15_000);
+    alice.send(&long);
+    let mut parcels = alice.post(&authority);
+    authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Replaced));
+    let mut next = Phone::join(&mut authority, "alice's next");
+    let name = postern_seal::NamesKey::from_bytes([9; 32]).seal(next.device.id(), "alice");
+    authority.change_card(next.device.id(), |card| card.sealed_name = name);
+    authority.grant(next.device.id(), bob.device.id(), EPOCH);
+    next.send("later");
+    parcels.extend(next.post(&authority));
+    bob.store.leave_free(Some(20_000));
+    bob.connect(&authority, Mode::Collect);
+    assert_eq!(bob.story(), ["0 quarantined"]);
+    bob.device.confirm(1).unwrap();
+    bob.poll();
+    bob.hear_all(parcels.clone());
+    bob.verdict(CAUGHT_UP);
+    bob.wait(millis(500));
+    assert_eq!(bob.story(), ["disk_full"]);
+    let rewound = |bob: &mut Phone| {
+        let grant = |frame| if let Up::Rewind(rewind) = frame { Some(rewind.grant) } else { None };
+        Vec::from_iter(bob.drain().into_iter().filter_map(grant))
+    };
+    assert!(rewound(&mut bob).is_empty());
+
+    bob.store.leave_free(None);
+    bob.wait(millis(500));
+    assert_eq!(rewound(&mut bob), Vec::from_iter(parcels.iter().map(|it| header(it).grant.to_bytes())));
+    bob.hear_all(parcels);
+    bob.verdict(CAUGHT_UP);
+    assert_eq!(bob.story(), [&long, "later", "CaughtUp"]);
+}
+
+#[test]
 fn a_bundle_ends_without_a_receipt_however_busy_its_edge() {
     let (authority, mut alice, _, _) = pair();
     let old = alice.send("1");

@@ -132,7 +132,7 @@ impl Accepting<'_> {
     /// Whether an upload is beyond its sender's share on any edge. It then only holds up the others.
     pub(super) fn is_hopeless(&self, key: BodyKey, body_bytes: u32) -> bool {
         let claim = Claim { bytes: body_bytes.into(), is_small: false, edge_bytes: 0, fills_gap: true };
-        self.check_own_share(key, claim).is_err()
+        self.check_own_share(None, key, claim).is_err()
     }
 
     fn check_envelope_space(&self, edge: &Edge, envelope: &Envelope) -> Result<(), Reason> {
@@ -154,7 +154,7 @@ impl Accepting<'_> {
             edge_bytes: queue.map_or(0, |queue| queue.bytes),
             fills_gap: is_overtaken && queue.is_some_and(is_stalled),
         };
-        self.check_own_share((edge.terms.sender, header.bundle()), claim)?;
+        self.check_own_share(Some(edge), (edge.terms.sender, header.bundle()), claim)?;
         self.check_co_custodians_shares(edge, claim)
     }
 
@@ -166,15 +166,30 @@ impl Accepting<'_> {
         }
         let bytes = self.uploaded(key) + CHUNK_BYTES as u64;
         let edge_bytes = queue.map_or(0, |queue| queue.bytes);
-        self.check_own_share(key, Claim { bytes, is_small: false, edge_bytes, fills_gap })
+        self.check_own_share(edge, key, Claim { bytes, is_small: false, edge_bytes, fills_gap })
     }
 
     /// The claim is for a whole body, so what is here of it is left out. The answer is then the same
     /// before an upload and after it.
-    fn check_own_share(&self, key: BodyKey, claim: Claim) -> Result<(), Reason> {
+    fn check_own_share(&self, edge: Option<&Edge>, key: BodyKey, claim: Claim) -> Result<(), Reason> {
         let mail = self.custody.mail();
         let (budget, uploaded) = (mail.budget(), if claim.is_small { 0 } else { self.uploaded(key) });
-        Budget { held: budget.held - uploaded, ..budget }.allow(mail.bytes_of(key.0) - uploaded, claim)
+        let (budget, bytes) =
+            (Budget { held: budget.held - uploaded, ..budget }, mail.bytes_of(key.0) - uploaded);
+        budget.allow(bytes, claim).map_err(|reason| match edge {
+            // That sends the device on to them.
+            Some(edge) if budget.is_squeezed(bytes, claim) && self.have_others_more_room(edge, budget) => {
+                Reason::DiskFull
+            }
+            _ => reason,
+        })
+    }
+
+    /// By a margin, so that three like disks do not pass a sender round.
+    fn have_others_more_room(&self, edge: &Edge, own: Budget) -> bool {
+        self.view.co_custodians(edge.partition).all(|peer| {
+            self.peers.usage(peer).is_some_and(|usage| usage.room_bytes - usage.room_bytes / 8 > own.room)
+        })
     }
 
     /// Two zones are enough, so a disk that is short for everyone has a say only if no other can take the second copy.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_store::{Config, MemoryDisk};
+use postern_store::{Config, MemoryDisk, Volume};
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
@@ -220,6 +220,22 @@ fn one_custodian_that_is_full_or_nearly_so_stops_no_sender() {
         rig.run(200);
         assert_eq!(send(&mut rig, sender, EDGE, 27, ORDER_BYTES), Ok(()));
         assert_eq!(send(&mut rig, sender, OTHER_EDGE, 1, VIDEO_BYTES), Ok(()));
+    }
+}
+
+#[test]
+fn nor_does_one_that_other_files_are_filling() {
+    for squeezed in [2, 0] {
+        let mut rig = rig_with_disks(10 * DISK_BYTES);
+        let sender = rig.connect(0, SENDER);
+        (1..=26).for_each(|seq| assert_eq!(send(&mut rig, sender, EDGE, seq, VIDEO_BYTES), Ok(())));
+        rig.members[squeezed].disk.set_volume(Volume { bytes: 10 * DISK_BYTES, free_bytes: DISK_BYTES });
+        rig.run(200);
+        let expected = if squeezed == 0 { Err(Reason::DiskFull) } else { Ok(()) };
+        assert_eq!(send(&mut rig, sender, EDGE, 27, ORDER_BYTES), expected);
+        let sender = rig.connect(1, SENDER);
+        assert_eq!(send(&mut rig, sender, EDGE, 27, ORDER_BYTES), Ok(()));
+        assert_eq!(send(&mut rig, sender, EDGE, 28, VIDEO_BYTES), Ok(()));
     }
 }
 

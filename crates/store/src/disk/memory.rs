@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use postern_wire::Entropy;
 
 use super::volatile::Folder;
-use super::{Completion, Disk, FileName, JobError, Lane, Op};
+use super::{Completion, Disk, FileName, JobError, Lane, Op, Volume};
 
 /// Clones are handles on one disk: give one to the store, and keep one to inject faults.
 /// Jobs complete at the store's next poll, unless the disk is stalled.
@@ -22,6 +22,7 @@ struct State {
     stalled: bool,
     syncs_fail: bool,
     capacity: u64,
+    volume: Volume,
 }
 
 impl MemoryDisk {
@@ -34,6 +35,7 @@ impl MemoryDisk {
             stalled: false,
             syncs_fail: false,
             capacity: u64::MAX,
+            volume: Volume { bytes: u64::MAX, free_bytes: u64::MAX },
         })))
     }
 
@@ -105,6 +107,11 @@ impl MemoryDisk {
         self.state().capacity = bytes.unwrap_or(u64::MAX);
     }
 
+    /// Only what the disk says of itself. Writes fail at its capacity.
+    pub fn set_volume(&self, volume: Volume) {
+        self.state().volume = volume;
+    }
+
     pub fn fail_syncs(&self, failing: bool) {
         self.state().syncs_fail = failing;
     }
@@ -173,6 +180,10 @@ impl State {
 }
 
 impl Disk for MemoryDisk {
+    fn volume(&self) -> Volume {
+        self.state().volume
+    }
+
     fn list(&mut self) -> io::Result<Vec<(FileName, u64)>> {
         // A new store means that the one before it is gone.
         self.kill();

@@ -40,7 +40,7 @@ pub(crate) struct Claim {
 pub(crate) enum Objection {
     /// The disk has room for others.
     OverShare,
-    /// The disk is short for everyone, and the copies of a sender who holds much of it would take its reserve.
+    /// The disk is short for everyone, or through other files, and the copies of a sender who holds much of it would take its reserve.
     Crowding,
 }
 
@@ -73,9 +73,15 @@ impl Budget {
     /// What this disk's want of room means for a sender at another custodian.
     pub(crate) fn objection(&self, sender_bytes: u64, claim: Claim) -> Option<Objection> {
         match self.allow(sender_bytes, claim).err()? {
+            Reason::QuotaExceeded if self.is_squeezed(sender_bytes, claim) => Some(Objection::Crowding),
             Reason::QuotaExceeded => Some(Objection::OverShare),
             _ => (claim.charge(sender_bytes) > self.disk / CROWDED_PART).then_some(Objection::Crowding),
         }
+    }
+
+    /// For a claim that does not fit: whether it would, but for other files.
+    pub(crate) fn is_squeezed(&self, sender_bytes: u64, claim: Claim) -> bool {
+        Self { room: self.disk, ..*self }.allow(sender_bytes, claim).is_ok()
     }
 
     /// Whether an operator should hear of it. A sliver of a large disk can still be ample.
