@@ -24,4 +24,4 @@ the feed, and was sent again on each new link. A phone could also swell its own 
 A limit on `mission set` turned out to be there already, in its forecast.
 
 **Cost.** A new feed frame and a new log entry. While the authority is still on 0.3.0, a testimony over 508 KiB is withheld from it, and its report is not vouched
-for until the authority is upgraded. A long testimony takes one round of the log for each 508 KiB. The authority still keeps every testimony in memory and in its snapshots.
+for until the authority is upgraded. Relays keep it only in memory, so one that was stuck in them under 0.3.0 is lost at the upgrade, and that report stays unvouched. A long testimony takes one round of the log for each 508 KiB. The authority still keeps every testimony in memory and in its snapshots.

@@ -100,7 +100,8 @@ fn nodes_that_are_put_back_on_0_2_0_refuse_their_folders_and_harm_nothing() {
     site.restart_roughly(&nodes);
     let refuses = |node: &Node| {
         let log = std::fs::read_to_string(&node.log).unwrap();
-        (3..=4).any(|version| log.contains(&format!("version {version}, which this release")))
+        // Whichever it reads first. 17 is the kind of a relay's note that it was whole.
+        [3, 4, 17].iter().any(|version| log.contains(&format!("version {version}, which this release")))
     };
     eventually("each relay refuses", || site.nodes(Role::Relay).iter().all(refuses));
     // The last authority node has nobody to elect a leader with, so it may never apply its log.
