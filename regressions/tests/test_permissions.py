@@ -462,7 +462,7 @@ def test_a_new_phone_on_a_suspended_edge_misses_no_mail(net, control):
     assert net.recv("ana2").texts == ["by name", "an order"]
 
 
-@open_bug("permit-16")
+@bug("permit-16")
 def test_an_order_from_0_2_0_does_not_reach_a_leaver(net, control):
     program = CURRENT if control else released("0.2.0")
     net.dev("hq", "join", net.invite("hq"), program=program)
@@ -615,3 +615,20 @@ def test_an_order_waits_for_the_new_phone_of_a_suspended_member(net, control):
         net.op("resume", "--issued-by", "kim", "--yes")
     net.recv("hq")
     assert net.recv("ana2").texts == ["orders"]
+
+
+@open_bug("permit-16")
+def test_an_order_that_0_2_0_queues_after_a_leaving_does_not_reach_the_leaver(net, control):
+    program = CURRENT if control else released("0.2.0")
+    net.dev("hq", "join", net.invite("hq"), program=program)
+    net.add("ana")
+    net.op("mission", "join", "canteen", "hq", "ana")
+    net.op("mission", "set", "ridge", "canteen", "--talk", "all")
+    net.dev("hq", "recv", program=program)
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    time.sleep(25)
+    net.nodes.freeze(*net.nodes.relays)
+    net.dev("hq", "send", "--mission", "ridge", "--timeout", "1s", "ridge's orders", program=program, must=False)
+    net.nodes.thaw(*net.nodes.relays)
+    net.dev("hq", "outbox", "--sync", program=program, must=False)
+    assert not net.recv("ana").texts

@@ -218,6 +218,9 @@ pub struct ReleaseQuarantine {
     /// was cut off since, or, for the names of a list, if any phone or operator's key was.
     #[serde(default)]
     pub is_list: bool,
+    /// In place of all that: frees what the senders had sent to these from release 0.2.0, which a leaving holds.
+    #[serde(default)]
+    pub untagged_to: Vec<String>,
     pub reason: String,
     pub preview: bool,
     /// As [`Restrict::shown`].

@@ -89,7 +89,7 @@ fn gate_for(devices: &[DeviceId], edges: &[Terms], entropy: &mut Entropy) -> Res
 fn time<'a>(gate: &Gate, asked: impl Iterator<Item = &'a Terms>) -> (f64, usize) {
     let (now, stamp) = (
         BootTime(Duration::from_secs(1)),
-        Stamp { expires_at: Time(u64::MAX), received_at: Time(0), mission: None },
+        Stamp { expires_at: Time(u64::MAX), received_at: Time(0), mission: None, untagged_at: None },
     );
     let start = Instant::now();
     let released = asked

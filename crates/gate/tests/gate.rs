@@ -16,7 +16,8 @@ const EDGE: Terms = Terms {
     after_revocation: 0,
 };
 const CHECKPOINT_TIME: u64 = 1_000_000;
-const LONG_LIVED: Stamp = Stamp { expires_at: Time(1_500_000), received_at: Time(900_000), mission: None };
+const LONG_LIVED: Stamp =
+    Stamp { expires_at: Time(1_500_000), received_at: Time(900_000), mission: None, untagged_at: None };
 const RIDGE: MissionTag = MissionTag([6; 8]);
 const HARBOUR: MissionTag = MissionTag([7; 8]);
 const ORDER: Stamp = Stamp { mission: Some(RIDGE), ..LONG_LIVED };

@@ -24,7 +24,8 @@ pub(crate) fn closes(measure: &pb::Measure) -> bool {
         RevokeDevice | RevokeGrant | RevokeRelay | RevokeOperator => true,
         SuspendDevice | SuspendGrant => !measure.lifts_cause,
         DiscardQuarantine | LeaveMission | HoldGrant | LimitGrant | Unspecified => true,
-        ResumeDevice | ResumeGrant | ReleaseQuarantine | ReturnToMission | ReopenGrant | ReleaseHeld => false,
+        ResumeDevice | ResumeGrant | ReleaseQuarantine | ReturnToMission | ReopenGrant | ReleaseHeld
+        | ReleaseUntagged => false,
     }
 }
 

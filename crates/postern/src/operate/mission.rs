@@ -242,7 +242,7 @@ fn endings(edges: &EdgesChanged) -> String {
             "\nOf what waits on edges that stay open ({bundles}), orders for a mission that is left are dropped."
         );
     }
-    text.extend((edges.left_open > 0).then(|| unstopped_orders(edges)));
+    text.extend((edges.left_open > 0).then(|| held_untagged(edges)));
     if edges.ending_later > 0 {
         let edges = count(edges.ending_later, "edge");
         text += &format!(
@@ -255,20 +255,19 @@ fn endings(edges: &EdgesChanged) -> String {
     text
 }
 
-/// A relay cannot tell those orders from mail that is sent by name, so only the operator can choose to stop both.
-fn unstopped_orders(EdgesChanged { left_open, untagged, untagged_edges, .. }: &EdgesChanged) -> String {
-    let edges = human::some_of(untagged_edges, untagged_edges.len());
-    let advice = "`postern suspend --edge FROM:TO` holds all of an edge's mail.";
+/// A relay cannot tell those orders from mail that is sent by name, so only the operator can choose to free both.
+fn held_untagged(EdgesChanged { untagged, untagged_edges, .. }: &EdgesChanged) -> String {
     let waiting = match untagged {
-        Some(0) => "Nothing from such a phone waits there now.".into(),
+        Some(0) => return String::new(),
         Some(bundles) => {
-            format!("Waiting from such phones: {}, on {edges}. {advice}", count(*bundles as usize, "bundle"))
+            let edges = human::some_of(untagged_edges, untagged_edges.len());
+            format!("Waiting from such phones: {}, on {edges}.", count(*bundles as usize, "bundle"))
         }
-        None => format!("Relays have not said what waits from such phones. {advice}"),
+        None => "Relays have not said what waits from such phones.".into(),
     };
     format!(
-        "\nA sender on release 0.2.0 names no mission, so its orders still pass on {} left open. {waiting}",
-        count(*left_open, "edge")
+        "\nA sender on release 0.2.0 names no mission, so all that it has sent is held, even on edges that stay open. \
+         {waiting} `postern quarantine release --device FROM --untagged-to TO --before now` frees that, orders included."
     )
 }
 

@@ -37,6 +37,9 @@ pub(crate) enum Command {
         /// The last moment at which it was surely in its owner's hands. A date in UTC, or a length such as 12h for that long ago
         #[arg(long, value_name = "WHEN", value_parser = past_moment)]
         before: Past,
+        /// Only what they had sent to these from release 0.2.0, which is held since either end left a mission
+        #[arg(long, value_name = "NAME", num_args = 1.., value_parser = options::name)]
+        untagged_to: Vec<String>,
         #[command(flatten)]
         caution: Caution,
     },
@@ -96,7 +99,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 }))?)
             })
         }
-        Command::Release { mut devices, file, code_page, before, caution } => {
+        Command::Release { mut devices, file, code_page, before, untagged_to, caution } => {
             let (is_list, before) = (file.is_some(), before.time(context)?);
             if let Some(file) = file {
                 devices.extend(list_file::devices(&file, &code_page, context)?);
@@ -107,6 +110,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 devices,
                 before,
                 is_list,
+                untagged_to,
                 reason,
                 ..Default::default()
             };

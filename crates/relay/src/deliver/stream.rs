@@ -154,7 +154,12 @@ impl Stream {
 
     /// Starts the next edges on which something waits. An arrival may have started one already.
     fn open_some(&mut self, custody: &Custody, view: View) {
-        let unexpired = Stamp { expires_at: Time(u64::MAX), received_at: Time(u64::MAX), mission: None };
+        let unexpired = Stamp {
+            expires_at: Time(u64::MAX),
+            received_at: Time(u64::MAX),
+            mission: None,
+            untagged_at: None,
+        };
         let is_held = |grant| match view.gate.check(view.now, &custody.directory()[grant].terms, unexpired) {
             Verdict::Wait(reason) | Verdict::Refuse(reason) => !reason.concerns_relay(),
             Verdict::Release(_) | Verdict::Notice(_) => false,
@@ -523,8 +528,10 @@ impl Stream {
         if let Some(StoredBundle { envelope, received_at, .. }) = &bundle {
             // A header alone also waits until it has surely expired, since it may be of a cancelled bundle.
             let expires_at = if is_cancelled { Time(0) } else { envelope.header().expires_at };
-            flow.open =
-                Some(Stamp { expires_at, received_at: *received_at, mission: envelope.header().mission });
+            let (header, received_at) = (envelope.header(), *received_at);
+            // Version 1 does not say when it was queued, and its release knew no missions.
+            let untagged_at = (header.version == 2).then(|| header.queued_after.min(received_at));
+            flow.open = Some(Stamp { expires_at, received_at, mission: header.mission, untagged_at });
         }
         let Some(mut stamp) = flow.open else { return };
         // The gate then permits only a notice. If this is a chunk, the envelope is read again for that.
@@ -673,7 +680,7 @@ impl Context<'_, '_> {
         match self.view.gate.check(
             self.view.now,
             &edge.terms,
-            Stamp { expires_at, received_at: Time(0), mission: None },
+            Stamp { expires_at, received_at: Time(0), mission: None, untagged_at: None },
         ) {
             Verdict::Wait(reason) | Verdict::Refuse(reason) => Some(reason),
             // The device needs the sender's key to verify what it gets.

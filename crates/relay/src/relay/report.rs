@@ -101,7 +101,12 @@ impl Relay {
         let view = self.view();
         let edge = self.custody.directory().edge(grant)?;
         let queue = edge.queue.as_ref()?;
-        let unexpired = Stamp { expires_at: Time(u64::MAX), received_at: Time(u64::MAX), mission: None };
+        let unexpired = Stamp {
+            expires_at: Time(u64::MAX),
+            received_at: Time(u64::MAX),
+            mission: None,
+            untagged_at: None,
+        };
         let blocked = match view.gate.check(self.now, &edge.terms, unexpired) {
             Verdict::Wait(reason) | Verdict::Refuse(reason) => reason,
             _ if self.custody.directory().card(edge.terms.sender).is_none_or(|card| card.key.is_none()) => {

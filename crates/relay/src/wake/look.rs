@@ -58,7 +58,12 @@ impl Look {
                 break;
             }
             // The time of arrival is not in memory. This one may be earlier, which costs a needless call at most.
-            let stamp = Stamp { expires_at: entry.expires_by(), received_at: entry.sent_at(), mission: None };
+            let stamp = Stamp {
+                expires_at: entry.expires_by(),
+                received_at: entry.sent_at(),
+                mission: None,
+                untagged_at: None,
+            };
             match view.gate.check(view.now, &directory[grant].terms, stamp) {
                 Verdict::Release(_) => self.found.releasable.push((grant, last.run, last.seq)),
                 Verdict::Wait(_) => self.found.held.push(grant),

@@ -25,7 +25,14 @@ pub(super) fn ask_custodians(
     grants: &[GrantIndex],
     then: impl FnOnce(&mut Call, &Answers) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let (mut question, mut then) = (Question::put(call, grants, false), Some(then));
+    await_answers(Question::put(call, grants, false), then)
+}
+
+pub(super) fn await_answers(
+    mut question: Question,
+    then: impl FnOnce(&mut Call, &Answers) -> Outcome + Send + 'static,
+) -> Outcome {
+    let mut then = Some(then);
     repeat(move |call| {
         then.take_if(|_| question.is_settled(call))
             .map_or(Ok(Step::Wait), |then| then(call, &question.answers))

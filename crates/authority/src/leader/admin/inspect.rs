@@ -11,7 +11,9 @@ use postern_wire::pb::Reason;
 use postern_wire::{Time, pb};
 
 use super::call::{Call, Outcome, Step, done, repeat};
-use super::custodians::{Answers, ask_custodians, partition_of, waiting_on};
+use super::custodians::{
+    Answers, Question, ask_custodians, await_answers, most_on, partition_of, waiting_on,
+};
 use super::listing::{device_state, grant_info};
 use super::quarantine::{has_last_reports, is_quarantined, released_before, stopped_by_number};
 use super::{check, pages};
@@ -172,8 +174,20 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
     // What the sender's earlier phones have sent waits under their own grants.
     let grants = Vec::from_iter(state.directory.edges().grants_in_force(index));
     let release = format!("postern quarantine list --device {}", argument(from));
-    ask_custodians(call, &grants.clone(), move |call, answers| {
+    let frees_untagged = format!(
+        "postern quarantine release --device {} --untagged-to {} --before now",
+        argument(from),
+        argument(to)
+    );
+    let counts_untagged =
+        super::untagged::may_be_held(state, index) && !state.directory.edges().is_held(grant);
+    await_answers(Question::put(call, &grants, counts_untagged), move |call, answers| {
         let (state, mut obstacles) = (call.state(), obstacles.clone());
+        if most_on(state, &grants, answers, |edge| edge.untagged).iter().any(|bundles| *bundles > Some(0)) {
+            let message =
+                "bundles from release 0.2.0 wait, and those from before either end left a mission are held";
+            obstacles.push(problem("untagged", message, frees_untagged));
+        }
         let custodians = state.roster.custodians(partition_of(state, index));
         let custodians: Vec<_> =
             custodians.map(|relay| view(state, relay, (index, &grants), answers)).collect();

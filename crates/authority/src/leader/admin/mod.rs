@@ -48,6 +48,7 @@ mod slips;
 mod spelling;
 mod status;
 mod undo;
+mod untagged;
 mod unusual;
 mod upkeep;
 mod write_off;

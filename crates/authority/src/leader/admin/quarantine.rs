@@ -94,11 +94,13 @@ pub(super) fn stopped_by_number(state: &State, number: u64) -> Result<BTreeSet<D
 }
 
 pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
-    let ReleaseQuarantine { request, devices, grant, before, is_list, reason, preview, shown } = release;
-    check::reason(&reason)?;
-    if before > call.time().late {
+    check::reason(&release.reason)?;
+    if release.before > call.time().late {
         return Err(check::bad_input("a release cannot reach into the future"));
+    } else if !release.untagged_to.is_empty() {
+        return super::untagged::release(call, release);
     }
+    let ReleaseQuarantine { request, devices, grant, before, is_list, reason, preview, shown, .. } = release;
     let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
     let phone =
         |name: &String| Ok(vouched_for(state, super::lookup::sender(state, name, grant)?, grant, before));

@@ -50,6 +50,7 @@ fn deed(measure: &pb::Measure) -> (&'static str, &'static str) {
         MeasureKind::ReopenGrant => ("reopen", "edge"),
         MeasureKind::LimitGrant if measure.is_withdrawal => ("shorten", "explicit grant"),
         MeasureKind::LimitGrant => ("set the end of", "edge"),
+        MeasureKind::ReleaseUntagged => ("release untagged mail on", "edge"),
         MeasureKind::ReleaseHeld => ("release", "held edge"),
         MeasureKind::RevokeRelay => ("revoke", "relay"),
         MeasureKind::RevokeOperator => ("revoke", "operator"),

@@ -227,6 +227,10 @@ impl Difference {
         let were_leads = (!directory.is_replaying_release).then_some(false);
         let left = left.map(|it| pb::Measure { were_leads, ..it });
         let left = left.chain(leads.map(|it| pb::Measure { were_leads: Some(true), ..it }));
+        let left = left.map(|it| pb::Measure {
+            holds_untagged: !it.is_suspension && !directory.is_replaying_release,
+            ..it
+        });
         let limits = directory.limit_measures(self.limited.clone());
         let all = edges.into_iter().chain(limits).chain(left).chain(returned);
         all.filter(|it| !it.subjects.is_empty()).collect()

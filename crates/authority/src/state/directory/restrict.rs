@@ -72,7 +72,7 @@ impl Directory {
                 self.outdate_grants_of_membership(device, measure);
                 return (measure.kind() == LeaveMission).then_some(self.devices[device].partition);
             }
-            DiscardQuarantine | RevokeRelay | RevokeOperator | Unspecified => return None,
+            DiscardQuarantine | ReleaseUntagged | RevokeRelay | RevokeOperator | Unspecified => return None,
             _ => {}
         }
         let item = self.item_of(subject);

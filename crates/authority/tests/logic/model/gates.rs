@@ -124,8 +124,12 @@ impl Mailboxes {
             let order = Some(MISSIONS[sent % 2]).filter(|mission| model.takes_order((from.0, to.0), mission));
             for mission in [None].into_iter().chain(order.map(Some)) {
                 let tag = mission.map(|mission| network.tag(mission));
-                let stamp =
-                    Stamp { received_at: network.now(), expires_at: network.day(3_650), mission: tag };
+                let stamp = Stamp {
+                    received_at: network.now(),
+                    expires_at: network.day(3_650),
+                    mission: tag,
+                    untagged_at: None,
+                };
                 self.bundles.push(Bundle {
                     number: model.send(from, to, mission, sent)?,
                     grant,

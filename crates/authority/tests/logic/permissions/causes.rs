@@ -173,3 +173,21 @@ fn a_lists_release_leaves_out_a_phone_that_was_cut_off_earlier() {
         assert_eq!(rig.ask(Request::ReleaseQuarantine(alone)).unwrap_err().kind, ErrorKind::Refused);
     }
 }
+
+#[test]
+fn a_leaving_holds_what_names_no_mission_until_that_is_released() {
+    let mut rig = ridge();
+    rig.grant(&[("hq", "ana")]);
+    let (tagged, queued) = (rig.mail("hq", "ana"), rig.true_time());
+    let untagged = Mail { untagged_at: Some(queued), ..tagged };
+    rig.obey(regroup("ana", Some("ridge"), Some(("harbour", false))));
+    let later = Mail { untagged_at: Some(queued + seconds(60)), ..tagged };
+    assert_eq!([tagged, untagged, later].map(|it| rig.hands_over(it)), [true, false, true]);
+    let release = ReleaseQuarantine { untagged_to: vec!["ana".into()], ..rig.release_of(&["hq"], queued) };
+    rig.obey(Request::ReleaseQuarantine(release));
+    assert!(rig.hands_over(untagged));
+    rig.obey(regroup("ana", Some("harbour"), None));
+    assert!(!rig.hands_over(untagged));
+    rig.obey(regroup("ana", None, Some(("harbour", false))));
+    assert!(rig.hands_over(untagged));
+}

@@ -83,7 +83,7 @@ fn a_new_phone_on_a_suspended_edge_is_known_to_its_sender_and_gets_nothing_until
         grants.find(|(_, (_, it))| [&it.sender, &it.recipient] == ends.each_ref()).unwrap();
     assert!(signed.dormant_until > Some(rig.true_time().0) && !signed.missions().is_empty());
 
-    let mail = Mail { grant, received_at: rig.true_time(), mission: None };
+    let mail = Mail { grant, received_at: rig.true_time(), mission: None, untagged_at: None };
     rig.take_over(Some(&backup));
     rig.obey(Request::AddGrants(rows_for(&[("hq", "ana")], 90 * DAY_MS)));
     assert!(!rig.hands_over(mail));

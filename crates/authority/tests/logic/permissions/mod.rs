@@ -113,14 +113,18 @@ impl Rig {
     /// A bundle that relays accept now.
     fn mail(&mut self, from: &str, to: &str) -> Mail {
         let grant = self.explain(from, to).grant.unwrap().id;
-        let mail = Mail { grant, received_at: self.true_time(), mission: None };
+        let mail = Mail { grant, received_at: self.true_time(), mission: None, untagged_at: None };
         self.run(seconds(1));
         mail
     }
 
     fn verdicts<T>(&self, mail: Mail, read: impl Fn(Verdict) -> T) -> Vec<T> {
-        let stamp =
-            Stamp { expires_at: Time(u64::MAX), received_at: mail.received_at, mission: mail.mission };
+        let stamp = Stamp {
+            expires_at: Time(u64::MAX),
+            received_at: mail.received_at,
+            mission: mail.mission,
+            untagged_at: mail.untagged_at,
+        };
         let relays = self.relays.iter().filter(|relay| !relay.silent);
         relays
             .map(|it| read(it.gate().check(self.now, &terms(mail.grant, &it.grants[&mail.grant].1), stamp)))
@@ -145,4 +149,5 @@ struct Mail {
     grant: GrantId,
     received_at: Time,
     mission: Option<MissionTag>,
+    untagged_at: Option<Time>,
 }

@@ -80,10 +80,11 @@ fn missions_go_on(site: &Site, upgrade: fn(&Site)) {
     assert_eq!(desk.collect("fay"), ["old", "new"]);
     assert_eq!(desk.collect("hq"), ["last"]);
 
-    // An order of 0.2.0 names no mission, so it is a plain bundle.
+    // An order of 0.2.0 names no mission, so it is held with all that its phone has sent.
     desk.run("mission move ridge harbour cy --dry-run").exits(0).says("such phones: 1 bundle, on hq:cy");
     let moved = desk.json("mission move ridge harbour cy --yes");
     assert_eq!([&moved["left_open"], &moved["waiting_on_open"], &moved["untagged"]], [2, 2, 1]);
+    release_untagged_to_cy(desk);
     assert_eq!(mail(desk, "cy", "hq"), ["old", "1 not_member"]);
 
     desk.json("mission join ridge left parted");
@@ -113,6 +114,14 @@ fn missions_go_on_from_a_snapshot_that_0_2_0_restored() {
     missions_go_on(&site, Site::upgrade_stopped);
 }
 
+/// What hq's phone of 0.2.0 sent to cy, who has left a mission, waits until an operator releases it.
+fn release_untagged_to_cy(desk: &Desk) {
+    assert_cut_off(desk, &["cy"]);
+    desk.run("why hq cy").exits(0).says("--untagged-to cy");
+    desk.await_relay_dates();
+    desk.json("quarantine release --device hq --untagged-to cy --before now --yes");
+}
+
 fn a_backup_of_0_2_0_undoes_no_leaving(restore: fn(&Site)) {
     let site = missions_of_0_2_0();
     let desk = &site.desk;
@@ -133,6 +142,7 @@ fn a_backup_of_0_2_0_undoes_no_leaving(restore: fn(&Site)) {
     assert_eq!(order(desk, "ridge", "newer"), ["ana", "broken", "paused"]);
     assert_cut_off(desk, &["left", "paused", "parted", "cut", "fay"]);
     assert_eq!(desk.collect("ana"), ["old", "new", "newer"]);
+    release_untagged_to_cy(desk);
     assert_eq!(mail(desk, "cy", "hq"), ["old", "1 not_member"]);
     desk.json("mission join camp fay");
     assert_eq!(desk.collect("fay"), ["old"]);
