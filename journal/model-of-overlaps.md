@@ -21,7 +21,7 @@ that a new phone's grant forgot the limit of the one before it, and that edges w
 
 | seed | what disagrees |
 | --- | --- |
-| 100519 | `grant add --mission --regrant` overlaps a move of one end. A revoked edge ends up open, and another stays held: neither order gives both |
+| 100519 | `grant add --mission --regrant` overlaps a move of one end. The gates are stricter than either order: one edge refuses bundles that the model keeps, and another holds what the model delivers |
 | 101148 | After several restores, a repeated `revoke --issued-by` says done while a revocation is pending |
 | 103353 | The preview of a roster's sync counts 2 where the sync counts 4 |
-| 104757 | Not yet read |
+| 104757 | A roster's sync overlaps a release, then eight days pass with the authority down. Mail that the model keeps is delivered |
