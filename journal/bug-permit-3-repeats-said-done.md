@@ -12,5 +12,7 @@ A repeated `mission leave` also said `kept: 0` of an edge that stayed open, so t
 **Tests.** `permissions::repeats::`.
 
 **Wrong turns.** At first a `revoke --issued-by` that selected nothing answered with the pending number. The model showed that it then exited with 0 on someone else's revocation. Now it waits, and then says what it would have said.
+The model's eventful seed 101148 then showed a repeat of `revoke --issued-by` that said done while its first attempt's revocation, which held none of the kinds that were waited for, was pending.
+That command now waits for all that is logged. `a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_logged` plays the seed.
 
 **Cost.** Such a command can wait for another operator's pending change, for about 10 s at most while a relay is silent.

@@ -17,11 +17,4 @@ The repeat of a replacement, which the command decides. While days pass, release
 **What it found** in the fixed code is in [the entry on outdated plans](bug-permit-6-planned-then-applied.md). It also showed that an ended mission's edges stayed held when its end was moved after a restore,
 that a new phone's grant forgot the limit of the one before it, and that edges were reported as reopened although their mission was over.
 
-**Still open.** Of the eventful seeds 100,000 to 104,999, four disagree. Nobody has yet decided whether the model or the authority is wrong.
-
-| seed | what disagrees |
-| --- | --- |
-| 100519 | `grant add --mission --regrant` overlaps a move of one end. The gates are stricter than either order: one edge refuses bundles that the model keeps, and another holds what the model delivers |
-| 101148 | After several restores, a repeated `revoke --issued-by` says done while a revocation is pending |
-| 103353 | The preview of a roster's sync counts 2 where the sync counts 4 |
-| 104757 | A roster's sync overlaps a release, then eight days pass with the authority down. Mail that the model keeps is delivered |
+Of the eventful seeds 100,000 to 104,999, four disagreed. One was [a repeat that said done too early](bug-permit-3-repeats-said-done.md), and [three are open](bug-permit-27-model-disagrees.md).

@@ -132,7 +132,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
             done(Response::Restricted(Restricted { revocation: Some(describe(call, number)?), ..summary }))
         };
         // An earlier attempt may have undone what the key did to missions, which leaves no trace to select.
-        let undoing = selection.issued_by.and_then(|_| state.revocations.pending_rearrangement());
+        let undoing = selection.issued_by.map(|_| state.revocations.latest());
         let Some(undoing) = undoing.filter(|number| Some(*number) > last_revoked) else {
             return say_so(call);
         };

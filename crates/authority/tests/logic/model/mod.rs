@@ -165,6 +165,20 @@ fn random_commands_agree_with_the_model_through_overlaps_repeats_and_outages() {
     play_seeds(Dice::eventful);
 }
 
+#[test]
+fn a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_logged() {
+    play(Dice::eventful(101_148), 101_148, &mut String::new());
+}
+
+/// Expected to fail: see `journal/bug-permit-27-model-disagrees.md`.
+#[test]
+#[should_panic(expected = "these disagree: [100519, 103353, 104757]")]
+fn the_model_agrees_on_three_more_eventful_seeds() {
+    let agrees = |seed: &u64| catch_unwind(|| play(Dice::eventful(*seed), *seed, &mut String::new())).is_ok();
+    let others = Vec::from_iter([100_519, 103_353, 104_757].into_iter().filter(|seed| !agrees(seed)));
+    assert!(others.is_empty(), "these disagree: {others:?}");
+}
+
 fn play_seeds(dice: fn(u64) -> Dice) {
     let failure = |seed| {
         let mut story = String::new();
