@@ -17,3 +17,6 @@ excuse is gone: what comes behind a later bundle must be marked, and nothing may
 
 **Still open.** A sender whose clocks all went back with a snapshot signs too early a time, and its new bundle goes ahead of an older one that waits. Ordering by arrival alone would mend
 that, but would put behind later ones what had only waited in an outbox. The sender should rather notice that its time has jumped, and then not call its bundles closely timed.
+
+**Also open.** An independent tester of the fix showed that a recipient which read the later bundle on 0.3.0 misses the mark, since its old records have no time for it.
+`test_a_late_order_is_marked_though_the_later_one_was_read_before_the_update` is expected to fail.

@@ -632,3 +632,68 @@ def test_an_order_that_0_2_0_queues_after_a_leaving_does_not_reach_the_leaver(ne
     net.nodes.thaw(*net.nodes.relays)
     net.dev("hq", "outbox", "--sync", program=program, must=False)
     assert not net.recv("ana").texts
+
+
+@bug("permit-24")
+def test_grant_sync_says_no_done_that_an_authority_on_0_3_0_would_not_keep(deploy, control):
+    net = deploy(CURRENT if control else released("0.3.0"))
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "orders")
+    file = net.sheet("grants.csv", GRANTS, "hq,ana,5s")
+    done = net.call("operator", ["--admin", net.admin, "grant", "sync", file, "--yes"], control, CURRENT)
+    time.sleep(12)
+    assert done.code or not net.recv("ana").texts
+
+
+@open_bug("permit-28")
+def test_a_missions_key_leaves_a_leavers_last_reports_releasable(net, control):
+    net.enrol("device,mission", "ana,ridge", "ben,ridge", "doc,clinic", "cy,ridge")
+    if not control:
+        net.grant("doc", "ana", "30d")
+    net.grant("ana", "ben", "30d")
+    net.send("ana", "ben", "last report")
+    rita = net.add_operator("rita", "admin", "--mission", "ridge")
+    net.sync("device,mission", "ben,ridge", "cy,ridge", key=rita, options=["--max-ended", "9"])
+    time.sleep(2)
+    release_ana(net, must=False)
+    time.sleep(2)
+    assert net.recv("ben").texts == ["last report"]
+
+
+def ends_within(net, seconds, *words):
+    """The command's exit code, or None."""
+    command = net.spawn("operator", CURRENT, "--admin", net.admin, *words)
+    wait_for(lambda: command.poll() is not None, seconds)
+    command.kill()
+    return command.returncode
+
+
+@open_bug("permit-29")
+def test_an_import_keeps_to_its_timeout_with_two_relays_down(deploy, control):
+    net = deploy(partitions=64)
+    file = net.sheet("grants.csv", GRANTS, *(f"{a},{b},10d" for a, b in net.crowd(2000, 10)))
+    net.nodes.kill(*net.nodes.relays[: 1 if control else 2])
+    assert ends_within(net, 45, "grant", "import", file, "--timeout", "10s") is not None
+
+
+@open_bug("permit-30")
+def test_an_outsiders_waiting_bundle_is_no_order_once_he_has_joined(net, control):
+    net.add("ana")
+    net.add("hq", mission="base")
+    net.grant("hq", "ana")
+    net.order("hq", "ridge", "an outsider's")
+    if not control:
+        net.op("mission", "join", "ridge", "hq")
+    assert [bundle.get("mission") for bundle in net.recv("ana").bundles] == [None]
+
+
+@heavy
+@open_bug("custody-26")
+def test_a_leaving_is_answered_while_grants_wait_for_room_on_full_disks(deploy, control):
+    net = deploy(partitions=64, disks={f"{zone}-0": 200 for zone in ("north", "south", "west")})
+    net.team("hq", "ana", "ben")
+    for name in [] if control else net.nodes.relays:
+        net.fill_disk(name)
+    file = net.sheet("grants.csv", GRANTS, *(f"{a},{b},10d" for a, b in net.crowd(10_000, 11)))
+    ends_within(net, 40, "grant", "import", file, "--timeout", "10s")
+    assert net.op("mission", "leave", "ridge", "ben", "--yes", "--timeout", "15s", must=False).code == 0

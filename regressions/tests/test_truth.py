@@ -664,3 +664,20 @@ def test_a_report_counts_a_branch_whose_receipts_had_gone_before_the_restore(net
         net.send("hq", "ana", f"later {n}")
     need(len(net.recv("ana").texts) == 5, "the later bundles did not come")
     assert may_have_been_read(net.revoke_and_report("ana")) >= 17
+
+
+@open_bug("truth-7")
+def test_a_late_order_is_marked_though_the_later_one_was_read_before_the_update(net, control):
+    old = None if control else released("0.3.0")
+    net.team("hq", "ana")
+    net.dev("cy", "join", net.invite("cy", "harbour"), program=old)
+    first = queue_offline(net, mission="ridge")
+    net.outcomes("hq", first, wait=1)
+    net.op("mission", "join", "ridge", "cy")
+    net.recv("hq")
+    net.order("hq", "ridge", "2 retreat")
+    need(net.dev("cy", "recv", program=old).texts == ["2 retreat"], "the later order did not come")
+    time.sleep(3)
+    net.copy("backup", "hq")
+    net.outcomes("hq", first, wait=3, until=())
+    assert not in_order(net.recv("cy"))

@@ -11,11 +11,11 @@ type Release = [u32; 3];
 pub(crate) fn needed_for(request: &Request) -> Option<Release> {
     let is_since_third = match request {
         Request::SyncRoster(_) => return Some([0, 4, 0]),
+        Request::AddGrants(add) if add.sync.is_some() => return Some([0, 4, 0]),
         Request::ReleaseQuarantine(release) if release.is_list || !release.untagged_to.is_empty() => {
             return Some([0, 4, 0]);
         }
         Request::AddDevices(add) => add.rows.iter().any(|row| row.has_left || !row.person.is_empty()),
-        Request::AddGrants(add) => add.sync.is_some(),
         Request::AddOperator(add) => !add.missions.is_empty(),
         Request::ReplaceDevice { is_broken, .. } => *is_broken,
         Request::Restrict(restrict) => restrict.selection.issued_by.is_some(),

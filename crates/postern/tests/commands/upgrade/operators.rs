@@ -6,8 +6,9 @@ use serde_json::Value;
 use super::site::{Release, Site};
 use crate::support::eventually;
 
-/// Each command of an ordinary day and of a bad one, given by that release's program.
-fn work_a_day(site: &Site, release: Release) {
+/// Each command of an ordinary day and of a bad one, given by that release's program. Those that begin as one of
+/// `misread` must be refused and change nothing, and the authority's own program then gives them.
+fn work_a_day(site: &Site, release: Release, misread: &[&str]) {
     site.desk.write("roster.csv", "device,mission\nhq,red\nana,red\ncy,red\ndee,blue\neve,blue\n");
     site.desk.write("grants.csv", "from,to,valid_for\nhq,dee,1d\n");
     let lines = [
@@ -38,7 +39,16 @@ fn work_a_day(site: &Site, release: Release) {
         "quarantine list",
         "audit",
     ];
-    lines.iter().for_each(|line| _ = site.run(release, line).exits(0));
+    for line in lines {
+        if misread.iter().any(|start| line.starts_with(start)) {
+            let before = site.desk.list("audit");
+            site.run(release, line).exits(1).says("nothing was changed");
+            assert_eq!(site.desk.list("audit"), before, "{line}");
+            site.desk.run(line).exits(0);
+        } else {
+            site.run(release, line).exits(0);
+        }
+    }
     site.desk.run("--home cy recv").exits(1).says("revoked");
 }
 
@@ -47,15 +57,30 @@ fn work_a_day(site: &Site, release: Release) {
 fn the_command_of_0_2_0_works_after_the_upgrade() {
     let site = Site::found(Release::Second, &["hq", "ana", "cy"]);
     site.upgrade_stopped();
-    work_a_day(&site, Release::Second);
+    work_a_day(&site, Release::Second, &[]);
     let retire = "authority rotate-key --root-key net/root.key --retire-older";
     site.run(Release::Second, retire).exits(2).says("needs this release");
 }
 
 #[test]
 #[ignore = "needs the releases"]
-fn the_present_command_works_before_the_upgrade() {
-    work_a_day(&Site::found(Release::Second, &["hq", "ana", "cy"]), Release::Present);
+fn the_present_command_works_before_the_upgrade_but_for_what_0_2_0_would_misread() {
+    let misread = ["device sync", "mission set", "mission join", "mission move", "mission leave"];
+    work_a_day(&Site::found(Release::Second, &["hq", "ana", "cy"]), Release::Present, &misread);
+}
+
+#[test]
+#[ignore = "needs the releases"]
+fn the_present_command_works_before_the_upgrade_but_for_what_0_3_0_would_misread() {
+    work_a_day(&Site::found(Release::Third, &["hq", "ana", "cy"]), Release::Present, &["device sync"]);
+}
+
+#[test]
+#[ignore = "needs the releases"]
+fn the_command_of_0_3_0_works_after_the_upgrade() {
+    let site = Site::found(Release::Third, &["hq", "ana", "cy"]);
+    site.upgrade_stopped();
+    work_a_day(&site, Release::Third, &[]);
 }
 
 #[test]
