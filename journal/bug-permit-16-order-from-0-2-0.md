@@ -12,6 +12,8 @@
 
 **Tests.** `a_leaving_holds_what_names_no_mission_until_that_is_released`, and the upgrade of a network with missions from 0.2.0.
 
+`a_phone_that_is_updated_offline_queues_orders` had demanded that the leaver gets such an order. It now demands that she gets it only after the release.
+
 **Wrong turns.** Holding all of such a phone's later mail too was dropped on paper. Every move would have stopped its edges for good, with nothing waiting at the time to warn the operator.
 
 **Cost.** Mail by name from such a phone is held with its orders, and so is all that is behind it on the edge. Leavings from before 0.4.0 hold nothing.

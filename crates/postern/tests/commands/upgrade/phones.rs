@@ -94,11 +94,10 @@ fn a_phone_that_is_updated_offline_queues_orders() {
     desk.cluster().start_all().unwrap();
     desk.list("--home hq outbox --sync");
     assert_eq!(mail(desk, "ana", "hq"), ["old", "new"]);
-    assert_eq!(
-        desk.collect("cy"),
-        ["old"],
-        "0.2.0 had addressed it by name, and her grant outlasts the mission"
-    );
+    // Release 0.2.0 had addressed it by name, and her grant outlasts the mission. It is held, and not lost.
+    assert_eq!(desk.collect("cy"), [""; 0]);
+    desk.json("quarantine release --device hq --untagged-to cy --before now --yes");
+    assert_eq!(desk.collect("cy"), ["old"]);
 }
 
 #[test]
