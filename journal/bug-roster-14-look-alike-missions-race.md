@@ -8,4 +8,6 @@
 
 **Test.** `look_alike_missions_that_are_added_at_once_do_not_both_pass` in `crates/authority/tests/logic/people.rs`.
 
-**Cost and limits.** A `mission set` or `mission join` does not take that turn, so it can still race with a `device add`, and a scene is expected to fail. Letting additions share their lane would close that, but a `mission leave` would then wait for a large import.
+**The rest.** A `mission set` or `mission join` did not take that turn, and still raced with a `device add`. Sharing a lane would have made a `mission leave` wait for a large import. So each request now claims its new missions' names just before it logs them, and checks them against the state and the others' claims (`claim_missions`). Nobody waits. The test is `a_rule_and_a_device_bring_no_look_alike_missions_at_once`.
+
+**Limit.** A claim ends with its request, so it does not cover an import that goes on being issued after its command or its leader has died.

@@ -8,4 +8,6 @@
 
 **Test.** `crates/authority/tests/logic/people.rs`: `a_name_or_an_id_that_may_be_cut_short_moves_no_phone`.
 
-**Cost and limits.** Lists and files of grants have no such check. A typed list often lacks its last line break, and a revocation should not wait for one.
+**Lists and grants** were left out at first, since a typed list often lacks its last line break. But a cut list revoked the wrong phone for good, and said *committed* with the stolen one left out. They are now refused if the last name is the beginning of another device's that the list does not have (`check_open_end`). Two scenes show it.
+
+**Cost.** A whole list that ends so needs a line break. The console's pasted list is not checked, since the operator sees all of it.

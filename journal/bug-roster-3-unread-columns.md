@@ -10,4 +10,12 @@
 
 **Cost and limits.** An unusual column of marks or dates stops a run until it is named. Where HR's status says that a row is active, a mere mark or date under an unknown heading passes, or no wide export would go in. Free text is searched only for plain words of leaving.
 
-**A reviewer's finds.** The first fix let one harmless word excuse a heading, so `Pay Status` kept a leaver whom 0.3.0 had noticed. It let `Full-Time` outweigh an unread column, read `End Date (Probation)` as a last day, and took `unread="Status (Visa)"` for `Status` too. All four are mended. Still open: unknown codes under a wholly unknown heading, and an id with both an active and a later terminated row, which has the shape of a rehire's history.
+**A reviewer's finds.** The first fix let one harmless word excuse a heading, so `Pay Status` kept a leaver whom 0.3.0 had noticed. It let `Full-Time` outweigh an unread column, read `End Date (Probation)` as a last day, and took `unread="Status (Visa)"` for `Status` too. All four are mended.
+
+**Three more of the kind,** which the same reviewer found.
+
+- *Codes under an unknown heading* (`Lage`: `A`, `T`). No list of words can hold these. Where nothing else says who has left, a column now stops the run if it has a status's shape: two to six values, one of them in at least half of the rows. A first idea, to refuse every such column, would have refused `Handset` beside devices' names, so there it takes codes of up to three characters. Headings such as `Type` or `State` are exempt from this rule alone.
+- *An active and a terminated row under one id.* Any row that stayed won, as in a rehire's history. It now wins only if it is about another mission, has the later day, or comes later where there are no days (`roster/posts.rs`). Letting the terminated row win would have cut off everyone who has changed posts.
+- *A withdrawn hire,* whose last day is before her first, looked like a rehire. A gap of up to 90 days now stops the run.
+
+The tests are the three after `the_further_columns_of_wide_exports_make_no_difference`, and two scenes that failed before. The cost: such files stop until a flag settles them, and `--active NAME` is given for each person. Beside a status that is read, codes under an unknown heading still pass. An offer that was withdrawn over 90 days early is still a rehire, since the file is the same.

@@ -8,4 +8,6 @@
 
 **Test.** `crates/operator/tests/leavers.rs`: `no_row_vanishes_between_two_quotation_marks`.
 
-**Cost and limits.** A note of several lines, one of which has as many separators as a row, is refused. So is a cell of two lines in one of the first columns, such as an address or a wrapped heading, if its second line has a separator. That has the shape of a quote that was left open, and a scene for it is expected to fail.
+**Cost and limits.** A note of several lines, one of which has as many separators as a row, is refused.
+
+**What the fix broke.** It refused an address of two lines in an early column. Such a cell now passes if each of its separators has a space behind it, the row's own have none, and its first line is too short for a row. The test is `an_address_of_several_lines_is_one_cell`.

@@ -8,4 +8,4 @@
 
 **Test.** `crates/authority/tests/logic/people.rs`: `a_damaged_file_brings_no_leaver_back`, and `a_file_that_stops_before_its_last_status_is_refused` in the reader's tests.
 
-**Cost and limits.** A file that is cut just before a new leaver's last day looks whole, and she stays until the next one.
+**Cost and limits.** A file that is cut just before a new leaver's last day looks whole, and she stays until the next one. Byte for byte it is the file of the night before from an exporter that writes no last line break, so only refusing all such files would help, and many are whole. A scene for it is expected to fail.

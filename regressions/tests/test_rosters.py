@@ -65,7 +65,7 @@ def test_yes_under_left_does_not_mean_stays(net, control):
     net.op("mission", "set", "ridge", "--talk", "all")
     for column in ["Terminated"] if control else ["Left", "Offboarded", "Account Disabled"]:
         for options in [(), ("--column", f"status={column}")]:
-            net.sync(head, *rows)
+            net.sync(head, *rows, options=["--same-people"])
             synced = net.sync(f"{head},{column}", f"{rows[0]},", f"{rows[1]},yes", options=options, must=False)
             text = f"{column} {options}"
             net.order("Lena Berg", "ridge", text, must=False)
@@ -301,7 +301,7 @@ def test_an_empty_status_column_brings_no_leaver_back(net, control):
     assert not net.recv("Ana Silva").texts
 
 
-@open_bug("roster-14")
+@bug("roster-14")
 def test_a_rule_and_a_device_do_not_bring_look_alike_missions_at_once(net, control):
     pairs = [(f"Ian {n}", f"lan {n}") for n in range(20)]
     for n, (one, other) in enumerate(pairs):
@@ -311,7 +311,7 @@ def test_a_rule_and_a_device_do_not_bring_look_alike_missions_at_once(net, contr
     assert not [pair for pair in pairs if set(pair) <= listed]
 
 
-@open_bug("roster-15")
+@bug("roster-15")
 def test_a_list_cut_in_its_last_name_revokes_no_other_phone(net, control):
     net.import_devices("unit-1,dam", "unit-12,dam")
     (net.root / "cut.txt").write_text("unit-12" if control else "unit-1")
@@ -319,12 +319,12 @@ def test_a_list_cut_in_its_last_name_revokes_no_other_phone(net, control):
     assert net.op("device", "show", "unit-1").last["device"]["state"] != "revoked"
 
 
-@open_bug("roster-3")
+@bug("roster-3")
 def test_unknown_codes_under_an_unknown_heading_keep_no_leaver(net, control):
     assert not cells_that_keep_a_leaver(net, "Status" if control else "Lage", "Active" if control else "A", ["T"])
 
 
-@open_bug("roster-3")
+@bug("roster-3")
 def test_a_later_row_that_says_terminated_outweighs_an_earlier_one(net, control):
     staff = ["Employee ID,Name,Department,Status", *(f"{row},Active" for row in STAYERS)]
     active = "E200,Ana Silva,ridge,Active"
@@ -342,13 +342,13 @@ def test_a_repeated_import_undoes_no_demotion(net, control):
     assert net.op("mission", "list").last["leads"] == 1
 
 
-@open_bug("roster-4")
+@bug("roster-4")
 def test_an_address_of_two_lines_is_no_stray_quote(net, control):
     address = "12 Main St, Springfield" if control else "12 Main St\nSpringfield, IL"
     assert net.sync("Name,Address,Department", f'Ana Silva,"{address}",ridge', must=False).code == 0
 
 
-@open_bug("roster-16")
+@bug("roster-16")
 def test_an_emptied_column_of_last_days_brings_no_leaver_back(net, control):
     staff = ["Employee ID,Name,Department,Termination Date", *(f"{row}," for row in STAYERS)]
     ana = "E200,Ana Silva,ridge,"
@@ -356,3 +356,20 @@ def test_an_emptied_column_of_last_days_brings_no_leaver_back(net, control):
     net.sync(*staff, f"{ana}2020-01-31")
     synced = net.sync(*staff, f"{ana}2020-01-31" if control else ana, must=control)
     assert synced.code or synced.last["joined"] == 0
+
+
+@bug("roster-15")
+def test_grants_that_are_cut_in_their_last_name_open_no_other_edge(net, control):
+    net.import_devices("hq,dam", "unit-1,dam", "unit-12,dam")
+    (net.root / "cut.csv").write_text("valid_for,from,to\n1d,hq,unit-1" + ("2" if control else ""))
+    net.op("grant", "import", "cut.csv", must=control)
+    assert not net.op("grant", "list", "--to", "unit-1").records
+
+
+@open_bug("roster-9")
+def test_a_file_cut_just_before_a_new_leavers_last_day_keeps_her_out(net, control):
+    staff = ["Employee ID,Name,Department,Termination Date", *(f"{row}," for row in STAYERS), "E200,Ana Silva,ridge,"]
+    net.enrol(*staff)
+    (net.root / "cut.csv").write_text("\n".join(staff) + ("2020-01-31" if control else ""))
+    synced = net.op("device", "sync", "cut.csv", "--yes", must=control)
+    assert synced.code or synced.last["leavers"] == 1

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use postern_admin::limits::{FRAME_ROWS_MAX, NAME_BYTES_MAX, SLIPS_MAX};
-use postern_admin::{Error, KnownNames, Request, Target};
+use postern_admin::{DeviceInfo, DeviceQuery, Error, KnownNames, Paging, Request, Target};
+use postern_names::{is_same_name, name_key};
 
 use crate::Client;
-use crate::sheet::{List, PassedOver, Problems};
+use crate::sheet::{List, OpenEnd, PassedOver, Problems};
 
 pub struct Settled {
     pub targets: Vec<Target>,
@@ -18,7 +19,7 @@ impl Client {
     /// Refuses a title that is a name or nearly one. Passing it over would leave a stolen phone unrevoked.
     pub fn settle(
         &mut self,
-        List { rows, titles, passed_over }: List,
+        List { rows, titles, passed_over, open_end }: List,
     ) -> Result<Result<Settled, Problems>, Error> {
         let doubtful = rows.iter().filter(|readings| readings.len() > 1 || !passed_over.is_empty());
         let known =
@@ -50,7 +51,61 @@ impl Client {
                 None => notes.push(format!("Taken for a title, and left out: line {line}: {text:?}")),
             }
         }
+        // The cell may have a bullet or a sender before its name.
+        let open_end = open_end.zip(targets.last()).and_then(|(end, last)| {
+            let names = match last {
+                Target::Device { name, .. } | Target::Mission { name, .. } => [name, name],
+                Target::Edge { from, to, .. } => [to, from],
+            };
+            let name = names.into_iter().find(|it| end.name.ends_with(*it))?.clone();
+            Some(OpenEnd { name, ..end })
+        });
+        let is_listed = |whole: &str| {
+            targets.iter().any(|it| matches!(it, Target::Device { name, .. } if is_same_name(name, whole)))
+        };
+        problems.0.extend(self.check_open_end(open_end, is_listed)?.0);
         Ok(problems.into_result(Settled { targets, notes }))
+    }
+
+    /// `unit-12` that is cut to `unit-1` names another phone. A device that `is_listed` already would not come again.
+    pub fn check_open_end(
+        &mut self,
+        open_end: Option<OpenEnd>,
+        is_listed: impl Fn(&str) -> bool,
+    ) -> Result<Problems, Error> {
+        let mut problems = Problems::default();
+        let Some(OpenEnd { line, name }) = open_end.filter(|it| it.name.len() <= NAME_BYTES_MAX) else {
+            return Ok(problems);
+        };
+        let (cell, mut whole) = (name_key(&name), None);
+        let is_longer = |other: &String| {
+            name_key(other).strip_prefix(&*cell).is_some_and(|rest| !rest.is_empty()) && !is_listed(other)
+        };
+        let search = name.split_whitespace().next().map(String::from);
+        let request = |paging| {
+            Request::ListDevices(DeviceQuery { search: search.clone(), paging, ..Default::default() })
+        };
+        self.list(Paging::default(), request, |devices: Vec<DeviceInfo>| {
+            let mut names = devices.into_iter().flat_map(|it| {
+                // A marriage may lengthen a device's own name.
+                let is_own = [Some(&it.name), it.listed_as.as_ref()]
+                    .into_iter()
+                    .flatten()
+                    .any(|it| is_same_name(it, &name));
+                [Some(it.name), it.listed_as].into_iter().flatten().filter(move |_| !is_own)
+            });
+            whole = whole.take().or_else(|| names.find(is_longer));
+        })?;
+        if let Some(whole) = whole {
+            let advice = "if the file is whole, end it with a line break";
+            problems.push(
+                line,
+                format!(
+                    "the file ends without a line break, and {name:?} may be {whole:?} cut short; {advice}"
+                ),
+            );
+        }
+        Ok(problems)
     }
 
     fn known_names<'a>(

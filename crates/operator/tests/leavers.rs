@@ -198,3 +198,81 @@ fn the_further_columns_of_wide_exports_make_no_difference() {
         assert_eq!(staying(&file(heading, a, b), &today()), Ok(vec!["a".into(), "b".into()]), "{heading}");
     }
 }
+
+#[test]
+fn a_few_codes_or_words_that_most_rows_share_may_be_a_status() {
+    let file =
+        |head: &str, most: &str, odd: &str| format!("{head}\na,red,{most}\nb,red,{odd}\nc,red,{most}\n");
+    for (head, most, odd) in [
+        ("name,team,Lage", "A", "T"),
+        ("name,team,Situation", "en poste", "sorti"),
+        ("name,team,Kennung", "", "AUS"),
+        ("device,mission,K", "3", "0"),
+    ] {
+        stops(staying(&file(head, most, odd), &today()), 3, "--column unread=");
+    }
+    for (head, most, odd) in [
+        ("name,team,Employee Type", "Regular", "Fixed Term"),
+        ("name,team,State", "OH", "IN"),
+        ("device,mission,Handset", "Pixel", "Galaxy"),
+        ("name,team,status,Lage", "Active,A", "Active,T"),
+    ] {
+        assert_eq!(staying(&file(head, most, odd), &today()).unwrap(), ["a", "b", "c"], "{head}");
+    }
+}
+
+#[test]
+fn a_row_that_stays_outweighs_one_that_has_left_only_if_it_is_newer_or_about_another_post() {
+    let file = |rows: [&str; 2]| {
+        format!("name,staff id,team,status,effective\na,E1,{}\na,E1,{}\n", rows[0], rows[1])
+    };
+    for rows in [
+        ["red,Terminated,", "red,Active,"],
+        ["red,Active,2027-02-01", "red,Terminated,2025-01-31"],
+        ["red,Active,", "blue,Terminated,"],
+    ] {
+        assert_eq!(staying(&file(rows), &today()).unwrap(), ["a"], "{rows:?}");
+    }
+    for (rows, line) in [
+        (["red,Active,", "red,Terminated,"], 3),
+        (["red,Active,", ",Terminated,"], 3),
+        (["red,Terminated,2027-02-01", "red,Active,2025-01-31"], 2),
+    ] {
+        stops(staying(&file(rows), &today()), line, "--left \"a\"");
+        assert_eq!(staying(&file(rows), &Reading { active: vec!["a".into()], ..today() }).unwrap(), ["a"]);
+        assert!(staying(&file(rows), &Reading { left: vec!["a".into()], ..today() }).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn a_last_day_just_before_the_first_may_be_a_withdrawn_hires() {
+    let days = |heading: &str| file(&format!("{heading},Termination date"), ",", "2027-03-01,2027-02-15");
+    stops(staying(&days("Hire date"), &today()), 3, "never have started");
+    assert_eq!(staying(&days("Hire date"), &Reading { left: vec!["b".into()], ..today() }).unwrap(), ["a"]);
+    assert_eq!(staying(&days("Rehire date"), &today()).unwrap(), ["a", "b"]);
+}
+
+#[test]
+fn an_address_of_several_lines_is_one_cell() {
+    let address = "name,address,team\na,\"Flat 2\n1 Main St\nSpringfield, IL\",red\n";
+    assert_eq!(staying(address, &today()).unwrap(), ["a"]);
+    stops(
+        staying("name,address,team\na,\"1 Main St, red\nb, 2 Main St\",red\n", &today()),
+        2,
+        "quotation mark",
+    );
+}
+
+#[test]
+fn a_file_tells_whose_word_it_has_on_leavers() {
+    use postern_admin::Source::{Account, Employer};
+    for (headings, a, b, sources) in [
+        ("End date", "", "2027-01-31", [Some(Employer); 2]),
+        ("End date", "", "", [None; 2]),
+        ("Status,accountEnabled", "Active,True", "Active,False", [Some(Employer), Some(Account)]),
+        ("Status,accountEnabled", ",True", ",True", [Some(Account); 2]),
+    ] {
+        let rows = read_roster(file(headings, a, b).as_bytes(), &today()).unwrap().rows;
+        assert_eq!(Vec::from_iter(rows.iter().map(|it| it.device.source)), sources, "{headings}: {b}");
+    }
+}

@@ -75,10 +75,11 @@ fn doubtful_rosters_name_line_and_cause() {
 
 #[test]
 fn each_grant_has_a_length_or_an_end() {
-    let rows = read_grants(b"From,To,Valid For,Valid Until\na,b,2 Days,\nb,a,,2027-03-21", None).unwrap();
+    let rows =
+        read_grants(b"From,To,Valid For,Valid Until\na,b,2 Days,\nb,a,,2027-03-21", None).unwrap().rows;
     assert_eq!(rows[0].validity, Validity::ForMs(2 * 86_400_000));
     assert_eq!(rows[1].validity, Validity::Until(authority_time("2027-03-21T00:00Z".parse().unwrap())));
-    assert_eq!(read_grants(b"From;To;Valid for (days)\na;b;2", None).unwrap()[0], rows[0]);
+    assert_eq!(read_grants(b"From;To;Valid for (days)\na;b;2", None).unwrap().rows[0], rows[0]);
     assert_problem(read_grants(b"from,to,valid_for,valid_until\na,b,2d,2027-03-21", None), 2, "keep one");
     assert_problem(read_grants(b"from,to,valid_for\na,b,2d\na,b,3d", None), 3, "another validity");
 }
@@ -86,7 +87,7 @@ fn each_grant_has_a_length_or_an_end() {
 #[test]
 fn the_order_of_day_and_month_is_never_guessed() {
     let file = "from,to,valid_until\na,b,01/02/2027\n";
-    let end = |file: &str, order| read_grants(file.as_bytes(), order).map(|rows| rows[0].validity);
+    let end = |file: &str, order| read_grants(file.as_bytes(), order).map(|it| it.rows[0].validity);
     let day = |day: &str| Ok(Validity::Until(authority_time(format!("{day}T00:00Z").parse().unwrap())));
     assert_problem(end(file, None), 2, "--date-order");
     assert_eq!(end(file, Some(DateOrder::MonthFirst)), day("2027-01-02"));

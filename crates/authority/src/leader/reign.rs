@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use postern_names::Looks;
 use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, TimeBounds, pb};
 
 use super::chores::Chores;
@@ -30,6 +31,8 @@ pub(crate) struct Reign {
     relays: Relays,
     chores: Chores,
     naming: Weak<()>,
+    /// The names of missions that are on their way through the log.
+    pub(super) coming_missions: Vec<Weak<Looks>>,
 }
 
 impl Reign {
@@ -45,6 +48,7 @@ impl Reign {
             relays: Relays::new(state, now),
             chores: Chores::default(),
             naming: Weak::new(),
+            coming_missions: Vec::new(),
         }
     }
 

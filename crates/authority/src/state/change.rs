@@ -232,4 +232,6 @@ pub(crate) enum Change {
     },
     /// Gives a card to each commit that has none.
     WitnessCommits,
+    /// For each device's name, whose word says that its person has left.
+    NoteLeavers(Vec<(String, u32)>),
 }

@@ -80,6 +80,12 @@ impl State {
         }
     }
 
+    pub(super) fn note_leaver(&mut self, device: &str, left_by: u32) {
+        if let Some(person) = self.people.of(device).cloned() {
+            self.identify(&pb::PersonDossier { left_by, ..person }, true);
+        }
+    }
+
     /// Keyed, so that a relay cannot try names.
     pub(super) fn card_id(&self, domain: &[u8], name: &str) -> [u8; 16] {
         Hash::of(&[domain, self.keys.dossiers.as_bytes(), lowercase(name).as_bytes()]).first_half()

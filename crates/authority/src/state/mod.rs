@@ -392,6 +392,7 @@ impl State {
                 released::upgrade(self);
             }
             Change::WitnessCommits => self.witness_commits(),
+            Change::NoteLeavers(notes) => notes.iter().for_each(|(device, by)| self.note_leaver(device, *by)),
             Change::Close => restore.close(),
             Change::Believe { key, at } => restore.believe(*key, *at),
             Change::Misled => restore.is_misled = true,

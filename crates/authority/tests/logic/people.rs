@@ -419,3 +419,43 @@ fn a_namesake_does_not_inherit_a_revoked_leads_place() {
     sync(&mut rig, &["lena//red", "ana//red"]);
     assert!(!rig.show("lena").device.missions[0].leads);
 }
+
+#[test]
+fn a_leaver_stays_out_while_the_column_that_said_so_is_silent() {
+    let mut rig = Rig::new(1);
+    let (all, gone) = (["hq/9/red", "ana/71/red"], ["hq/9/red", "ana/71/"]);
+    let mut joined =
+        |rows: &[&str], source| sync_with(&mut rig, rows, |row| row.source = source).unwrap().members.joined;
+    joined(&all, None);
+    joined(&gone, Some(Source::Employer));
+    joined(&all[..1], None);
+    assert_eq!([None, Some(Source::Account), Some(Source::Employer)].map(|it| joined(&all, it)), [0, 0, 1]);
+    // This time she is only left out.
+    joined(&all[..1], None);
+    assert_eq!(joined(&all, None), 1);
+}
+
+#[test]
+fn a_rule_and_a_device_bring_no_look_alike_missions_at_once() {
+    for is_rule_first in [false, true] {
+        let mut rig = Rig::new(1);
+        let rows = vec![roster(&["ana//Ian"]).rows.remove(0).device];
+        let rule = SetMissions { missions: vec!["lan".into()], talk: Some(Talk::All), ..Default::default() };
+        let mut requests =
+            [Request::AddDevices(AddDevices { rows, ..Default::default() }), Request::SetMissions(rule)];
+        requests.rotate_left(usize::from(is_rule_first));
+        rig.stuck = true;
+        let links = requests.map(|request| {
+            let link = rig.send(rig.operator, request);
+            rig.run(seconds(1) / 2);
+            link
+        });
+        rig.stuck = false;
+        links.into_iter().for_each(|link| _ = rig.answer(link, seconds(30)));
+        let missions = ask!(rig, Request::ListMissions(SearchQuery::default()) => Missions).items;
+        assert_eq!(
+            Vec::from_iter(missions.iter().map(|it| &*it.name)),
+            [["Ian", "lan"][usize::from(is_rule_first)]]
+        );
+    }
+}

@@ -3,7 +3,7 @@
 use postern_admin::Target;
 
 use super::table::{Layout, Text};
-use super::{DEVICE, FROM, Problems, TO, filled};
+use super::{DEVICE, FROM, OpenEnd, Problems, TO, filled};
 
 const BULLETS: [char; 12] = ['-', '*', '+', '•', '◦', '‣', '⁃', '·', '▪', '●', '–', '—'];
 const CHECKBOXES: [&str; 3] = ["[ ]", "[x]", "[X]"];
@@ -21,6 +21,7 @@ pub struct List {
     pub rows: Vec<Vec<Target>>,
     pub titles: Vec<Title>,
     pub passed_over: Vec<PassedOver>,
+    pub open_end: Option<OpenEnd>,
 }
 
 /// Words in a row that are not read, and would be lost if they were a name.
@@ -86,6 +87,7 @@ pub fn read_list(bytes: &[u8]) -> Result<List, Problems> {
         }
         Ok(())
     })?;
+    list.open_end = text.open_end(&layout, &[0, 1, 2]);
     Ok(list)
 }
 

@@ -37,10 +37,23 @@ const VALID_UNTIL: Column = &[
     "end date",
 ];
 
+/// The name in which a file stops with no line break, and which may be the beginning of another.
+#[derive(Debug, PartialEq)]
+pub struct OpenEnd {
+    pub line: u64,
+    pub name: String,
+}
+
+#[derive(Debug)]
+pub struct Grants {
+    pub rows: Vec<GrantRow>,
+    pub open_end: Option<OpenEnd>,
+}
+
 /// Reads the columns `from`, `to`, and `valid_for` or `valid_until`. A repeated row counts once.
 ///
 /// Without `order`, a date that can be read in only one order settles it for the whole file.
-pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Vec<GrantRow>, Problems> {
+pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Grants, Problems> {
     let text = Text::decode(bytes)?;
     let layout = text
         .find_header([FROM, TO, VALID_FOR, VALID_UNTIL], |[from, to, span, end]| from && to && (span || end))?
@@ -77,13 +90,14 @@ pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Vec<GrantRo
         };
         Ok(GrantRow { line, from, to, validity })
     })?;
-    without_repeats(
+    let rows = without_repeats(
         rows,
         // Only the authority knows whether two spellings beyond that are twins from release 0.1.0.
         |row| (row.line, (lowercase(&row.from).into_owned(), lowercase(&row.to).into_owned())),
         |row, first| row.validity == first.validity,
         "the same edge with another validity",
-    )
+    )?;
+    Ok(Grants { rows, open_end: text.open_end(&layout, &[0, 1]) })
 }
 
 /// A cell that a spreadsheet shows as text and never runs as a formula. The readers here undo it.

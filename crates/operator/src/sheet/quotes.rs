@@ -14,6 +14,11 @@ pub(super) fn has_swallowed(record: &StringRecord, separator: u8, width: usize, 
     let separators = |text: &str| text.matches(separator).count();
     // Nobody types a tab into a cell.
     let in_a_row = if separator == '\t' { 1 } else { narrowest.saturating_sub(1).max(1) };
+    // A comma in an address has a space behind it. That tells it from the file's own, unless those have one too.
+    let has_spaced_cells = record.iter().skip(1).any(|cell| cell.starts_with(' '));
+    let is_prose = |text: &str| {
+        separator != '\t' && !has_spaced_cells && text.split(separator).skip(1).all(|it| it.starts_with(' '))
+    };
     record.iter().enumerate().any(|(place, cell)| {
         let Some((first, rest)) = cell.split_once('\n') else {
             return record.len() < width && cell.starts_with(separator) && cell.ends_with(separator);
@@ -21,11 +26,14 @@ pub(super) fn has_swallowed(record: &StringRecord, separator: u8, width: usize, 
         let (between, last) = rest.rsplit_once('\n').unwrap_or(("", rest));
         let opens_as_ditto = first.trim_start_matches(' ').starts_with(separator)
             || (first.trim().is_empty() && separators(rest) > 0);
+        let has_rows = separators(last) >= place.clamp(1, in_a_row)
+            || (place == 0 && separators(first) >= in_a_row)
+            || between.lines().any(|line| separators(line) >= in_a_row);
+        // Were the quote a stray one, the first line would be a row that stops short of all others.
+        let is_one_text = is_prose(cell) && place + separators(first) < in_a_row;
         opens_as_ditto
             || record.len() > width
             || last.trim_end_matches(' ').ends_with(separator)
-            || separators(last) >= place.clamp(1, in_a_row)
-            || (place == 0 && separators(first) >= in_a_row)
-            || between.lines().any(|line| separators(line) >= in_a_row)
+            || (has_rows && !is_one_text)
     })
 }

@@ -5,7 +5,8 @@ use std::cell::OnceCell;
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs::{UTF_8, UTF_16BE, UTF_16LE};
 
-use super::{Problems, quotes};
+use super::{OpenEnd, Problems, quotes};
+use crate::normal_name;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// How far down the header may stand.
@@ -183,12 +184,26 @@ impl Text {
 
     /// The place of the cell in which the text stops, if no quote or line break closes that cell.
     pub(super) fn last_place<const N: usize>(&self, layout: &Layout<N>) -> Option<usize> {
+        self.open_row(layout).map(|(_, last)| last.len() - 1)
+    }
+
+    /// That cell, if it is in one of these columns.
+    pub(super) fn open_end<const N: usize>(&self, layout: &Layout<N>, columns: &[usize]) -> Option<OpenEnd> {
+        let (line, last) = self.open_row(layout)?;
+        let place = last.len() - 1;
+        let is_wanted = columns.iter().any(|it| layout.place(*it) == Some(place));
+        is_wanted
+            .then(|| OpenEnd { line, name: normal_name(clean(&last[place])) })
+            .filter(|it| !it.name.is_empty())
+    }
+
+    fn open_row<const N: usize>(&self, layout: &Layout<N>) -> Option<(u64, StringRecord)> {
         let saved = &self.0[..self.0.len() - END.len() - 1];
         if saved.ends_with(['\n', '"']) {
             return None;
         }
-        let (_, last) = self.records(layout.separator).filter(|(_, it)| it.as_slice() != END).last()?;
-        layout.is_row(&last).then(|| last.len() - 1)
+        let last = self.records(layout.separator).filter(|(_, it)| it.as_slice() != END).last();
+        last.filter(|(_, it)| layout.is_row(it))
     }
 
     /// Shows each row above the header, comments apart: its line, all its cells, and the wanted ones.

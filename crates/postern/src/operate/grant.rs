@@ -133,10 +133,12 @@ impl Manner {
 }
 
 impl Import {
-    fn request(self) -> Result<AddGrants> {
-        Ok(self.manner.request(
-            self.code_page.read_sheet(&self.file, |bytes| sheet::read_grants(bytes, self.date_order))?,
-        ))
+    fn request(self, admin: &mut Client) -> Result<AddGrants> {
+        let sheet::Grants { rows, open_end } =
+            self.code_page.read_sheet(&self.file, |bytes| sheet::read_grants(bytes, self.date_order))?;
+        let problems = admin.check_open_end(open_end, |_| false)?;
+        ensure!(problems.0.is_empty(), crate::files::bad_sheet(&self.file, problems));
+        Ok(self.manner.request(rows))
     }
 }
 
@@ -155,10 +157,16 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     match command {
         Command::Add(add) => apply(&mut admin, add.request(), context),
-        Command::Import(import) => apply(&mut admin, import.request()?, context),
+        Command::Import(import) => {
+            let request = import.request(&mut admin)?;
+            apply(&mut admin, request, context)
+        }
         Command::Sync { import, max_ended, yes } => {
-            let request =
-                AddGrants { sync: Some(new_request_id()), ended_max: max_ended, ..import.request()? };
+            let request = AddGrants {
+                sync: Some(new_request_id()),
+                ended_max: max_ended,
+                ..import.request(&mut admin)?
+            };
             ensure!(
                 !request.rows.is_empty(),
                 bad_input("the file lists no edge, so a sync would withdraw them all")

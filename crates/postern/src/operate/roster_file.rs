@@ -25,10 +25,10 @@ pub(crate) struct RosterFile {
     /// unread=HEADING says that a column is not about who has left
     #[arg(long, value_name = "FIELD=HEADING", value_parser = column)]
     column: Vec<(Field, String)>,
-    /// A status of your own for someone who stays
+    /// A status of your own for someone who stays, or a name whose rows leave that open
     #[arg(long, value_name = "STATUS")]
     active: Vec<String>,
-    /// A status of your own for someone who has left
+    /// A status of your own for someone who has left, or a name whose rows leave that open
     #[arg(long, value_name = "STATUS")]
     left: Vec<String>,
     /// Take a row with no mission for someone who is in none

@@ -6,6 +6,7 @@ use postern_wire::Time;
 use super::call::{Call, Outcome};
 use super::check;
 use super::dead_invites::DeadInvites;
+use super::leaver_notes::LeaverNotes;
 use super::people::{self, People};
 use super::scope::Scope;
 use crate::state::DeviceIndex;
@@ -13,6 +14,7 @@ use crate::state::DeviceIndex;
 #[derive(Default)]
 pub(super) struct ListedPeople {
     people: People,
+    notes: LeaverNotes,
     pub invites: DeadInvites,
 }
 
@@ -36,6 +38,8 @@ impl ListedPeople {
                 check::push_listed(kept_out, || RowError { line, message });
             }
             row.has_left = true;
+        } else if may_return {
+            self.notes.take(call.state(), row);
         }
         known.into_iter().filter(|_| !row.has_left).for_each(|it| self.invites.note(call, scope, it));
         Ok(known)
@@ -57,6 +61,7 @@ impl ListedPeople {
         (action, invite_expiry): (&'static str, Time),
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
-        self.people.log(call, action, move |call| self.invites.renew(call, (action, invite_expiry), then))
+        let renew = move |call: &mut Call| self.invites.renew(call, (action, invite_expiry), then);
+        self.people.log(call, action, move |call| self.notes.log(call, renew))
     }
 }

@@ -16,6 +16,7 @@ mod finder;
 mod grants;
 mod import;
 mod inspect;
+mod leaver_notes;
 mod listed;
 mod listing;
 mod lookup;

@@ -1,7 +1,7 @@
 //! The names of devices and missions that one request brings in.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use postern_admin::Error;
 use postern_names::{Looks, name_key};
@@ -51,6 +51,25 @@ impl NewMissions {
     }
 }
 
+/// Checks the new ones among the names once more, just before they are logged. No other request may bring in one that
+/// looks alike for as long as the result is kept.
+pub(super) fn claim_missions<'a>(
+    call: &mut Call,
+    names: impl Iterator<Item = &'a Arc<str>>,
+) -> Result<Arc<Looks>, Error> {
+    let (missions, coming) = (call.state().directory.missions(), &mut call.reign.coming_missions);
+    coming.retain(|it| it.strong_count() > 0);
+    let (others, mut own) = (Vec::from_iter(coming.iter().filter_map(Weak::upgrade)), Looks::default());
+    for name in BTreeSet::from_iter(names).into_iter().filter(|it| missions.by_name(it).is_none()) {
+        let alike = missions.name_like(name).or_else(|| others.iter().find_map(|it| it.alike(name)));
+        check::new_name("mission", name, alike)?;
+        own.insert(name);
+    }
+    let own = Arc::new(own);
+    coming.push(Arc::downgrade(&own));
+    Ok(own)
+}
+
 #[derive(Default)]
 pub(super) struct Newcomers {
     pub devices: Vec<NewDevice>,
@@ -94,19 +113,14 @@ impl Newcomers {
                         .map_or(Ok(()), |own| check::new_name("device's name", own, Some(other)))?;
                 }
             }
-            let missions = call.state().directory.missions();
-            for mission in BTreeSet::from_iter(devices.iter().map(|it| &*it.mission)) {
-                if missions.by_name(mission).is_none() {
-                    check::new_name("mission", mission, missions.name_like(mission))?;
-                }
-            }
+            let claim = claim_missions(call, devices.iter().map(|it| &it.mission))?;
             import(
                 call,
                 devices,
                 move |rows| Rows::Devices { invite_expiry, rows },
                 audit,
                 move |call| {
-                    drop(naming);
+                    drop((naming, claim));
                     call.go_on();
                     let added = first..call.state().directory.devices().len() as DeviceIndex;
                     rules::await_grants(call, added.collect(), then)

@@ -19,6 +19,7 @@ use postern_wire::Time;
 use postern_wire::pb::PersonDossier as Person;
 
 use super::call::{Call, Outcome, done};
+use super::leaver_notes::{has_fallen_silent, left_by};
 use super::lookup::{self, qualified};
 use super::names::NAMES_IN_A_ROW;
 use super::{check, cut_row};
@@ -26,7 +27,7 @@ use crate::proto::Proto;
 use crate::state::{Change, DeviceIndex, Part, State};
 
 /// About 5 ms of work to apply.
-const PEOPLE_AN_ENTRY: usize = 1_024;
+pub(super) const PEOPLE_AN_ENTRY: usize = 1_024;
 /// For so long a hire counts as new. A phone may also be added that long before the first day.
 const HIRING_TIME: Duration = Duration::from_secs(60 * 24 * 3600);
 const ROW_NUMBER_ADVICE: &str = "if the column only counts the rows, pass --column id=, and if a person keeps that \
@@ -114,8 +115,9 @@ pub(super) fn doubt_of_return(
     }
     let phone = &directory.devices()[known];
     let left_at = |mission| Some(state.revocations.get(leavings.number_of(known, mission)?)?.issue.at);
-    let is_new_phone =
-        leavings.former_missions(known).filter_map(left_at).max().is_some_and(|at| at < phone.issue.at);
+    let left_at = leavings.former_missions(known).filter_map(left_at).max();
+    let is_new_phone = left_at.is_some_and(|at| at < phone.issue.at);
+    let is_rehired = row.hired_at.zip(left_at).is_some_and(|(hired, left)| hired > left);
     let is_unused = phone.keys.is_none() && phone.invite_expiry < now;
     if row.last_cell == Some(LastCell::Status) || row.lacks_status {
         let (cause, advice) = match row.lacks_status {
@@ -123,6 +125,11 @@ pub(super) fn doubt_of_return(
             false => ("the file may be cut short in this row", "if it is whole, end it with a line break"),
         };
         return Some(format!("{:?} has left, and {cause}; {advice}", phone.name));
+    } else if has_fallen_silent(state, &phone.name, row) && !is_rehired {
+        return Some(format!(
+            "{:?} has left, and the column that said so is missing or empty; if she is back, pass --same-people",
+            phone.name
+        ));
     } else if is_proven(row) || is_new_phone || is_unused || phone.restriction.is_revoked() {
         return None;
     }
@@ -203,7 +210,7 @@ fn renaming_advice(device: &str) -> String {
 }
 
 fn check_renaming(state: &State, person: &Person, row: &DeviceRow) -> Result<(), Error> {
-    let Person { device, id, listed_as } = person;
+    let Person { device, id, listed_as, .. } = person;
     let holds_name = |other: &str| {
         let is_listed_so = person_named(state, other).is_none_or(|it| is_same_name(&it.listed_as, &row.name));
         !is_same_name(other, device) && is_listed_so && is_in_a_mission(state, other)
@@ -273,7 +280,12 @@ impl People {
         if !is_news {
             return Ok(known);
         }
-        let person = Person { device: row.name.clone(), id: row.person.clone(), listed_as };
+        let person = Person {
+            device: row.name.clone(),
+            id: row.person.clone(),
+            listed_as,
+            left_by: left_by(state, &row.name),
+        };
         match self.news.insert(name_key(&row.name).into(), person.clone()) {
             Some(first) if id_key(&first.id) != id_key(&person.id) => {
                 Err(check::bad_input(format!("{:?} is listed with two ids", row.name)))
@@ -339,7 +351,7 @@ impl People {
     }
 }
 
-fn describe(Person { device, id, listed_as }: &Person) -> String {
+fn describe(Person { device, id, listed_as, .. }: &Person) -> String {
     if device == listed_as { format!("{device} is {id}") } else { format!("{device} is {id}, {listed_as}") }
 }
 
@@ -359,7 +371,8 @@ pub(super) fn identify(call: &mut Call, name: &str, id: String) -> Outcome {
         )));
     }
     let listed_as = state.people.of(&device.name).map_or(&*device.name, |it| &it.listed_as).to_owned();
-    let person = Person { device: device.name.to_string(), id, listed_as };
+    let person =
+        Person { device: device.name.to_string(), id, listed_as, left_by: left_by(state, &device.name) };
     let audit = call.audit("device identify", describe(&person));
     let cleared = other.map(|other| Person { device: other.device.clone(), ..Default::default() });
     let people = cleared.into_iter().chain([person]).map(Proto).collect();

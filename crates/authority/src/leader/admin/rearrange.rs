@@ -5,9 +5,10 @@ use postern_wire::{Hash, RequestId, pb};
 
 use super::at_stake::{Carriers, Count};
 use super::call::{Call, Outcome, Step, repeat};
+use super::newcomers::claim_missions;
 use super::scope::Scope;
 use super::selection::check_subject_count;
-use crate::state::{Change, DeviceIndex, Difference, Rearrangement};
+use crate::state::{Change, DeviceIndex, Difference, Part, Rearrangement};
 
 /// A few milliseconds of look-ups.
 const EDGES_A_STEP: usize = 8_192;
@@ -100,6 +101,8 @@ pub(super) fn log_with(
 ) -> Outcome {
     // A repeat needs no id to be known by: it finds nothing left to do.
     let request = RequestId(call.turn.entropy.bytes());
+    let joined = change.moves.iter().filter(|it| it.part != Part::Outsider).map(|it| &it.mission);
+    let claim = claim_missions(call, joined.chain(change.rules.iter().map(|(name, _)| name)))?;
     let mut lines: Vec<String> = Vec::new();
     for deed in deeds {
         match lines.last_mut().filter(|line| line.len() < SUBJECT_BYTES_A_LINE) {
@@ -113,6 +116,7 @@ pub(super) fn log_with(
         changes.extend(lines.into_iter().map(|line| call.audit_of_revocation(request, action, line, reason)));
     }
     call.log(changes, move |call| {
+        drop(claim);
         let own = call.state().revocations.number_of(request);
         // An earlier attempt may have logged what a repeat finds done, and the repeat must wait for that too.
         then(call, own.or_else(|| call.state().revocations.pending_rearrangement()))

@@ -69,7 +69,8 @@ pub(super) const LAST_DAY: Column = &[
     "contract end date",
     "end date",
 ];
-const HIRED: Column = &["rehire date", "most recent hire date", "hire date", "date of hire", "start date"];
+pub(super) const REHIRED: Column = &["rehire date", "most recent hire date"];
+const HIRED: Column = &["hire date", "date of hire", "start date"];
 
 /// What a roster's column says.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,7 +130,7 @@ pub(super) fn headings<'a>(reading: &'a Reading) -> [Vec<&'a str>; COUNT] {
         &[FIRST_NAME],
         &[LAST_NAME],
         &[GOOGLE_LOGIN, EMAIL],
-        &[HIRED],
+        &[REHIRED, HIRED],
     ]
     .map(<[_]>::concat);
     all.iter_mut().for_each(|headings| headings.retain(|heading| !reading.is_left_unread(heading)));

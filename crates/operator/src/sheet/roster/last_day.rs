@@ -7,6 +7,8 @@ use crate::date::DateOrders;
 use crate::{DateOrder, parse_date};
 
 const DAY: SignedDuration = SignedDuration::from_hours(24);
+/// An offer is seldom taken back longer before the first day.
+const OFFER_TIME: SignedDuration = SignedDuration::from_hours(90 * 24);
 
 pub(super) struct Calendar {
     pub now: Timestamp,
@@ -35,6 +37,18 @@ impl Calendar {
             [Ok(one), Ok(other)] if one == other => Ok(one),
             _ => judge(self.orders.of(last_day), self.orders.of(hired)),
         }
+    }
+
+    /// Whether a last day so shortly before the first may be that of someone who never started.
+    pub(super) fn may_have_withdrawn(&self, last_day: &str, hired: &str) -> bool {
+        let days = self.begun_day(last_day).zip(self.begun_day(hired));
+        days.is_some_and(|(end, start)| end < start && start.duration_since(end) <= OFFER_TIME)
+    }
+
+    /// For a cell that need not be a date at all.
+    pub(super) fn begun_day(&self, cell: &str) -> Option<Timestamp> {
+        let has_digits = cell.contains(|it: char| it.is_ascii_digit());
+        has_digits.then(|| self.latest_reading(cell)).flatten().filter(|it| it.duration_since(self.now) < DAY)
     }
 
     /// Of a day that decides nothing by itself, and so may be unclear.

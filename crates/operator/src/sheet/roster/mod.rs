@@ -6,6 +6,7 @@ mod last_day;
 mod marks;
 mod missions;
 mod people;
+mod posts;
 mod status;
 mod unread;
 mod words;
@@ -13,7 +14,7 @@ mod words;
 use std::collections::{HashMap, HashSet};
 
 use jiff::Timestamp;
-use postern_admin::{DeviceRow, LastCell, RosterRow};
+use postern_admin::{DeviceRow, LastCell, RosterRow, Source};
 use postern_names::{id_key, is_same_name, lowercase, name_key};
 
 pub use self::columns::Field;
@@ -22,7 +23,7 @@ use self::status::{Standing, Statuses};
 use self::unread::Unread;
 use super::table::{Layout, Row, Text, letters};
 use super::{Problems, filled, without_repeats};
-use crate::{DateOrder, authority_time, parse_date};
+use crate::{DateOrder, authority_time, normal_name, parse_date};
 
 /// What exports, and the people who fill them in, write for a value that is missing.
 const NO_VALUE: [&str; 14] =
@@ -119,6 +120,9 @@ struct Listed {
     zone: String,
     leads: Option<bool>,
     has_left: bool,
+    /// The mission, if any, in a row that says that its person has left. One that only lacks a mission says no such thing.
+    ended_post: Option<String>,
+    source: Option<Source>,
     has_namesake: bool,
     has_status: bool,
     hired: Option<Timestamp>,
@@ -139,12 +143,14 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
         .read_whole_rows(&sheet.layout, |line, cells, row| sheet.read_row(line, cells, row, &mut unread))?;
     let read =
         Vec::from_iter(sheet.statuses.places().map(|(field, it)| (field, sheet.layout.heading_at(it))));
-    unread.check(reading, &read)?;
+    unread.check(reading, &read, !sheet.names_devices())?;
     sheet.check_titles(&text, &listed)?;
     let last_cell = sheet.last_cell(&text, &listed)?;
     let marks = sheet.personal_marks(&text, &listed)?;
     let may_count_rows = sheet.may_count_rows(&listed);
     let (last_line, has_ids) = (listed.last().map(|it| it.line), listed.iter().any(|it| !it.id.is_empty()));
+    let best_source = listed.iter().filter_map(|it| it.source).max();
+    let listed = sheet.without_earlier_posts(&text, listed)?;
     let listed = people::tell_apart(listed, |one, other| sheet.doubt(&marks, one, other))?;
     let mut rows = without_repeats(
         sheet.memberships(listed, may_count_rows)?,
@@ -153,6 +159,7 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
         "the same device and mission with another zone or lead",
     )?;
     for RosterRow { device: row, .. } in &mut rows {
+        row.source = if row.has_left { row.source } else { best_source };
         row.lacks_id = has_ids && row.person.is_empty();
         row.last_cell = match last_cell.filter(|_| Some(row.line) == last_line) {
             Some(Field::Device) => Some(LastCell::Name),
@@ -242,10 +249,13 @@ impl<'a> Sheet<'a> {
             missions
         };
         let is_marked_gone = is_marked || is_first_marked || is_last_marked;
-        let standing = if is_marked_gone { Standing::Gone } else { self.statuses.standing(row, hired)? };
-        let has_left = standing == Standing::Gone
-            || (missions.is_empty() && self.reading.skips_unassigned)
-            || self.is_for_leavers(missions)?;
+        let standing =
+            if is_marked_gone { Standing::Gone } else { self.statuses.standing(row, &name, hired)? };
+        let ended_post = match standing {
+            Standing::Gone => Some(normal_name(missions)),
+            _ => self.is_for_leavers(missions)?.then(String::new),
+        };
+        let has_left = ended_post.is_some() || (missions.is_empty() && self.reading.skips_unassigned);
         let mut listed = Listed {
             line,
             name,
@@ -254,6 +264,8 @@ impl<'a> Sheet<'a> {
             zone: String::new(),
             leads: None,
             has_left,
+            ended_post,
+            source: self.statuses.source(row, standing).filter(|_| !has_left || standing == Standing::Gone),
             has_namesake: false,
             hired: self.statuses.calendar.latest_reading(hired),
             has_status: self.statuses.worded_places().next().is_some_and(|place| !row.cell(place).is_empty()),
@@ -288,7 +300,7 @@ impl<'a> Sheet<'a> {
 
     /// A device may be called anything, but no person is called `Ana Silva - Terminated`.
     fn check_name(&self, name: &str) -> Result<(), String> {
-        let is_doubtful = !self.name_heading.starts_with("device") && words::hints_at_leaving(name);
+        let is_doubtful = !self.names_devices() && words::hints_at_leaving(name);
         if is_doubtful && self.statuses.is_said_to_be_gone(name) != Some(false) {
             return Err(format!(
                 "{name:?} may say that its person has left: put that in a column \"status\", or pass --active {name:?}"
@@ -355,7 +367,8 @@ impl<'a> Sheet<'a> {
                     person: id.clone(),
                     has_left: *has_left,
                     has_namesake: *has_namesake,
-                    names_a_device: self.name_heading.starts_with("device"),
+                    names_a_device: self.names_devices(),
+                    source: row.source,
                     has_row_number: may_count_rows && row.number().is_some(),
                     is_vouched_for: self.reading.has_same_people,
                     lacks_status: needs_status && !row.has_status,
@@ -366,6 +379,10 @@ impl<'a> Sheet<'a> {
             }));
         }
         problems.into_result(rows)
+    }
+
+    fn names_devices(&self) -> bool {
+        self.name_heading.starts_with("device")
     }
 
     fn heading(&self, field: Field) -> &str {

@@ -8,7 +8,7 @@ use postern_names::{id_key, name_key};
 use super::Listed;
 use crate::sheet::Problems;
 
-/// Marks the rows whose name another person has too, and drops those about a person's earlier posts.
+/// Marks the rows whose name another person has too.
 ///
 /// Rows without ids are about one person if they have one name, unless something speaks against it. `doubt` gives
 /// the reason, if there is one.
@@ -16,14 +16,6 @@ pub(super) fn tell_apart(
     mut rows: Vec<Listed>,
     doubt: impl Fn(&Listed, &Listed) -> Option<String>,
 ) -> Result<Vec<Listed>, Problems> {
-    let staying: HashSet<_> = rows.iter().filter(|row| !row.has_left).map(|row| id_key(&row.id)).collect();
-    let mut gone = HashSet::new();
-    rows.retain(|row| {
-        !row.has_left
-            || row.id.is_empty()
-            || (!staying.contains(&id_key(&row.id)) && gone.insert(id_key(&row.id)))
-    });
-
     let (mut problems, mut shared) = (Problems::default(), HashSet::new());
     let (mut by_id, mut by_name) = (HashMap::new(), HashMap::new());
     for row in &rows {

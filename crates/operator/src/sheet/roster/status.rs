@@ -1,9 +1,10 @@
 //! Whether a row says that its person has left.
 
+use postern_admin::Source;
 use postern_names::is_same_name;
 
-use super::columns::{Field, HIRE_DATE, LAST_DAY};
-use super::last_day::Calendar;
+use super::columns::{Field, HIRE_DATE, LAST_DAY, REHIRED};
+use super::last_day::{Calendar, is_no_date};
 use super::words::{has_any, says_left, words, yes_or_no};
 use super::{COUNT, is_among};
 use crate::date::DateOrders;
@@ -66,6 +67,8 @@ pub(super) struct Statuses<'a> {
     reading: &'a Reading<'a>,
     columns: Vec<StatusColumn>,
     last_days: Vec<usize>,
+    /// Whether the heading of the hire dates says that they may be a rehire's.
+    has_rehire_dates: bool,
     pub calendar: Calendar,
 }
 
@@ -106,7 +109,9 @@ impl<'a> Statuses<'a> {
             })?;
         }
         let calendar = Calendar { now: reading.now, orders };
-        Ok(Self { reading, columns: statuses.into_iter().map(column).collect(), last_days, calendar })
+        let has_rehire_dates = is_among(&letters(layout.heading(HIRE_DATE)), REHIRED);
+        let columns = statuses.into_iter().map(column).collect();
+        Ok(Self { reading, columns, last_days, has_rehire_dates, calendar })
     }
 
     /// Those that are read.
@@ -122,7 +127,7 @@ impl<'a> Statuses<'a> {
 
     /// One column that says "gone" is enough: an account may be blocked before HR has heard of it, or after. So no
     /// column's "stays" can make up for another's word that is not understood.
-    pub(super) fn standing(&self, row: &Row, hired: &str) -> Result<Standing, String> {
+    pub(super) fn standing(&self, row: &Row, name: &str, hired: &str) -> Result<Standing, String> {
         let said: Vec<_> = self.columns.iter().map(|it| self.read(it, row.cell(it.place))).collect();
         if said.contains(&Ok(Standing::Gone)) {
             return Ok(Standing::Gone);
@@ -136,8 +141,35 @@ impl<'a> Statuses<'a> {
             Some((day, _)) => Err(format!(
                 "the status is active, but the last day was {day}: mend one, or pass --column last-day= to go by the status"
             )),
-            None => days.into_iter().try_for_each(|(_, is_over)| is_over.map(drop)).map(|()| standing),
+            None => {
+                days.iter().try_for_each(|(_, is_over)| is_over.clone().map(drop))?;
+                let is_unsure = standing != Standing::Employed && !self.has_rehire_dates;
+                let early =
+                    days.iter().find(|(day, _)| is_unsure && self.calendar.may_have_withdrawn(day, hired));
+                match early.map(|(day, _)| (day, self.is_said_to_be_gone(name))) {
+                    None | Some((_, Some(false))) => Ok(standing),
+                    Some((_, Some(true))) => Ok(Standing::Gone),
+                    Some((day, None)) => Err(format!(
+                        "the last day, {day}, is just before the hire date, so {name:?} may never have started: \
+                         pass --left {name:?}, or --active {name:?} if she was hired again"
+                    )),
+                }
+            }
         }
+    }
+
+    /// The best source that has a word in the row or, in a leaver's, that says so.
+    pub(super) fn source(&self, row: &Row, standing: Standing) -> Option<Source> {
+        let speaks = |column: &&StatusColumn| match (standing, row.cell(column.place)) {
+            (Standing::Gone, cell) => self.read(column, cell) == Ok(Standing::Gone),
+            (_, cell) => !cell.is_empty(),
+        };
+        let source = |it: &StatusColumn| if it.is_of_employment { Source::Employer } else { Source::Account };
+        let has_last_day = self.last_days.iter().map(|place| row.cell(*place)).any(|day| match standing {
+            Standing::Gone => self.calendar.may_be_past(day),
+            _ => !is_no_date(day),
+        });
+        self.columns.iter().filter(speaks).map(source).chain(has_last_day.then_some(Source::Employer)).max()
     }
 
     /// By the operator's own words.

@@ -1,10 +1,11 @@
 //! Notices a column that is not read, and may yet say who has left.
 //!
 //! No list has every heading under which that can be said. So a column is judged by what it holds: statuses, marks
-//! that set some rows apart, or past days in some rows and not in others. The headings that are listed here are
-//! mainly those that are known to be about something else, so that a gap in the list stops a run and keeps no leaver.
+//! that set some rows apart, past days in some rows and not in others, or, where nothing else says who has left, a few
+//! codes or words that most rows share. The headings that are listed here are mainly those that are known to be about
+//! something else, so that a gap in the list stops a run and keeps no leaver.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use postern_names::name_key;
 
@@ -38,6 +39,13 @@ const OF_OTHER_THINGS: &str = "\
 /// An everyday word is not enough to make a status harmless: `Pay Status` says who has left.
 const OF_OTHER_STATUSES: &str = "marital civil visa tax flsa exempt veteran citizen citizenship disability union leave \
                                  training vaccination 2sv 2fa mfa gemini";
+/// Headings that sort people by something else, unless their words are those of statuses.
+const OF_KINDS: &str = "type kind category class group team unit branch region area district zone sector state base \
+                        station position function rank skill skills sex size colour color model platform os carrier \
+                        vendor priority tier band project organization organisation nationality timezone currency";
+/// A status has no more values than this.
+const CLASSES_MAX: usize = 6;
+const CODE_LETTERS_MAX: usize = 3;
 /// Headings over free text.
 const OF_NOTES: &str = "note notes comment comments remark remarks description";
 /// Ticks, and yes and no as spreadsheets write them in other languages.
@@ -50,6 +58,7 @@ enum Topic {
     Leaving,
     Status,
     Unknown,
+    Kind,
     Notes,
     Other,
 }
@@ -82,6 +91,8 @@ impl Topic {
             Self::Other
         } else if has_any(&words, OF_NOTES) {
             Self::Notes
+        } else if has_any(&words, OF_KINDS) {
+            Self::Kind
         } else {
             Self::Unknown
         }
@@ -103,6 +114,8 @@ struct Column {
     has_statuses: bool,
     has_more_than_marks: bool,
     marks: HashSet<String>,
+    /// Its first few values, each with its count and its first row.
+    classes: BTreeMap<String, (usize, (u64, String))>,
     is_always_past: bool,
     /// Each of these is a sign of leaving by itself.
     sure_status: Sign,
@@ -129,6 +142,7 @@ impl Unread {
             has_statuses: false,
             has_more_than_marks: false,
             marks: HashSet::new(),
+            classes: BTreeMap::new(),
             is_always_past: true,
             sure_status: None,
             sure_day: None,
@@ -144,12 +158,19 @@ impl Unread {
         self.0.iter_mut().for_each(|column| column.take(statuses, line, row.cell(column.place), standing));
     }
 
-    /// `read` has the columns that are read, for the advice.
-    pub(super) fn check(self, reading: &Reading, read: &[(Field, &str)]) -> Result<(), Problems> {
+    /// `read` has the columns that are read for who has left.
+    pub(super) fn check(
+        self,
+        reading: &Reading,
+        read: &[(Field, &str)],
+        lists_people: bool,
+    ) -> Result<(), Problems> {
         let mut problems = Problems::default();
         for column in &self.0 {
             let is_wanted = |field| reading.chosen(field).is_none_or(|headings| !headings.is_empty());
-            let mut signs = column.signs().into_iter().filter(|(field, _)| is_wanted(*field));
+            let odd_class = (Field::Status, column.odd_class(lists_people).filter(|_| read.is_empty()));
+            let mut signs =
+                column.signs().into_iter().chain([odd_class]).filter(|(field, _)| is_wanted(*field));
             if let Some((field, (line, cell))) = signs.find_map(|(field, sign)| Some((field, sign?))) {
                 let heading = &*column.heading;
                 let all = read.iter().filter(|(it, _)| *it == field).map(|(_, it)| *it).chain([heading]);
@@ -182,6 +203,10 @@ impl Column {
         }
         let (is_blank, is_past) = (is_no_date(cell) && cell != "0", statuses.calendar.may_be_past(cell));
         self.is_always_past &= is_past;
+        if self.topic == Topic::Unknown && self.classes.len() <= CLASSES_MAX {
+            let key = if is_blank { String::new() } else { name_key(cell).into_owned() };
+            self.classes.entry(key).or_insert_with(|| (0, (line, cell.to_owned()))).0 += 1;
+        }
         if is_blank {
             self.marks.insert(String::new());
             return;
@@ -216,13 +241,29 @@ impl Column {
             }
             Topic::Status => note(&mut self.sure_status, is_gone != Some(false)),
             // Where HR says in so many words that she is employed, a mere mark or date is about something else.
-            Topic::Unknown | Topic::Notes if self.is_of_employment || standing != Standing::Employed => {
+            Topic::Unknown | Topic::Kind | Topic::Notes
+                if self.is_of_employment || standing != Standing::Employed =>
+            {
                 note(&mut self.mark, is_mark);
                 note(&mut self.past_day, is_past);
             }
             _ => {}
         }
-        note(&mut self.unknown_word, self.topic == Topic::Unknown && is_gone != Some(false));
+        note(
+            &mut self.unknown_word,
+            matches!(self.topic, Topic::Unknown | Topic::Kind) && is_gone != Some(false),
+        );
+    }
+
+    /// The rarest value of a column that has the shape of a status. Words beside devices' names describe the devices.
+    fn odd_class(&self, lists_people: bool) -> Option<&(u64, String)> {
+        let counts = || self.classes.values().map(|(count, _)| *count);
+        let is_shared = counts().max().is_some_and(|most| most > 1 && 2 * most >= counts().sum());
+        let has_codes = self.classes.keys().all(|it| it.chars().count() <= CODE_LETTERS_MAX);
+        let is_status =
+            (2..=CLASSES_MAX).contains(&self.classes.len()) && is_shared && (lists_people || has_codes);
+        let filled = self.classes.iter().filter(|(key, _)| is_status && !key.is_empty());
+        filled.map(|(_, class)| class).min().map(|(_, first)| first)
     }
 
     fn signs(&self) -> [(Field, Option<&(u64, String)>); 5] {
