@@ -31,12 +31,30 @@ fn an_overloaded_relay_finishes_one_drain_after_another() {
 #[test]
 fn one_bad_relay_costs_the_phones_no_more_than_each_scene_allows() {
     use Scene::*;
-    let scenes = [SilentHome, SecondRestart, FrozenAbroad, Hang, SilentDeath];
+    let scenes = [SilentHome, SecondRestart, FrozenAbroad, Hang, SilentDeath, SlowMiddleDisk, SlowMiddleLink];
     scenes.into_par_iter().flat_map(|scene| (0..12).into_par_iter().map(move |seed| (scene, seed))).for_each(
         |(scene, seed)| {
             assert_eq!(postern_sim::run_scene(scene, seed, false).failures, [""; 0], "{scene:?}, seed {seed}")
         },
     );
+}
+
+fn play_twelve(scene: Scene) -> Vec<String> {
+    (0..12).into_par_iter().flat_map(|seed| postern_sim::run_scene(scene, seed, false).failures).collect()
+}
+
+#[test]
+fn a_slow_disk_costs_others_under_a_second_while_third_copies_are_held_back() {
+    assert_eq!(play_twelve(Scene::BusySlowMiddleDisk), [""; 0]);
+}
+
+#[test]
+fn so_does_a_slow_link_but_for_the_open_bug_custody_39() {
+    // One seed in five is late, so a change to the random stream could make these pass. Lateness is the only excuse.
+    let (late, others): (Vec<_>, Vec<_>) =
+        play_twelve(Scene::BusySlowMiddleLink).into_iter().partition(|it| it.contains("accept took"));
+    eprintln!("expected to fail: {late:?}");
+    assert_eq!(others, [""; 0]);
 }
 
 #[test]

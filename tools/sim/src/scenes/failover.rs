@@ -114,26 +114,37 @@ pub(super) fn silent_death(world: &mut World) -> Option<()> {
     end(world, &phones)
 }
 
-pub(super) fn slow_middle_disk(world: &mut World) -> Option<()> {
-    slow_middle(world, |world, relay| world.relay(relay).disk_delay = Some(100 * MS))
+#[derive(Clone, Copy)]
+pub(super) enum Load {
+    Quiet,
+    /// For the first 6 s.
+    Busy,
 }
 
-pub(super) fn slow_middle_link(world: &mut World) -> Option<()> {
-    slow_middle(world, |world, relay| {
+pub(super) fn slow_middle_disk(world: &mut World, load: Load) -> Option<()> {
+    slow_middle(world, load, |world, relay| world.relay(relay).disk_delay = Some(100 * MS))
+}
+
+pub(super) fn slow_middle_link(world: &mut World, load: Load) -> Option<()> {
+    slow_middle(world, load, |world, relay| {
         (0..world.hosts.len()).for_each(|other| world.net.paths.slow(relay, other, 300 * MS))
     })
 }
 
-fn slow_middle(world: &mut World, slow: fn(&mut World, HostId)) -> Option<()> {
+fn slow_middle(world: &mut World, load: Load, slow: fn(&mut World, HostId)) -> Option<()> {
+    let first_traffic = match load {
+        Load::Quiet => traffic,
+        Load::Busy => busy_traffic,
+    };
     let phones = begin(world, 3)?;
-    busy_traffic(world, &phones, 2 * SECOND)?;
+    first_traffic(world, &phones, 2 * SECOND)?;
     let (relay, since) = (relay_of(world, MIDDLE), world.now());
     let others = elsewhere(world, &phones, relay);
     slow(world, relay);
-    busy_traffic(world, &phones, 6 * SECOND)?;
+    first_traffic(world, &phones, 6 * SECOND)?;
+    traffic(world, &phones, 24 * SECOND)?;
     world.run_for(2 * SECOND).then_some(())?;
-    time_bundles(world, since, &others, Stage::Accepted, 1_500 * MS)?;
-    world.relay(relay).disk_delay = None;
+    time_bundles(world, since, &others, Stage::Accepted, SECOND)?;
     end(world, &phones)
 }
 

@@ -34,6 +34,10 @@ pub enum Scene {
     SlowMiddleDisk,
     /// The middle zone's relay is 300 ms further away
     SlowMiddleLink,
+    /// The slow disk, under so much load that third copies are held back
+    BusySlowMiddleDisk,
+    /// The slow link, under that load
+    BusySlowMiddleLink,
 }
 
 impl Scene {
@@ -47,8 +51,10 @@ impl Scene {
             Self::FrozenAbroad => failover::frozen_abroad(world),
             Self::Hang => failover::hang(world),
             Self::SilentDeath => failover::silent_death(world),
-            Self::SlowMiddleDisk => failover::slow_middle_disk(world),
-            Self::SlowMiddleLink => failover::slow_middle_link(world),
+            Self::SlowMiddleDisk => failover::slow_middle_disk(world, failover::Load::Quiet),
+            Self::BusySlowMiddleDisk => failover::slow_middle_disk(world, failover::Load::Busy),
+            Self::SlowMiddleLink => failover::slow_middle_link(world, failover::Load::Quiet),
+            Self::BusySlowMiddleLink => failover::slow_middle_link(world, failover::Load::Busy),
         }?;
         world.observer.record(Event::Settled { at: unix(world.now()), timed_out: false });
         Some(())
