@@ -14,6 +14,15 @@ Such a revocation is dated as of that last time.
 **Two mistakes in the first fix,** both found by a reviewer. It dated the revocation by the wall clocks. With those five hours ahead, senders gave up mail that they queued for the
 replacement phone. And it left all other changes waiting in silence, so that an operator could not tell a logged revocation from a leaving that was dropped. Those now fail with the reason, and say what to do first.
 
-**Test.** `reboot::a_phone_is_cut_off_while_the_time_is_unknown`.
+**The rest.** Leavings, rosters, replacements and `--issued-by` were still refused, since they issue cards and grants. Now one rule covers all: a log that lacks only the time takes
+every request that can take permission away, as if it had been made at the last known time. A change followed by an outage is a history that everything handles already. The log skips to stopgap numbers
+whether or not it was restored, and goes on issuing imports and rules' grants, for which such requests wait. Only requests that can do nothing but give are refused.
 
-**What is left.** `--issued-by`, leavings, rosters and replacements still need the time, since they issue grants. And a leader that has not heard half of the relays takes nothing: it cannot tell whether the operator's own key is revoked.
+**A leak that this would have made.** What a stolen key grants meanwhile bears a date from before the theft, so `--issued-by --since` would miss it. The audit trail now notes
+`time unknown` ahead of such acts, and `--since` reaches back to their date. Dating them by the wall clocks would fail on machines that boot with the time of their shutdown.
+
+**Tests.** `reboot::a_phone_is_cut_off_while_the_time_is_unknown`, `whatever_takes_permission_away_while_the_time_is_unknown_is_in_the_first_checkpoint`,
+`since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_is_known`, and the scene `test_every_restriction_is_taken_while_the_time_is_unknown`.
+
+**Cost.** A duration counts from the last known time, so a grant or an invite can end early. The command exits with 3 and asks for a repeat.
+A leader that has not heard half of the relays still takes nothing: it cannot tell whether the operator's own key is revoked.

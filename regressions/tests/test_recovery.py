@@ -513,18 +513,30 @@ def test_a_revocation_is_taken_while_the_time_is_unknown(small, control):
     assert not net.recv("ben").texts
 
 
-@open_bug("restore-13")
-def test_a_leaving_is_taken_while_the_time_is_unknown(net, control):
+@bug("restore-13")
+@pytest.mark.parametrize("log", ["kept", "restored"])
+@pytest.mark.parametrize("restriction", ["leaving", "roster", "replacement", "issuer"])
+def test_every_restriction_is_taken_while_the_time_is_unknown(net, control, restriction, log):
+    backup = net.backup()
     net.enrol("device,mission", "hq,ridge", "ben,ridge")
-    net.grant("hq", "ben")
+    net.op("grant", "add", "hq", "ben", key=net.add_operator("kim", "issuer"))
+    net.recv("hq")
     net.order("hq", "ridge", "last night's orders", "--valid-for", "1d")
+    commands = {
+        "leaving": ("mission", "leave", "ridge", "ben"),
+        "roster": ("device", "sync", net.sheet("today.csv", "device,mission", "hq,ridge")),
+        "replacement": ("device", "replace", "ben"),
+        "issuer": ("revoke", "--issued-by", "kim"),
+    }
     net.nodes.kill(*net.nodes)
+    if log == "restored":
+        net.load_backup(backup)
     machines = Machines(net, *net.nodes, "operator")
     machines.boot("later")
     machines.shift_clocks(1800 if control else 7200)
     net.nodes.start(*net.nodes)
     time.sleep(8)
-    net.op("mission", "leave", "ridge", "ben", "--yes", "--timeout", "10s", must=False)
+    net.op(*commands[restriction], "--yes", "--timeout", "10s", must=False)
     net.op("authority", "confirm-time")
     net.settle()
     assert not net.recv("ben").texts

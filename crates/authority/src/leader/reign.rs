@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use postern_names::Looks;
-use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, TimeBounds, pb};
+use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, Time, TimeBounds, pb};
 
 use super::chores::Chores;
 use super::lanes::Lanes;
@@ -17,7 +17,7 @@ use super::tending::Tending;
 use super::timekeeping::Timekeeping;
 use super::turn::Turn;
 use crate::clock::Clock;
-use crate::state::{Change, Entry, State};
+use crate::state::{Change, Entry, State, backdating};
 
 pub(crate) struct Reign {
     term: u64,
@@ -33,6 +33,7 @@ pub(crate) struct Reign {
     naming: Weak<()>,
     /// The names of missions that are on their way through the log.
     pub(super) coming_missions: Vec<Weak<Looks>>,
+    backdated_to: Option<Time>,
 }
 
 impl Reign {
@@ -49,6 +50,7 @@ impl Reign {
             chores: Chores::default(),
             naming: Weak::new(),
             coming_missions: Vec::new(),
+            backdated_to: None,
         }
     }
 
@@ -66,6 +68,24 @@ impl Reign {
 
     pub(super) fn relays(&self) -> &Relays {
         &self.relays
+    }
+
+    pub(super) fn lacks_time(&self) -> bool {
+        self.opening.is_informed() && self.timekeeping.clock().is_none()
+    }
+
+    /// Deliveries then start the moment that the time is known. So the log takes changes meanwhile, as if they
+    /// had been made at the last known time.
+    pub(super) fn lacks_only_time(&self, turn: &Turn) -> bool {
+        self.lacks_time() && self.opening.is_whole(turn, &self.log)
+    }
+
+    /// Has the audit trail say, once for each date, that what follows is later than it is dated.
+    pub(super) fn note_backdating(&mut self, turn: &Turn) {
+        let date = self.timekeeping.time(turn).late;
+        if self.backdated_to.replace(date) != Some(date) {
+            self.log.propose(turn.now, vec![Change::Audit(backdating(date), None)]);
+        }
     }
 
     pub(super) fn set_clock(&mut self, turn: &Turn, clock: Clock) {
@@ -152,6 +172,9 @@ impl Reign {
             self.relays.holders.rank.open_after(turn.state.lead.checkpoint);
             self.admitting().admit(turn);
             turn.wake_at(turn.now);
+        } else if self.lacks_only_time(turn) {
+            self.chores.propose_bulk(turn, &mut self.log);
+            self.tending.poll(turn, &mut self.log, self.timekeeping.time(turn));
         }
     }
 

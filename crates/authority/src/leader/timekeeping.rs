@@ -24,9 +24,9 @@ pub(super) struct Timekeeping {
     /// Set once half of the relays are heard.
     clock: Option<Clock>,
     is_unknown: bool,
-    /// While the time is unknown: the last that is known, to date revocations by. A date that is ahead would have
-    /// senders give up later mail.
-    presumed: Time,
+    /// While the time is unknown: the last that is known, to date changes by. A date that is ahead would have
+    /// senders give up later mail, and grants end late.
+    presumed: TimeBounds,
     is_lost: bool,
     wall_distance: Option<Duration>,
     links: BTreeMap<LinkId, Source>,
@@ -52,7 +52,7 @@ impl Timekeeping {
     /// During the hearing, only a guess.
     pub(super) fn time(&self, turn: &Turn) -> TimeBounds {
         let logged = turn.state.lead.time;
-        let guess = TimeBounds { late: logged.late.max(self.presumed), ..logged };
+        let guess = if self.presumed.late > logged.late { self.presumed } else { logged };
         self.clock.as_ref().map_or(guess, |clock| clock.at(turn.now))
     }
 
@@ -121,7 +121,7 @@ impl Timekeeping {
             self.ask(turn);
             turn.wake_at(turn.now + WALL_CHECK_INTERVAL);
             self.is_unknown = self.is_at_a_loss(turn);
-            self.presumed = logged.late;
+            self.presumed = logged;
         }
         clock
     }

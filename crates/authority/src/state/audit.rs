@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::Table;
 
+const BACKDATING: &str = "time unknown";
 const RANKS_A_MILLISECOND: u64 = 1024;
 /// Of a subject on a card. Only a list of very many names is longer.
 const SUBJECT_BYTES_MAX: usize = 4_096;
@@ -36,6 +37,22 @@ impl Audit {
     /// What was adopted comes where it was adopted.
     pub(crate) fn as_logged(&self) -> impl Iterator<Item = &AuditEntry> {
         self.entries.iter()
+    }
+
+    /// The earliest date that an operator's act from `time` on can bear. It is earlier if the time was unknown then.
+    pub(crate) fn earliest_date_since(&self, time: Time) -> Time {
+        let (mut earliest, mut last_act) = (time, None);
+        for (_, entry) in self.newest_first().filter(|(_, entry)| entry.at < time) {
+            let is_backdating = entry.action == BACKDATING;
+            // Only operators' entries bear the authority's time. Others may go by wall clocks.
+            if !is_backdating && entry.operator.starts_with('(') {
+                continue;
+            } else if last_act.is_some_and(|date| date != entry.at) {
+                break;
+            }
+            (earliest, last_act) = if is_backdating { (entry.at, None) } else { (earliest, Some(entry.at)) };
+        }
+        earliest
     }
 
     /// After revocations have been given other numbers.
@@ -84,6 +101,18 @@ impl Audit {
         }
         let entry = AuditEntry { at: Time(at), operator, action, subject, reason, revocation };
         order.insert((rank, id), self.entries.push(entry));
+    }
+}
+
+/// Goes ahead of the acts that bear `date` because the time is unknown.
+pub(crate) fn backdating(date: Time) -> AuditEntry {
+    AuditEntry {
+        at: date,
+        operator: "(authority)".to_owned(),
+        action: BACKDATING.to_owned(),
+        subject: "changes bear this date until the time is known".to_owned(),
+        reason: String::new(),
+        revocation: None,
     }
 }
 

@@ -27,6 +27,7 @@ use postern_admin::{AuditEntry, Role};
 use postern_wire::{Hash, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use audit::backdating;
 use audit::{Audit, AuditOrder};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_admin::*;
 use postern_wire::pb;
 
-use crate::requests::{ask, device};
+use crate::requests::{ask, device, device_rows, grant_rows};
 use crate::rig::{Rig, seconds};
 
 const MINUTE_MS: i64 = 60_000;
@@ -223,14 +223,84 @@ fn a_phone_is_cut_off_while_the_time_is_unknown() {
             logged.issued_at + seconds(7_000) < rig.true_time(),
             "it is dated by clocks that nobody believes"
         );
-        let (request, name, reason) = (postern_wire::RequestId([1; 16]), "hq".into(), String::new());
-        let replacing =
-            rig.ask(Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false });
-        assert!(replacing.unwrap_err().message.contains("by name"));
+        let adding = rig.ask(Request::AddDevices(device_rows("m", &["cho"])));
+        assert!(adding.unwrap_err().message.contains("NOTHING of this is logged"));
         assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
         assert_eq!(confirm(&mut rig), Ok(Response::Done));
         assert_serves_by_the_true_time(&mut rig);
         rig.await_commit(logged.number);
         assert_ne!(rig.show("ben").device.state, DeviceState::Invited);
     }
+}
+
+/// `hq`, `ben` and `cho` talk by the rule of `m`. Then every machine is off for two hours.
+fn without_the_time(is_restored: bool) -> Rig {
+    let mut rig = Rig::new(1);
+    let early = rig.backup();
+    rig.add_devices("m", &["hq", "ben", "cho"]);
+    let rule = SetMissions { missions: vec!["m".into()], talk: Some(Talk::All), ..Default::default() };
+    ask!(rig, Request::SetMissions(rule) => MissionsSet);
+    rig.run(seconds(2));
+    let log = if is_restored { early } else { rig.backup() };
+    rig.now = rig.now + seconds(7_200);
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    rig.take_over(Some(&log));
+    rig.run(seconds(5));
+    assert_asks_first_for_a_confirmation(&mut rig);
+    rig
+}
+
+#[test]
+fn whatever_takes_permission_away_while_the_time_is_unknown_is_in_the_first_checkpoint() {
+    let rows = device_rows("m", &["hq", "cho", "dan"]).rows;
+    let rows = rows.into_iter().map(|device| RosterRow { device, leads: None }).collect();
+    let (request, names, missions) = (postern_wire::RequestId([1; 16]), vec!["ben".into()], vec!["m".into()]);
+    let selection = Selection { issued_by: Some("first".into()), ..Default::default() };
+    let (name, reason) = ("ben".into(), String::new());
+    let requests = [
+        Request::ChangeMembers(ChangeMembers { names, leave: Some("m".into()), ..Default::default() }),
+        Request::SyncRoster(SyncRoster { rows, ..Default::default() }),
+        Request::SetMissions(SetMissions { missions, talk: Some(Talk::None), ..Default::default() }),
+        Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false },
+        Request::Restrict(Restrict { request, action: Action::Suspend, selection, ..Default::default() }),
+    ];
+    for request in requests {
+        for (is_restored, changes_leader) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut rig = without_the_time(is_restored);
+            let error = rig.ask(request.clone()).unwrap_err();
+            assert!(error.message.starts_with("it is logged"), "{request:?}: {error:?}");
+            if changes_leader {
+                rig.take_over(Some(&rig.backup()));
+                rig.run(seconds(5));
+            }
+            let logged = rig.status().revocation;
+            assert!(logged > 0 && rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+            rig.send(rig.root.public(), Request::ConfirmClocks { now: rig.true_time() });
+            while rig.relays[0].leased_at.is_none() {
+                rig.step();
+            }
+            assert_eq!(rig.relays[0].checkpoint().revocation, logged);
+            rig.await_commit(logged);
+            rig.ask(request.clone()).unwrap();
+            assert_eq!(rig.status().revocation, logged, "the repeat of {request:?} had something left to do");
+        }
+    }
+}
+
+#[test]
+fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_is_known() {
+    let mut rig = without_the_time(false);
+    let edges_since = |rig: &mut Rig, since| {
+        let selection =
+            Selection { issued_by: Some("first".into()), since: Some(since), ..Default::default() };
+        let restrict = Restrict { selection, preview: true, ..rig.restriction(Action::Suspend, Vec::new()) };
+        let found = ask!(rig, Request::Restrict(restrict) => Restricted);
+        (found.devices, found.edges)
+    };
+    let stolen_at = postern_wire::Time(rig.true_time().0 - 600_000);
+    rig.ask(Request::AddGrants(grant_rows(&[("hq", "cho")]))).unwrap_err();
+    assert_eq!(confirm(&mut rig), Ok(Response::Done));
+    assert_eq!(edges_since(&mut rig, stolen_at), (0, 1));
+    let later = rig.true_time();
+    assert_eq!(edges_since(&mut rig, later), (0, 0));
 }

@@ -26,6 +26,8 @@ const SAVE_WAIT: Duration = Duration::from_secs(2);
 pub(super) const REOPENING_GAP: Duration = Duration::from_secs(1);
 /// While the time is in doubt, the bounds do not show that the gap has passed.
 const REOPENING_WAIT_MAX: Duration = Duration::from_millis(1_500);
+const AWAITS_TIME: &str = "it is logged, and takes effect before the first delivery, but is pending while the time is \
+    unknown; repeat it after `postern authority confirm-time`";
 const WORKER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A long answer pauses while its link has this many bytes unsent.
 pub(super) const BACKLOG_MAX: usize = 4 << 20;
@@ -281,7 +283,7 @@ impl<'t> Call<'_, 't> {
                 && call.reign.relays().feeds.has_common_cards(call.state(), *number.get_or_insert_with(last))
         };
         let pending = "it is logged, but pending until most relays have saved it";
-        self.await_relays(FOLLOW_WAIT + SAVE_WAIT, pending, is_saved, then)
+        self.await_feeds(FOLLOW_WAIT + SAVE_WAIT, pending, is_saved, then)
     }
 
     /// Goes on with `then` once custodians have saved these partitions' cards and grants as they are now, so
@@ -312,7 +314,19 @@ impl<'t> Call<'_, 't> {
             unsaved.is_empty()
         };
         let pending = "it is logged, but pending until two of its custodians and most relays have saved it";
-        self.await_relays(slowest_wait + SAVE_WAIT, pending, is_saved, then)
+        self.await_feeds(slowest_wait + SAVE_WAIT, pending, is_saved, then)
+    }
+
+    /// As [`Self::await_relays`], for cards and grants. No relay is fed those while the time is unknown.
+    fn await_feeds(
+        &mut self,
+        patience: Duration,
+        pending: &'static str,
+        is_saved: impl FnMut(&mut Call) -> bool + Send + 'static,
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        let pending = if self.reign.lacks_time() { AWAITS_TIME } else { pending };
+        self.await_relays(patience, pending, is_saved, then)
     }
 
     fn audit_entry(&self, action: &str, subject: String, reason: &str) -> AuditEntry {

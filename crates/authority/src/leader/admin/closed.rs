@@ -14,7 +14,7 @@ use crate::leader::turn::Turn;
 use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
 
 const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
-    deliveries at once, so first suspend or revoke by name any phone that must not collect";
+    deliveries at once, so first cut off any phone that must not collect";
 const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
 
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
@@ -31,7 +31,7 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
     let has_taken_back = reign.opening().is_informed()
         && state.restore.is_closed
         && !reign.opening().is_taking_back(turn, &reign.log);
-    let lacks_time = lacks_time(reign);
+    let lacks_time = reign.lacks_time();
     match request {
         _ if needs_no_hearing(request) => false,
         // It is told why it cannot be served.
@@ -43,7 +43,7 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
             !reign.opening().is_informed()
         }
         // Confirming the time starts deliveries, so the operator must first hear what is logged and what is not.
-        _ if lacks_time && !state.restore.is_closed => false,
+        _ if reign.lacks_only_time(turn) => false,
         // Such a revocation is then in the log before the first lease.
         Request::Restrict(restrict) if is_by_name(state, restrict) => !has_taken_back,
         Request::ResumeAuthority { .. } => !is_stuck || !reign.opening().is_settled(&reign.log),
@@ -59,22 +59,18 @@ fn needs_no_hearing(request: &Request) -> bool {
     )
 }
 
-fn lacks_time(reign: &Reign) -> bool {
-    reign.opening().is_informed() && reign.timekeeping().clock().is_none()
-}
-
-/// Whether it only looks or takes permission away, and issues no card or grant.
-fn needs_no_time(request: &Request) -> bool {
+/// Whether it only gives permission, and so loses nothing by waiting. Whatever may take any away must be in the log
+/// before deliveries start.
+fn only_gives(request: &Request) -> bool {
     match request {
-        Request::Restrict(restrict) => {
-            restrict.action != Action::Resume && restrict.selection.issued_by.is_none()
-        }
-        Request::RevokeOperator { .. }
-        | Request::RevokeRelay { .. }
-        | Request::WriteOff(_)
-        | Request::Found
-        | Request::ConfirmClocks { .. } => true,
-        _ => request.role() == Role::Viewer && !is_report(request),
+        Request::Restrict(restrict) => restrict.action == Action::Resume,
+        Request::AddDevices(_)
+        | Request::Reinvite { .. }
+        | Request::ReplaceRevoked { .. }
+        | Request::RenewGrants(_)
+        | Request::ReleaseQuarantine(_)
+        | Request::AddRelays(_) => true,
+        _ => false,
     }
 }
 
@@ -95,8 +91,9 @@ pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
     if is_unfounded(call.turn) && !needs_no_hearing(request) {
         return Err(Error::new(ErrorKind::Unavailable, UNFOUNDED));
     }
-    if lacks_time(call.reign) && !call.state().restore.is_closed && !needs_no_time(request) {
-        return Err(Error::new(ErrorKind::Unavailable, NO_TIME));
+    if call.reign.lacks_only_time(call.turn) {
+        let must_wait = only_gives(request) || is_report(request);
+        return if must_wait { Err(Error::new(ErrorKind::Unavailable, NO_TIME)) } else { Ok(()) };
     }
     let is_allowed = match request {
         Request::Restrict(restrict) => is_by_name(call.state(), restrict),

@@ -268,6 +268,11 @@ impl Session {
         });
         match rows.and_then(|rows| Ok((admitted?, rows))) {
             Ok((operator, mut rows)) => {
+                let is_dated =
+                    self.so_far.role != Role::Viewer && !matches!(request, Request::ConfirmClocks { .. });
+                if is_dated && reign.lacks_time() {
+                    reign.note_backdating(turn);
+                }
                 let call = &mut Call { turn, reign, link, operator, so_far: &mut self.so_far };
                 let outcome = dispatch(call, request, &mut rows);
                 if is_rows {

@@ -283,7 +283,8 @@ impl Selected {
 /// Tells the acts that `issued_by` and `since` mean.
 pub(super) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
     let keys = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
-    move |issue| keys.contains(&issue.by) && selection.since.is_none_or(|since| issue.at >= since)
+    let since = selection.since.map(|since| state.audit.earliest_date_since(since));
+    move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
 }
 
 /// Fails if any target that is named by itself is revoked.

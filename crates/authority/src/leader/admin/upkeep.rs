@@ -26,7 +26,7 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
         ))
     })?;
     let step = (i128::from(time.early.0) - i128::from(call.time().early.0)) / 1000;
-    let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
     call.reign.set_clock(call.turn, clock);
+    let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
     call.log(vec![audit], |_| done(Response::Done))
 }

@@ -87,7 +87,7 @@ pub(super) fn trailing_problems(
 fn time_problem(view: View) -> Option<Problem> {
     let mend = "postern authority confirm-time".to_owned();
     if view.reign.timekeeping().is_unknown() {
-        let message = "the time is not known to within 2 s, since the machines' wall clocks disagree or have jumped, or all machines were off for over an hour, so nothing is delivered; start the other relays, set the clocks right, or confirm that the authority's are, but first suspend or revoke by name any phone that must not collect";
+        let message = "the time is not known to within 2 s, since the machines' wall clocks disagree or have jumped, or all machines were off for over an hour, so nothing is delivered; start the other relays, set the clocks right, or confirm that the authority's are, but first cut off any phone that must not collect";
         return Some(problem("time_unknown", message, mend));
     }
     let apart = view.reign.timekeeping().wall_distance()?.as_secs();

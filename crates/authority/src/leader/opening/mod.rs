@@ -45,7 +45,7 @@ enum Phase {
 pub(super) struct Opening {
     began: BootTime,
     phase: Phase,
-    /// Whether a closed log has skipped to numbers of its own while the time was unknown.
+    /// Whether the log has skipped to numbers of its own while the time was unknown.
     has_stopgap_numbers: bool,
     applicants: BTreeMap<LinkId, Applicant>,
     hearing: Hearing,
@@ -103,6 +103,13 @@ impl Opening {
         !self.restoring.is_idle(log) || self.applicants.values().any(|applicant| applicant.is_answering(turn))
     }
 
+    /// Whether the log has all that relays could give back, and lacks no key.
+    pub(super) fn is_whole(&self, turn: &Turn, log: &Proposer) -> bool {
+        self.is_informed()
+            && (!turn.state.restore.is_closed
+                || !self.is_taking_back(turn, log) && self.restoring.is_done(turn.state, log, &self.hearing))
+    }
+
     /// Whether a relay has shown a placement that the log has yet to take.
     pub(super) fn has_met_placement(&self) -> bool {
         self.restoring.has_offer() || self.hearing.is_ending()
@@ -153,9 +160,9 @@ impl Opening {
         }
     }
 
-    /// A closed log needs numbers to take back the devices that operators may want to revoke.
+    /// Changes to devices and grants need numbers, and so does taking them back.
     fn go_on_without_time(&mut self, turn: &mut Turn, log: &mut Proposer) {
-        if turn.state.restore.is_closed && !std::mem::replace(&mut self.has_stopgap_numbers, true) {
+        if !std::mem::replace(&mut self.has_stopgap_numbers, true) {
             let time = self.hearing.last_time(turn.state).late + UNSEEN_MAX;
             let (_, directory) = self.hearing.fresh_numbers(turn.state, time);
             self.hearing.learn(turn, log, vec![Change::SkipNumbers { checkpoint: 0, directory }]);

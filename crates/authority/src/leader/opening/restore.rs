@@ -407,6 +407,16 @@ impl Restoring {
         has_heard && !lacks_key(state) && !restore.is_misled
     }
 
+    /// Whether the log may open, given the time.
+    pub(super) fn is_done(&self, state: &State, log: &Proposer, hearing: &Hearing) -> bool {
+        self.is_idle(log)
+            && hearing.is_settled(log)
+            && hearing.witnesses_missing(state) == 0
+            && self.offered.is_none()
+            && !state.keys.is_announcing()
+            && self.needs_nobody(state, hearing)
+    }
+
     /// `time` is the likeliest present time.
     pub(super) fn leave_if_done(
         &mut self,
@@ -416,13 +426,7 @@ impl Restoring {
         time: Time,
     ) {
         let state = turn.state;
-        let is_done = self.is_idle(log)
-            && hearing.is_settled(log)
-            && hearing.witnesses_missing(state) == 0
-            && self.offered.is_none()
-            && !state.keys.is_announcing()
-            && self.needs_nobody(state, hearing);
-        if !is_done || std::mem::replace(&mut self.is_leaving, true) {
+        if !self.is_done(state, log, hearing) || std::mem::replace(&mut self.is_leaving, true) {
             return;
         }
         tracing::info!("the relays have given back what the log had lost");
