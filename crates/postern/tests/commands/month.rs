@@ -38,6 +38,8 @@ struct Month {
     members: BTreeMap<String, BTreeSet<Mission>>,
     ever: BTreeMap<String, BTreeSet<Mission>>,
     stolen: BTreeSet<String>,
+    /// Whom the last file left out. They have no ids, so their return takes the operator's word.
+    unlisted: BTreeSet<String>,
     /// By recipient, in the order of sending.
     ledger: BTreeMap<String, Vec<Waiting>>,
     collected: usize,
@@ -90,6 +92,7 @@ impl Month {
             members: (0..devices).map(|it| (format!("member-{it}"), [it % missions].into())).collect(),
             ever: BTreeMap::new(),
             stolen: BTreeSet::new(),
+            unlisted: BTreeSet::new(),
             ledger: BTreeMap::new(),
             collected: 0,
             notices: 0,
@@ -151,7 +154,11 @@ impl Month {
 
     fn sync(&mut self) {
         self.desk.write("roster.csv", self.roster());
-        let synced = self.desk.json("device sync roster.csv --yes --same-people --timeout 10m");
+        let is_back = |name: &String| !self.members[name].is_empty();
+        let flag = if self.unlisted.iter().any(is_back) { "--same-people" } else { "" };
+        let synced = self.desk.json(&format!("device sync roster.csv --yes --timeout 10m {flag}"));
+        self.unlisted =
+            self.members.iter().filter(|(_, own)| own.is_empty()).map(|it| it.0.clone()).collect();
         assert_eq!(synced["state"], "committed");
         self.members.iter().for_each(|(name, own)| self.ever.entry(name.clone()).or_default().extend(own));
         if synced["added"] != 0 {
