@@ -158,11 +158,24 @@ def test_also_when_the_phone_was_replaced_before_the_upgrade(deploy, control):
     assert net.recv("hq").texts == list("012345")
 
 
+@bug("custody-7")
+@pytest.mark.parametrize("restarted", [["north-0"], ["north-0", "south-0"]], ids=["one", "both"])
+def test_a_new_run_is_delivered_by_survivors_that_crashed_with_the_third(net, control, restarted):
+    net.pair("hq", "ana")
+    net.nodes.kill("west-0", *([] if control else restarted))
+    if not control:
+        net.nodes.start(*restarted)
+    time.sleep(5)
+    net.send("hq", "ana", "after", "--timeout", "30s")
+    assert net.recv("ana").texts == ["after"]
+
+
 @open_bug("custody-7")
 def test_a_new_run_is_delivered_by_two_that_return_from_a_power_cut_of_all_three(net, control):
     net.pair("hq", "ana")
     net.nodes.kill(*(["west-0"] if control else RELAYS))
     if not control:
+        Machines(net, *RELAYS).boot("later")
         net.nodes.start("north-0", "south-0")
     time.sleep(5)
     net.send("hq", "ana", "after", "--timeout", "30s")

@@ -3,6 +3,7 @@
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, bail};
 use postern_monitor::Monitor;
 use postern_net::Reactor;
 use postern_relay::{Identity, Relay};
-use postern_store::{FileDisk, ThreadHooks};
+use postern_store::{FileDisk, ThreadHooks, WitnessFile};
 use postern_wire::{BootTime, Entropy, Service, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -33,7 +34,7 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     reactor.isolate_look_ups().context("the fence needs the system call `unshare`")?;
     let waker = reactor.waker();
     let hooks = ThreadHooks { start: keep_clear_of_sockets, tidy: return_memory };
-    let disk = FileDisk::open(&config.data, hooks, Arc::new(move || waker.wake()))?;
+    let mut disk = FileDisk::open(&config.data, hooks, Arc::new(move || waker.wake()))?;
 
     let waker = reactor.waker();
     let webhook =
@@ -41,6 +42,10 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     let webhook = webhook.transpose()?;
 
     await_ports([config.metrics, config.listen]);
+    match WitnessFile::open(&memory_folder(), &identity.id.to_string()) {
+        Ok(witness) => disk.set_witness(witness),
+        Err(error) => tracing::warn!(%error, "with no file in memory, every restart counts as a reboot"),
+    }
     let monitor = Monitor::serve(config.metrics)?;
     // The shutter must know its port before anyone can connect.
     let listen = match config.listen.port() {
@@ -67,6 +72,12 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
     tracing::info!(relay = %id, %address, metrics = %monitor.address(), "listening");
     supervisor::announce_serving()?;
     serve(reactor, &mut relay, webhook, freezer_watch, &monitor)
+}
+
+/// The first is where systemd keeps a unit's files in memory.
+fn memory_folder() -> PathBuf {
+    let folders = std::env::var_os("RUNTIME_DIRECTORY");
+    folders.and_then(|folders| std::env::split_paths(&folders).next()).unwrap_or_else(|| "/dev/shm".into())
 }
 
 /// The folder's lock is this process's, but a predecessor that was killed can hold its ports for longer on a busy

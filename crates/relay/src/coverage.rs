@@ -22,6 +22,7 @@ pub(crate) struct Coverage {
     /// It was whole when it was replaced, having been a custodian since this epoch.
     pub(crate) left_whole: Option<u64>,
     /// Its disk shows that it was whole at this time. An old disk shows an earlier one, and an empty disk none.
+    /// It is the end of time if a witness shows that the disk has lost nothing since.
     pub(crate) whole_at: Time,
 }
 
@@ -62,8 +63,8 @@ impl Heard<'_> {
             .filter(move |source| self.coverage(*source).is_none() && !self.layout.is_written_off(*source))
     }
 
-    /// Short of a conclusion: they have every bundle that was accepted before this time. `None` if a cancellation,
-    /// which every custodian had, could be missing too.
+    /// Short of a conclusion: they have every bundle that was accepted before this time, and before they were asked.
+    /// `None` if a cancellation, which every custodian had, could be missing too.
     pub(crate) fn complete_before(&self) -> Option<Time> {
         let whole_at = |custodian: &Custodian| match self.covered().any(|covered| covered == custodian) {
             true => Time(u64::MAX),

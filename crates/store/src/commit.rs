@@ -11,7 +11,7 @@ use crate::format::record::{HEADER_BYTES, STAMP};
 use crate::log::{Job, Log, RETRY_PAUSE};
 use crate::segment::{Phase, Segment};
 use crate::space::Space;
-use crate::{Location, SyncPoint};
+use crate::{Location, Mark, SyncPoint};
 
 /// After this long with no append, a stamp vouches for the last batch.
 const STAMP_DELAY: Duration = Duration::from_millis(250);
@@ -42,6 +42,8 @@ pub(crate) struct Writer {
     /// When appends are committed although nobody waits for them.
     lazy_until: Option<BootTime>,
     durable: SyncPoint,
+    /// Of the last durable record.
+    mark: Option<Mark>,
     committing: bool,
     retry_at: BootTime,
     stamp_at: Option<BootTime>,
@@ -50,6 +52,14 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    pub(crate) fn after(mark: Option<Mark>) -> Self {
+        Self { mark, ..Self::default() }
+    }
+
+    pub(crate) fn mark(&self) -> Option<Mark> {
+        self.mark
+    }
+
     pub(crate) fn append(
         &mut self,
         log: &mut Log,
@@ -167,6 +177,11 @@ impl Writer {
     fn settle_batch(&mut self, log: &mut Log) {
         let batch = log.tail.waiting().expect("a commit writes the waiting batch");
         let (id, end, seals, now) = (batch.segment, batch.end(), batch.seals, log.now);
+        if batch.sync_point > self.durable {
+            let earlier = self.mark.filter(|mark| mark.segment == id).map_or(0, |mark| mark.records);
+            let records = earlier + (batch.sync_point.0 - self.durable.0);
+            self.mark = Some(Mark { segment: id, salt: log.segments[&id].stem.salt, end, records });
+        }
         self.durable = batch.sync_point;
         log.tail.settle(log.config.recent_bytes);
         if seals {

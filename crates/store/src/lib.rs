@@ -22,9 +22,12 @@ mod space;
 mod store;
 mod tail;
 mod thin;
+mod witness;
 
 pub use config::Config;
-pub use disk::{Completion, Disk, FileDisk, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume};
+pub use disk::{
+    Completion, Disk, FileDisk, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume, WitnessFile,
+};
 pub use error::OpenError;
 pub use format::location::{Location, SegmentId, SyncPoint};
 pub use format::name::FileName;
@@ -35,3 +38,4 @@ pub use recover::Recovery;
 pub use segment::Subject;
 pub use space::Room;
 pub use store::Store;
+pub use witness::Mark;

@@ -11,7 +11,7 @@ use crate::extent::Extent;
 use crate::rush::Rush;
 use crate::segment::{Segment, Spare};
 use crate::tail::Tail;
-use crate::{Config, Location, SegmentId};
+use crate::{Config, Location, Mark, SegmentId};
 
 /// How often the store looks for background work, when no completed job prompts it.
 const CHORE_INTERVAL: Duration = Duration::from_millis(40);
@@ -209,6 +209,10 @@ impl Log {
 
     pub(crate) fn random(&mut self) -> u64 {
         self.disk.random()
+    }
+
+    pub(crate) fn leave_mark(&mut self, mark: Option<Mark>) {
+        self.disk.leave_mark(mark);
     }
 
     pub(crate) fn volume(&self) -> Volume {

@@ -8,7 +8,7 @@ use crate::format::index::{Builder, Index};
 use crate::format::name::{Name, Stem};
 use crate::format::{VERSION, record};
 use crate::segment::{Phase, Residue, Segment};
-use crate::{Config, Location, SegmentId};
+use crate::{Config, Location, Mark, SegmentId};
 
 /// Index files that are being read while an earlier one is gone through. On a cold disk the reading takes as long as the rest.
 const READ_AHEAD: usize = 8;
@@ -26,6 +26,9 @@ pub struct Recovery {
     pub damaged: u64,
     /// Segments whose last write a crash left incomplete.
     pub torn: u64,
+    /// A witness shows that nothing durable has been lost since [`crate::Store::start_marking`] was called, in the
+    /// last opening or in an earlier one.
+    pub is_unbroken: bool,
 }
 
 /// The folder's files, with their lengths.
@@ -72,6 +75,8 @@ pub(crate) struct Found {
     pub segments: BTreeMap<SegmentId, Segment>,
     pub spares: BTreeSet<u64>,
     pub recovery: Recovery,
+    /// Of the last record.
+    pub mark: Option<Mark>,
 }
 
 pub(crate) fn recover(
@@ -80,11 +85,28 @@ pub(crate) fn recover(
     visit: &mut dyn FnMut(Location, &[u8]),
 ) -> Result<Found, OpenError> {
     let listing = Listing::read(disk, config)?;
+    let (witnessed, mut records_witnessed) = (disk.recall_mark(), 0);
+    let visit = &mut |at, label: &[u8]| {
+        records_witnessed += u64::from(witnessed.is_some_and(|mark| mark.covers(at)));
+        visit(at, label);
+    };
     let mut opener =
         Opener { disk, visit, recovery: Recovery::default(), jobs: 0, finished: BTreeMap::new() };
     opener.tidy(&listing)?;
     let segments = opener.segments(&listing)?;
-    Ok(Found { segments, spares: listing.spares, recovery: opener.recovery })
+    let mut recovery = opener.recovery;
+    let is_reached = |mark: Mark| {
+        mark.records == records_witnessed
+            && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
+    };
+    recovery.is_unbroken = recovery.damaged == 0 && witnessed.is_some_and(is_reached);
+    let mark = segments.values().rfind(|segment| segment.records > 0).map(|last| Mark {
+        segment: last.stem.id,
+        salt: last.stem.salt,
+        end: last.end,
+        records: last.records,
+    });
+    Ok(Found { segments, spares: listing.spares, recovery, mark })
 }
 
 impl Opener<'_> {

@@ -19,6 +19,7 @@ use crate::read::{Prefetch, ReadLoad, Reads, Urgency};
 use crate::recover::{Found, Recovery, recover};
 use crate::segment::Subject;
 use crate::space::{Activity, Room, Space};
+use crate::witness::Marking;
 use crate::{Config, Location, SegmentId, SyncPoint, thin};
 
 pub struct Store {
@@ -29,6 +30,7 @@ pub struct Store {
     eraser: Eraser,
     cleaner: Cleaner,
     gatherer: Gatherer,
+    marking: Marking,
 }
 
 impl Store {
@@ -40,12 +42,17 @@ impl Store {
         config: Config,
         mut visit: impl FnMut(Location, &[u8]),
     ) -> Result<(Self, Recovery), OpenError> {
-        let Found { segments, spares, recovery } = recover(&mut *disk, &config, &mut visit)?;
+        let Found { segments, spares, recovery, mark } = recover(&mut *disk, &config, &mut visit)?;
         let (mut log, mut space) = (Log::new(disk, config, segments), Space::new(spares));
         let first = log.tail.segment();
         space.add_segment(&mut log, first);
-        let (reads, writer, eraser, cleaner, gatherer) = Default::default();
-        let mut store = Self { log, space, reads, writer, eraser, cleaner, gatherer };
+        let ((reads, eraser, cleaner, gatherer, marking), writer) = (Default::default(), Writer::after(mark));
+        let mut store = Self { log, space, reads, writer, eraser, cleaner, gatherer, marking };
+        if recovery.is_unbroken {
+            store.start_marking()
+        } else {
+            store.stop_marking()
+        }
         loop {
             store.tend_files();
             let Some((job, outcome)) = store.log.await_job() else { return Ok((store, recovery)) };
@@ -68,6 +75,7 @@ impl Store {
             } else if let Some((job, outcome)) = self.log.poll_job() {
                 self.complete(job, outcome);
             } else if self.log.start_chores() {
+                self.follow_with_mark();
                 self.writer.tend(&mut self.log, &mut self.space);
                 self.eraser.tend(&mut self.log, &mut self.space, &mut self.writer);
                 self.tend_files();
@@ -101,6 +109,21 @@ impl Store {
     /// Covers everything appended so far, and has the next commit start without delay.
     pub fn sync_point(&mut self) -> SyncPoint {
         self.writer.sync_point()
+    }
+
+    /// Once all that has been appended is durable, later openings can tell whether anything was lost since. See
+    /// [`Recovery::is_unbroken`].
+    pub fn start_marking(&mut self) {
+        self.marking.start(self.writer.appended());
+        self.follow_with_mark();
+    }
+
+    pub fn stop_marking(&mut self) {
+        self.marking.stop(&mut self.log);
+    }
+
+    fn follow_with_mark(&mut self) {
+        self.marking.follow(&mut self.log, self.writer.durable(), self.writer.mark());
     }
 
     /// Whoever waits for a commit also waits this long for the network, and so will not notice a small part of it.
@@ -255,11 +278,12 @@ impl Store {
     }
 
     fn complete(&mut self, job: Job, outcome: Outcome) {
-        let Self { log, space, reads, writer, eraser, cleaner, gatherer } = self;
+        let Self { log, space, reads, writer, eraser, cleaner, gatherer, .. } = self;
         match job {
             Job::Commit => {
                 writer.awaited_for(log.now).into_iter().for_each(|took| gatherer.note_commit(log, took));
-                writer.committed(log, space, outcome)
+                writer.committed(log, space, outcome);
+                self.follow_with_mark();
             }
             Job::Read { queue, number } => reads.answer(log, queue, number, outcome),
             Job::Gather(span) => gatherer.take_in(log, span, outcome),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_wire::pb::Reason;
-use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, RelayId};
+use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, RelayId, Time};
 
 use super::Delivering;
 use super::stream::Stream;
@@ -21,6 +21,8 @@ pub(super) struct Round {
     /// The partition's version in the placement, which names the custodians.
     version: u64,
     began: BootTime,
+    /// An authority time that had passed by then.
+    began_after: Time,
     awaited: Vec<RelayId>,
     answers: Vec<(RelayId, Coverage)>,
     /// The round began before the request, and so proves nothing. The next round waits for this one, so that a
@@ -73,7 +75,8 @@ impl Delivering<'_> {
         let asker = MailboxCheck { device, session, round: number };
         self.effects.extend(awaited.iter().map(|&peer| Effect::CompareMailbox { peer, partition, asker }));
         let (version, began) = (self.view.layout.version(partition), self.view.now);
-        Round { number, version, began, awaited, answers: Vec::new(), is_outdated: false }
+        let began_after = self.view.gate.time(began).unwrap_or_default().early;
+        Round { number, version, began, began_after, awaited, answers: Vec::new(), is_outdated: false }
     }
 
     /// A conclusive round lets the stream go on, even if the round is too old for the verdict.
@@ -86,7 +89,8 @@ impl Delivering<'_> {
     ) -> Finding {
         let heard = self.replicas.get(partition).map(|it| it.hearing(self.view, partition, &round.answers));
         let mut is_conclusive = heard.as_ref().is_some_and(|heard| heard.is_conclusive());
-        let complete_before = heard.and_then(|heard| heard.complete_before());
+        let complete_before =
+            heard.and_then(|heard| heard.complete_before()).map(|time| time.min(round.began_after));
         let mut has_hope = round.awaited.iter().any(|peer| self.peers.is_healthy(*peer, self.view.now));
         if !is_conclusive && !has_hope && !round.is_outdated && self.replicas.is_paired(self.view, partition)
         {

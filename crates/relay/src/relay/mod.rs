@@ -74,9 +74,9 @@ impl Relay {
         now: BootTime,
     ) -> Result<Self, OpenError> {
         let recovered = Custody::open(disk, store, now)?;
-        if recovered.damaged > 0 {
+        if recovered.found.damaged > 0 {
             tracing::warn!(
-                places = recovered.damaged,
+                places = recovered.found.damaged,
                 "the store is damaged; peers will supply what is lost"
             );
         }
@@ -87,7 +87,7 @@ impl Relay {
             now,
             next_tick: now,
             failure: None,
-            damaged_at_boot: recovered.damaged,
+            damaged_at_boot: recovered.found.damaged,
             sync_wait: SyncWait::default(),
             damage: Damage::default(),
             effects: Effects::new(),
@@ -109,7 +109,7 @@ impl Relay {
                 Some(format!("the store was written by a newer release, or for another network: {error}"));
         } else {
             relay.repair().take_up_replicas();
-            relay.repair().recall_milestone(recovered.damaged > 0);
+            relay.repair().recall_milestone(recovered.found);
             relay.evidence.testifier().summon_again(now, relay.ledger.view(now).gate);
         }
         Ok(relay)

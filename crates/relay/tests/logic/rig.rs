@@ -241,7 +241,17 @@ impl Rig {
         self.report(relay).partitions.iter().any(|partition| partition.whole)
     }
 
+    /// With its host, which forgets the store's mark.
     pub(crate) fn restart(&mut self, relay: usize) {
+        self.members[relay].disk.forget_mark();
+        self.restart_process(relay);
+    }
+
+    pub(crate) fn disk(&self, relay: usize) -> MemoryDisk {
+        self.members[relay].disk.clone()
+    }
+
+    pub(crate) fn restart_process(&mut self, relay: usize) {
         self.boot_again(relay, self.store.clone());
     }
 

@@ -100,3 +100,37 @@ fn the_last_custodian_says_caught_up_once_when_both_others_are_written_off() {
     assert!(is_caught_up(&told, 1));
     assert_eq!(told.iter().filter(|it| matches!(it, ToDevice::Verdict(_))).count(), 1);
 }
+
+fn restart_both_processes(rig: &mut Rig) {
+    (0..2).for_each(|relay| rig.restart_process(relay));
+    rig.run(200);
+}
+
+#[test]
+fn if_only_their_processes_restart_they_give_new_runs_too_but_neither_is_whole() {
+    let mut rig = without_the_third();
+    for seq in 2..4 {
+        restart_both_processes(&mut rig);
+        store(&mut rig, run_of(seq));
+        rig.run(400);
+        assert_eq!(ask(&mut rig, 0), (seq as usize, false));
+        assert!(!rig.is_whole(0) && !rig.is_whole(1));
+    }
+}
+
+#[test]
+fn an_old_disk_that_is_put_back_with_no_reboot_is_noticed_at_every_later_start() {
+    let mut rig = without_the_third();
+    let old = rig.disk(1).snapshot();
+    store(&mut rig, Place { seq: 2, ..run_of(1) });
+    rig.disk(1).roll_back(&old);
+    for _ in 0..2 {
+        restart_both_processes(&mut rig);
+        store(&mut rig, run_of(2));
+        rig.run(400);
+        let phone = rig.connect(0, EDGE);
+        rig.send(phone, collect(1));
+        rig.run(300);
+        assert_eq!(rig.told(phone).iter().filter(|it| matches!(it, ToDevice::Parcel(_))).count(), 1);
+    }
+}

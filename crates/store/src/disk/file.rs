@@ -10,15 +10,15 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use postern_wire::Entropy;
+use postern_wire::{BootTime, Entropy};
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
 use super::cached_reads::CachedReads;
 use super::gauge::Gauge;
 use super::lanes::{JobQueue, Next};
-use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume};
-use crate::OpenError;
+use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume, WitnessFile};
+use crate::{Mark, OpenError};
 
 const THREADS: [(Lane, &str, usize); 5] = [
     (Lane::Commit, "store-commit", 1),
@@ -52,6 +52,7 @@ pub struct FileDisk {
     threads: Vec<JoinHandle<()>>,
     gauge: Gauge,
     entropy: Entropy,
+    witness: Option<WitnessFile>,
     _lock: File,
 }
 
@@ -94,6 +95,7 @@ impl FileDisk {
             threads: Vec::new(),
             gauge,
             entropy: Entropy::from_os(),
+            witness: None,
             _lock: lock,
         };
         for (lane, name, count) in THREADS {
@@ -110,6 +112,10 @@ impl FileDisk {
         // Nothing is ever sent: this returns when the last thread drops its sender.
         let _ = all_started.recv();
         Ok(disk)
+    }
+
+    pub fn set_witness(&mut self, witness: WitnessFile) {
+        self.witness = Some(witness);
     }
 }
 
@@ -172,6 +178,14 @@ impl Shared {
 }
 
 impl Disk for FileDisk {
+    fn recall_mark(&mut self) -> Option<Mark> {
+        self.witness.as_ref()?.read(BootTime::now())
+    }
+
+    fn leave_mark(&mut self, mark: Option<Mark>) {
+        self.witness.iter().for_each(|witness| witness.write(mark, BootTime::now()));
+    }
+
     fn volume(&self) -> Volume {
         self.gauge.read()
     }

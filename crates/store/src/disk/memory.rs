@@ -8,6 +8,7 @@ use postern_wire::Entropy;
 
 use super::volatile::Folder;
 use super::{Completion, Disk, FileName, JobError, Lane, Op, Volume};
+use crate::Mark;
 
 /// Clones are handles on one disk: give one to the store, and keep one to inject faults.
 /// Jobs complete at the store's next poll, unless the disk is stalled.
@@ -23,6 +24,8 @@ struct State {
     syncs_fail: bool,
     capacity: u64,
     volume: Volume,
+    /// It is no part of the files.
+    mark: Option<Mark>,
 }
 
 impl MemoryDisk {
@@ -36,6 +39,7 @@ impl MemoryDisk {
             syncs_fail: false,
             capacity: u64::MAX,
             volume: Volume { bytes: u64::MAX, free_bytes: u64::MAX },
+            mark: None,
         })))
     }
 
@@ -79,6 +83,12 @@ impl MemoryDisk {
         self.kill();
         let state = &mut *self.state();
         state.folder.lose_power(&mut state.entropy);
+        state.mark = None;
+    }
+
+    /// As when the host reboots in good order, or the store stays closed for long.
+    pub fn forget_mark(&self) {
+        self.state().mark = None;
     }
 
     /// A separate disk with the files as they are now.
@@ -180,6 +190,14 @@ impl State {
 }
 
 impl Disk for MemoryDisk {
+    fn recall_mark(&mut self) -> Option<Mark> {
+        self.state().mark
+    }
+
+    fn leave_mark(&mut self, mark: Option<Mark>) {
+        self.state().mark = mark;
+    }
+
     fn volume(&self) -> Volume {
         self.state().volume
     }

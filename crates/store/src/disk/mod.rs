@@ -11,6 +11,8 @@ mod gauge;
 mod lanes;
 mod memory;
 mod volatile;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
+mod witness_file;
 
 use std::io;
 
@@ -18,7 +20,9 @@ use bytes::Bytes;
 
 pub use file::{FileDisk, ThreadHooks};
 pub use memory::MemoryDisk;
+pub use witness_file::WitnessFile;
 
+use crate::Mark;
 use crate::format::name::FileName;
 
 #[derive(Debug, Clone)]
@@ -151,4 +155,10 @@ pub trait Disk: Send {
 
     /// A number that no user can guess.
     fn random(&mut self) -> u64;
+
+    /// The last mark that was left, if the disk has a witness that still knows it.
+    fn recall_mark(&mut self) -> Option<Mark>;
+
+    /// No earlier mark is recalled once this has returned. It must not block.
+    fn leave_mark(&mut self, mark: Option<Mark>);
 }
