@@ -12,6 +12,7 @@ import struct
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import postern
 import pytest
@@ -708,3 +709,21 @@ def test_a_restored_senders_reports_do_not_restart_a_long_download(net, control)
         hq = load(net, "hq", Paths(net, bytes_per_second=100_000))
         hq.follow()
         assert wait_for(has_photo, 90)
+
+
+@bug("custody-29")
+def test_a_relay_opens_its_shutter_before_any_socket_that_callers_reach(net):
+    """A dying process's files are closed from the highest number down, and a scrape's number is used again."""
+    need(wait_for(lambda: net.nodes["north-0"].probe("/readyz") == 200, 60), "the relay did not start")
+    supervisor = net.nodes["north-0"].process.pid
+    worker = Path("/proc", Path(f"/proc/{supervisor}/task/{supervisor}/children").read_text().split()[0])
+    numbers = {}
+    for path in (worker / "fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            numbers[str(path.readlink())] = int(path.name)
+
+    def lowest(table):
+        sockets = [f"socket:[{row.split()[9]}]" for row in (worker / "net" / table).read_text().splitlines()[1:]]
+        return min(numbers[name] for name in sockets if name in numbers)
+
+    assert lowest("netlink") < lowest("tcp")

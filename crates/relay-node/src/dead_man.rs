@@ -5,6 +5,7 @@
 //! hold. So at the same deadline a shutter has the kernel drop the port's packets.
 //!
 //! A shutter takes a privilege. A relay on loopback that lacks it leaves nothing waiting in the kernel instead.
+//! Any other refuses to start, unless its operator has accepted the risk.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -32,6 +33,7 @@ impl Deadline {
     pub(crate) fn new(
         relay: RelayId,
         listen: SocketAddr,
+        allow_weak_fence: bool,
         reactor: &mut Reactor,
     ) -> Result<(Self, Option<FreezerWatch>)> {
         ensure!(
@@ -55,8 +57,15 @@ impl Deadline {
             }
             Err(cause) => {
                 let watch = FreezerWatch { cause };
+                ensure!(
+                    allow_weak_fence,
+                    "without an nftables table, a relay that is stuck could go on sending to a revoked phone, \
+                     and it could not make one: {}. Give it CAP_NET_ADMIN on Linux 5.13 or later, as the package's unit \
+                     does (`docker run --cap-add NET_ADMIN`). To accept that risk, set `allow_weak_fence = true` in relay.toml",
+                    watch.cause
+                );
                 watch.check()?;
-                tracing::info!(cause = %watch.cause, "without an nftables table, the fence relies on SIGKILL alone");
+                tracing::warn!(cause = %watch.cause, "without an nftables table, the fence relies on SIGKILL alone");
                 Ok((Self { timer, shutter: None }, Some(watch)))
             }
         }
@@ -106,5 +115,5 @@ fn only_the_first_freezer_is_a_danger() {
 fn a_port_that_the_kernel_would_pick_cannot_be_guarded() {
     let key = postern_wire::SigningKey::generate(&mut postern_wire::Entropy::from_seed(1));
     let mut reactor = Reactor::new(&key, Default::default()).unwrap();
-    assert!(Deadline::new(RelayId([1; 16]), "127.0.0.1:0".parse().unwrap(), &mut reactor).is_err());
+    assert!(Deadline::new(RelayId([1; 16]), "127.0.0.1:0".parse().unwrap(), false, &mut reactor).is_err());
 }

@@ -31,6 +31,9 @@ pub struct RelayConfig {
     pub disk_bytes_max: Option<u64>,
     /// Called when mail waits for a phone that has left a token.
     pub wake_url: Option<WakeUrl>,
+    /// Lets it serve off loopback with no nftables table, though a relay that is slow to die can then leak.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_weak_fence: bool,
     #[serde(default, skip_serializing_if = "Routes::is_empty")]
     pub routes: Routes,
 }
@@ -102,6 +105,7 @@ pub fn init(dir: &Path, invite: &str, listen: Option<SocketAddr>, metrics: Optio
         data,
         disk_bytes_max: None,
         wake_url: None,
+        allow_weak_fence: false,
         routes: Routes::new(),
     }
     .write(dir)

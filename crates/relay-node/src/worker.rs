@@ -46,13 +46,15 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
         Ok(witness) => disk.set_witness(witness),
         Err(error) => tracing::warn!(%error, "with no file in memory, every restart counts as a reboot"),
     }
-    let monitor = Monitor::serve(config.metrics)?;
     // The shutter must know its port before anyone can connect.
     let listen = match config.listen.port() {
         0 => TcpListener::bind(config.listen)?.local_addr()?,
         _ => config.listen,
     };
-    let (deadline, freezer_watch) = Deadline::new(identity.id, listen, &mut reactor)?;
+    let (deadline, freezer_watch) =
+        Deadline::new(identity.id, listen, config.allow_weak_fence, &mut reactor)?;
+    // After the shutter, or a scrape could leave a lower descriptor free for a phone, which would outlast the shutter.
+    let monitor = Monitor::serve(config.metrics)?;
     let store = postern_store::Config {
         disk_bytes_max: config.disk_bytes_max.unwrap_or(u64::MAX),
         ..Default::default()

@@ -77,3 +77,17 @@ fn a_deadline_can_be_taken_back_and_spares_the_hosts_other_addresses() {
     sleep(Duration::from_millis(100));
     assert!(!own.carries() && other.carries());
 }
+
+#[test]
+#[ignore = "needs root, and IPv6 on loopback"]
+fn one_for_all_of_ipv4_spares_ipv6() {
+    let (listener, neighbour) = (TcpListener::bind("127.0.0.1:0").unwrap(), std::net::Ipv6Addr::LOCALHOST);
+    let port = listener.local_addr().unwrap().port();
+    let shutter =
+        Shutter::new(format!("postern-test-{}-{port}", std::process::id()), ([0; 4], port).into()).unwrap();
+    let neighbour = TcpListener::bind((neighbour, port)).unwrap();
+    let (mut own, mut other) = (Pair::on(&listener, "127.0.0.1"), Pair::on(&neighbour, "::1"));
+    shutter.close_at(BootTime::now()).unwrap();
+    sleep(Duration::from_millis(100));
+    assert!(!own.carries() && other.carries());
+}

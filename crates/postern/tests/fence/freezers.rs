@@ -112,13 +112,25 @@ fn a_relay_that_may_not_filter_packets_serves_on_loopback() {
 #[ignore = "needs root, and cgroup v1's freezer"]
 fn a_relay_that_could_be_frozen_and_may_not_filter_packets_does_not_start() {
     require(Freezer::CgroupV1);
+    is_refused_off_loopback(true);
+}
+
+#[test]
+#[ignore = "needs root, to drop a capability"]
+fn by_default_no_relay_that_may_not_filter_packets_starts_off_loopback() {
+    is_refused_off_loopback(false);
+}
+
+fn is_refused_off_loopback(allow_weak_fence: bool) {
     let scene = Scene::empty(0, |_| {});
     let (north, mut command) = unprivileged(&scene);
     let file = north.data.with_file_name("relay.toml");
     let mut config: toml::Table = std::fs::read_to_string(&file).unwrap().parse().unwrap();
     config.insert("listen".into(), format!("0.0.0.0:{}", north.address.port()).into());
+    config.extend(allow_weak_fence.then(|| ("allow_weak_fence".into(), true.into())));
     std::fs::write(&file, config.to_string()).unwrap();
     let refused = command.output().unwrap();
     let said = String::from_utf8_lossy(&refused.stderr);
     assert!(!refused.status.success() && said.contains("CAP_NET_ADMIN"), "{said}");
+    assert_ne!(said.contains("allow_weak_fence"), allow_weak_fence, "{said}");
 }
