@@ -37,6 +37,7 @@ fn random_terms(devices: &[DeviceId], entropy: &mut Entropy) -> Terms {
         grant: GrantId(entropy.bytes()),
         sender,
         recipient,
+        made_at: Time(0),
         not_after: Time(u64::MAX),
         after_revocation: 0,
     }

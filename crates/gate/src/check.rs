@@ -17,15 +17,14 @@ pub const EXPIRY_MARGIN: Duration = EXIT_TIME_MAX.saturating_add(Duration::from_
 /// An edition of a grant has reached every custodian in reach by then.
 const EDITION_LAG_MAX: Duration = Duration::from_secs(5);
 
-/// From when a leaving is issued until it has committed past a silent relay, and a sender that is online has heard.
-const COMMIT_TIME: Duration = Duration::from_secs(15);
-
 /// What a grant allows. It counts from when it was made, so its `not_before` can be ahead only if the time has been set back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Terms {
     pub grant: GrantId,
     pub sender: DeviceId,
     pub recipient: DeviceId,
+    /// Its `not_before`.
+    pub made_at: Time,
     /// As this edition has it. [`Gate::end`] has the end that counts.
     pub not_after: Time,
     /// As in [`pb::Grant`].
@@ -330,16 +329,6 @@ impl Gate {
         }
     }
 
-    /// Whether the bundle names no mission because it cannot, and either end has left one since it was queued.
-    fn may_be_stopped_order(&self, terms: &Terms, stamp: Stamp, passes_senders_leaving: bool) -> bool {
-        let (sets, Some(queued_at)) = (&self.revocations.sets, stamp.untagged_at) else { return false };
-        let release =
-            sets.untagged_releases.get(&terms.grant).filter(|(_, before)| stamp.received_at < *before);
-        let ends = [terms.recipient].into_iter().chain((!passes_senders_leaving).then_some(terms.sender));
-        let mut leavings = ends.filter_map(|end| sets.untagged_holds.get(&end)).flat_map(|all| all.values());
-        leavings.any(|(number, at)| queued_at < *at + COMMIT_TIME && release.is_none_or(|it| it.0 < *number))
-    }
-
     pub fn check(&self, now: BootTime, terms: &Terms, stamp: Stamp) -> Verdict<'_> {
         if let Some(reason) = self.ended(terms) {
             return Verdict::Refuse(reason);
@@ -397,7 +386,7 @@ impl Gate {
             Verdict::Notice(permit(None))
         } else if stamp.mission.is_some_and(has_suspended_end) {
             Verdict::Wait(Reason::Suspended)
-        } else if self.may_be_stopped_order(terms, stamp, is_released) {
+        } else if sets.untagged.holds(terms, stamp, is_released) {
             Verdict::Wait(Reason::EdgeHeld)
         } else if latest >= stamp.expires_at.min(not_after) {
             Verdict::Wait(Reason::TimeUncertain)

@@ -6,6 +6,7 @@
 mod check;
 mod lease;
 mod revocations;
+mod untagged;
 
 pub use check::{EXPIRY_MARGIN, Gate, Missions, Permit, Permitted, Stamp, Terms, Verdict};
 pub use lease::{EARLY_END_MAX, Lease, LeaseError, Renewal};

@@ -3,6 +3,8 @@
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, Hash, IdMap, IdSet, MissionTag, RelayId, Time, pb};
 
+use crate::untagged::UntaggedHolds;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("revocation {0} follows none that this relay has")]
 pub struct OutOfOrder(pub u64);
@@ -31,10 +33,7 @@ pub(crate) struct Sets {
     pub(crate) limits: IdMap<GrantId, (u64, Time)>,
     pub(crate) left_missions: IdSet<(DeviceId, MissionTag)>,
     pub(crate) suspended_memberships: IdSet<(DeviceId, MissionTag)>,
-    /// For each mission that the device has left: the revocation, and when that was.
-    pub(crate) untagged_holds: IdMap<DeviceId, IdMap<MissionTag, (u64, Time)>>,
-    /// The last such release: its revocation, and the time before which it frees.
-    pub(crate) untagged_releases: IdMap<GrantId, (u64, Time)>,
+    pub(crate) untagged: UntaggedHolds,
     /// When each last came back.
     pub(crate) returned_at: IdMap<(DeviceId, MissionTag), Time>,
     revoked_relays: IdSet<RelayId>,
@@ -153,9 +152,9 @@ impl Sets {
                     self.held_grants.entry(GrantId(id)).and_modify(release);
                 }
             }
-            MeasureKind::ReleaseUntagged => self
-                .untagged_releases
-                .extend(ids.map(|id| (GrantId(id), (revocation.number, Time(measure.before))))),
+            MeasureKind::ReleaseUntagged => {
+                ids.for_each(|id| self.untagged.release(GrantId(id), measure, revocation))
+            }
             MeasureKind::LimitGrant => {
                 let limit = (revocation.number, Time(measure.before));
                 self.limits.extend(ids.filter(|_| !measure.is_withdrawal).map(|id| (GrantId(id), limit)));
@@ -165,14 +164,7 @@ impl Sets {
                     return self.has_unknown_measure = true;
                 };
                 for membership in ids.map(|id| (DeviceId(id), mission)) {
-                    if measure.holds_untagged {
-                        self.untagged_holds
-                            .entry(membership.0)
-                            .or_default()
-                            .insert(mission, (revocation.number, at));
-                    } else if let Some(holds) = self.untagged_holds.get_mut(&membership.0) {
-                        holds.remove(&mission);
-                    }
+                    self.untagged.take_move(membership, measure, revocation);
                     self.suspended_memberships.remove(&membership);
                     if kind == MeasureKind::LeaveMission && measure.is_suspension {
                         self.suspended_memberships.insert(membership);

@@ -12,6 +12,7 @@ const EDGE: Terms = Terms {
     grant: GrantId([3; 16]),
     sender: DeviceId([4; 16]),
     recipient: DeviceId([5; 16]),
+    made_at: Time(0),
     not_after: Time(2_000_000),
     after_revocation: 0,
 };

@@ -92,6 +92,8 @@ pub const CHECKPOINT_WIDTH_MAX: Duration = Duration::from_secs(2);
 pub const LEASE_FENCE_AGE: Duration = Duration::from_secs(7);
 /// How long a relay that the kernel has killed may take to let go of its sockets.
 pub const EXIT_TIME_MAX: Duration = Duration::from_millis(900);
+/// From when a leaving is issued until it has committed past a silent relay, and a sender that is online has heard.
+pub const HEARING_TIME: Duration = Duration::from_secs(15);
 pub const LEASE_AGE_MAX: Duration = Duration::from_secs(10);
 /// How far two monotonic clocks may run apart, in hundredths.
 pub const CLOCK_DRIFT_PERCENT: u32 = 1;

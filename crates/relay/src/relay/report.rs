@@ -117,10 +117,12 @@ impl Relay {
         };
         let time = view.gate.time(self.now).unwrap_or_default().early;
         let counts = crate::evidence::count(queue, time);
+        let untagged = || queue.untagged_at(time).take(if counts_untagged { usize::MAX } else { 0 });
         Some(pb::EdgeReport {
             grant: grant.to_bytes(),
             bundles: counts.waiting,
-            untagged: if counts_untagged { queue.untagged_at(time) } else { 0 },
+            untagged: untagged().count() as u64,
+            untagged_queued_after: untagged().map(|entry| entry.queued_after().0).max().unwrap_or(0),
             collected: counts.collected,
             bundle_bytes: queue.bytes,
             held_through: queue.held_through(),

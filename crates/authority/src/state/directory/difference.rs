@@ -227,9 +227,9 @@ impl Difference {
         let were_leads = (!directory.is_replaying_release).then_some(false);
         let left = left.map(|it| pb::Measure { were_leads, ..it });
         let left = left.chain(leads.map(|it| pb::Measure { were_leads: Some(true), ..it }));
-        let left = left.map(|it| pb::Measure {
-            holds_untagged: !it.is_suspension && !directory.is_replaying_release,
-            ..it
+        let left = left.map(|it| match directory.is_replaying_release {
+            true => it,
+            false => pb::Measure { holds_untagged: true, before: self.now.0, ..it },
         });
         let limits = directory.limit_measures(self.limited.clone());
         let all = edges.into_iter().chain(limits).chain(left).chain(returned);

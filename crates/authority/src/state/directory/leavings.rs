@@ -70,6 +70,11 @@ impl Leavings<'_> {
         self.of(device).into_keys().filter(|tag| *tag != ROSTER)
     }
 
+    /// When the name last left anything that it has not returned to.
+    pub(crate) fn last_leaving(self, device: DeviceIndex) -> Time {
+        self.of(device).into_values().map(|it| it.since).max().unwrap_or_default()
+    }
+
     /// When the name last left anything, or returned.
     pub(super) fn last_move(self, device: DeviceIndex) -> Time {
         self.phones(device)

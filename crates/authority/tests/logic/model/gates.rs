@@ -163,6 +163,7 @@ pub(crate) fn terms(id: GrantId, grant: &pb::Grant) -> Terms {
         grant: id,
         sender: DeviceId::parse(&grant.sender).unwrap(),
         recipient: DeviceId::parse(&grant.recipient).unwrap(),
+        made_at: Time(grant.not_before),
         not_after: Time(grant.not_after),
         after_revocation: grant.after_revocation,
     }

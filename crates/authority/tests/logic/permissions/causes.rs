@@ -182,7 +182,7 @@ fn a_leaving_holds_what_names_no_mission_until_that_is_released() {
     let untagged = Mail { untagged_at: Some(queued), ..tagged };
     rig.obey(regroup("ana", Some("ridge"), Some(("harbour", false))));
     let later = Mail { untagged_at: Some(queued + seconds(60)), ..tagged };
-    assert_eq!([tagged, untagged, later].map(|it| rig.hands_over(it)), [true, false, true]);
+    assert_eq!([tagged, untagged, later].map(|it| rig.hands_over(it)), [true, false, false]);
     let release = ReleaseQuarantine { untagged_to: vec!["ana".into()], ..rig.release_of(&["hq"], queued) };
     rig.obey(Request::ReleaseQuarantine(release));
     assert!(rig.hands_over(untagged));

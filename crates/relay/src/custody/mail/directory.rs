@@ -255,6 +255,7 @@ impl Directory {
             grant: GrantId::parse(&grant.grant)?,
             sender: DeviceId::parse(&grant.sender)?,
             recipient: DeviceId::parse(&grant.recipient)?,
+            made_at: Time(grant.not_before),
             not_after: Time(if self.is_in_force(signed) { grant.not_after } else { 0 }),
             after_revocation: grant.after_revocation,
         };

@@ -343,10 +343,10 @@ impl Queue {
         self.iter().filter(|(_, entry)| entry.is_valid_at(time)).count() as u64
     }
 
-    /// How many of [`Self::valid_at`] have envelopes from before an order could name its mission.
-    pub(crate) fn untagged_at(&self, time: Time) -> u64 {
-        let untagged = self.iter().filter(|(_, entry)| entry.envelope_version() < 3);
-        untagged.filter(|(_, entry)| !entry.is_shrunk() && entry.expires_by() > time).count() as u64
+    /// Those of [`Self::valid_at`] whose envelopes are from before an order could name its mission.
+    pub(crate) fn untagged_at(&self, time: Time) -> impl Iterator<Item = Entry> {
+        let entries = self.iter().map(|(_, entry)| entry);
+        entries.filter(move |entry| entry.envelope_version() < 3 && entry.is_valid_at(time))
     }
 
     /// For a place of which only these are known.
