@@ -72,6 +72,27 @@ struct Call<'a> {
     takes_lone_word: bool,
     /// What a leader has said of a key that it does not know yet.
     doubt: Option<Error>,
+    /// How far the present attempt has come.
+    stage: Option<Stage>,
+    /// The furthest that any has come which the leader then gave up. To come as far again is no progress.
+    given_up_at: Option<Stage>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Uploading,
+    /// With the rows that are done.
+    Working(u64),
+    Answering,
+}
+
+impl Call<'_> {
+    fn note_progress(&mut self, stage: Stage, timeout: Duration) {
+        self.stage = self.stage.max(Some(stage));
+        if self.stage > self.given_up_at {
+            self.deadline = Instant::now() + timeout;
+        }
+    }
 }
 
 impl Client {
@@ -174,6 +195,8 @@ impl Client {
             refusal: None,
             takes_lone_word,
             doubt: None,
+            stage: None,
+            given_up_at: None,
         };
         let response = self.repeat(&mut call, goes_in_parts);
         if let Some((budget, left)) = self.budget.as_ref().zip(left) {
@@ -196,7 +219,8 @@ impl Client {
             let is_too_late_to_tell = Instant::now() + SILENCE > call.deadline;
             match self.attempt(link, call) {
                 Ok(Err(error)) if error.kind == ErrorKind::Unavailable => {
-                    (call.trouble, has_reason) = (error.message, true)
+                    (call.trouble, has_reason) = (error.message, true);
+                    call.given_up_at = call.given_up_at.max(call.stage);
                 }
                 // The refusal says that nothing was changed, which is true of the repeat alone.
                 Ok(Err(error)) if may_be_half_done && error.kind == ErrorKind::Refused => {
@@ -233,6 +257,7 @@ impl Client {
             unless_late(link.socket.send(frame))?;
         }
         call.chunks.clear();
+        call.stage = None;
         let mut exchange = Exchange::default();
         loop {
             link.socket.set_timeout(SILENCE.min(call.deadline.saturating_duration_since(Instant::now())));
@@ -240,8 +265,10 @@ impl Client {
             let Some(frame) = unless_late(link.socket.receive())? else {
                 // A large import may take longer to upload than the timeout.
                 if link.socket.backlog() < unsent {
-                    call.deadline = Instant::now() + self.timeout;
-                    continue;
+                    call.note_progress(Stage::Uploading, self.timeout);
+                    if Instant::now() < call.deadline {
+                        continue;
+                    }
                 }
                 if Instant::now() < call.deadline {
                     self.leader = self.find_leader(Some(&link.contact), call);
@@ -254,7 +281,10 @@ impl Client {
                     "the leader at {address} is silent, or still waits for relays"
                 )));
             };
-            match exchange.take(&frame)? {
+            let step = exchange.take(&frame)?;
+            let stage =
+                if let Step::Progress { done, .. } = step { Stage::Working(done) } else { Stage::Answering };
+            match step {
                 Step::Finished(outcome) => {
                     // The authority may close the link of a key that it refuses.
                     let refused = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Forbidden);
@@ -267,7 +297,7 @@ impl Client {
                 Step::Part(response) => (call.part)(response),
                 Step::More => {}
             }
-            call.deadline = Instant::now() + self.timeout;
+            call.note_progress(stage, self.timeout);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_admin::{
-    AuthorityNode, ErrorKind, Leader, NodeRequest, NodeState, Reply, Request, Response, Status,
+    AuthorityNode, Error, ErrorKind, Leader, NodeRequest, NodeState, Reply, Request, Response, Status,
 };
 use postern_net::{Event, Reactor, Routes};
 use postern_operator::{Budget, Client, Contact, Profile};
@@ -18,6 +18,16 @@ fn key(seed: u8) -> SigningKey {
 
 /// A node that gives one answer to everything, after a delay.
 fn node(seed: u8, delay_ms: u64, reply: Reply) -> Contact {
+    node_with_replies(seed, delay_ms, move |_| vec![reply.clone()])
+}
+
+/// `replies` is told how many frames have come before.
+fn node_with_replies(
+    seed: u8,
+    delay_ms: u64,
+    replies: impl Fn(usize) -> Vec<Reply> + Send + 'static,
+) -> Contact {
+    let mut frames = 0..;
     let (told, address) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         let mut reactor = Reactor::new(&key(seed), Routes::new()).unwrap();
@@ -27,7 +37,9 @@ fn node(seed: u8, delay_ms: u64, reply: Reply) -> Contact {
             while let Some(event) = reactor.next_event() {
                 if let Event::Frame { link, .. } = event {
                     std::thread::sleep(Duration::from_millis(delay_ms));
-                    reactor.send(link, &reply.encode());
+                    replies(frames.next().unwrap())
+                        .iter()
+                        .for_each(|reply| reactor.send(link, &reply.encode()));
                 }
             }
             reactor.flush();
@@ -87,6 +99,19 @@ fn a_commands_requests_share_its_timeout() {
     client.share_timeout(Duration::from_secs(3_600), budget.clone());
     assert_eq!(client.status().unwrap_err().kind, ErrorKind::Unavailable);
     assert_eq!(budget.left(), Duration::ZERO);
+}
+
+#[test]
+fn a_repeat_that_gets_no_further_does_not_put_the_timeout_off() {
+    // Thirty repeats take three seconds at the least.
+    let replies = |frames| match frames {
+        1..=30 => vec![
+            Reply::Progress { done: 1, total: 2 },
+            Reply::Failed(Error::new(ErrorKind::Unavailable, "pending")),
+        ],
+        _ => vec![Reply::Done(Response::Done)],
+    };
+    assert_eq!(answer(vec![node_with_replies(1, 0, replies)], Duration::from_secs(1)), None);
 }
 
 #[test]
