@@ -600,7 +600,7 @@ def test_a_lead_who_left_under_0_3_0_has_her_last_reports_released(deploy, contr
     assert net.recv("hq").texts == ["last report"]
 
 
-@open_bug("permit-26")
+@bug("permit-26")
 def test_an_order_waits_for_the_new_phone_of_a_suspended_member(net, control):
     net.add("hq")
     net.add("ana", mission="depot")
@@ -617,7 +617,7 @@ def test_an_order_waits_for_the_new_phone_of_a_suspended_member(net, control):
     assert net.recv("ana2").texts == ["orders"]
 
 
-@open_bug("permit-16")
+@bug("permit-16")
 def test_an_order_that_0_2_0_queues_after_a_leaving_does_not_reach_the_leaver(net, control):
     program = CURRENT if control else released("0.2.0")
     net.dev("hq", "join", net.invite("hq"), program=program)
@@ -645,7 +645,7 @@ def test_grant_sync_says_no_done_that_an_authority_on_0_3_0_would_not_keep(deplo
     assert done.code or not net.recv("ana").texts
 
 
-@open_bug("permit-28")
+@bug("permit-28")
 def test_a_missions_key_leaves_a_leavers_last_reports_releasable(net, control):
     net.enrol("device,mission", "ana,ridge", "ben,ridge", "doc,clinic", "cy,ridge")
     if not control:
@@ -668,7 +668,7 @@ def ends_within(net, seconds, *words):
     return command.returncode
 
 
-@open_bug("permit-29")
+@bug("permit-29")
 def test_an_import_keeps_to_its_timeout_with_two_relays_down(deploy, control):
     net = deploy(partitions=64)
     file = net.sheet("grants.csv", GRANTS, *(f"{a},{b},10d" for a, b in net.crowd(2000, 10)))

@@ -20,13 +20,15 @@ pub(super) enum Lane {
     GrantSync,
     /// Comes with [`Self::Missions`], and is kept while that is left for joiners to be added.
     Roster,
+    /// [`Self::Missions`] and [`Self::Grants`] at once, for grants between a mission's members.
+    MissionGrants,
 }
 
 /// Holds a lane until it is dropped.
 pub(super) struct Place {
     lane: Lane,
     _token: Arc<()>,
-    roster: Option<Box<Place>>,
+    second: Option<Box<Place>>,
 }
 
 /// For each lane: who is in it, and what they last proposed. That outlives a request whose link ends.
@@ -42,6 +44,7 @@ impl Lane {
             Request::ReleaseQuarantine(it) => (Self::Missions, it.preview),
             Request::Restrict(it) if it.selection.issued_by.is_some() => (Self::Missions, it.preview),
             Request::AddGrants(it) if it.sync.is_some() => (Self::GrantSync, it.dry_run),
+            Request::AddGrants(it) if it.mission.is_some() => (Self::MissionGrants, it.dry_run),
             Request::AddGrants(it) => (Self::Grants, it.dry_run),
             _ => return None,
         };
@@ -51,7 +54,7 @@ impl Lane {
 
 impl Place {
     pub(super) fn take_roster(&mut self) -> Option<Box<Place>> {
-        self.roster.take()
+        self.second.take()
     }
 }
 
@@ -67,10 +70,14 @@ impl Lanes {
             Lane::Missions => is_clear(Lane::Missions),
             Lane::Roster => is_clear(Lane::Roster) && is_clear(Lane::Missions),
             Lane::Grants => is_clear(Lane::GrantSync),
+            Lane::MissionGrants => is_clear(Lane::Missions) && is_clear(Lane::GrantSync),
             Lane::GrantSync => is_clear(Lane::GrantSync) && is_clear(Lane::Grants) && issued == activated,
         };
         may_enter.then(|| match lane {
-            Lane::Roster => Place { roster: Some(Box::new(self.take(lane))), ..self.take(Lane::Missions) },
+            Lane::Roster => Place { second: Some(Box::new(self.take(lane))), ..self.take(Lane::Missions) },
+            Lane::MissionGrants => {
+                Place { second: Some(Box::new(self.take(Lane::Grants))), ..self.take(Lane::Missions) }
+            }
             _ => self.take(lane),
         })
     }
@@ -79,10 +86,11 @@ impl Lanes {
         let shared = &mut self.0[lane as usize].0;
         let token = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&token);
-        Place { lane, _token: token, roster: None }
+        Place { lane, _token: token, second: None }
     }
 
     pub(super) fn note_proposal(&mut self, place: &Place, proposal: Ticket) {
         self.0[place.lane as usize].1 = proposal;
+        place.second.iter().for_each(|second| self.note_proposal(second, proposal));
     }
 }

@@ -222,7 +222,7 @@ pub(crate) enum Change {
         order: Order,
         now: Time,
     },
-    /// As [`Change::Restrict`], and issues at once the grants that it extends.
+    /// As [`Change::Restrict`], and issues at once the grants that it extends, each to no more than is permitted.
     Release(Order),
     /// As [`Change::Rearrange`], for the held edges that a file lists. It relists none whose leaving that would undo.
     Relist {

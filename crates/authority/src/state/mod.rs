@@ -311,7 +311,8 @@ impl State {
                 directory.enrol(*device, *keys, *invite_expiry, *at)
             }
             Change::Replace { old, new, issue, invite_expiry } => {
-                directory.replace(*old, *new, *issue, *invite_expiry, lead.time.early)
+                directory.replace(*old, *new, *issue, *invite_expiry, lead.time.early);
+                self.pass_on_suspended_memberships(*new, issue.at);
             }
             Change::InviteRelay(id, relay) => {
                 roster.invite(*id, relay);
@@ -352,7 +353,7 @@ impl State {
             }
             Change::SyncGrants { cuts, order, now } => self.sync_grants(cuts, order, *now),
             Change::Relist { change, order, now } => self.relist(change, order, *now),
-            Change::Release(order) => self.restrict_and_reissue(order),
+            Change::Release(order) => self.release(order),
             Change::TagGrants => {
                 directory.outdate_live_grants();
                 self.has_tagged_grants = true;

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use postern_admin::AuditEntry;
 use postern_wire::pb::MeasureKind;
-use postern_wire::{DeviceId, Hash, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb};
+use postern_wire::{
+    DeviceId, Hash, MissionTag, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb,
+};
 
 use super::State;
 use super::change::Ending;
 use super::directory::{Cut, Difference, GrantIndex, Outlook, Part, Rearrangement};
 use super::measures::{describe, measure, subjects};
-use super::operators::Issue;
+use super::operators::{Issue, UNKNOWN_OPERATOR};
 use super::revocations::{Order, Revocation};
 use super::roster::relay_id;
 use crate::proto::Proto;
@@ -40,7 +42,10 @@ impl State {
             order.measures.retain(|measure| measure.0.kind() != MeasureKind::ReleaseQuarantine);
         }
         for Proto(measure) in &mut order.measures {
-            if matches!(measure.kind(), MeasureKind::RevokeGrant | MeasureKind::SuspendGrant) {
+            let ends_explicit_term = measure.kind() == MeasureKind::LimitGrant && measure.is_withdrawal;
+            if ends_explicit_term
+                || matches!(measure.kind(), MeasureKind::RevokeGrant | MeasureKind::SuspendGrant)
+            {
                 self.directory.add_successors(measure);
             }
         }
@@ -109,10 +114,39 @@ impl State {
         }
     }
 
-    pub(super) fn restrict_and_reissue(&mut self, order: &Order) {
+    pub(super) fn release(&mut self, order: &Order) {
+        let limits = order.measures.iter().flat_map(|it| self.directory.limits_of_release(&it.0)).map(Proto);
+        let measures = order.measures.iter().cloned().chain(limits).collect();
+        self.restrict_and_reissue(&Order { measures, ..order.clone() });
+    }
+
+    fn restrict_and_reissue(&mut self, order: &Order) {
         let outdated = self.directory.count_outdated();
         self.restrict(order);
         self.directory.reissue_since(outdated);
+    }
+
+    /// Relays know a suspended membership by the phone. A new one's grants name the mission only once a revocation has
+    /// named that phone too, and no relay is fed them before it has saved this one.
+    pub(super) fn pass_on_suspended_memberships(&mut self, phone: DeviceId, at: Time) {
+        let Some(index) = self.directory.devices().by_id(phone) else { return };
+        let suspension = |mission: MissionTag| pb::Measure {
+            mission: mission.to_bytes(),
+            is_suspension: true,
+            is_inherited: true,
+            holds_untagged: true,
+            ..measure(MeasureKind::LeaveMission, [phone.0].into_iter())
+        };
+        let measures =
+            Vec::from_iter(self.directory.leavings().suspended_missions(index).map(suspension).map(Proto));
+        if !measures.is_empty() && !self.directory.is_replaying_release {
+            self.restrict_and_reissue(&Order {
+                request: RequestId(Hash::of(&[b"postern/1/inherited-suspension", &phone.0]).first_half()),
+                issue: Issue { by: UNKNOWN_OPERATOR, at },
+                reason: "a suspended member has a new phone".to_owned(),
+                measures,
+            });
+        }
     }
 
     /// Stands for a mission or an operator as the cause of a suspension.

@@ -198,7 +198,7 @@ fn a_repeat_finishes_a_roster_whose_leader_was_lost_between_two_parts_and_nothin
         ask!(rig, eight_missions(false) => DevicesAdded);
         let missions = Vec::from_iter((0..8).map(|at| format!("m{at}")));
         ask!(rig, Request::SetMissions(SetMissions { missions, ..rule("", Talk::All) }) => MissionsSet);
-        let before = edges(&mut rig, GrantState::Active);
+        let (before, mut meanwhile) = (edges(&mut rig, GrantState::Active), BTreeMap::new());
         let missions_of = |rig: &mut Rig, name: &str| {
             Vec::from_iter(rig.show(name).device.missions.into_iter().map(|it| it.mission))
         };
@@ -214,8 +214,9 @@ fn a_repeat_finishes_a_roster_whose_leader_was_lost_between_two_parts_and_nothin
             rig.stuck = false;
             rig.take_over(Some(&log));
             rig.await_ready();
-            assert_eq!([missions_of(&mut rig, "d1"), missions_of(&mut rig, "d478")], [["m2"], ["m6"]]);
+            assert!(missions_of(&mut rig, "d1") != ["m1"] && missions_of(&mut rig, "d478") == ["m6"]);
             rig.run(seconds(pause));
+            meanwhile = edges(&mut rig, GrantState::Active);
         }
         let done = ask!(rig, eight_missions(true) => DevicesAdded);
         assert_eq!((done.added, done.invites.len()), (1, 479));
@@ -224,6 +225,8 @@ fn a_repeat_finishes_a_roster_whose_leader_was_lost_between_two_parts_and_nothin
         // Mail waits under its grant, so it is safe where that is still open, or only held.
         let [open, held] = [GrantState::Active, GrantState::Ended].map(|state| edges(&mut rig, state));
         assert!(before.iter().all(|(edge, id)| open.get(edge).or(held.get(edge)) == Some(id)));
+        let strays = meanwhile.keys().filter(|edge| !before.contains_key(edge) && !open.contains_key(edge));
+        assert_eq!(strays.count(), 0, "half a roster has opened edges that neither roster permits");
         let numbers = 1..=rig.authority.metrics(rig.now).revocation as usize;
         for measure in numbers.flat_map(|it| rig.relays[0].revocation(it).measures) {
             use MeasureKind::{HoldGrant, LeaveMission, ReopenGrant};

@@ -167,6 +167,15 @@ fn describe(
     GrantChange { from: name(ends.0), to: name(ends.1), change, expires_at }
 }
 
+/// An earlier attempt may have made any of these. Commits go in order, so the last speaks for all.
+fn revocation_to_await(state: &State, reopenings: [RequestId; 2], sync: Option<RequestId>) -> Option<u64> {
+    let revocations = &state.revocations;
+    let reopening = reopenings.into_iter().filter_map(|request| revocations.number_of(request)).max();
+    let withdrawal = sync
+        .and_then(|request| revocations.number_of(request).or_else(|| revocations.pending_rearrangement()));
+    withdrawal.max(reopening.or_else(|| revocations.last_pending(&[MeasureKind::ReopenGrant])))
+}
+
 impl Plan {
     /// Returns whether it is complete.
     fn advance(&mut self, state: &State) -> bool {
@@ -407,23 +416,28 @@ impl Plan {
             changes.append(&mut reopening);
         }
         let answer = move |call: &mut Call| {
-            // An earlier attempt may have done either.
-            let revocations = &call.state().revocations;
-            let reopening = revocations
-                .number_of(reopening_id)
-                .or_else(|| revocations.last_pending(&[MeasureKind::ReopenGrant]));
-            let withdrawal = sync.and_then(|request| {
-                revocations.number_of(request).or_else(|| revocations.pending_rearrangement())
-            });
-            // Commits go in order, so the later of the two speaks for both.
-            added.revocation = withdrawal.max(reopening);
-            let checked = if revocations.latest() == self.revocation { Vec::new() } else { new };
-            in_steps(call, (checked, ROWS_A_STEP), added, overtaken::take_out, move |call, _, added| {
-                match added.skipped.first().filter(|_| manner.is_by_hand) {
-                    Some(row) => Err(check::refused(format!("{}; any other edge is granted", row.message))),
-                    None => call.spread(partitions, total, |_| done(Response::GrantsAdded(added))),
-                }
-            })
+            let checked = if call.state().revocations.latest() == self.revocation { Vec::new() } else { new };
+            let gathered = (added, Reopening::default());
+            in_steps(
+                call,
+                (checked, ROWS_A_STEP),
+                gathered,
+                overtaken::take_out,
+                move |call, _, (mut added, late)| {
+                    let late_id = RequestId(call.turn.entropy.bytes());
+                    let finish = move |call: &mut Call| {
+                        added.revocation = revocation_to_await(call.state(), [reopening_id, late_id], sync);
+                        match added.skipped.first().filter(|_| manner.is_by_hand) {
+                            Some(row) => {
+                                Err(check::refused(format!("{}; any other edge is granted", row.message)))
+                            }
+                            None => call.spread(partitions, total, |_| done(Response::GrantsAdded(added))),
+                        }
+                    };
+                    let late = late.changes(call, late_id, manner);
+                    if late.is_empty() { finish(call) } else { call.log(late, finish) }
+                },
+            )
         };
         let then = move |call: &mut Call| {
             if reopening.is_empty() { answer(call) } else { call.log(reopening, answer) }

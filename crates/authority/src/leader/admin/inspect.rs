@@ -184,8 +184,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
     await_answers(Question::put(call, &grants, counts_untagged), move |call, answers| {
         let (state, mut obstacles) = (call.state(), obstacles.clone());
         if most_on(state, &grants, answers, |edge| edge.untagged).iter().any(|bundles| *bundles > Some(0)) {
-            let message =
-                "bundles from release 0.2.0 wait, and those that may be orders for a mission that either end has left are held";
+            let message = "bundles from release 0.2.0 wait, and those that may be orders for a mission that either end has left are held";
             obstacles.push(problem("untagged", message, frees_untagged));
         }
         let custodians = state.roster.custodians(partition_of(state, index));

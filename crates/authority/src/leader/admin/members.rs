@@ -63,6 +63,20 @@ impl Regrouping {
         Ok(this)
     }
 
+    /// Keeps what the name loses, and returns what it gains.
+    pub(super) fn split_off_gains(&mut self) -> Option<Self> {
+        let gains =
+            self.parts.extract_if(.., |(_, before, after)| *before == Part::Outsider || *after == Part::Lead);
+        let (device, parts) = (self.device, Vec::from_iter(gains));
+        (!parts.is_empty()).then(|| Self {
+            device,
+            parts,
+            is_leaver: false,
+            ended_grants: Vec::new(),
+            kept_out_of: None,
+        })
+    }
+
     fn changes(&self) -> impl Iterator<Item = (&Arc<str>, MemberChangeKind)> {
         self.parts.iter().map(|(mission, before, after)| match (before, after) {
             (_, Part::Outsider) => (mission, MemberChangeKind::Leaves),

@@ -79,7 +79,7 @@ pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
     for name in &missions {
         check::name("mission", name)?;
         let name = new_missions.open(state, name)?;
-        if directory.missions().by_name(&name).is_none() {
+        if directory.missions().by_name(&name).is_none_or(|it| !directory.missions().is_in_use(it)) {
             check_may_make(state, &name, talk, until.is_some())?;
         }
         let old = directory.missions().by_name(&name).and_then(|mission| directory.missions()[mission].rule);

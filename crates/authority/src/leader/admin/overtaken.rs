@@ -1,9 +1,10 @@
-//! Corrects the answer to a request for grants, some of whose rows a revocation or a leaving has overtaken.
+//! Finishes a request for grants, some of whose rows a revocation, a leaving or a hold has overtaken.
 
 use postern_admin::{ChangeKind, GrantsAdded, RowError};
 
 use super::check;
-use crate::state::{Edge, NewGrant, State};
+use super::reopening::Reopening;
+use crate::state::{Edge, NewGrant, Outlook, State};
 
 pub(super) struct Planned {
     pub new: NewGrant,
@@ -12,8 +13,8 @@ pub(super) struct Planned {
     pub counted_as: Option<ChangeKind>,
 }
 
-/// Counts the rows that were passed over when they were applied as skipped.
-pub(super) fn take_out(state: &State, added: &mut GrantsAdded, rows: &[Planned]) {
+/// Counts the rows that were passed over when they were applied as skipped, and finds those that must reopen their edges.
+pub(super) fn take_out(state: &State, (added, reopening): &mut (GrantsAdded, Reopening), rows: &[Planned]) {
     let (directory, devices) = (&state.directory, state.directory.devices());
     for Planned { new, line, counted_as } in rows {
         let [from, to] = [new.sender, new.recipient].map(|end| devices.holder(end));
@@ -21,6 +22,9 @@ pub(super) fn take_out(state: &State, added: &mut GrantsAdded, rows: &[Planned])
             (Edge::Granted(known) | Edge::Held(known), _)
                 if directory.grants().explicit_until(known) >= new.not_after =>
             {
+                if Outlook::PRESENT.reopens(directory, known, state.lead.time.early) {
+                    reopening.review(from);
+                }
                 continue;
             }
             (_, Some(ChangeKind::Granted)) => &mut added.granted,

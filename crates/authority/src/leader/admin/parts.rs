@@ -4,8 +4,11 @@
 //! the last. If the change closes their edge, the first part holds it, along with her leaving. Otherwise nothing looks at
 //! the edge until `ben` has moved too: each part names him as undecided, and the leader tends neither device meanwhile.
 //! If the request dies half way, tending makes the edges fit what was logged, and a repeat does the rest.
+//!
+//! So a roster logs all that it takes away before anything that it gives. Otherwise half of it could have `ana` in her new
+//! mission and `ben` still in his old one, and if those are the same, they would get an edge that neither roster permits.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use postern_admin::Reply;
@@ -22,21 +25,32 @@ pub(super) struct Parts {
     left: VecDeque<Regrouping>,
     action: &'static str,
     reason: String,
+    takes_away_first: bool,
     /// Only if there are several parts.
     whole: Option<Whole>,
 }
 
 struct Whole {
     after: Outlook,
-    /// The names' lines that no part has had yet.
-    undecided: BTreeSet<DeviceIndex>,
+    /// The names' lines, each with how many of its regroupings no part has had yet.
+    undecided: BTreeMap<DeviceIndex, usize>,
     /// Tending passes over these for as long as this is kept.
     lines: Arc<BTreeSet<DeviceIndex>>,
 }
 
 impl Parts {
     pub(super) fn new(regroupings: Vec<Regrouping>, action: &'static str, reason: &str) -> Self {
-        Self { left: regroupings.into(), action, reason: reason.to_owned(), whole: None }
+        Self {
+            left: regroupings.into(),
+            action,
+            reason: reason.to_owned(),
+            takes_away_first: false,
+            whole: None,
+        }
+    }
+
+    pub(super) fn of_roster(regroupings: Vec<Regrouping>, action: &'static str, reason: &str) -> Self {
+        Self { takes_away_first: true, ..Self::new(regroupings, action, reason) }
     }
 
     /// `then` gets the last revocation, which commits after all the others.
@@ -54,7 +68,12 @@ impl Parts {
             let enter = |state: &State, after: &mut Outlook, some: &[Regrouping]| {
                 some.iter().for_each(|it| after.enter(&state.directory, &Vec::from_iter(it.moves())))
             };
-            return in_steps(call, (all, REGROUPINGS_A_STEP), after, enter, move |call, all, after| {
+            return in_steps(call, (all, REGROUPINGS_A_STEP), after, enter, move |call, mut all, after| {
+                if self.takes_away_first {
+                    let gains = Vec::from_iter(all.iter_mut().filter_map(Regrouping::split_off_gains));
+                    all.retain(|it| it.is_leaver || !it.parts.is_empty());
+                    all.extend(gains);
+                }
                 let whole = Some(Whole::begin(call, &all, after));
                 Self { left: all.into(), whole, ..self }.log(call, earlier, then)
             });
@@ -88,8 +107,9 @@ impl Parts {
 impl Whole {
     fn begin(call: &mut Call, all: &[Regrouping], after: Outlook) -> Self {
         let directory = &call.state().directory;
-        let undecided = BTreeSet::from_iter(all.iter().map(|it| directory.devices()[it.device].line));
-        let lines = Arc::new(undecided.clone());
+        let mut undecided = BTreeMap::new();
+        all.iter().for_each(|it| *undecided.entry(directory.devices()[it.device].line).or_default() += 1);
+        let lines = Arc::new(undecided.keys().copied().collect());
         call.reign.tending.pass_over(&lines);
         Self { after, undecided, lines }
     }
@@ -98,11 +118,16 @@ impl Whole {
     fn foresee(&mut self, call: &mut Call, part: &[Regrouping], change: &mut Rearrangement) {
         let (directory, now, total) = (&call.state().directory, call.time().early, self.lines.len());
         call.send(&Reply::Progress { done: (total - self.undecided.len()) as u64, total: total as u64 });
-        part.iter().for_each(|it| _ = self.undecided.remove(&directory.devices()[it.device].line));
+        for line in part.iter().map(|it| directory.devices()[it.device].line) {
+            let left = self.undecided.remove(&line).filter(|left| *left > 1);
+            self.undecided.extend(left.map(|left| (line, left - 1)));
+        }
+        let own = part.iter().map(|it| directory.devices()[it.device].line);
+        change.undecided.extend(own.filter(|line| self.undecided.contains_key(line)));
         for index in part.iter().flat_map(|it| directory.edges().grants_of_name(it.device)) {
             let grant = &directory.grants()[index];
             let lines = <[_; 2]>::from(directory.edges().edge_key(grant.sender, grant.recipient));
-            if let Some(line) = lines.into_iter().find(|line| self.undecided.contains(line)) {
+            if let Some(line) = lines.into_iter().find(|line| self.undecided.contains_key(line)) {
                 change.undecided.insert(line);
                 change.closing.extend(self.after.holds(directory, index, now).then_some(index));
             }

@@ -19,6 +19,7 @@ use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, sub
 
 /// A grant that lasts longer gets its renewal in good time.
 const LAPSE_MARGIN: Duration = Duration::from_secs(60);
+const LAPSED: &str = "its grant has lapsed, until `postern grant renew --expiring`";
 
 /// The edges on which a revoked sender's bundles may wait for a recipient that could have them.
 pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
@@ -40,17 +41,17 @@ pub(super) fn needs_renewals(state: &State, index: GrantIndex) -> bool {
 
 /// The edges on which a sender's bundles may wait because the sender has left.
 pub(super) fn has_last_reports(state: &State, grant: GrantIndex) -> bool {
-    last_reports_until(state, grant).is_some()
+    last_reports_end(state, grant).is_some()
 }
 
-fn last_reports_until(state: &State, index: GrantIndex) -> Option<Time> {
+fn last_reports_end(state: &State, index: GrantIndex) -> Option<Time> {
     let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
     let may_wait = directory.edges().is_held(grant)
         && !grant.is_dormant()
         && !directory.devices()[grant.recipient].restriction.is_revoked()
         && !state.revocations.is_discarded(grant.id);
-    let until = may_wait.then(|| Outlook::PRESENT.last_reports_until(directory, index))?;
-    until.filter(|until| state.lead.time.early < *until)
+    let reports = may_wait.then(|| Outlook::PRESENT.last_reports(directory, index))?;
+    reports.filter(|it| it.may_be_released(state.lead.time.early)).map(|it| it.end())
 }
 
 /// What else keeps the edge's bundles from their recipient, once they are released.
@@ -62,12 +63,12 @@ fn obstacle(state: &State, index: GrantIndex, now: Time) -> Option<String> {
         if edge.is_suspended() || recipient.is_suspended() || (sender.is_suspended() && !sender.is_revoked())
         {
             "suspended"
-        } else if has_last_reports(state, index) {
-            return None;
+        } else if let Some(end) = last_reports_end(state, index) {
+            (end <= now).then_some(LAPSED)?
         } else if directory.edges().is_held(grant) {
             "nothing permits the edge"
         } else if Outlook::PRESENT.permitted_until(directory, latest) <= now {
-            "its grant has lapsed, until `postern grant renew --expiring`"
+            LAPSED
         } else {
             return None;
         };
@@ -120,14 +121,10 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
             grants.iter().filter(|it| applies(state, **it)).map(|it| state.directory.grants()[*it].id.0);
         pb::Measure { before: before.0, ..measure(kind, ids) }
     };
-    let mut releases = vec![
+    let releases = vec![
         release(MeasureKind::ReleaseQuarantine, is_quarantined),
         release(MeasureKind::ReleaseHeld, has_last_reports),
     ];
-    // The release extends their grants, which must not outlast the mission.
-    let ends = grants.iter().filter_map(|it| Some((*it, last_reports_until(state, *it)?)));
-    releases
-        .extend(state.directory.limit_measures(ends.filter(|(_, end)| *end < before + RECEIPT_VALIDITY_MAX)));
     let still_closed = Vec::from_iter(grants.iter().filter_map(|it| obstacle(state, *it, call.time().late)));
     let summary = Restricted {
         still_closed: still_closed.len(),

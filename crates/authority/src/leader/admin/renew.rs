@@ -30,17 +30,23 @@ pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
             let (ends, has_lapsed) = ([grant.sender, grant.recipient], until <= now);
             // Where a rule has taken over, a new explicit grant would outlast the membership.
             let exists = directory.grants().has_explicit_term(index, now) && !(has_lapsed && skip_lapsed);
+            let is_held = directory.edges().is_held(grant);
+            let is_in_use = || match is_held {
+                true => directory.last_reports_need_renewal(index, now),
+                false => {
+                    !directory.edges().is_dead(grant)
+                        || directory.edges().is_holding(grant)
+                        || (needs_renewals(call.state(), index) && directory.edges().is_latest(index))
+                }
+            };
             let is_due = until <= horizon
                 && until < expires_at
                 && exists
                 && !grant.is_dormant()
-                && !directory.edges().is_held(grant)
-                && (!directory.edges().is_dead(grant)
-                    || directory.edges().is_holding(grant)
-                    || (needs_renewals(call.state(), index) && directory.edges().is_latest(index)))
+                && is_in_use()
                 && scope.has_edge(grant.sender, grant.recipient)
                 && mission.is_none_or(|it| ends.iter().any(|end| directory.part(*end, it) != Part::Outsider));
-            if is_due && directory.departed_end(grant.sender, grant.recipient).is_some() {
+            if is_due && !is_held && directory.departed_end(grant.sender, grant.recipient).is_some() {
                 answer.parted += 1;
             } else if is_due {
                 chosen.push(index);

@@ -59,13 +59,17 @@ impl Reopening {
         let grant = &state.directory.grants()[held];
         let is_withdrawn = state.directory.holds().is_withdrawn(grant.id);
         if !is_withdrawn && !state.directory.holds().is_recovered(grant.id) {
-            self.0.reviewed.push(grant.sender);
+            self.review(grant.sender);
             return Ok(());
         } else if is_withdrawn && !manner.is_sync {
             manner.check_regrant(state, (grant.sender, grant.recipient), "withdrawn by a sync")?;
         }
         self.0.relisted.push(held);
         Ok(())
+    }
+
+    pub(super) fn review(&mut self, sender: DeviceIndex) {
+        self.0.reviewed.push(sender);
     }
 
     /// These must follow the renewal of their grants.

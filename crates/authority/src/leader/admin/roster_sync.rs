@@ -14,6 +14,7 @@ use super::devices::{Zones, hand_out_invites, invite_expiry};
 use super::listed::ListedPeople;
 use super::members::{self, Regrouping, Wanted};
 use super::newcomers::{NewMissions, Newcomers};
+use super::parts::Parts;
 use super::scope::Scope;
 use super::selection::check_as_shown;
 use super::slips::Slips;
@@ -185,6 +186,7 @@ impl Comparison {
         regrouping.is_leaver = listed.is_none()
             && regrouping.parts.len() == directory.missions().memberships(index).len()
             && (!regrouping.parts.is_empty()
+                || directory.leavings().is_between_missions(index)
                 || directory.edges().grants_of_name(index).any(|it| directory.edges().is_open(it)));
         if regrouping.is_leaver
             && let Some(own) = scope.own_edges_if_others_remain(index)
@@ -290,7 +292,7 @@ fn carry_out(
     let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
         (regroupings.iter().map(|it| it.device).collect(), ("device sync", sync.reason));
-    members::log(call, regroupings, (deed.0, &deed.1.clone()), move |call, revocation| {
+    Parts::of_roster(regroupings, deed.0, &deed.1).log(call, None, move |call, revocation| {
         let imports = [("joiner", &newcomers.devices), ("new zone", &corrections)].into_iter();
         let audit = imports.filter(|(_, rows)| !rows.is_empty()).map(|(noun, rows)| {
             let subject = format!("{}: {}", check::count(rows.len(), noun), names::of_import(rows));

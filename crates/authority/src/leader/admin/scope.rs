@@ -119,7 +119,7 @@ impl<'a> Scope<'a> {
         let former = || leavings.last_missions(device);
         let is_own =
             |tag| self.names.iter().any(|name| self.state.directory.missions().tag_of_name(name) == tag);
-        leavings.is_in_no_mission(device) && former().next().is_some() && former().all(is_own)
+        leavings.has_no_membership(device) && former().next().is_some() && former().all(is_own)
     }
 
     fn other_mission(&self, device: DeviceIndex) -> Option<&str> {

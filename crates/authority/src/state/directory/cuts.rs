@@ -1,12 +1,12 @@
 //! What a sync of grants takes away. The log has what its file says, and each edge is judged when that is applied.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::last_reports::trace_of_explicit_term;
 use super::{Directory, GrantIndex, Outlook};
 use crate::state::measures::measure;
 
@@ -48,7 +48,7 @@ impl Directory {
             // To withdraw it would take back the release of a leaver's last reports. Those ask whether the grant
             // outlasted the hold's start, so a term that did is left just that.
             _ if let Some(hold) = self.holds().on(grant.id) => {
-                let just_after = hold.since + Duration::from_millis(1);
+                let just_after = trace_of_explicit_term(hold);
                 let (until, is_cut) = (self.grants().explicit_until(index), self.grants().is_by_rule(index));
                 let end = if until > just_after { just_after } else { Time(0) };
                 (is_explicit && !hold.is_withdrawal && !(is_cut && until == just_after))
@@ -81,6 +81,10 @@ impl Directory {
                     // A held edge gets its end when it reopens.
                     if !edges.is_held(grant) && end < grant.not_after {
                         whole.extend(edges.grants_in_force(latest).map(|it| (it, end)));
+                    } else if cut.until.is_some() {
+                        whole.extend(
+                            edges.grants_in_force(latest).filter_map(|it| self.cut_release(it, until)),
+                        );
                     }
                 }
                 None => {}
@@ -91,5 +95,13 @@ impl Directory {
         let all =
             of_file.map(|it| pb::Measure { is_withdrawal: true, ..it }).chain(self.limit_measures(whole));
         all.filter(|it| !it.subjects.is_empty()).collect()
+    }
+
+    /// The end of a held grant's released bundles, if an explicit term to `until` brings that forward.
+    fn cut_release(&self, index: GrantIndex, until: Time) -> Option<(GrantIndex, Time)> {
+        let grant = &self.grants()[index];
+        self.holds().on(grant.id)?.released_before?;
+        let end = until.max(Outlook::PRESENT.last_reports(self, index)?.ruled_until.unwrap_or_default());
+        (end < grant.not_after).then_some((index, end))
     }
 }

@@ -11,7 +11,8 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, Hash, MissionTag, Time, pb};
 use serde::{Deserialize, Serialize};
 
-use super::rules::Shift;
+use super::last_reports::LastReports;
+use super::rules::{NEVER, Shift};
 use super::*;
 use crate::state::measures::measure;
 
@@ -70,9 +71,20 @@ impl Rearrangement {
     }
 }
 
+/// What one measure says of those who leave by it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Departure {
+    mission: MissionTag,
+    is_suspension: bool,
+    were_leads: bool,
+    is_half_of_move: bool,
+}
+
 /// Each edge is here by its latest grant.
 pub(crate) struct Difference {
     pub held: BTreeSet<GrantIndex>,
+    /// Those that are to be held, or to stay so, whatever permits them.
+    closing: BTreeSet<GrantIndex>,
     pub reopened: BTreeSet<GrantIndex>,
     /// Open edges of the devices that will be held when a mission or an explicit grant runs out.
     pub ending_later: BTreeSet<GrantIndex>,
@@ -82,9 +94,8 @@ pub(crate) struct Difference {
     pub kept: BTreeSet<GrantIndex>,
     /// Held grants whose release is taken back, since the edge would now be closed even if the sender had stayed.
     unreleased: BTreeSet<GrantIndex>,
+    left: BTreeMap<Departure, BTreeSet<DeviceId>>,
     /// By the mission, and by whether it is about a suspension.
-    left: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
-    left_as_leads: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
     returned: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
     outlook: Outlook,
     /// How many of the moves the outlook has, until it has all.
@@ -100,15 +111,25 @@ pub(crate) struct Difference {
 impl Difference {
     /// It is complete once [`Self::advance`] says so.
     pub(crate) fn begin(directory: &Directory, change: &Rearrangement, now: Time) -> Self {
+        // Either end may have had a new phone since.
+        let latest = |named: &GrantIndex| {
+            let Grant { sender, recipient, .. } = directory.grants()[*named];
+            directory
+                .edges()
+                .latest_grant(sender, recipient)
+                .filter(|_| !directory.is_replaying_release)
+                .unwrap_or(*named)
+        };
+        let closing = BTreeSet::from_iter(change.closing.iter().map(latest));
         Self {
-            held: change.closing.iter().copied().filter(|it| directory.edges().is_open(*it)).collect(),
+            held: closing.iter().copied().filter(|it| directory.edges().is_open(*it)).collect(),
+            closing,
             reopened: BTreeSet::new(),
             ending_later: BTreeSet::new(),
             limited: BTreeMap::new(),
             kept: BTreeSet::new(),
             unreleased: BTreeSet::new(),
             left: BTreeMap::new(),
-            left_as_leads: BTreeMap::new(),
             returned: BTreeMap::new(),
             outlook: Outlook::after(directory, change),
             unseen: change.devices(directory),
@@ -137,7 +158,9 @@ impl Difference {
         for (footing, is_suspended) in self.outlook.suspensions(directory).collect::<Vec<_>>() {
             match (footing, is_suspended) {
                 (Footing::Rule(mission), true) => {
-                    _ = self.left.entry((tag(mission), true)).or_default().insert(RULE)
+                    let departure =
+                        Departure { mission: tag(mission), is_suspension: true, ..Default::default() };
+                    self.left.entry(departure).or_default().insert(RULE);
                 }
                 (Footing::Rule(mission), false) => {
                     _ = self.returned.entry((tag(mission), true)).or_default().insert(RULE)
@@ -221,16 +244,20 @@ impl Difference {
             of_grants(MeasureKind::ReopenGrant, &reopened - &withdrawn),
             pb::Measure { is_withdrawal: true, ..of_grants(MeasureKind::ReopenGrant, withdrawn) },
         ];
-        let left = self.left.iter().map(|it| of_phones(MeasureKind::LeaveMission, it));
-        let returned = self.returned.iter().map(|it| of_phones(MeasureKind::ReturnToMission, it));
-        let leads = self.left_as_leads.iter().map(|it| of_phones(MeasureKind::LeaveMission, it));
-        let were_leads = (!directory.is_replaying_release).then_some(false);
-        let left = left.map(|it| pb::Measure { were_leads, ..it });
-        let left = left.chain(leads.map(|it| pb::Measure { were_leads: Some(true), ..it }));
-        let left = left.map(|it| match directory.is_replaying_release {
-            true => it,
-            false => pb::Measure { holds_untagged: true, before: self.now.0, ..it },
+        let left = self.left.iter().map(|(it, phones)| {
+            let released = of_phones(MeasureKind::LeaveMission, (&(it.mission, it.is_suspension), phones));
+            match directory.is_replaying_release {
+                true => released,
+                false => pb::Measure {
+                    were_leads: Some(it.were_leads),
+                    is_half_of_move: it.is_half_of_move,
+                    holds_untagged: true,
+                    before: self.now.0,
+                    ..released
+                },
+            }
         });
+        let returned = self.returned.iter().map(|it| of_phones(MeasureKind::ReturnToMission, it));
         let limits = directory.limit_measures(self.limited.clone());
         let all = edges.into_iter().chain(limits).chain(left).chain(returned);
         all.filter(|it| !it.subjects.is_empty()).collect()
@@ -257,6 +284,7 @@ impl Difference {
         }
         match self.outlook.shift(directory, index, self.now) {
             Some(Shift::Hold) => _ = self.held.insert(index),
+            Some(Shift::Reopen) if self.closing.contains(&index) => {}
             Some(Shift::Reopen) => {
                 self.reopened.insert(index);
                 self.limit(directory, index, self.outlook.permitted_until(directory, index));
@@ -287,10 +315,10 @@ impl Difference {
         if directory.holds().on(grant.id).is_none_or(|hold| hold.released_before.is_none()) {
             return;
         }
-        let [before, after] =
-            [Outlook::PRESENT, &self.outlook].map(|it| it.last_reports_until(directory, index));
-        match after.filter(|end| self.now < *end) {
-            _ if after >= before => {}
+        let [before, after] = [Outlook::PRESENT, &self.outlook].map(|it| it.last_reports(directory, index));
+        let reach = |reports: Option<LastReports>| reports.map(|it| (it.may_be_released(NEVER), it.end()));
+        match after.filter(|it| it.may_be_released(self.now)).map(LastReports::end) {
+            _ if reach(after) >= reach(before) => {}
             Some(end) if end < grant.not_after => _ = self.limited.entry(index).or_insert(end),
             Some(_) => {}
             None => _ = self.unreleased.insert(index),
@@ -298,12 +326,18 @@ impl Difference {
     }
 
     /// Earlier phones leave too, since what they sent may yet be released from quarantine.
-    fn leave(&mut self, directory: &Directory, device: DeviceIndex, key @ (mission, _): (MissionTag, bool)) {
+    fn leave(
+        &mut self,
+        directory: &Directory,
+        device: DeviceIndex,
+        (mission, is_suspension): (MissionTag, bool),
+    ) {
         let leads =
             directory.missions().by_tag(mission).is_some_and(|it| directory.part(device, it) == Part::Lead);
-        let left =
-            if leads && !directory.is_replaying_release { &mut self.left_as_leads } else { &mut self.left };
-        left.entry(key).or_default().extend(directory.leavings().phones(device));
+        let moves_on = self.undecided.contains(&directory.devices()[device].line);
+        let [were_leads, is_half_of_move] = [leads, moves_on].map(|it| it && !directory.is_replaying_release);
+        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move };
+        self.left.entry(departure).or_default().extend(directory.leavings().phones(device));
         self.leaving.push((device, mission));
     }
 
@@ -320,7 +354,7 @@ impl Difference {
             directory.holds().on(grant.id).is_some_and(|hold| hold.released_before.is_some())
                 && (mission == ROSTER || directory.leavings().has_left(grant.sender, mission))
                 && (directory.is_replaying_release
-                    || Outlook::PRESENT.last_reports_until(directory, *index).is_none())
+                    || Outlook::PRESENT.last_reports(directory, *index).is_none())
         };
         let mut cost = 0;
         let incoming = directory.grants().to(directory.devices().holder(device)).inspect(|_| cost += 1);

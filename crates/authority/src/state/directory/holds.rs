@@ -39,6 +39,7 @@ pub(crate) struct Leaving {
     pub number: u64,
     pub since: Time,
     pub has_led: Option<bool>,
+    pub is_half_of_move: bool,
 }
 
 #[derive(Default)]
@@ -132,11 +133,18 @@ impl Holds {
                     self.grants.entry(grant).and_modify(release);
                 }
             }
+            // The name's leaving keeps its number and its time.
+            MeasureKind::LeaveMission if measure.is_inherited => self.suspensions.extend(memberships),
             kind @ (MeasureKind::LeaveMission | MeasureKind::ReturnToMission) => {
                 if kind == MeasureKind::ReturnToMission && measure.is_suspension {
                     self.last_resumption = number;
                 }
-                let leaving = Leaving { number, since: at, has_led: measure.were_leads };
+                let leaving = Leaving {
+                    number,
+                    since: at,
+                    has_led: measure.were_leads,
+                    is_half_of_move: measure.is_half_of_move,
+                };
                 for membership in memberships {
                     self.last_moves.insert(membership.0, at);
                     self.leavings.remove(&membership);

@@ -228,13 +228,15 @@ impl Directory {
     }
 
     /// Unlike [`Self::grant`], it passes over an edge that has closed since it was chosen, or that a sync or a
-    /// leaving has left to run out.
+    /// leaving has left to run out, unless last reports are released on it.
     pub(in crate::state) fn renew_explicitly(&mut self, chosen: GrantIndex, not_after: Time, issue: Issue) {
         let Grant { sender, recipient, .. } = self.grants()[chosen];
         let is_left_to_run_out = || {
             self.grants.explicit_until(chosen) == Time(0) || self.departed_end(sender, recipient).is_some()
         };
-        if (self.is_replaying_release || !is_left_to_run_out())
+        if !self.is_replaying_release && self.last_reports_need_renewal(chosen, issue.at) {
+            self.renew(chosen, Term::explicit(not_after), issue);
+        } else if (self.is_replaying_release || !is_left_to_run_out())
             && !self.edges().is_closed(&self.grants()[chosen])
             && !self.edges().is_held(&self.grants[chosen])
             && let Edge::Granted(index) | Edge::Held(index) =

@@ -2,17 +2,75 @@
 //!
 //! A release lifts the sender's leaving and nothing else. So it is for an edge that would be open, had she stayed. If
 //! `ana` leaves `ridge`, her report to its lead `hq` may be released, and `hq`'s order to `ana` may not. Nor may her
-//! report to `ben`, if `ben` has left too, or has stopped leading, or if the mission is over.
+//! report to `ben`, if `ben` has left too, or has stopped leading, or if the mission is over. Nor does a release make
+//! an explicit grant longer: that takes a renewal, as it would have had she stayed.
 
-use postern_wire::Time;
+use std::time::Duration;
 
-use super::holds::{Leaving, ROSTER};
+use postern_wire::limits::RECEIPT_VALIDITY_MAX;
+use postern_wire::pb::MeasureKind;
+use postern_wire::{GrantId, Time, pb};
+
+use super::holds::{Hold, Leaving, ROSTER};
 use super::rules::NEVER;
 use super::{Directory, Footing, GrantIndex, Outlook, Rule};
+use crate::state::measures::subjects;
+
+/// What would permit a held edge, had its sender stayed.
+#[derive(Clone, Copy)]
+pub(crate) struct LastReports {
+    pub(super) ruled_until: Option<Time>,
+    explicit_until: Time,
+    /// An explicit grant was in force when she left, and no file or key has ended it since.
+    is_renewable: bool,
+    /// Or one was, whatever has become of it.
+    was_explicit: bool,
+}
+
+impl LastReports {
+    /// When its released bundles stop. A shorter limit would take from the explicit grant, which her return reopens.
+    pub(crate) fn end(self) -> Time {
+        self.explicit_until.max(self.ruled_until.unwrap_or_default())
+    }
+
+    /// An explicit grant may have lapsed only because renewals pass a leaver by.
+    pub(crate) fn may_be_released(self, now: Time) -> bool {
+        self.was_explicit || now < self.end()
+    }
+}
+
+/// What a sync of grants leaves of an explicit term that outlasted the hold's start, so that this can still be told.
+pub(super) fn trace_of_explicit_term(hold: Hold) -> Time {
+    hold.since + Duration::from_millis(1)
+}
+
+impl Directory {
+    /// Whether an edge's latest grant is a leaver's, and ends before the last reports that are released on it.
+    pub(crate) fn last_reports_need_renewal(&self, latest: GrantIndex, now: Time) -> bool {
+        let is_in_need = |index: GrantIndex| {
+            let grant = &self.grants()[index];
+            let released_before = self.holds().on(grant.id).and_then(|hold| hold.released_before);
+            released_before.is_some_and(|before| grant.not_after.max(now) < before + RECEIPT_VALIDITY_MAX)
+                && Outlook::PRESENT.last_reports(self, index).is_some_and(|it| it.is_renewable)
+        };
+        self.edges().is_standing(latest) && self.edges().grants_in_force(latest).any(is_in_need)
+    }
+
+    /// A release extends held grants for as long as their bundles may last. These take back what is too much of that.
+    pub(in crate::state) fn limits_of_release(&self, release: &pb::Measure) -> Vec<pb::Measure> {
+        let held = subjects(release).filter(|_| release.kind() == MeasureKind::ReleaseHeld);
+        let ends = held.filter_map(|id| self.grants().by_id(GrantId(id))).map(|index| {
+            let reports = Outlook::PRESENT.last_reports(self, index);
+            (index, reports.map_or(self.grants()[index].not_after, LastReports::end))
+        });
+        self.limit_measures(ends.filter(|(_, end)| *end < Time(release.before) + RECEIPT_VALIDITY_MAX))
+            .collect()
+    }
+}
 
 impl Outlook {
-    /// Until when the held grant's bundles may be released, if at all.
-    pub(crate) fn last_reports_until(&self, directory: &Directory, index: GrantIndex) -> Option<Time> {
+    /// `None` if the grant is not held, or would be so in any case.
+    pub(crate) fn last_reports(&self, directory: &Directory, index: GrantIndex) -> Option<LastReports> {
         let (grant, leavings) = (&directory.grants()[index], directory.leavings());
         let hold = directory.holds().on(grant.id).filter(|hold| !hold.is_withdrawal)?;
         let recipient = directory.devices().holder(grant.recipient);
@@ -45,11 +103,21 @@ impl Outlook {
         }
         let latest = directory.edges().latest_grant(grant.sender, grant.recipient).unwrap_or(index);
         let explicit_until = directory.grants().explicit_until(latest);
-        // An explicit grant that was in force when she left would have been renewed.
-        if is_off_roster && !have_left_together && explicit_until > hold.since {
-            return Some(NEVER);
-        }
-        // A shorter limit would take from the explicit grant, which her return reopens.
-        until.map(|until| until.max(explicit_until))
+        // A mission's key takes nobody off the roster who has edges to the outside. It ends her other grants as she leaves.
+        let has_left_with_hold = |end| leavings.of(end).values().any(|it| it.number == hold.number);
+        let is_ended_by_key =
+            directory.holds().limits.on_explicit_term(grant.id).is_some_and(|it| it.number == hold.number)
+                && has_left_with_hold(grant.sender)
+                && !has_left_with_hold(recipient);
+        let was_explicit =
+            !have_left_together && (is_ended_by_key || (is_off_roster && explicit_until > hold.since));
+        // The grant then still has the end that it had when she left.
+        let is_ended = is_ended_by_key || explicit_until == trace_of_explicit_term(hold);
+        (was_explicit || until.is_some()).then_some(LastReports {
+            ruled_until: until,
+            explicit_until: if was_explicit && is_ended { grant.not_after } else { explicit_until },
+            is_renewable: was_explicit && !is_ended,
+            was_explicit,
+        })
     }
 }

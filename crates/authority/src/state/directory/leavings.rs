@@ -29,7 +29,7 @@ pub(crate) struct Leavings<'a> {
 impl Leavings<'_> {
     /// Whether a roster has left the name out, and none has listed it since.
     pub(crate) fn is_leaver(self, device: DeviceIndex) -> bool {
-        self.is_in_no_mission(device) && self.has_left(device, ROSTER)
+        self.has_no_membership(device) && self.has_left(device, ROSTER)
     }
 
     /// Whether it is a leaver, and led the mission until the roster left it out.
@@ -41,8 +41,19 @@ impl Leavings<'_> {
         }
     }
 
+    /// And not on its way to one.
     pub(crate) fn is_in_no_mission(self, device: DeviceIndex) -> bool {
+        self.has_no_membership(device) && !self.is_between_missions(device)
+    }
+
+    pub(crate) fn has_no_membership(self, device: DeviceIndex) -> bool {
         self.missions.memberships(self.devices.holder(device)).is_empty()
+    }
+
+    /// Whether a roster in parts has taken the name out of its missions, and is yet to give it the new ones.
+    pub(crate) fn is_between_missions(self, device: DeviceIndex) -> bool {
+        self.has_no_membership(device)
+            && self.of(device).into_values().max_by_key(|it| it.number).is_some_and(|it| it.is_half_of_move)
     }
 
     pub(crate) fn has_left(self, device: DeviceIndex, mission: MissionTag) -> bool {
@@ -63,6 +74,10 @@ impl Leavings<'_> {
                 self.holds.is_suspended(self.phones(device), self.missions.tag(mission))
             }
         }
+    }
+
+    pub(crate) fn suspended_missions(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {
+        self.former_missions(device).filter(move |tag| self.holds.is_suspended(self.phones(device), *tag))
     }
 
     /// Those that the name has left, and not returned to. A restore may have forgotten the name of one that is empty.
@@ -138,7 +153,7 @@ impl Leavings<'_> {
     }
 
     /// Whether the phone's grants must not take the mission's orders. They do while its membership is suspended, or
-    /// senders would give theirs up. But relays hold those only for the phones that the suspension has named.
+    /// senders would give theirs up. But relays hold those only for the phones that a suspension has named.
     pub(crate) fn is_out_of(self, phone: DeviceIndex, mission: MissionTag) -> bool {
         self.has_left(phone, mission)
             && !self.holds.is_suspended([self.devices[phone].id].into_iter(), mission)

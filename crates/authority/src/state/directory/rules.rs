@@ -191,6 +191,11 @@ impl Outlook {
         matches!(self.shift(directory, index, now), Some(Shift::Hold))
     }
 
+    /// Whether the grant is held, and is to reopen now.
+    pub(crate) fn reopens(&self, directory: &Directory, index: GrantIndex, now: Time) -> bool {
+        matches!(self.shift(directory, index, now), Some(Shift::Reopen))
+    }
+
     /// Whether the edge has a permit that is surely later than its hold.
     ///
     /// A hold commits without waiting for cards, so a restore can bring the hold back and lose its cause. Say that

@@ -94,10 +94,6 @@ impl Missions {
         self.suspended.contains(&(name, mission))
     }
 
-    pub(super) fn suspended_since(&self, name: Name, mission: Name) -> Option<Step> {
-        self.left.get(&(name, mission)).copied().filter(|_| self.is_suspended(name, mission))
-    }
-
     pub(super) fn is_out_of(&self, name: Name, mission: Name) -> bool {
         self.has_left(name, mission) && !self.is_suspended(name, mission)
     }
@@ -108,14 +104,15 @@ impl Missions {
             && self.parting(from, to).max(self.parting(to, from)) >= Some(step)
     }
 
-    /// Until when the edge would be open, had its sender left nothing since it was `held`.
+    /// Had its sender left nothing since it was `held`: until when rules would permit the edge, and whether its explicit
+    /// grant would count.
     pub(super) fn had_sender_stayed(
         &self,
         (from, to): Ends,
         held: Step,
         has_run_out: bool,
-        was_explicit: bool,
-    ) -> Option<u64> {
+        (was_explicit, is_ended_by_key): (bool, bool),
+    ) -> (Option<u64>, bool) {
         let has_left = |name, mission| self.left.get(&(name, mission)).is_some_and(|step| *step >= held);
         let counts = |mission| has_left(from, mission) || (has_run_out && self.has_left(from, mission));
         let left = || MISSIONS.into_iter().filter(|mission| counts(mission));
@@ -128,11 +125,8 @@ impl Missions {
                 .then_some(until_day)
         };
         let has_followed = left().any(|mission| has_left(to, mission) && self.is_out_of(to, mission));
-        match was_explicit && has_left(from, ROSTER) && !has_followed {
-            _ if self.is_leaver(to) => None,
-            true => Some(u64::MAX),
-            false => left().filter_map(permit).max(),
-        }
+        let is_explicit = (is_ended_by_key || (was_explicit && has_left(from, ROSTER))) && !has_followed;
+        if self.is_leaver(to) { (None, false) } else { (left().filter_map(permit).max(), is_explicit) }
     }
 
     pub(super) fn is_unused(&self, mission: Name) -> bool {

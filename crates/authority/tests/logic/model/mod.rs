@@ -14,7 +14,7 @@ use std::fmt::Debug;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use postern_admin::{EdgesChanged, Error, ErrorKind, Talk};
+use postern_admin::{EdgesChanged, Error, ErrorKind};
 use rayon::prelude::*;
 
 use command::{Command, Dice, FIRST, LIMITED, Name, Step, Turn};
@@ -80,23 +80,10 @@ impl History {
                 *model = before;
                 Ok(())
             }
-            // Nor does a rule that permits nothing make one.
-            (Err(error), Ok(())) if silenced(command).is_some_and(|it| before.missions.is_unused(it)) => {
-                *model = before;
-                agree(error.kind, ErrorKind::NotFound, || error.to_string())
-            }
             (answer, expected) => {
                 Err(format!("the authority answered {answer:?}, and the model {expected:?}"))
             }
         }
-    }
-}
-
-/// The mission that would have no right to talk by the command, if it had no rule.
-fn silenced(command: &Command) -> Option<Name> {
-    match *command {
-        Command::SetRule { mission, talk: Talk::None, .. } | Command::SetEnd { mission, .. } => Some(mission),
-        _ => None,
     }
 }
 
@@ -170,13 +157,11 @@ fn a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_log
     play(Dice::eventful(101_148), 101_148, &mut String::new());
 }
 
-/// Expected to fail: see `journal/bug-permit-27-model-disagrees.md`.
 #[test]
-#[should_panic(expected = "these disagree: [100519, 103353, 104757]")]
-fn the_model_agrees_on_three_more_eventful_seeds() {
-    let agrees = |seed: &u64| catch_unwind(|| play(Dice::eventful(*seed), *seed, &mut String::new())).is_ok();
-    let others = Vec::from_iter([100_519, 103_353, 104_757].into_iter().filter(|seed| !agrees(seed)));
-    assert!(others.is_empty(), "these disagree: {others:?}");
+fn the_model_agrees_on_a_regrant_beside_a_move_a_limited_keys_roster_and_a_release_before_an_outage() {
+    for seed in [100_519, 103_353, 104_757] {
+        play(Dice::eventful(seed), seed, &mut String::new());
+    }
 }
 
 fn play_seeds(dice: fn(u64) -> Dice) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::{Action, Role};
+use postern_admin::{Action, Role, Talk};
 
 use super::agree;
 use super::command::{Command, Edges, Ends, LIMITED, MISSIONS, Name, OPERATORS, Selector, Step};
@@ -38,6 +38,8 @@ fn cause(selector: Selector) -> Causes {
 }
 
 const BY_NAME: Causes = 1;
+/// All that a release frees has expired by then.
+const RELEASE_DAYS: u64 = 31;
 
 #[derive(Clone)]
 struct Phone {
@@ -67,6 +69,10 @@ struct Edge {
     is_withdrawn: bool,
     /// A sync has ended its explicit grant since it is held.
     was_explicit: bool,
+    /// The step at which a limited key's roster ended its explicit grant.
+    ended_at: Option<Step>,
+    /// The last day from which its present hold has let bundles through.
+    released_on: Option<u64>,
     /// The last end to which it was brought forward.
     limit: Option<u64>,
     issue: Issue,
@@ -82,6 +88,8 @@ struct Bundle {
     /// From its sender's quarantine, and from its edge's present hold.
     is_released: bool,
     passes_hold: bool,
+    /// A mission's later end reaches it only by another release.
+    released_until: u64,
 }
 
 /// What becomes of an accepted bundle if its recipient asks now.
@@ -112,6 +120,8 @@ pub(super) struct Model {
     last_moves: BTreeMap<Name, u64>,
     /// How many days have passed. What lasts until one of them is over.
     pub(super) today: u64,
+    /// The day that each outage has led to, by its step.
+    days: BTreeMap<Step, u64>,
 }
 
 impl Status {
@@ -145,19 +155,35 @@ impl Edge {
             has_run_out: false,
             is_withdrawn: false,
             was_explicit: false,
+            ended_at: None,
+            released_on: None,
             limit: None,
             issue,
         }
     }
 
+    /// The last day of the rules that would permit it had its sender stayed, and whether an explicit grant would.
+    fn had_sender_stayed(&self, ends: Ends, missions: &Missions) -> (Option<u64>, bool) {
+        let Some(held) = self.held_since.filter(|_| !self.is_withdrawn) else { return (None, false) };
+        let has_left = |name| missions.left_at(name, held).next().is_some();
+        let is_ended_by_key = self.ended_at == Some(held) && has_left(ends.0) && !has_left(ends.1);
+        let was_explicit = self.explicit_day > self.held_on || self.was_explicit;
+        missions.had_sender_stayed(ends, held, self.has_run_out, (was_explicit, is_ended_by_key))
+    }
+
+    /// When released bundles stop, if any can be released.
     fn last_reports_until(&self, ends: Ends, missions: &Missions) -> Option<u64> {
-        let held = self.held_since.filter(|_| !self.is_withdrawn)?;
-        missions.had_sender_stayed(
-            ends,
-            held,
-            self.has_run_out,
-            self.explicit_day > self.held_on || self.was_explicit,
-        )
+        match self.had_sender_stayed(ends, missions) {
+            (ruled, true) if self.was_explicit || self.explicit_day == 0 => ruled.max(Some(self.until_day)),
+            (None, false) => None,
+            (ruled, _) => ruled.max(Some(self.explicit_day)),
+        }
+    }
+
+    fn last_reports_need_renewal(&self, ends: Ends, missions: &Missions, today: u64) -> bool {
+        self.released_on.is_some_and(|day| self.until_day.max(today) < day + RELEASE_DAYS)
+            && self.had_sender_stayed(ends, missions).1
+            && !self.status.is_revoked()
     }
 
     /// Once a rule has carried the edge past it, an explicit grant that has lapsed is gone.
@@ -190,6 +216,7 @@ impl Model {
             bundles: Vec::new(),
             last_moves: BTreeMap::new(),
             today: 0,
+            days: BTreeMap::new(),
         }
     }
 
@@ -211,29 +238,25 @@ impl Model {
             is_purged: false,
             is_released: false,
             passes_hold: false,
+            released_until: 0,
         });
         Ok(self.bundles.len() - 1)
     }
 
     /// On an edge that takes bundles.
     pub(super) fn takes_order(&self, (from, to): Ends, mission: Name) -> bool {
-        let is_newer_than_suspension = |name: Name| {
-            let since = self.people[name].phones.last().map(|phone| phone.issue.step);
-            self.missions.suspended_since(name, mission).is_some_and(|step| Some(step) < since)
-        };
-        self.missions.of(to).contains(&mission)
-            && !self.missions.is_out_of(from, mission)
-            && ![from, to].into_iter().any(is_newer_than_suspension)
+        self.missions.of(to).contains(&mission) && !self.missions.is_out_of(from, mission)
     }
 
     pub(super) fn fate(&self, bundle: usize) -> Fate {
-        let Bundle { from, to, mission, is_purged, is_released, passes_hold, .. } = self.bundles[bundle];
+        let Bundle { from, to, mission, is_purged, is_released, passes_hold, released_until, .. } =
+            self.bundles[bundle];
         let (edge, has_left) = (&self.edges[&(from.0, to.0)], |end: PhoneId| {
             mission.is_some_and(|it| self.missions.is_out_of(end.0, it))
         });
         let is_suspended = |end: PhoneId| mission.is_some_and(|it| self.missions.is_suspended(end.0, it));
         let may_flow = edge.status == Status::Good
-            && (edge.held_since.is_none() || passes_hold)
+            && (edge.held_since.is_none() || (passes_hold && self.today < released_until))
             && self.today < edge.until_day
             && self.status(to) == Status::Good
             && (self.status(from) == Status::Good || is_released);
@@ -293,17 +316,15 @@ impl Model {
         self.edges.iter().filter(is_open).map(|(ends, edge)| (*ends, edge.until_day))
     }
 
-    /// A release makes a held grant last about as long as its bundles, and a renewal covers a revoked sender's for as long.
-    /// The model keeps no such terms, so it leaves these out where they would show.
+    /// A renewal covers a revoked sender's grant for as long as its bundles may last. The model keeps no such terms, so it
+    /// leaves these out where they would show.
     pub(super) fn leaves_out(&self, command: &Command) -> bool {
         let is_short =
             |(_, edge): &(&Ends, &Edge)| edge.until_day < self.today + 33 && !edge.status.is_revoked();
         let mut short = self.edges.iter().filter(is_short);
         let is_revoked = |name| self.phone_of(name).is_ok_and(|phone| self.status(phone).is_revoked());
         match command {
-            Command::Release { name, .. } => {
-                short.any(|(ends, edge)| ends.0 == *name && (edge.held_since.is_some() || is_revoked(name)))
-            }
+            Command::Release { name, .. } => short.any(|(ends, _)| ends.0 == *name && is_revoked(name)),
             Command::Renew { .. } | Command::Grant { edges: Edges::Sync(_), .. } => {
                 short.any(|(ends, _)| is_revoked(ends.0))
             }
@@ -376,17 +397,20 @@ impl Model {
                 (edge.until_day, edge.was_explicit) = (edge.until_day.min(permitted), false);
             }
         }
-        for Bundle { from, to, passes_hold, .. } in self.bundles.iter_mut().filter(|it| it.passes_hold) {
-            let (ends, edge) = ((from.0, to.0), &self.edges[&(from.0, to.0)]);
+        for (&ends @ (from, to), edge) in self.edges.iter_mut().filter(|(_, it)| it.released_on.is_some()) {
             let follows_sender =
-                missions.left_at(to.0, step).any(|it| Missions::is_roster(it) || before.has_left(from.0, it));
-            let is_taken_back = match edge.last_reports_until(ends, before) {
-                Some(_) => {
-                    edge.last_reports_until(ends, &missions.with_leavings_of(from.0, before)).is_none()
-                }
-                None => follows_sender,
-            };
-            *passes_hold = edge.held_since.is_some() && !is_taken_back;
+                missions.left_at(to, step).any(|it| Missions::is_roster(it) || before.has_left(from, it));
+            let end = edge.last_reports_until(ends, &missions.with_leavings_of(from, before));
+            let is_taken_back =
+                if edge.last_reports_until(ends, before).is_some() { end.is_none() } else { follows_sender };
+            if edge.held_since.is_none() || is_taken_back {
+                edge.released_on = None;
+            } else if let Some(end) = end.filter(|end| *end < edge.until_day) {
+                (edge.until_day, edge.limit) = (end, Some(end));
+            }
+        }
+        for Bundle { from, to, passes_hold, .. } in &mut self.bundles {
+            *passes_hold &= self.edges[&(from.0, to.0)].released_on.is_some();
         }
     }
 
@@ -409,10 +433,17 @@ impl Model {
                 }
             }
             Command::SetRule { mission, talk, until_day } => {
+                require(*talk != Talk::None || !self.missions.is_unused(mission))?;
                 self.missions.set_rule(mission, *talk, *until_day, issue)
             }
-            Command::SetEnd { mission, until_day } => self.missions.set_end(mission, *until_day, issue),
-            Command::Outage { days } => self.today += days,
+            Command::SetEnd { mission, until_day } => {
+                require(!self.missions.is_unused(mission))?;
+                self.missions.set_end(mission, *until_day, issue)
+            }
+            Command::Outage { days } => {
+                self.today += days;
+                self.days.insert(issue.step, self.today);
+            }
             Command::ChangeMembers { names, join, leave } => {
                 require(join.map(|(mission, _)| mission) != *leave)?;
                 for name in names {
@@ -432,18 +463,19 @@ impl Model {
                 for (ends, edge) in self.edges.clone() {
                     let is_due = (1..=self.today + within_days).contains(&edge.explicit_day)
                         && edge.has_explicit_term(self.today)
-                        && edge.explicit_day < *until_day
-                        && !edge.has_departed(ends, &self.missions);
+                        && edge.explicit_day < *until_day;
+                    let is_in_use = !(edge.has_departed(ends, &self.missions)
+                        || edge.is_closed()
+                        || self.has_revoked_phone(ends))
+                        || edge.last_reports_need_renewal(ends, &self.missions, self.today);
                     let both = [ends.0, ends.1];
                     let is_own = both.iter().all(|end| self.missions.of(end).contains(&MISSIONS[0]))
                         && both.iter().any(|end| !self.missions.of(end).contains(&MISSIONS[1]));
-                    if is_due
-                        && !edge.is_closed()
-                        && !self.has_revoked_phone(ends)
-                        && (is_own || issue.by != LIMITED)
-                    {
+                    if is_due && is_in_use && (is_own || issue.by != LIMITED) {
                         let (explicit_day, until_day) = (*until_day, edge.until_day.max(*until_day));
                         self.edges.insert(ends, Edge { explicit_day, until_day, issue, ..edge });
+                        let own = self.bundles.iter_mut().filter(|it| (it.from.0, it.to.0) == ends);
+                        own.for_each(|it| it.released_until = it.released_until.max(explicit_day));
                     }
                 }
             }
@@ -513,7 +545,9 @@ impl Model {
                 ended.extend(own.into_iter().map(|(ends, _)| *ends));
             }
         }
-        ended.into_iter().for_each(|ends| _ = self.edges.entry(ends).and_modify(|it| it.explicit_day = 0));
+        ended.into_iter().for_each(|ends| {
+            _ = self.edges.entry(ends).and_modify(|it| (it.explicit_day, it.ended_at) = (0, Some(issue.step)))
+        });
         for &(name, mission, leads) in rows {
             self.add_person(name, issue);
             let leads = leads.or(earlier.led_until_unlisted(name, mission).then_some(true));
@@ -645,10 +679,25 @@ impl Model {
             |phone: &PhoneId| matches!(self.status(*phone), Status::Revoked(step) if step > before);
         let phone = (0..present.1).map(|turn| (name, turn)).find(was_unrevoked).unwrap_or(present);
         let (missions, is_revoked) = (&self.missions, self.status(phone).is_revoked());
-        for bundle in self.bundles.iter_mut().filter(|it| it.from == phone && it.sent < before) {
-            let (to, edge) = (bundle.to.0, &self.edges[&(name, bundle.to.0)]);
-            bundle.is_released |= is_revoked;
-            bundle.passes_hold |= edge.last_reports_until((name, to), missions).is_some();
+        let (day, mut released) =
+            (self.days.range(..=before).next_back().map_or(0, |(_, day)| *day), BTreeMap::new());
+        for (&ends, edge) in
+            self.edges.iter_mut().filter(|(ends, it)| ends.0 == name && !it.status.is_revoked())
+        {
+            let may_be_released = |end: &u64| self.today < *end || edge.had_sender_stayed(ends, missions).1;
+            let Some(end) = edge.last_reports_until(ends, missions).filter(may_be_released) else { continue };
+            edge.until_day =
+                if end < day + RELEASE_DAYS { end } else { edge.until_day.max(day + RELEASE_DAYS) };
+            edge.limit = Some(end).filter(|_| end < day + RELEASE_DAYS).or(edge.limit);
+            edge.released_on = edge.released_on.max(Some(day));
+            released.insert(ends.1, edge.until_day);
+        }
+        for bundle in self.bundles.iter_mut().filter(|it| it.from == phone) {
+            bundle.is_released |= is_revoked && bundle.sent < before;
+            if let Some(&until_day) = released.get(bundle.to.0) {
+                bundle.passes_hold |= bundle.sent < before;
+                bundle.released_until = until_day;
+            }
         }
         Ok(())
     }

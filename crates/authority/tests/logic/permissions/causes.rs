@@ -175,6 +175,64 @@ fn a_lists_release_leaves_out_a_phone_that_was_cut_off_earlier() {
 }
 
 #[test]
+fn what_names_no_mission_waits_for_a_leaver_until_its_sender_has_surely_heard() {
+    let mut rig = ridge();
+    rig.add_devices("harbour", &["cy"]);
+    rig.set(rule("harbour", Talk::All));
+    rig.grant(&[("hq", "ana"), ("ana", "hq")]);
+    rig.obey(regroup("ana", Some("ridge"), Some(("harbour", false))));
+    let untagged = |rig: &mut Rig, from, to| {
+        rig.run(seconds(20));
+        Mail { untagged_at: Some(rig.true_time()), ..rig.mail(from, to) }
+    };
+    let others = [("ana", "hq"), ("cy", "ana")].map(|(from, to)| untagged(&mut rig, from, to));
+    assert_eq!(others.map(|it| rig.hands_over(it)), [true; 2]);
+    // The second time, relays have a bundle that shows that `hq` has been online.
+    for has_heard in [false, true] {
+        let mail = untagged(&mut rig, "hq", "ana");
+        assert!(!rig.hands_over(mail));
+        let queued = if has_heard { mail.received_at.0 } else { 0 };
+        rig.relays.iter_mut().for_each(|relay| relay.edge.untagged_queued_after = queued);
+        let release = rig.release_of(&["hq"], rig.true_time());
+        rig.obey(Request::ReleaseQuarantine(ReleaseQuarantine {
+            untagged_to: vec!["ana".into()],
+            ..release
+        }));
+        let straggler = Mail { received_at: rig.true_time(), ..mail };
+        assert_eq!([mail, straggler].map(|it| rig.hands_over(it)), [true, false]);
+    }
+    let next = untagged(&mut rig, "hq", "ana");
+    assert!(rig.hands_over(next));
+}
+
+#[test]
+fn a_suspended_membership_holds_what_names_no_mission_for_each_of_its_phones() {
+    let mut rig = ridge();
+    rig.add_devices("depot", &["cy"]);
+    rig.grant(&[("hq", "cy")]);
+    let kim = rig.operator_of("kim", Vec::new());
+    rig.ask_as(kim, regroup("cy", None, Some(("ridge", false)))).unwrap();
+    let by_kim = |rig: &mut Rig, action| {
+        let selection = Selection { issued_by: Some("kim".into()), ..Default::default() };
+        let restrict = Restrict { selection, ..rig.restriction(action, Vec::new()) };
+        rig.obey(Request::Restrict(restrict));
+    };
+    let untagged = |rig: &mut Rig| {
+        rig.run(seconds(20));
+        Mail { untagged_at: Some(rig.true_time()), ..rig.mail("hq", "cy") }
+    };
+    by_kim(&mut rig, Action::Suspend);
+    let first = untagged(&mut rig);
+    assert!(!rig.hands_over(first));
+    let replacement = rig.replacement("cy", false);
+    rig.obey(replacement);
+    let second = untagged(&mut rig);
+    assert!(!rig.hands_over(second));
+    by_kim(&mut rig, Action::Resume);
+    assert!(rig.hands_over(second));
+}
+
+#[test]
 fn a_leaving_holds_what_names_no_mission_until_that_is_released() {
     let mut rig = ridge();
     rig.grant(&[("hq", "ana")]);

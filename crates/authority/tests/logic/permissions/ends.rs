@@ -168,3 +168,37 @@ fn a_release_takes_nothing_from_an_explicit_grant() {
     rig.run(seconds(10));
     assert!(rig.is_open("ana", "hq"));
 }
+
+#[test]
+fn a_release_makes_no_explicit_grant_longer_and_a_renewal_does() {
+    for is_lapsed_first in [false, true] {
+        let mut rig = ridge();
+        rig.obey(Request::AddGrants(rows_for(&[("ana", "hq"), ("hq", "ana")], 20_000)));
+        let [report, order] = [("ana", "hq"), ("hq", "ana")].map(|(from, to)| rig.mail(from, to));
+        rig.obey(roster(&[("hq", "ridge", false), ("ben", "ridge", false)]));
+        rig.run(seconds(if is_lapsed_first { 20 } else { 0 }));
+        let release = Request::ReleaseQuarantine(rig.release_of(&["ana"], rig.true_time()));
+        let Response::Restricted(released) = rig.obey(release) else { panic!() };
+        assert_eq!(
+            (released.still_closed, rig.hands_over(report)),
+            (is_lapsed_first.into(), !is_lapsed_first)
+        );
+        rig.run(seconds(20));
+        assert!(!rig.hands_over(report));
+        rig.obey(renewal());
+        assert!(rig.hands_over(report) && !rig.hands_over(order));
+    }
+}
+
+#[test]
+fn a_sync_brings_the_end_of_released_reports_forward() {
+    let mut rig = ridge();
+    rig.grant(&[("ana", "hq")]);
+    let report = rig.mail("ana", "hq");
+    rig.obey(roster(&[("hq", "ridge", false), ("ben", "ridge", false)]));
+    rig.release("ana");
+    rig.sync_grants(rows_for(&[("ana", "hq")], 10_000));
+    assert!(rig.hands_over(report));
+    rig.run(seconds(10));
+    assert!(!rig.hands_over(report));
+}

@@ -20,6 +20,39 @@ fn a_missions_key_mends_its_roster_and_ends_only_its_own_edges() {
 }
 
 #[test]
+fn the_last_reports_of_one_whom_a_missions_key_leaves_out_can_be_released() {
+    let mut rig = ridge();
+    rig.add_devices("clinic", &["doc"]);
+    rig.grant(&[("doc", "ana"), ("doc", "ben"), ("ana", "hq"), ("ana", "ben"), ("hq", "ana")]);
+    let mail = [("ana", "hq"), ("ana", "ben"), ("hq", "ana")].map(|(from, to)| rig.mail(from, to));
+    let rita = rig.operator_of("rita", vec!["ridge".into()]);
+    rig.ask_as(rita, roster(&[("hq", "ridge", false)])).unwrap();
+    rig.run(seconds(2));
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [false; 3]);
+    let both = rig.release_of(&["ana", "hq"], rig.true_time());
+    rig.obey(Request::ReleaseQuarantine(both));
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [true, false, false]);
+    rig.obey(regroup("hq", Some("ridge"), None));
+    assert!(!rig.hands_over(mail[0]));
+}
+
+#[test]
+fn a_missions_key_that_brings_one_back_reopens_no_edge_to_one_whom_it_leaves_out() {
+    let mut rig = ridge();
+    rig.add_devices("clinic", &["doc"]);
+    rig.grant(&[("doc", "ana"), ("ben", "ana")]);
+    rig.obey(roster(&[("hq", "ridge", false), ("ana", "ridge", false), ("doc", "clinic", false)]));
+    let rita = rig.operator_of("rita", vec!["ridge".into()]);
+    let answer = rig.ask_as(rita, roster(&[("hq", "ridge", false), ("ben", "ridge", false)]));
+    let Ok(Response::DevicesAdded(added)) = answer else { panic!("{answer:?}") };
+    rig.run(seconds(2));
+    let numbers = 1..=rig.authority.metrics(rig.now).revocation as usize;
+    let mut measures = numbers.flat_map(|it| rig.relays[0].revocation(it).measures);
+    assert!(measures.all(|it| it.kind() != postern_wire::pb::MeasureKind::ReopenGrant));
+    assert_eq!(added.members.edges.reopened, 0);
+}
+
+#[test]
 fn a_missions_key_takes_nobody_back_who_has_left_another_mission_since() {
     let mut rig = ridge();
     rig.obey(regroup("ana", Some("ridge"), Some(("harbour", false))));

@@ -111,3 +111,30 @@ fn a_roster_undoes_no_leaving_of_its_own_joiner() {
     overlap(&mut rig, [roster(&rows), regroup("cem", Some("ridge"), None)]);
     assert_eq!(rig.show("cem").device.missions, []);
 }
+
+/// A regrant waits for senders between its plan and its entry.
+fn regrant_after_revocation(rig: &mut Rig, add: AddGrants) -> Request {
+    rig.set(rule("ridge", Talk::All));
+    let revocation = rig.restriction(Action::Revoke, vec![crate::requests::edge("ana", "ben")]);
+    rig.ask(Request::Restrict(revocation)).unwrap();
+    Request::AddGrants(AddGrants { regrant: true, ..add })
+}
+
+#[test]
+fn a_missions_grant_gives_nothing_to_one_who_has_just_left() {
+    let mut rig = ridge();
+    let mission = Some(MissionGrant { mission: "ridge".into(), validity: Validity::ForMs(DAY_MS) });
+    let grant =
+        regrant_after_revocation(&mut rig, AddGrants { mission, is_by_hand: true, ..Default::default() });
+    overlap(&mut rig, [regroup("ana", Some("ridge"), None), grant]);
+    assert_eq!(rig.explain("ana", "ben").grant.unwrap().state, GrantState::Revoked);
+    assert!(!rig.is_open("ana", "hq"));
+}
+
+#[test]
+fn an_import_opens_an_edge_that_is_held_after_its_plan() {
+    let mut rig = ridge();
+    let import = regrant_after_revocation(&mut rig, grant_rows(&[("ana", "ben"), ("ana", "hq")]));
+    overlap(&mut rig, [Request::SetMissions(rule("ridge", Talk::None)), import]);
+    assert!(rig.is_open("ana", "hq"));
+}
