@@ -4,16 +4,16 @@
 
 **How it showed.** `hq`, on 0.2.0, sent an order to `ridge`. `ana` left it, a second mission kept their edge open, and she collected the order after the commit.
 
-**Cause.** That release's envelopes name no mission, so the gate took the order for mail by name.
+**Cause.** That release's envelopes name no mission, so the gate took the order for mail by name. It also picks an order's recipients when it queues it, from the members that it last knew.
 
-**Fix.** A leaving holds every such envelope to or from the leaver that was queued by then, or within 15 s after. A return lifts that, and so does `quarantine release --untagged-to`. The leaving and `why` say what waits.
+**Fix.** A leaving holds every such envelope from the leaver that was queued by then, or within 15 s after. It holds those to her whenever they were queued, unless their grant is newer than the leaving. A suspended membership holds them all.
+A return lifts that, and `quarantine release --untagged-to` frees what waits. If a waiting bundle was queued over 15 s after the leaving, its sender has been online since, and the release also frees what it queues from then on (`gate/src/untagged.rs`).
 
-**Still open.** An offline phone on 0.2.0 can queue an order later, from its old list of members. That one passes, and a scene that is expected to fail shows it.
+**Tests.** Three in `permissions::causes::` with `names_no_mission`, two regression scenes, and the upgrade of a network with missions from 0.2.0.
 
-**Tests.** `a_leaving_holds_what_names_no_mission_until_that_is_released`, and the upgrade of a network with missions from 0.2.0.
+Two tests had demanded the bug. `a_phone_that_is_updated_offline_queues_orders` wanted the leaver to get such an order, and `a_leaving_holds_what_names_no_mission_until_that_is_released` wanted her to get a later one. Both now demand that it is held.
 
-`a_phone_that_is_updated_offline_queues_orders` had demanded that the leaver gets such an order. It now demands that she gets it only after the release.
+**Wrong turns.** The first fix held only what was queued within 15 s, so an offline phone's later order passed. Holding all later mail for good was dropped on paper: every message would have needed a release.
 
-**Wrong turns.** Holding all of such a phone's later mail too was dropped on paper. Every move would have stopped its edges for good, with nothing waiting at the time to warn the operator.
-
-**Cost.** Mail by name from such a phone is held with its orders, and so is all that is behind it on the edge. Leavings from before 0.4.0 hold nothing.
+**Cost.** After a move, mail by name from such a phone to the mover waits for one release on each older edge, with all that is behind it. Only `why` tells of it. Leavings from before 0.4.0 hold nothing.
+That a phone has been online is taken to mean that it has heard. One that could hand over a bundle but never fetch its own grants would still pass after the release.

@@ -1,11 +1,15 @@
-# A suspended member's new phone is left out of orders
+# A suspended member's new phone was left out of orders
 
-**Open.** Found by a reviewer of [the fix for suspended memberships](bug-permit-9-suspension-destroyed-orders.md).
+**Found by** a reviewer of [the fix for suspended memberships](bug-permit-9-suspension-destroyed-orders.md).
 
-**How it shows.** While `suspend --issued-by` holds `ana`'s membership, her phone is replaced. An order to the mission then leaves her out, and `resume` brings nothing. Release 0.3.0 left out every suspended member.
+**How it showed.** While `suspend --issued-by` held `ana`'s membership, her phone was replaced. An order to the mission then left her out, and `resume` brought nothing.
 
-**Cause.** Relays know a suspended membership by the phone, and the new one is not named in it. So its grants take no orders for that mission.
+**Cause.** Relays know a suspended membership by the phone, and the new one was not named in it. So its grants took no orders for that mission.
 
-**Tried.** Letting its grants take them leaked, as the model showed. Naming the new phone in the replacement's revocation was dropped on paper: its grant can reach a relay before that revocation does, and its invite is printed before the commit.
+**Fix.** The log entry that replaces the phone also makes a revocation that names the new one in each suspended membership. Its grants then take orders, which wait.
 
-**Test.** The regression scene, which is expected to fail.
+**Tests.** The regression scene, `a_suspended_membership_holds_what_names_no_mission_for_each_of_its_phones`, and the model, which no longer excuses such a phone.
+
+**Wrong turns.** Letting its grants take orders without naming it leaked, as the model showed. Naming it was first dropped on paper, for fear that its grant could reach a relay first. But the feed sends a relay nothing until that has saved every pending leaving.
+
+**Cost.** One more revocation number for each such replacement.

@@ -1,11 +1,13 @@
-# permit-28: a mission key's sync makes a leaver's last reports unreleasable (open)
+# A mission key's sync made a leaver's last reports unreleasable
 
 **Found by** an independent tester of the fix for permit-14, which brought this path.
 
-**How it shows.** Ana has an edge from outside her mission. That mission's key syncs a roster without her. An admin's `quarantine release` then finds no report, while its recipient hears of it as held.
+**How it showed.** Ana had an edge from outside her mission. That mission's key synced a roster without her. An admin's `quarantine release` then found no report, while its recipient heard of it as held.
 
-**Cause,** by reading. The sync makes her a non-leaver with ended grants, and sets their explicit term to 0 in the same revocation (`explicit_endings` in `state/directory/cuts.rs`). The release then finds nothing that would permit the edge had she stayed.
+**Cause.** Such a sync does not take her off the roster, and ends her explicit grants in the same revocation. The release then found nothing that would permit the edge had she stayed.
 
-**Not fixed, and nothing has been tried yet.** The fix for permit-14 stays: before it, such a key ended outside edges and could not mend its roster.
+**Fix.** An explicit grant that ends in the revocation of its sender's leaving counts as it does for a leaver, unless its recipient leaves by that revocation too. The grant's end is named for a phone that was replaced meanwhile as well.
 
-**Test.** `test_a_missions_key_leaves_a_leavers_last_reports_releasable` is expected to fail.
+**Tests.** `the_last_reports_of_one_whom_a_missions_key_leaves_out_can_be_released`, the regression scene, and the model.
+
+**Cost.** None.

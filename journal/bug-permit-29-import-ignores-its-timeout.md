@@ -1,11 +1,15 @@
-# permit-29: a large import never ends while relays cannot save it (open)
+# A large import never ended while relays could not save it
 
 **Found by** an independent tester of the fix for permit-20. Release 0.3.0 has it too.
 
-**How it shows.** With two of three relays dead, an import of 20,000 rows with `--timeout 10s` still ran after 45 s. It was sent, and logged, 12 times.
+**How it showed.** With two of three relays dead, an import of 20,000 rows with `--timeout 10s` still ran after 45 s. It was sent, and logged, 12 times.
 
-**Cause,** by reading. `operator/src/client.rs` starts the deadline anew at every step, also in a repeat.
+**Cause.** The client started its deadline anew at every sign of progress, also in a repeat that got no further than the attempt before.
 
-**Not fixed, and nothing has been tried yet.** A repeat should extend the deadline only beyond the furthest point reached before.
+**Fix.** Once the leader has given an attempt up, only progress beyond that attempt's puts the deadline off.
 
-**Test.** `test_an_import_keeps_to_its_timeout_with_two_relays_down` is expected to fail.
+**Tests.** `a_repeat_that_gets_no_further_does_not_put_the_timeout_off`, and the regression scene.
+
+**Wrong turns.** Counting every earlier attempt was dropped on paper: a long import whose leader dies near its end would have timed out in the repeat.
+
+**Cost.** Such a command exits with 3 sooner, and must be run again.

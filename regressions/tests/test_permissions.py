@@ -676,7 +676,7 @@ def test_an_import_keeps_to_its_timeout_with_two_relays_down(deploy, control):
     assert ends_within(net, 45, "grant", "import", file, "--timeout", "10s") is not None
 
 
-@open_bug("permit-30")
+@bug("permit-30")
 def test_an_outsiders_waiting_bundle_is_no_order_once_he_has_joined(net, control):
     net.add("ana")
     net.add("hq", mission="base")

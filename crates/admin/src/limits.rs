@@ -17,9 +17,9 @@ pub const SUBJECTS_MAX: usize = 2_000_000;
 pub const RULED_EDGES_MAX: usize = 1_000_000;
 /// Missions of one device.
 pub const MEMBERSHIPS_MAX: usize = 5_000;
-// A grant between two such devices has each mission's name and tag.
+// A grant between two such devices has each mission's name and tag, and when its sender joined it.
 const _: () =
-    assert!(MEMBERSHIPS_MAX * (NAME_BYTES_MAX + 16) < postern_wire::limits::TO_DEVICE_FRAME_BYTES_MAX);
+    assert!(MEMBERSHIPS_MAX * (NAME_BYTES_MAX + 40) < postern_wire::limits::TO_DEVICE_FRAME_BYTES_MAX);
 pub const RULE_TERM_DEFAULT: Duration = Duration::from_secs(30 * 24 * 3600);
 pub const RULE_TERM_MIN: Duration = Duration::from_secs(60);
 pub const PAGE_ITEMS_DEFAULT: usize = 100;

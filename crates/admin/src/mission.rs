@@ -108,7 +108,7 @@ pub struct EdgesChanged {
     /// The bundles on the edges that stay open, of devices that leave a mission. Those that are orders for that
     /// mission become notices. Custodians cannot count them apart.
     pub waiting_on_open: Option<u64>,
-    /// How many such edges there are. A phone on release 0.2.0 names no mission, so its orders pass on them.
+    /// How many such edges there are. A phone on release 0.2.0 names no mission, so its orders there look like other mail.
     #[serde(default)]
     pub left_open: usize,
     /// The bundles from such phones that wait there, if the custodians answer.
@@ -116,6 +116,9 @@ pub struct EdgesChanged {
     /// The first [`crate::limits::LISTED_MAX`] edges that have those, as `FROM:TO`.
     #[serde(default)]
     pub untagged_edges: Vec<String>,
+    /// Whether those are held. An authority on release 0.3.0 lets them pass.
+    #[serde(default)]
+    pub holds_untagged: bool,
     /// Those that will end before their grants run out, as at a mission's end.
     pub ending_later: usize,
     /// Those that had ended and are permitted again, with all that was held.

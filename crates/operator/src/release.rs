@@ -3,7 +3,7 @@
 //! It ignores the fields that it does not know, and does what it always did. The command would then report what this
 //! release does. So such a request is refused, while all that an upgrade or an emergency needs goes through.
 
-use postern_admin::{Error, ErrorKind, NodeState, Request, Status};
+use postern_admin::{Action, Error, ErrorKind, NodeState, Request, Restrict, Status, Target};
 
 type Release = [u32; 3];
 
@@ -13,6 +13,15 @@ pub(crate) fn needed_for(request: &Request) -> Option<Release> {
         Request::SyncRoster(_) => return Some([0, 4, 0]),
         Request::AddGrants(add) if add.sync.is_some() => return Some([0, 4, 0]),
         Request::ReleaseQuarantine(release) if release.is_list || !release.untagged_to.is_empty() => {
+            return Some([0, 4, 0]);
+        }
+        // It would confirm a rule that is suspended or has just been narrowed, and tell relays of no end in time.
+        Request::SetMissions(set) if set.talk.is_none() || set.until.is_some() => return Some([0, 4, 0]),
+        // It would lift the suspensions that have other causes too.
+        Request::Restrict(Restrict { action: Action::Resume, selection, .. })
+            if selection.issued_by.is_some()
+                || selection.targets.iter().any(|it| matches!(it, Target::Mission { .. })) =>
+        {
             return Some([0, 4, 0]);
         }
         Request::AddDevices(add) => add.rows.iter().any(|row| row.has_left || !row.person.is_empty()),

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use postern_admin::{
-    AuthorityNode, Error, ErrorKind, Leader, NodeRequest, NodeState, Reply, Request, Response, Status,
+    Action, AuthorityNode, Error, ErrorKind, Leader, NodeRequest, NodeState, Reply, Request, Response,
+    Restrict, Selection, SetMissions, Status, Talk,
 };
 use postern_net::{Event, Reactor, Routes};
 use postern_operator::{Budget, Client, Contact, Profile};
@@ -131,6 +132,14 @@ fn an_earlier_release_is_not_asked_what_it_would_misunderstand() {
     };
     assert!(!ask("0.1.0", Request::ChangeMembers(Default::default())));
     assert!(ask("0.3.0", Request::ChangeMembers(Default::default())));
+    let rule = |talk, until| Request::SetMissions(SetMissions { talk, until, ..Default::default() });
+    let rules = [rule(Some(Talk::None), None), rule(None, None), rule(Some(Talk::All), Some(Time(1)))];
+    assert_eq!(rules.map(|it| ask("0.3.0", it)), [true, false, false]);
+    let of_key = |action| {
+        let selection = Selection { issued_by: Some("kim".into()), ..Default::default() };
+        Request::Restrict(Restrict { action, selection, ..Default::default() })
+    };
+    assert_eq!([Action::Suspend, Action::Resume].map(|it| ask("0.3.0", of_key(it))), [true, false]);
     assert!(!ask("0.3.0", Request::SyncRoster(Default::default())));
     assert!(ask(env!("CARGO_PKG_VERSION"), Request::SyncRoster(Default::default())));
     assert!(ask("0.1.0", Request::Restrict(Default::default())));

@@ -124,3 +124,10 @@ impl MissionTag {
         bytes.as_chunks().0.iter().copied().map(Self)
     }
 }
+
+impl crate::pb::Grant {
+    /// The missions that its sender has first joined since it was made, and when.
+    pub fn joinings(&self) -> impl Iterator<Item = (MissionTag, crate::Time)> {
+        self.joined.iter().filter_map(|it| Some((MissionTag::parse(&it.mission).ok()?, crate::Time(it.at))))
+    }
+}

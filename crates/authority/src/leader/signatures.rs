@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use postern_admin::limits::NAME_BYTES_MAX;
 use postern_wire::GrantId;
-use postern_wire::{DeviceId, Signable, pb};
+use postern_wire::{DeviceId, MissionTag, Signable, pb};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -192,10 +192,12 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let outside_of = named.iter().filter(|it| leavings.was_never_in(grant.sender, **it));
     let outside_of = Bytes::from_iter(outside_of.flat_map(|it| missions.tag(*it).0));
     let is_from_outsider = leavings.is_from_outsider(grant);
+    let joined =
+        Vec::from_iter(tags.iter().filter_map(|tag| state.directory.joining(grant, MissionTag(*tag))));
     let latest =
         grant.is_dormant().then(|| state.directory.edges().latest_grant(grant.sender, grant.recipient));
     let dormant_until = latest.flatten().map(|it| state.directory.grants()[it].not_after.0);
-    let rest = (term, &outside_of, is_from_outsider, dormant_until);
+    let rest = (term, &outside_of, is_from_outsider, joined.len(), dormant_until);
     let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, rest));
     let version = (grant.number, revocation, digest);
     let message = pb::Grant {
@@ -225,6 +227,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         after_revocation,
         outside_of,
         is_from_outsider,
+        joined,
         dormant_until,
         restored_at: if is_live { state.restore.opened_at.0 } else { 0 },
         left_to_rules_by: state.directory.holds().left_to_rules_by(grant.id),

@@ -117,6 +117,7 @@ pub(crate) struct Image {
 pub(crate) struct Version4 {
     testimony_parts: Vec<bytes::Bytes>,
     has_marked_outsiders: bool,
+    joinings: Joinings,
 }
 
 impl Image {
@@ -155,6 +156,7 @@ impl State {
         let mut revocations = Revocations::open(image.revocations, image.recovered_revocations);
         revocations.testimony_parts = image.version_4.testimony_parts;
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
+        directory.joinings = image.version_4.joinings;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
             revocation.measures().iter().for_each(|it| {
                 directory.recall_holds(it, number, revocation.issue.at, revocations.is_recovered(number))
@@ -215,6 +217,7 @@ impl State {
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,
+                joinings: self.directory.joinings.clone(),
             },
         }
     }

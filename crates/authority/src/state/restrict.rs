@@ -86,6 +86,7 @@ impl State {
         order.measures.extend(measures.into_iter().map(Proto));
         change.rules.iter().for_each(|(mission, rule)| self.set_rule(mission, *rule));
         let kept_out = self.directory.kept_out(&change.moves);
+        self.directory.note_joinings(&change.moves, now);
         self.directory.regroup(&change.moves, order.issue);
         let left: BTreeSet<_> =
             change.moves.iter().filter(|it| it.part == Part::Outsider).map(|it| &it.mission).collect();

@@ -106,17 +106,26 @@ pub(super) fn learn_missions(
 
 fn outsider_in(id: GrantId, grant: &pb::Grant) -> Option<Outsider> {
     let (of_all, missions) = (grant.is_from_outsider, Vec::from_iter(MissionTag::list(&grant.outside_of)));
-    (of_all || !missions.is_empty()).then_some(Outsider { grant: id, of_all, missions })
+    let joined = Vec::from_iter(grant.joinings());
+    (of_all || !missions.is_empty() || !joined.is_empty()).then_some(Outsider {
+        grant: id,
+        of_all,
+        missions,
+        joined,
+    })
 }
 
-/// Anyone with a grant can write a mission's tag. Only a member's bundle is that mission's order.
+/// Anyone with a grant can write a mission's tag. Only what a member has queued is that mission's order.
 pub(crate) fn mission_of_order(
     tx: &mut Transaction,
     grant: GrantId,
     tag: MissionTag,
+    queued_after: Time,
 ) -> Result<Option<String>> {
     let outsider = tx.records.find(&records::outsiders().id(&grant.0))?;
-    let is_member = outsider.is_none_or(|it| !it.of_all && !it.missions.contains(&tag));
+    let came_later = |(mission, at): &(MissionTag, Time)| *mission == tag && queued_after < *at;
+    let is_member = outsider
+        .is_none_or(|it| !it.of_all && !it.missions.contains(&tag) && !it.joined.iter().any(came_later));
     is_member.then(|| mission_name(tx, tag)).transpose()
 }
 

@@ -124,6 +124,8 @@ pub(crate) struct Outsider {
     pub grant: GrantId,
     pub of_all: bool,
     pub missions: Vec<MissionTag>,
+    /// And those that it was not in until then.
+    pub joined: Vec<(MissionTag, Time)>,
 }
 
 /// An order whose recipients are not fixed yet.

@@ -143,6 +143,7 @@ fn an_outsider_writes_to_a_mission_but_gives_no_orders_in_its_name() {
     };
     assert_eq!(missions_shown("outside"), [Value::Null]);
     desk.run("mission leave red driver").exits(2).says("Not in the mission");
+    desk.json("--home driver send --mission red waiting");
     desk.json("mission join red driver");
-    assert_eq!(missions_shown("inside"), ["red"]);
+    assert_eq!(missions_shown("inside"), [Value::Null, "red".into()]);
 }

@@ -140,7 +140,10 @@ fn for_a_full_relay_that_has_missed_a_receipt() {
     rig.submit(sender, &[envelope(RECIPIENTS[1], place(1), b"more", NEXT_DAY)], b"more");
     rig.run(50);
     rig.members[2].disk.roll_back(&before_the_receipt);
+    rig.unanswered = Some(2);
     rig.fill_disk_and_restart(2);
+    assert_eq!(rig.report(2).bundles, BUNDLES);
+    rig.unanswered = None;
     rig.run(2_500);
     assert_eq!(rig.report(2).bundles, 0);
     assert!(!rig.is_whole(2));

@@ -78,7 +78,14 @@ impl Count {
         carriers: BTreeSet<GrantIndex>,
     ) -> Self {
         let (waiting, left_open) = (closing.is_some().then_some(0), carriers.len());
-        let edges = EdgesChanged { waiting, waiting_on_open: Some(0), untagged: Some(0), left_open, ..edges };
+        let edges = EdgesChanged {
+            waiting,
+            waiting_on_open: Some(0),
+            untagged: Some(0),
+            holds_untagged: left_open > 0,
+            left_open,
+            ..edges
+        };
         let mut this = Self { closing: closing.unwrap_or_default(), carriers, asked: None, edges };
         this.ask(call);
         this

@@ -16,6 +16,7 @@ mod history;
 mod holds;
 mod imports;
 mod issue;
+mod joinings;
 mod last_reports;
 mod leavings;
 mod limits;
@@ -44,6 +45,7 @@ use history::History;
 use holds::Holds;
 pub(crate) use holds::{ROSTER, RULE};
 use imports::Imports;
+pub(crate) use joinings::Joinings;
 pub(crate) use leavings::Footing;
 use leavings::Leavings;
 use missions::Missions;
@@ -58,6 +60,7 @@ pub(crate) struct Directory {
     missions: Missions,
     holds: Holds,
     pub imports: Imports,
+    pub(super) joinings: Joinings,
     numbers: Numbers,
     history: History,
     unwritten_lists: BTreeSet<DeviceIndex>,
@@ -81,6 +84,7 @@ impl Directory {
             grants: Grants::open(&records, &added),
             missions: Missions::open(&records, &added, names),
             holds: Holds::default(),
+            joinings: Joinings::default(),
             unwritten_lists: BTreeSet::new(),
             is_replaying_release: false,
             devices: Devices::open(records.devices, records.partitions),

@@ -69,6 +69,7 @@ impl History {
             (Err(error), Err(_)) if error.kind != ErrorKind::Unavailable => Ok(()),
             // With nothing to free or drop these are refused. The gates show whether there was nothing.
             (Err(error), Ok(())) if matches!(command, Command::Release { .. } | Command::Discard(_)) => {
+                model.keep_ends_of(&before);
                 agree(error.kind, ErrorKind::Refused, || error.to_string())
             }
             // A mission that has neither members nor a rule may be forgotten.

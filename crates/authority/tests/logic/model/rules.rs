@@ -69,6 +69,8 @@ struct Edge {
     is_withdrawn: bool,
     /// A sync has ended its explicit grant since it is held.
     was_explicit: bool,
+    /// The pairs of phones that have had a grant for it.
+    phones: BTreeSet<(usize, usize)>,
     /// The step at which a limited key's roster ended its explicit grant.
     ended_at: Option<Step>,
     /// The last day from which its present hold has let bundles through.
@@ -155,6 +157,7 @@ impl Edge {
             has_run_out: false,
             is_withdrawn: false,
             was_explicit: false,
+            phones: BTreeSet::new(),
             ended_at: None,
             released_on: None,
             limit: None,
@@ -256,8 +259,8 @@ impl Model {
         });
         let is_suspended = |end: PhoneId| mission.is_some_and(|it| self.missions.is_suspended(end.0, it));
         let may_flow = edge.status == Status::Good
-            && (edge.held_since.is_none() || (passes_hold && self.today < released_until))
-            && self.today < edge.until_day
+            && (edge.held_since.is_none() || passes_hold)
+            && self.today < if passes_hold { released_until } else { edge.until_day }
             && self.status(to) == Status::Good
             && (self.status(from) == Status::Good || is_released);
         match () {
@@ -340,6 +343,7 @@ impl Model {
             .extend(next.missions.movers_since(&self.missions).into_iter().map(|it| (it, self.today)));
         next.follow_rules();
         next.review_holds(&self.missions, Issue { by: operator, step }, next.today > self.today);
+        next.pass_edges_on();
         *self = next;
         Ok(())
     }
@@ -405,8 +409,12 @@ impl Model {
                 if edge.last_reports_until(ends, before).is_some() { end.is_none() } else { follows_sender };
             if edge.held_since.is_none() || is_taken_back {
                 edge.released_on = None;
-            } else if let Some(end) = end.filter(|end| *end < edge.until_day) {
-                (edge.until_day, edge.limit) = (end, Some(end));
+            } else if let Some(end) = end {
+                if end < edge.until_day {
+                    (edge.until_day, edge.limit) = (end, Some(end));
+                }
+                let own = self.bundles.iter_mut().filter(|it| (it.from.0, it.to.0) == ends);
+                own.for_each(|it| it.released_until = it.released_until.min(end));
             }
         }
         for Bundle { from, to, passes_hold, .. } in &mut self.bundles {
@@ -679,27 +687,52 @@ impl Model {
             |phone: &PhoneId| matches!(self.status(*phone), Status::Revoked(step) if step > before);
         let phone = (0..present.1).map(|turn| (name, turn)).find(was_unrevoked).unwrap_or(present);
         let (missions, is_revoked) = (&self.missions, self.status(phone).is_revoked());
-        let (day, mut released) =
-            (self.days.range(..=before).next_back().map_or(0, |(_, day)| *day), BTreeMap::new());
+        let day = self.days.range(..=before).next_back().map_or(0, |(_, day)| *day);
+        let is_live = |(name, turn): PhoneId| !self.people[name].phones[turn].status.is_revoked();
         for (&ends, edge) in
             self.edges.iter_mut().filter(|(ends, it)| ends.0 == name && !it.status.is_revoked())
         {
             let may_be_released = |end: &u64| self.today < *end || edge.had_sender_stayed(ends, missions).1;
             let Some(end) = edge.last_reports_until(ends, missions).filter(may_be_released) else { continue };
-            edge.until_day =
-                if end < day + RELEASE_DAYS { end } else { edge.until_day.max(day + RELEASE_DAYS) };
-            edge.limit = Some(end).filter(|_| end < day + RELEASE_DAYS).or(edge.limit);
+            let has_grant = |(from, to): &&(usize, usize)| *from == phone.1 && is_live((ends.1, *to));
+            let Some(own) = edge.phones.iter().find(has_grant) else { continue };
+            let is_limited = end < day + RELEASE_DAYS;
+            let until_day = if is_limited { end } else { edge.until_day.max(day + RELEASE_DAYS) };
+            if Some(own) == edge.phones.last() {
+                edge.until_day = until_day;
+            }
+            edge.limit = if is_limited { Some(end) } else { edge.limit };
             edge.released_on = edge.released_on.max(Some(day));
-            released.insert(ends.1, edge.until_day);
-        }
-        for bundle in self.bundles.iter_mut().filter(|it| it.from == phone) {
-            bundle.is_released |= is_revoked && bundle.sent < before;
-            if let Some(&until_day) = released.get(bundle.to.0) {
-                bundle.passes_hold |= bundle.sent < before;
-                bundle.released_until = until_day;
+            for bundle in self.bundles.iter_mut().filter(|it| it.from == phone && it.to.0 == ends.1) {
+                (bundle.passes_hold, bundle.released_until) =
+                    (bundle.passes_hold || bundle.sent < before, until_day);
             }
         }
+        for bundle in self.bundles.iter_mut().filter(|it| it.from == phone && it.sent < before) {
+            bundle.is_released |= is_revoked;
+        }
         Ok(())
+    }
+
+    /// A release that frees nothing new is refused, and then moves no end.
+    pub(super) fn keep_ends_of(&mut self, before: &Self) {
+        for (edge, old) in self.edges.values_mut().zip(before.edges.values()) {
+            (edge.until_day, edge.limit, edge.released_on) = (old.until_day, old.limit, old.released_on);
+        }
+        for (bundle, old) in self.bundles.iter_mut().zip(&before.bundles).filter(|(_, old)| old.passes_hold) {
+            bundle.released_until = old.released_until;
+        }
+    }
+
+    /// An edge that is open gives each new phone a grant.
+    fn pass_edges_on(&mut self) {
+        for (ends, edge) in &mut self.edges {
+            let [from, to] = [ends.0, ends.1].map(|name| &self.people[name].phones);
+            let is_live = [from, to].iter().all(|all| all.last().is_some_and(|it| !it.status.is_revoked()));
+            if is_live && (edge.phones.is_empty() || (edge.status == Status::Good && !edge.is_closed())) {
+                edge.phones.insert((from.len() - 1, to.len() - 1));
+            }
+        }
     }
 
     fn discard(&mut self, name: Name) -> Result<(), Refusal> {

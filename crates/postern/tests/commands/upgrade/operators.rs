@@ -18,11 +18,14 @@ fn work_a_day(site: &Site, release: Release, misread: &[&str]) {
         "grant import grants.csv",
         "grant add dee hq",
         "mission set blue --talk all",
+        "mission set blue --term 7d",
         "mission join blue hq --lead",
         "mission move blue green eve --yes",
         "mission leave blue hq --yes",
         "suspend --device ana --yes",
         "resume --device ana --yes",
+        "suspend --mission blue --yes",
+        "resume --mission blue --yes",
         "revoke --device cy --yes",
         "revocation report 1",
         "device replace cy --yes",
@@ -65,14 +68,19 @@ fn the_command_of_0_2_0_works_after_the_upgrade() {
 #[test]
 #[ignore = "needs the releases"]
 fn the_present_command_works_before_the_upgrade_but_for_what_0_2_0_would_misread() {
-    let misread = ["device sync", "mission set", "mission join", "mission move", "mission leave"];
+    let misread =
+        ["device sync", "mission set", "mission join", "mission move", "mission leave", "resume --mission"];
     work_a_day(&Site::found(Release::Second, &["hq", "ana", "cy"]), Release::Present, &misread);
 }
 
 #[test]
 #[ignore = "needs the releases"]
 fn the_present_command_works_before_the_upgrade_but_for_what_0_3_0_would_misread() {
-    work_a_day(&Site::found(Release::Third, &["hq", "ana", "cy"]), Release::Present, &["device sync"]);
+    work_a_day(
+        &Site::found(Release::Third, &["hq", "ana", "cy"]),
+        Release::Present,
+        &["device sync", "mission set blue --term", "resume --mission"],
+    );
 }
 
 #[test]
