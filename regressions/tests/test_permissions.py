@@ -697,3 +697,27 @@ def test_a_leaving_is_answered_while_grants_wait_for_room_on_full_disks(deploy, 
     file = net.sheet("grants.csv", GRANTS, *(f"{a},{b},10d" for a, b in net.crowd(10_000, 11)))
     ends_within(net, 40, "grant", "import", file, "--timeout", "10s")
     assert net.op("mission", "leave", "ridge", "ben", "--yes", "--timeout", "15s", must=False).code == 0
+
+
+@bug("permit-33")
+def test_a_renewal_hides_no_edge_that_a_stolen_key_has_granted(net, control):
+    net.add("hq", "mole")
+    net.op("grant", "add", "hq", "mole", "--for", "1d", key=net.add_operator("kim", "issuer"))
+    if not control:
+        net.op("grant", "renew", "--expiring")
+    net.send("hq", "mole", "orders")
+    net.op("revoke", "--issued-by", "kim", "--yes", must=False)
+    assert not net.recv("mole").texts
+
+
+@bug("permit-33")
+def test_undoing_a_stolen_keys_renewal_destroys_no_good_mail(net, control):
+    net.add("hq", "ana")
+    net.grant("hq", "ana", "1d")
+    kim = net.add_operator("kim", "issuer")
+    if not control:
+        net.op("grant", "renew", "--expiring", key=kim)
+    net.send("hq", "ana", "orders")
+    for action in ("revoke", "resume"):
+        net.op(action, "--issued-by", "kim", "--yes", must=False)
+    assert net.recv("ana").texts == ["orders"]

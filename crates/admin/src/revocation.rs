@@ -77,6 +77,12 @@ pub struct Restricted {
     pub undone: usize,
     #[serde(default)]
     pub undone_names: Vec<String>,
+    /// The further edges that a revocation by `issued_by` only suspends, since the key has not issued them alone, and
+    /// the first of them.
+    #[serde(default)]
+    pub suspended: usize,
+    #[serde(default)]
+    pub suspended_names: Vec<(String, String)>,
     /// The further edges that are held, since only those permitted them.
     #[serde(default)]
     pub held: usize,

@@ -27,6 +27,7 @@ function describe(hit, fate) {
       el("p.error", `This also hits ${count(hit.other_mission_count, "other mission")}:`),
       el("p.missions", hit.other_missions.map(otherMission)),
     ],
+    hit.suspended > 0 && el("p.error", `Only suspended, since the key has not issued them alone: ${count(hit.suspended, "edge")}.`),
     hit.skipped_count > 0 && [el("p.error", `Skipped ${count(hit.skipped_count, "name")}:`), faults(hit.skipped)],
     hit.ended > 0 && el("p.error", `Still closed afterwards, since they have left or nothing permits them: ${number(hit.ended)}.`),
     hit.still_closed > 0 && [

@@ -12,7 +12,7 @@ use postern_wire::{DeviceId, MissionTag, Signable, pb};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::state::{DeviceIndex, GrantIndex, LONG_LIST, State};
+use crate::state::{DeviceIndex, GrantIndex, Issue, LONG_LIST, State};
 
 const CHUNK: usize = 256;
 /// What encoding an item costs on one core, in microseconds or so, and what signing it adds.
@@ -197,7 +197,9 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let latest =
         grant.is_dormant().then(|| state.directory.edges().latest_grant(grant.sender, grant.recipient));
     let dormant_until = latest.flatten().map(|it| state.directory.grants()[it].not_after.0);
-    let rest = (term, &outside_of, is_from_outsider, joined.len(), dormant_until);
+    let issue = |it: &Issue| pb::Issue { issuer: state.operators.id(it.by).to_bytes(), at: it.at.0 };
+    let earlier_issues = Vec::from_iter(state.directory.earlier_issues(index).iter().map(issue));
+    let rest = (term, earlier_issues.len(), &outside_of, is_from_outsider, joined.len(), dormant_until);
     let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, rest));
     let version = (grant.number, revocation, digest);
     let message = pb::Grant {
@@ -228,6 +230,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         outside_of,
         is_from_outsider,
         joined,
+        earlier_issues,
         dormant_until,
         restored_at: if is_live { state.restore.opened_at.0 } else { 0 },
         left_to_rules_by: state.directory.holds().left_to_rules_by(grant.id),

@@ -118,6 +118,7 @@ pub(crate) struct Version4 {
     testimony_parts: Vec<bytes::Bytes>,
     has_marked_outsiders: bool,
     joinings: Joinings,
+    earlier_issues: EarlierIssues,
 }
 
 impl Image {
@@ -157,6 +158,7 @@ impl State {
         revocations.testimony_parts = image.version_4.testimony_parts;
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
         directory.joinings = image.version_4.joinings;
+        directory.earlier_issues = image.version_4.earlier_issues;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
             revocation.measures().iter().for_each(|it| {
                 directory.recall_holds(it, number, revocation.issue.at, revocations.is_recovered(number))
@@ -218,6 +220,7 @@ impl State {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,
                 joinings: self.directory.joinings.clone(),
+                earlier_issues: self.directory.earlier_issues.clone(),
             },
         }
     }

@@ -17,7 +17,7 @@ const UNKNOWN_NAME: &str = "(unknown)";
 const NO_KEY: PublicKey = PublicKey([0; 32]);
 
 /// Who did it, and when.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Issue {
     pub by: OperatorIndex,
     pub at: Time,

@@ -108,7 +108,7 @@ pub(super) fn carry_out(
     let outcome = json!({
         "number": status.number, "state": status.state, "devices": hit.devices, "edges": hit.edges,
         "already": hit.already, "revoked": hit.revoked, "skipped": hit.skipped_count, "undone": hit.undone,
-        "held": hit.held, "still_closed": hit.still_closed,
+        "suspended": hit.suspended, "held": hit.held, "still_closed": hit.still_closed,
         "waiting_for": status.waiting_for
     });
     out.result(&outcome, revocation::verdict(&status))?;
@@ -145,6 +145,14 @@ fn describe(hit: &Restricted) -> String {
         if total > 0 {
             text += &format!("\n  {}", human::some_of(names, total));
         }
+    }
+    if hit.suspended > 0 {
+        let edges: Vec<_> = hit.suspended_names.iter().map(|(from, to)| format!("{from}:{to}")).collect();
+        let (total, names) = (count(hit.suspended, "edge"), human::some_of(&edges, hit.suspended));
+        text += &format!(
+            "\nIt only suspends {total} that the key has not issued alone, and whose mail may be good. \
+             Revoke or withdraw the bad ones, and then `postern resume --issued-by` the rest:\n  {names}"
+        );
     }
     if hit.undone > 0 {
         let (total, names) = (count(hit.undone, "change"), human::some_of(&hit.undone_names, hit.undone));

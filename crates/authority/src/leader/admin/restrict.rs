@@ -9,7 +9,9 @@ use postern_wire::{Hash, RequestId, pb};
 use super::call::{Call, Outcome, done, when};
 use super::custodians::count_waiting;
 use super::revocations::{describe, describe_request};
-use super::selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count};
+use super::selection::{
+    Selected, Subject, cause_of_operator, check_as_shown, check_none_revoked, check_subject_count,
+};
 use super::undo::Undoing;
 use super::{check, rearrange, rules};
 use crate::state::{GrantIndex, State, measure};
@@ -27,6 +29,10 @@ pub(super) fn subject(summary: &Restricted) -> String {
         _ => {
             format!("{} and {}", check::count(summary.devices, "device"), check::count(summary.edges, "edge"))
         }
+    };
+    let hit = match summary.suspended {
+        0 => hit,
+        edges => format!("{hit}, suspending {}", check::count(edges, "edge")),
     };
     match summary.undone {
         0 => hit,
@@ -58,6 +64,12 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let Restrict { request, action, selection, reason, skip_unknown, preview, shown } = restrict;
     let state = call.state();
     let (mut selected, unknown) = Selected::by(state, &selection)?;
+    if action != Action::Revoke {
+        selected.include_shared();
+    }
+    let shared = selected.take_shared(state);
+    let ([_, suspended], Restricted { edges: shared_count, edge_names: shared_names, .. }) =
+        (shared.subjects(state), shared.summary(state));
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
     let undoing = Undoing::of(state, &selection, action);
@@ -75,6 +87,10 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
                 .flat_map(|(cause, [devices, grants])| measures_for(kinds, cause, [&devices, &grants])),
         ),
     };
+    if let Some(name) = &selection.issued_by {
+        let suspension = measure(MeasureKind::SuspendGrant, suspended.iter().map(|(id, _)| *id));
+        measures.push(pb::Measure { cause: cause_of_operator(state, name), ..suspension });
+    }
     let mut still_closed =
         if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
     if action == Action::Resume && undoing.is_empty() {
@@ -85,7 +101,9 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
         undone: undone.len(),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
-        held: undoing.count_held(call, &grants),
+        suspended: shared_count,
+        suspended_names: shared_names,
+        held: undoing.count_held(call, &[&grants[..], &suspended].concat()),
         already: selected.count_as_wanted(state, action),
         ended: if action == Action::Resume && undoing.is_empty() { selected.count_ended(state) } else { 0 },
         revoked,
@@ -94,7 +112,11 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     };
     // A mission that one of the devices joins after the preview must not be hit unseen.
     let others: Vec<_> = summary.other_missions.iter().map(ToString::to_string).collect();
-    summary.fingerprint = Hash::of(&[&summary.fingerprint.0, others.join("\n").as_bytes()]);
+    summary.fingerprint = Hash::of(&[
+        &summary.fingerprint.0,
+        &Vec::from_iter(suspended.iter().flat_map(|it| it.0)),
+        others.join("\n").as_bytes(),
+    ]);
     if skip_unknown {
         (summary.skipped, summary.skipped_count) = (unknown.listed, unknown.count);
     } else {
@@ -105,7 +127,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         return answer(call, request, summary);
     }
 
-    let is_empty = devices.is_empty() && grants.is_empty() && undoing.is_empty();
+    let is_empty = devices.is_empty() && grants.is_empty() && suspended.is_empty() && undoing.is_empty();
     // A suspension goes on without the revoked: they get nothing anyway, and the others must not wait.
     if action == Action::Resume || is_empty {
         check_none_revoked(state, &selection.targets)?;
@@ -113,7 +135,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if is_empty && revoked > 0 {
         return Err(check::refused("all that the selection matches is revoked for good"));
     }
-    check_subject_count(devices.len() + grants.len())?;
+    check_subject_count(devices.len() + grants.len() + suspended.len())?;
     if preview {
         return if action == Action::Revoke {
             with_count(call, selected.dropped_queues(state), summary)
@@ -123,7 +145,10 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     }
     check_as_shown(shown, summary.fingerprint)?;
     let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
-    if undoing.is_empty() && restrictions().all(|restriction| restriction.is_revoked()) {
+    if undoing.is_empty()
+        && suspended.is_empty()
+        && restrictions().all(|restriction| restriction.is_revoked())
+    {
         // Commits go in order, so the last of them speaks for all.
         let last_revoked = restrictions().map(|restriction| restriction.revoked).max();
         let say_so = move |call: &mut Call| {

@@ -39,6 +39,8 @@ pub(super) struct Selected {
     devices: BTreeSet<DeviceIndex>,
     /// One grant for each edge.
     edges: BTreeSet<GrantIndex>,
+    /// The further edges that the key has issued, but not alone: others have too, or it has before `since`.
+    shared: BTreeSet<GrantIndex>,
     /// Those that were named.
     missions: BTreeSet<MissionIndex>,
 }
@@ -54,8 +56,19 @@ impl Selected {
             selected.add_issued(state, name, selection)?;
         }
         lost::name_the_doubtful(state, selection, &selected.devices, &mut unknown);
-        check_subject_count(selected.devices.len() + selected.edges.len())?;
+        check_subject_count(selected.devices.len() + selected.edges.len() + selected.shared.len())?;
         Ok((selected, unknown))
+    }
+
+    pub(super) fn include_shared(&mut self) {
+        self.edges.append(&mut self.shared);
+    }
+
+    /// A revocation would destroy mail that may be good, so it only suspends these.
+    pub(super) fn take_shared(&mut self, state: &State) -> Self {
+        let mut shared = Self::of_grants(&std::mem::take(&mut self.shared) - &self.edges);
+        shared.leave_out_revoked(state);
+        shared
     }
 
     /// The devices and grants that each part of the selection means, with the cause that it gives their suspension.
@@ -76,11 +89,10 @@ impl Selected {
             _ = parts.entry(cause).or_default().add(state, target);
         }
         if let Some(name) = &selection.issued_by {
-            let first_key = state.operators.named(name).first().copied();
-            let cause = state.cause("operator", first_key.map_or(name, |key| state.operators.name(key)));
-            parts.entry(cause).or_default().add_issued(state, name, selection)?;
+            parts.entry(cause_of_operator(state, name)).or_default().add_issued(state, name, selection)?;
         }
         let subjects = |(cause, mut part): (Bytes, Self)| {
+            part.include_shared();
             part.leave_out_revoked(state);
             (cause, part.subjects(state))
         };
@@ -262,11 +274,15 @@ impl Selected {
         };
         let (devices, grants) = (directory.devices().indexed(), directory.grants().indexed());
         let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
-        let edges =
-            grants.filter(|(index, grant)| is_hit(&grant.issue) && directory.edges().is_latest(*index));
+        let hits = |index: GrantIndex| directory.issues(index).map(|it| is_hit(&it));
+        let edges = grants
+            .map(|(index, _)| index)
+            .filter(|it| hits(*it).any(|hit| hit) && directory.edges().is_latest(*it));
+        let (own, shared): (Vec<_>, Vec<_>) = edges.partition(|it| hits(*it).all(|hit| hit));
         // Building a set from sorted rows is many times faster than inserting each.
         self.devices.append(&mut devices.map(|(index, _)| index).collect());
-        self.edges.append(&mut edges.map(|(index, _)| index).collect());
+        self.edges.append(&mut own.into_iter().collect());
+        self.shared.append(&mut shared.into_iter().collect());
         // To reopen an edge is to grant it, though the grant keeps its first issuer.
         let own = (1..).map_while(|number| state.revocations.get(number)).filter(|it| is_hit(&it.issue));
         for reopening in own.flat_map(|it| it.measures()).filter(|it| it.kind() == MeasureKind::ReopenGrant) {
@@ -278,6 +294,11 @@ impl Selected {
         }
         Ok(())
     }
+}
+
+pub(super) fn cause_of_operator(state: &State, name: &str) -> Bytes {
+    let first_key = state.operators.named(name).first().copied();
+    state.cause("operator", first_key.map_or(name, |key| state.operators.name(key)))
 }
 
 /// Tells the acts that `issued_by` and `since` mean.

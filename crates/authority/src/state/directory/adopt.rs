@@ -179,6 +179,9 @@ impl Directory {
                 }
             }
         }
+        if let Some(index) = self.grants().by_id(id) {
+            self.adopt_issues(index, grant, operators);
+        }
     }
 
     /// If either is revoked, one replaced the other. Two live devices both need a name to be revoked by.

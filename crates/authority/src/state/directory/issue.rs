@@ -254,7 +254,10 @@ impl Directory {
         }
         for index in grants {
             if self.grants.extend(index, term) {
-                self.grants.edit(index).issue = issue;
+                match self.is_replaying_release {
+                    true => self.grants.edit(index).issue = issue,
+                    false => self.set_issue(index, issue),
+                }
                 self.publish_grant(index);
                 let Grant { sender, recipient, .. } = self.grants[index];
                 let dormant = Vec::from_iter(self.edges().dormant_grants(sender, recipient));
@@ -274,6 +277,9 @@ impl Directory {
         }
         if !restriction.is_suspended() {
             self.grant((sender, recipient), self.grants.term(latest), 0, issue, not_before);
+            if let Edge::Granted(own) = self.edges().edge(sender, recipient) {
+                self.add_earlier_issues(own, self.earlier_issues(latest).to_vec());
+            }
         } else if !self.is_replaying_release
             && edges.is_holding(grant)
             && edges.dormant_grants(sender, recipient).next().is_none()

@@ -16,6 +16,7 @@ mod history;
 mod holds;
 mod imports;
 mod issue;
+mod issuers;
 mod joinings;
 mod last_reports;
 mod leavings;
@@ -45,6 +46,7 @@ use history::History;
 use holds::Holds;
 pub(crate) use holds::{ROSTER, RULE};
 use imports::Imports;
+pub(crate) use issuers::EarlierIssues;
 pub(crate) use joinings::Joinings;
 pub(crate) use leavings::Footing;
 use leavings::Leavings;
@@ -61,6 +63,7 @@ pub(crate) struct Directory {
     holds: Holds,
     pub imports: Imports,
     pub(super) joinings: Joinings,
+    pub(super) earlier_issues: EarlierIssues,
     numbers: Numbers,
     history: History,
     unwritten_lists: BTreeSet<DeviceIndex>,
@@ -85,6 +88,7 @@ impl Directory {
             missions: Missions::open(&records, &added, names),
             holds: Holds::default(),
             joinings: Joinings::default(),
+            earlier_issues: EarlierIssues::default(),
             unwritten_lists: BTreeSet::new(),
             is_replaying_release: false,
             devices: Devices::open(records.devices, records.partitions),

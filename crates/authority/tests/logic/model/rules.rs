@@ -78,6 +78,8 @@ struct Edge {
     /// The last end to which it was brought forward.
     limit: Option<u64>,
     issue: Issue,
+    /// All that it has had, as of the last command.
+    issues: Vec<Issue>,
 }
 
 #[derive(Clone)]
@@ -161,6 +163,7 @@ impl Edge {
             ended_at: None,
             released_on: None,
             limit: None,
+            issues: vec![issue],
             issue,
         }
     }
@@ -344,6 +347,10 @@ impl Model {
         next.follow_rules();
         next.review_holds(&self.missions, Issue { by: operator, step }, next.today > self.today);
         next.pass_edges_on();
+        next.edges
+            .values_mut()
+            .filter(|it| !it.issues.contains(&it.issue))
+            .for_each(|it| it.issues.push(it.issue));
         *self = next;
         Ok(())
     }
@@ -629,7 +636,7 @@ impl Model {
     fn restrict(&mut self, action: Action, selectors: &[Selector], step: Step) -> Result<(), Refusal> {
         let (mut phones, mut edges, mut has_undone) = (BTreeSet::new(), BTreeSet::new(), false);
         let (mut phone_causes, mut edge_causes) = (BTreeMap::new(), BTreeMap::new());
-        let mut missions = self.missions.clone();
+        let (mut missions, mut shared) = (self.missions.clone(), Vec::new());
         for selector in selectors {
             match *selector {
                 Selector::Device(name) => {
@@ -646,9 +653,15 @@ impl Model {
                 Selector::IssuedBy { operator, since } => {
                     let is_hit = |issue: Issue| issue.by == operator && Some(issue.step) > since;
                     phones.extend(self.phones().filter(|(_, phone)| is_hit(phone.issue)).map(|(id, _)| id));
-                    edges.extend(
-                        self.edges.iter().filter(|(_, edge)| is_hit(edge.issue)).map(|(ends, _)| ends),
-                    );
+                    for (ends, edge) in
+                        self.edges.iter().filter(|(_, it)| it.issues.iter().copied().any(is_hit))
+                    {
+                        if action != Action::Revoke || edge.issues.iter().copied().all(is_hit) {
+                            edges.insert(*ends);
+                        } else if !edge.status.is_revoked() {
+                            shared.push((*ends, cause(*selector)));
+                        }
+                    }
                     edges.extend(self.reopenings.iter().filter(|it| is_hit(it.1)).map(|it| it.0));
                     let is_invited =
                         |name| self.people[name].phones.last().is_some_and(|it| is_hit(it.issue));
@@ -664,8 +677,13 @@ impl Model {
         }
         let statuses = phone_causes.keys().map(|phone| self.status(*phone));
         let mut statuses = statuses.chain(edge_causes.keys().map(|ends| self.edges[ends].status));
-        require(has_undone || statuses.any(|status| action == Action::Revoke || !status.is_revoked()))?;
+        require(
+            has_undone
+                || !shared.is_empty()
+                || statuses.any(|status| action == Action::Revoke || !status.is_revoked()),
+        )?;
         self.missions = missions;
+        shared.into_iter().for_each(|(ends, causes)| self.restrict_edge(ends, Action::Suspend, causes, step));
         phone_causes
             .into_iter()
             .for_each(|(phone, causes)| self.phone_mut(phone).status.take(action, causes, step));
