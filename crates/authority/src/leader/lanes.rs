@@ -66,12 +66,20 @@ impl Lanes {
         };
         // An import goes on being issued after its request, or its leader, is gone.
         let (issued, activated) = state.directory.imports.progress();
+        // A file's rows are first judged against leavings when they are read. So grants wait for the changes to missions
+        // that are ahead of them, though later ones do not wait for grants.
+        let are_missions_settled = is_clear(Lane::Roster) && is_clear(Lane::Missions);
         let may_enter = match lane {
             Lane::Missions => is_clear(Lane::Missions),
-            Lane::Roster => is_clear(Lane::Roster) && is_clear(Lane::Missions),
-            Lane::Grants => is_clear(Lane::GrantSync),
-            Lane::MissionGrants => is_clear(Lane::Missions) && is_clear(Lane::GrantSync),
-            Lane::GrantSync => is_clear(Lane::GrantSync) && is_clear(Lane::Grants) && issued == activated,
+            Lane::Roster => are_missions_settled,
+            Lane::Grants => are_missions_settled && is_clear(Lane::GrantSync),
+            Lane::MissionGrants => are_missions_settled && is_clear(Lane::GrantSync),
+            Lane::GrantSync => {
+                are_missions_settled
+                    && is_clear(Lane::GrantSync)
+                    && is_clear(Lane::Grants)
+                    && issued == activated
+            }
         };
         may_enter.then(|| match lane {
             Lane::Roster => Place { second: Some(Box::new(self.take(lane))), ..self.take(Lane::Missions) },

@@ -84,7 +84,7 @@ impl Outlook {
             is_off_roster |= tag == ROSTER;
             let Some(mission) = directory.missions().by_tag(tag) else { continue };
             let Some(own) = self.membership(directory, recipient, mission) else {
-                have_left_together |= directory.missions().membership(recipient, mission).is_some()
+                have_left_together |= self.leavings.contains(&(recipient, mission))
                     || leavings.number_of(recipient, tag) >= Some(hold.number);
                 continue;
             };

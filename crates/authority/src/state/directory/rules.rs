@@ -55,6 +55,8 @@ pub(super) enum Shift {
 pub(crate) struct Outlook {
     /// Each list is sorted by mission.
     memberships: BTreeMap<DeviceIndex, Vec<Membership>>,
+    /// Also the leavings of those who were no members.
+    pub(super) leavings: BTreeSet<(DeviceIndex, MissionIndex)>,
     rules: BTreeMap<MissionIndex, Rule>,
     /// Whether the rules say anew who may talk, and do not only change their ends or terms.
     sets_talk: bool,
@@ -68,6 +70,7 @@ pub(crate) struct Outlook {
 impl Outlook {
     pub(crate) const PRESENT: &Self = &Self {
         memberships: BTreeMap::new(),
+        leavings: BTreeSet::new(),
         rules: BTreeMap::new(),
         sets_talk: false,
         leavers: BTreeMap::new(),
@@ -89,7 +92,15 @@ impl Outlook {
         suspensions
             .extend(rules.keys().filter(|_| sets_talk).map(|mission| (Footing::Rule(*mission), false)));
         let relisted = change.relisted.iter().copied().collect();
-        Self { memberships: BTreeMap::new(), rules, sets_talk, leavers, relisted, suspensions }
+        Self {
+            memberships: BTreeMap::new(),
+            leavings: BTreeSet::new(),
+            rules,
+            sets_talk,
+            leavers,
+            relisted,
+            suspensions,
+        }
     }
 
     /// Takes the moves of one device.
@@ -100,6 +111,7 @@ impl Outlook {
         for Move { mission, part, .. } in moves {
             if let Some(mission) = missions.by_name(mission) {
                 part.enter(own, mission, Issue { by: UNKNOWN_OPERATOR, at: Time(0) });
+                self.leavings.extend((*part == Part::Outsider).then_some((device, mission)));
                 let footing = Footing::Membership(device, mission);
                 let is_in_doubt =
                     || self.suspensions.contains_key(&footing) || directory.leavings().is_suspended(footing);

@@ -62,7 +62,9 @@ impl History {
                 (&after - &before).len(),
                 before.difference(&after).filter(|ends| !model.has_lapsed(**ends)).count(),
             );
-            agree((preview.ended, preview.reopened), done, || "the preview is not what is done".into())?;
+            agree((preview.ended, preview.reopened), done, || {
+                format!("the preview is not what is done, from {before:?} held to {after:?}")
+            })?;
         }
         match (answer, expected) {
             (Ok(()), Ok(())) => Ok(()),
@@ -159,8 +161,8 @@ fn a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_log
 }
 
 #[test]
-fn the_model_agrees_on_a_regrant_beside_a_move_a_limited_keys_roster_and_a_release_before_an_outage() {
-    for seed in [100_519, 103_353, 104_757] {
+fn the_model_agrees_on_the_seeds_that_have_found_bugs() {
+    for seed in [100_519, 103_353, 104_757, 200_835, 204_976] {
         play(Dice::eventful(seed), seed, &mut String::new());
     }
 }

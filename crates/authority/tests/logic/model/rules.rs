@@ -389,7 +389,8 @@ impl Model {
                 edge.has_departed((from, to), missions) && !has_moved_since(from) && !has_moved_since(to)
             };
             let is_by_rule = edge.is_withdrawn || edge.explicit_day < edge.until_day;
-            let is_cut_short = permitted < edge.until_day
+            let is_cut_short = edge.is_withdrawn
+                || permitted < edge.until_day
                 || limit.is_some_and(|it| permitted <= it && (is_by_rule || is_for_leaving(it)));
             let stays_held = edge.held_since.is_some() && (is_by_rule || limit.is_some());
             let is_permitted = (self.today < permitted || !(is_cut_short || stays_held))

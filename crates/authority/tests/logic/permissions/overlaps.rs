@@ -135,6 +135,6 @@ fn a_missions_grant_gives_nothing_to_one_who_has_just_left() {
 fn an_import_opens_an_edge_that_is_held_after_its_plan() {
     let mut rig = ridge();
     let import = regrant_after_revocation(&mut rig, grant_rows(&[("ana", "ben"), ("ana", "hq")]));
-    overlap(&mut rig, [Request::SetMissions(rule("ridge", Talk::None)), import]);
+    overlap(&mut rig, [import, Request::SetMissions(rule("ridge", Talk::None))]);
     assert!(rig.is_open("ana", "hq"));
 }
