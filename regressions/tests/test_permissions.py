@@ -721,3 +721,24 @@ def test_undoing_a_stolen_keys_renewal_destroys_no_good_mail(net, control):
     for action in ("revoke", "resume"):
         net.op(action, "--issued-by", "kim", "--yes", must=False)
     assert net.recv("ana").texts == ["orders"]
+
+
+@open_bug("permit-34")
+def test_a_release_by_the_true_time_frees_nothing_that_came_later_while_clocks_were_behind(deploy, control):
+    net, relays = deploy(partitions=16, start=False), [f"{zone}-0" for zone in ("north", "south", "west")]
+    machines = Machines(net, *net.nodes, *relays)
+    machines.shift_clocks(0 if control else -3600)
+    net.found()
+    net.first_relays(relays)
+    net.pair("ana", "hq")
+    lost = int(time.time())
+    time.sleep(3)
+    net.send("ana", "hq", "forged")
+    net.op("revoke", "--device", "ana", "--yes")
+    machines.shift_clocks(0)
+    time.sleep(7)
+    net.op("authority", "confirm-time")
+    time.sleep(12)
+    net.settle()
+    net.op("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes", must=False)
+    assert not net.recv("hq").texts

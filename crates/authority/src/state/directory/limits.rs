@@ -62,12 +62,14 @@ impl Limits {
 }
 
 impl Directory {
-    /// The limit at which the grant ends. A new phone has its term from the grant before it.
+    /// The limit at which the grant ends. A new phone has its term from the grant before it, and a regrant has not.
     pub(super) fn present_limit(&self, grant: &Grant) -> Option<Limit> {
         let limits = Some(&self.holds().limits).filter(|it| !it.whole.is_empty())?;
-        let all = self.edges().grants_between(grant.sender, grant.recipient);
-        let last = all.filter_map(|it| limits.on(self.grants()[it].id)).max_by_key(|it| it.number);
-        last.filter(|it| it.end == grant.not_after)
+        let all = || self.edges().grants_between(grant.sender, grant.recipient).map(|it| &self.grants()[it]);
+        let last = all().filter_map(|it| limits.on(it.id)).max_by_key(|it| it.number);
+        last.filter(|it| {
+            it.end == grant.not_after && all().all(|other| other.restriction.revoked < it.number)
+        })
     }
 
     /// One measure for each of the ends.
