@@ -245,6 +245,7 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
     let (keys, answers): (Vec<_>, Vec<_>) = keys.into_iter().zip(answers).filter(is_listed).unzip();
     let mut silent = roster.voters;
     silent.retain(|voter| voter.key != node.key && !keys.contains(&voter.key));
+    node.misses.send_replace(silent.iter().map(|voter| voter.key).collect());
     node.probe_rounds.fetch_add(1, Ordering::Relaxed);
     Ok(Round { answers, answered: keys, silent })
 }
@@ -253,8 +254,11 @@ async fn ask(node: &Node, peer: &Contact) -> Option<ProbeAnswer> {
     let asked = BootTime::now();
     let answer = timeout(PROBE_TIME_MAX, probe(&node.host, peer)).await.ok().and_then(Result::ok);
     let index = |position: Position| position.last.map_or(0, |last| last.index);
-    let news =
-        answer.as_ref().map(|it| NodeNews { version: it.version.clone(), saved: it.durable.map(index) });
+    let news = answer.as_ref().map(|it| NodeNews {
+        version: it.version.clone(),
+        saved: it.durable.map(index),
+        misses: it.misses.clone(),
+    });
     let (key, own_saved) = (peer.key, index(node.log.durable_position()));
     node.host.run(move |host| host.logic.hear_node(key, news, own_saved, BootTime::now()));
     let answer = answer?;

@@ -46,6 +46,8 @@ pub(crate) struct Node {
     is_in_doubt: AtomicBool,
     pub damage: Damage,
     pub probe_rounds: AtomicU64,
+    /// The voters that did not answer in the last round.
+    pub misses: watch::Sender<Vec<PublicKey>>,
     was_in_use: AtomicBool,
     pub dir: PathBuf,
     pub data: PathBuf,
@@ -72,6 +74,7 @@ impl Node {
             raft: OnceLock::new(),
             backup: watch::Sender::new(backup),
             restarts: watch::Sender::new(None),
+            misses: watch::Sender::default(),
             reach: watch::Sender::new(reach),
             is_in_doubt: true.into(),
             data: folder.data(),

@@ -7,7 +7,7 @@ use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use postern_authority::{KeptTime, ListNumber};
-use postern_wire::Time;
+use postern_wire::{PublicKey, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::histories::Holding;
@@ -76,6 +76,9 @@ pub(crate) struct ProbeAnswer {
     /// The last in what it holds.
     #[serde(deserialize_with = "or_default")]
     pub checkpoint: u64,
+    /// The voters that did not answer its last probes.
+    #[serde(deserialize_with = "or_default")]
+    pub misses: Vec<PublicKey>,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {

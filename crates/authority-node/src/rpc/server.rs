@@ -93,6 +93,7 @@ impl Session<'_> {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime: BootTime::now() - self.node.started,
             is_new,
+            misses: self.node.misses.borrow().clone(),
         })
     }
 

@@ -152,7 +152,8 @@ fn check_deadline(device: &Client, deadline: Timestamp, timeout: Duration) -> Re
         device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
     }
     match device.time() {
-        None => Err(unfinished(postern_device::Error::TimeUnknown)),
+        // Not *unfinished*, which would tell a script that the bundle is in the outbox.
+        None => Err(postern_device::Error::TimeUnknown.into()),
         Some(now) if authority_time(deadline) <= now => {
             bail!("it expired at {deadline}, so nothing is queued")
         }

@@ -267,7 +267,8 @@ fn members(request: NodeRequest, save: bool, context: &Context) -> Result<()> {
     if save {
         let mut profile = admin.profile().clone();
         let contact = |node: &Member| Contact { address: node.address.clone(), key: node.key };
-        profile.set_authorities(members.iter().map(contact).collect());
+        // Every node in the file counts towards the majority that must confirm a leader.
+        profile.set_authorities(members.iter().filter(|node| node.voter).map(contact).collect());
         profile.save(context.admin_file()?)?;
     }
     context.out.list(&members, ["zone", "address", "role", "entries behind", "key"], |node| {

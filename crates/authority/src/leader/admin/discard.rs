@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use postern_admin::{DiscardQuarantine, Error, Restricted};
-use postern_wire::Hash;
+use postern_admin::{DiscardQuarantine, Error, Response, Restricted};
 use postern_wire::pb::MeasureKind;
+use postern_wire::{GrantId, Hash, RequestId};
 
-use super::call::{Call, Outcome};
+use super::call::{Call, Outcome, done};
 use super::check::{self, Faults};
 use super::quarantine::{QuarantineOrder, is_quarantined, stopped_by_number};
 use super::restrict::answer;
@@ -44,6 +44,8 @@ pub(super) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
     };
     if !preview && state.revocations.number_of(request).is_some() {
         return answer(call, request, Restricted::default());
+    } else if let Some(earlier) = pending_discard(state, &devices, grant)?.filter(|_| summary.edges == 0) {
+        return if preview { done(Response::Restricted(summary)) } else { answer(call, earlier, summary) };
     } else if summary.edges == 0 {
         return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));
     }
@@ -56,6 +58,21 @@ pub(super) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
         shown,
     };
     order.count_and_log(call, grants, summary)
+}
+
+/// The request by which an earlier attempt has discarded mail of these devices, if that is not committed yet.
+fn pending_discard(
+    state: &State,
+    devices: &[String],
+    grant: Option<GrantId>,
+) -> Result<Option<RequestId>, Error> {
+    let (directory, revocations) = (&state.directory, &state.revocations);
+    let senders: Vec<_> =
+        devices.iter().map(|it| super::lookup::sender(state, it, grant)).collect::<Result<_, _>>()?;
+    let mut sent = senders.into_iter().flat_map(|it| directory.edges().grants_from_name(it));
+    let pending = revocations.last_pending(&[MeasureKind::DiscardQuarantine]);
+    let pending = pending.filter(|_| sent.any(|it| revocations.is_discarded(directory.grants()[it].id)));
+    Ok(pending.and_then(|it| revocations.get(it)).map(|it| it.request))
 }
 
 /// Relays free whole edges, so a discard would take what a release has freed and nobody has collected yet.

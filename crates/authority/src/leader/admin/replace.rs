@@ -51,9 +51,15 @@ fn slow_replacement(call: &Call, phone: DeviceIndex) -> Option<SlowReplacement> 
     let is_slow = revocation.committed_at.is_none_or(|at| at - revocation.issue.at >= REOPENING_GAP);
     let is_unreported =
         |at| call.reign.unreported_replacements.contains(&number) && now - at <= UNFINISHED_WITHIN;
-    let is_unfinished =
+    let is_unheard =
         revocation.issue.by == call.operator && revocation.committed_at.is_none_or(is_unreported);
-    is_slow.then_some(SlowReplacement { revocation: number, request: revocation.request, is_unfinished })
+    // After a quick commit the command may have timed out before its answer, or have printed the invite and died.
+    let is_unfinished = is_slow && is_unheard;
+    (is_slow || is_unheard).then_some(SlowReplacement {
+        revocation: number,
+        request: revocation.request,
+        is_unfinished,
+    })
 }
 
 pub(super) fn one(

@@ -86,6 +86,9 @@ pub(super) fn diagnose(view: View) -> Findings {
     }
     problems.extend(outdated_relays(view));
     problems.extend(authority.iter().filter_map(node_problem));
+    let unseen = unseen_node_problems(view);
+    let are_nodes_sound = unseen.is_empty();
+    problems.extend(unseen);
     let is_counted = |relay| match conditions.of(relay) {
         Condition::Unheard => true,
         Condition::Silent => false,
@@ -102,7 +105,8 @@ pub(super) fn diagnose(view: View) -> Findings {
         let message = "there is no device yet; invite one with `postern device add NAME --mission MISSION`";
         notes.push(problem("no_devices", message, None));
     }
-    let diagnosis = verdict::judge(view, &survey, &conditions, &authority, problems.is_empty());
+    let diagnosis =
+        verdict::judge(view, &survey, &conditions, (&authority, are_nodes_sound), problems.is_empty());
     Findings { diagnosis, problems, notes, authority, survey, conditions }
 }
 
@@ -116,6 +120,29 @@ fn authority_nodes(view: View) -> Vec<AuthorityNode> {
         AuthorityNode { zone: node.zone.clone(), address: node.address.clone(), state, version }
     };
     view.members.unwrap_or(&view.state.roster.authorities).iter().map(describe).collect()
+}
+
+/// Faults that stop nothing while every node runs, and the authority with the next one that fails.
+fn unseen_node_problems(view: View) -> Vec<Problem> {
+    let members = view.members.unwrap_or(&view.state.roster.authorities);
+    let find = |key| members.iter().find(|node| node.key == key);
+    let own = find(view.own_key).filter(|_| view.nodes.is_own_disk_behind()).map(|node| {
+        let zone = argument(&node.zone);
+        let message =
+            format!("the authority node in {zone} leads, but has stopped saving its log; check its disk");
+        problem("authority_node_behind", message, None)
+    });
+    let apart =
+        view.nodes.apart(|key| find(key).is_some()).and_then(|(one, other)| find(one).zip(find(other)));
+    let apart = apart.map(|(one, other)| {
+        let (from, to, address) = (argument(&one.zone), argument(&other.zone), &other.address);
+        let message = format!(
+            "the authority node in {from} does not reach the one in {to} ({address}), so they could elect no \
+             leader; check the firewall and the routes between them"
+        );
+        problem("authority_nodes_apart", message, None)
+    });
+    own.into_iter().chain(apart).collect()
 }
 
 fn node_problem(AuthorityNode { zone, address, state, .. }: &AuthorityNode) -> Option<Problem> {

@@ -31,7 +31,7 @@ pub(super) fn judge(
     view: View,
     survey: &Survey,
     conditions: &Conditions,
-    authority: &[AuthorityNode],
+    authority: (&[AuthorityNode], bool),
     has_no_problem: bool,
 ) -> Diagnosis {
     let total = survey.copies.partitions;
@@ -116,11 +116,12 @@ fn is_settling(view: View, conditions: &Conditions) -> bool {
 fn margin(
     view: View,
     conditions: &Conditions,
-    authority: &[AuthorityNode],
+    (authority, are_nodes_sound): (&[AuthorityNode], bool),
     tally: &Tally,
 ) -> (Option<usize>, &'static str) {
     let is_out = |node: &&AuthorityNode| matches!(node.state, NodeState::Silent | NodeState::Behind);
-    let lacks_node = authority.len() - authority.iter().filter(is_out).count() <= authority.len() / 2 + 1;
+    let lacks_node = !are_nodes_sound
+        || authority.len() - authority.iter().filter(is_out).count() <= authority.len() / 2 + 1;
     let is_up = |relay| {
         conditions.of(relay) > Condition::CutFromAuthority
             && conditions.of(relay) != Condition::OutOfService

@@ -66,7 +66,9 @@ fn a_preview_tells_of_a_replacement_that_may_be_repeated() {
         preview.slow_replacement.map(|it| it.is_unfinished)
     };
     let quick = rig.replacement("ana", false);
-    rig.obey(quick);
+    let Response::DeviceReplaced(quick) = rig.obey(quick) else { panic!("another answer") };
+    assert_eq!(is_unfinished(&mut rig), Some(false));
+    rig.await_commit(quick.revocation);
     assert_eq!(is_unfinished(&mut rig), None);
 
     rig.relays[0].silent = true;
