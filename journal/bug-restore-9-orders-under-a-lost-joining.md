@@ -13,7 +13,12 @@ Such an order is also stored, rather than refused, once it is 5 s old, so that i
 
 **Tests.** `an_order_whose_joining_an_unnoticed_rollback_has_lost_is_not_handed_over_and_holds_up_nothing` and `an_order_from_before_a_restore_is_kept_while_its_grant_is_too_short_to_tell`.
 
-**What is left.** If the lost joining is the *sender's*, and an explicit grant keeps the edge open, her order is delivered. A sender need not be a member, and neither the order nor the relay records that she
-was one, so it cannot be told from any other such order. `mission leave` stops it. The same holds for a recipient in over 64 missions after an unnoticed rollback.
+**The rest.** An order still passed if the lost joining was the *sender's*, or the recipient was in over 64 missions after an unnoticed rollback. Both had one cause: an outsider may write to a mission too,
+and nothing recorded which kind an order had been. Now the first custodian notes that the grant showed both ends as members, and the note goes with every copy. Such an order needs a grant that still does,
+and even a shortened list has the missions that both ends share. The sender cannot say it in the envelope, since release 0.3.0 refuses a flag that it does not know.
 
-**Cost.** Three bytes in each grant. An order that waits in doubt holds its edge until it expires, or its sender joins the mission.
+**Tests of that.** `a_members_order_ends_with_either_ends_lost_joining_and_an_outsiders_does_not`, and the scenes for a sender's joining and for 65 missions.
+
+**What cannot be told.** An order that reaches a relay only after the loss, or only relays that never heard of the joining, is an outsider's bundle in every respect, and is handed over as one, with no mission.
+
+**Cost.** Three bytes in each grant and in each copy of an order, and one bit in its record. An order that waits in doubt holds its edge until it expires, or its sender joins the mission.

@@ -34,20 +34,32 @@ pub struct Terms {
 /// What a grant says of orders.
 #[derive(Debug)]
 pub struct Missions {
-    /// Those that both ends are in.
+    /// Those that the edge takes orders for. The sender is in the first `joined`, and writes to the rest from outside.
     tags: Box<[MissionTag]>,
+    joined: u32,
     listing: pb::Listing,
     restored_at: Time,
 }
 
 impl Missions {
     pub fn of(grant: &pb::Grant) -> Self {
-        let tags = MissionTag::list(grant.missions()).collect();
-        Self { tags, listing: grant.listing(), restored_at: Time(grant.restored_at) }
+        let is_joined = |tag: &MissionTag| MissionTag::list(&grant.outside_of).all(|other| other != *tag);
+        let (own, others): (Vec<_>, Vec<_>) = MissionTag::list(grant.missions()).partition(is_joined);
+        let (joined, tags) = (own.len() as u32, [own, others].concat().into());
+        Self { tags, joined, listing: grant.listing(), restored_at: Time(grant.restored_at) }
     }
 
     pub fn listed(&self) -> impl Iterator<Item = MissionTag> {
         self.tags.iter().copied()
+    }
+
+    /// Whether it shows both ends as members. An edition of release 0.3.0 does not tell members from outsiders.
+    pub fn shows_members(&self, mission: MissionTag) -> bool {
+        self.listing != pb::Listing::Unsaid && self.joined().any(|joined| joined == mission)
+    }
+
+    fn joined(&self) -> impl Iterator<Item = MissionTag> {
+        self.listed().take(self.joined as usize)
     }
 }
 
@@ -295,11 +307,14 @@ impl Gate {
     /// and ends as a notice if that lists all of the recipient's missions, or the order is from before a restore. If the
     /// grant is too short to tell, such an order goes on waiting. What an operator has released is exempt, since the
     /// grant of a sender that is gone lists nothing.
+    ///
+    /// `is_from_member` is what [`Missions::shows_members`] said when the order was admitted. Every later edition says
+    /// so too, however short, until one end leaves. One that does not has lost the joining of either end.
     pub fn check_order(
         &self,
         now: BootTime,
         terms: &Terms,
-        stamp: Stamp,
+        (stamp, is_from_member): (Stamp, bool),
         missions: &Missions,
         is_current: bool,
     ) -> Verdict<'_> {
@@ -310,21 +325,28 @@ impl Gate {
         // A return comes before the checkpoint that names the grants which follow from it.
         let is_settled =
             self.lease().is_some_and(|it| it.checkpoint().revocation == self.revocations.number());
-        if is_released || missions.listed().any(|listed| Some(listed) == stamp.mission) {
+        let is_its_mission = |tag| Some(tag) == stamp.mission;
+        let (is_listed, listing) = match is_from_member {
+            true => (missions.joined().any(is_its_mission), pb::Listing::All),
+            false => (missions.listed().any(is_its_mission), missions.listing),
+        };
+        if is_released || is_listed {
             Verdict::Release(permit)
         } else if !(is_current && is_settled) {
             Verdict::Wait(Reason::DirectoryBehind)
         } else {
-            match (missions.listing, stamp.received_at < missions.restored_at) {
+            match (listing, stamp.received_at < missions.restored_at) {
                 // Another custodian may have admitted it under an edition that only the next checkpoint names.
                 (pb::Listing::All, false) if !self.has_checkpoint_after(stamp.received_at) => {
                     Verdict::Wait(Reason::DirectoryBehind)
                 }
-                (pb::Listing::All, _) | (pb::Listing::Unsaid, true) => {
+                (pb::Listing::All, _) | (pb::Listing::Some | pb::Listing::Unsaid, true) => {
                     Verdict::Notice(Permit { until: None, is_for_leaving: true, ..permit })
                 }
                 (pb::Listing::Shared, true) => Verdict::Wait(Reason::DirectoryBehind),
-                (pb::Listing::Shared | pb::Listing::Unsaid, false) => Verdict::Release(permit),
+                (pb::Listing::Shared | pb::Listing::Some | pb::Listing::Unsaid, false) => {
+                    Verdict::Release(permit)
+                }
             }
         }
     }

@@ -179,6 +179,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let listing = match missions.memberships(grant.recipient).len() {
         count if count > LONG_LIST => pb::Listing::Shared,
         count if count == tags.len() && is_live && !is_held => pb::Listing::All,
+        _ if is_live && !is_held => pb::Listing::Some,
         _ => pb::Listing::Unsaid,
     };
     let earlier_phones =

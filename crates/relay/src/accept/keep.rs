@@ -60,6 +60,7 @@ impl Accepting<'_> {
                 .iter()
                 .fold(time, |time, (_, it)| self.custody.mail().arrival_time(time, it)),
             repeat: submit.repeat,
+            from_member: envelopes.iter().all(|(_, envelope)| self.is_members_order(envelope.header())),
         };
         let mut batches = Vec::new();
         for (ticket, envelope) in envelopes {
@@ -117,6 +118,11 @@ impl Accepting<'_> {
         self.send_copies(net, batches, &arrival);
     }
 
+    fn is_members_order(&self, header: &Header) -> bool {
+        let edge = self.custody.directory().edge(header.grant);
+        header.mission.is_some_and(|mission| edge.is_none_or(|edge| edge.missions.shows_members(mission)))
+    }
+
     /// The sender pays here for what its bundle will cost the recipient's stream.
     fn charge_for_order(&self, header: &Header) {
         let queue = self.custody.directory().queue(header.grant);
@@ -168,7 +174,7 @@ impl Accepting<'_> {
             };
             self.accepts.quorum.await_signals(peer, acceptances);
             let envelopes = envelopes.into_iter().map(|(envelope, _)| envelope.bytes().clone()).collect();
-            let Arrival { body, shared, received_at, repeat } = *arrival;
+            let Arrival { body, shared, received_at, repeat, from_member } = *arrival;
             link.ask(
                 net,
                 Request::Copy(pb::Copy {
@@ -181,6 +187,7 @@ impl Accepting<'_> {
                     shared,
                     on_one_line,
                     opens_run,
+                    from_member,
                 }),
             );
         }

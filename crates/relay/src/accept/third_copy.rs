@@ -25,6 +25,7 @@ struct Held {
     envelope: Envelope,
     body: Bytes,
     received_at: TimeBounds,
+    from_member: bool,
 }
 
 /// By when each is next looked at, and its acceptance.
@@ -81,6 +82,7 @@ impl Accepting<'_> {
             envelope: envelope.clone(),
             body: arrival.body.clone(),
             received_at: arrival.received_at,
+            from_member: arrival.from_member,
         };
         self.accepts.third_copies.0.insert((hedge_at, acceptance), held);
     }
@@ -106,7 +108,13 @@ impl Accepting<'_> {
             self.send_copies(
                 net,
                 batches,
-                &Arrival { body: &held.body, shared: false, received_at: held.received_at, repeat: false },
+                &Arrival {
+                    body: &held.body,
+                    shared: false,
+                    received_at: held.received_at,
+                    repeat: false,
+                    from_member: held.from_member,
+                },
             );
         }
     }

@@ -542,8 +542,14 @@ impl Stream {
         }
         let (mut is_done, rank) = (piece.is_last, piece.rank.time.0);
         let View { gate, now, .. } = context.view;
-        let verdict = if stamp.mission.is_some() && bundle.is_some() {
-            gate.check_order(now, &edge.terms, stamp, &edge.missions, context.has_current_directory)
+        let verdict = if let Some(order) = bundle.as_ref().filter(|_| stamp.mission.is_some()) {
+            gate.check_order(
+                now,
+                &edge.terms,
+                (stamp, order.is_from_member),
+                &edge.missions,
+                context.has_current_directory,
+            )
         } else {
             gate.check(now, &edge.terms, stamp)
         };

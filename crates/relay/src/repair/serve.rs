@@ -364,13 +364,14 @@ impl Answer {
                     data: chunk_data(&record),
                 })),
                 (Read::Bundle { shared }, _) => {
-                    let StoredBundle { envelope, received_at, received_after, body } =
+                    let StoredBundle { envelope, received_at, received_after, is_from_member, body } =
                         StoredBundle::parse(record, body.as_ref());
                     parts.push(Part::Copy(pb::Copy {
                         envelopes: vec![envelope.bytes().clone()],
                         body,
                         received_at: received_at.0,
                         received_after: received_after.0,
+                        from_member: is_from_member,
                         shared,
                         ..Default::default()
                     }));

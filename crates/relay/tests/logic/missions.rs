@@ -119,6 +119,31 @@ fn an_order_whose_joining_an_unnoticed_rollback_has_lost_is_not_handed_over_and_
 }
 
 #[test]
+fn a_members_order_ends_with_either_ends_lost_joining_and_an_outsiders_does_not() {
+    let loses_senders: fn(&mut pb::Grant) = |grant| grant.outside_of = MISSION.to_bytes();
+    let loses_recipients: fn(&mut pb::Grant) =
+        |grant| (grant.missions, grant.listing) = (None, pb::Listing::Shared.into());
+    for loss in [loses_senders, loses_recipients] {
+        for (listing, is_member, expected) in [
+            (pb::Listing::All, true, "not a member"),
+            (pb::Listing::Some, true, "not a member"),
+            (pb::Listing::All, false, "whole"),
+            (pb::Listing::Unsaid, true, "whole"),
+        ] {
+            let mut rig = rig();
+            let outside_of = if is_member { Default::default() } else { MISSION.to_bytes() };
+            reissue(&mut rig, |grant| (grant.listing, grant.outside_of) = (listing.into(), outside_of));
+            assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
+            assert_eq!(submit(&mut rig, bundle(2, None)), Ok(()));
+            reissue(&mut rig, loss);
+            rig.restart(1);
+            rig.run(1_000);
+            assert_handed(&mut rig, &[expected, "whole"]);
+        }
+    }
+}
+
+#[test]
 fn an_order_from_before_a_restore_is_kept_while_its_grant_is_too_short_to_tell() {
     let mut rig = rig();
     assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));

@@ -164,7 +164,8 @@ impl MailWriter<'_> {
         self.mail.directory.queue(grant)?.get(&place).filter(|entry| !entry.is_shrunk())?;
         let envelope = bundle.envelope.shrunk();
         let arrival = TimeBounds { early: bundle.received_after, late: bundle.received_at };
-        let at = record::append_envelope(self.store, Form::Shrunk, arrival, &envelope, &[]);
+        let at =
+            record::append_envelope(self.store, Form::Shrunk, arrival, bundle.is_from_member, &envelope, &[]);
         self.replace(grant, place, Entry::new(at, envelope.header(), arrival, None, true));
         Some(())
     }

@@ -84,12 +84,20 @@ pub(crate) struct Arrival<'a> {
     pub(crate) received_at: TimeBounds,
     /// Some relay may have had it before.
     pub(crate) repeat: bool,
+    /// As in [`pb::Copy`].
+    pub(crate) from_member: bool,
 }
 
 impl<'a> Arrival<'a> {
     pub(crate) fn of_copy(copy: &'a pb::Copy) -> Self {
         let received_at = TimeBounds { early: Time(copy.received_after), late: Time(copy.received_at) };
-        Self { body: &copy.body, shared: copy.shared, received_at, repeat: copy.repeat }
+        Self {
+            body: &copy.body,
+            shared: copy.shared,
+            received_at,
+            repeat: copy.repeat,
+            from_member: copy.from_member,
+        }
     }
 }
 
@@ -188,7 +196,14 @@ impl MailWriter<'_> {
         };
         // Recovery drops an envelope whose grant it does not find.
         self.mail.directory.save(self.store, Paper::Grant(header.grant));
-        let at = record::append_envelope(self.store, form, arrival.received_at, envelope, inline);
+        let at = record::append_envelope(
+            self.store,
+            form,
+            arrival.received_at,
+            arrival.from_member,
+            envelope,
+            inline,
+        );
         let entry = Entry::new(at, header, arrival.received_at, body, form == Form::Shrunk);
         self.index(header.grant, header.place, entry, arrival.repeat);
         Ok(if changes_run { Kept::Opening } else { Kept::New })
