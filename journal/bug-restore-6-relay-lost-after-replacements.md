@@ -14,4 +14,6 @@ the root key, and adds the nodes to those that it tries. It listens only to peer
 **Test.** `a_relay_that_knows_only_replaced_nodes_learns_the_way_from_its_peers`, on real processes.
 
 **Cost.** Two frames between relays, which release 0.3.0 ignores. A seized relay with a leaked key can now point a cut-off relay at a false leader, which took a replaced node's address before.
-A relay that no peer dials any more, because it has lost all its partitions and the peers have restarted, is still not found: write it off and add a new one.
+
+**The rest.** Nobody dialled a relay that had lost all its partitions, once its peers had restarted. Now the custodians of one partition, chosen by its id, keep a link to each such relay.
+That costs three idle links for each. The scene is `test_a_wiped_relay_that_keeps_no_partition_returns_after_all_nodes_were_replaced`.

@@ -1,6 +1,6 @@
 //! The signed placement, in a form for quick look-ups.
 
-use postern_wire::{IdMap, Partition, PublicKey, RelayId, WireError, pb};
+use postern_wire::{IdMap, IdSet, Partition, PublicKey, RelayId, WireError, pb};
 
 /// A bundle or a clearance counts once this many zones have fsynced it. Any as many then hold all that counts.
 pub(crate) const ZONES_NEEDED: usize = 2;
@@ -108,6 +108,20 @@ impl Layout {
     pub(crate) fn sources(&self, partition: Partition, own: RelayId) -> impl Iterator<Item = RelayId> {
         self.co_custodians(partition, own)
             .chain(self.former(partition).iter().copied().filter(move |relay| *relay != own))
+    }
+
+    /// The relays that keep no partition, so that nobody has a reason to dial them, and that `own` looks after.
+    /// Each has the custodians of one partition for that.
+    pub(crate) fn idle_wards(&self, own: RelayId) -> impl Iterator<Item = RelayId> {
+        let custodians = self.partitions.iter().flat_map(|it| &it.present);
+        let busy = IdSet::from_iter(custodians.map(|custodian| custodian.relay));
+        let is_ward = move |relay: &RelayId| {
+            let partition = u32::from(relay.0[0]).checked_rem(self.partitions().end);
+            !busy.contains(relay)
+                && !self.is_written_off(*relay)
+                && partition.is_some_and(|partition| self.custodian(partition, own).is_some())
+        };
+        self.members.keys().copied().filter(is_ward)
     }
 
     /// The newest epoch that changed the partition's custodians.

@@ -89,6 +89,8 @@ impl Repairing<'_> {
         }
         let sources = self.replicas.iter().flat_map(|(partition, _)| self.view.sources(partition));
         self.peers.set_co_custodians(&sources.collect());
+        // One that has lost the authority can ask the way only of a peer that dials it.
+        self.view.layout.idle_wards(self.view.own).for_each(|relay| self.peers.keep_dialling(relay));
         self.merges.hand_off = HandOff::default();
     }
 
