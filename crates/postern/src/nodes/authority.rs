@@ -2,12 +2,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use postern_admin::{ErrorKind, Member, NodeRequest, OperatorInfo, Request, Resumption};
+use postern_admin::{ErrorKind, Member, NodeRequest, Request, Resumption};
 use postern_authority_node::NewNode;
-use postern_operator::{Client, Contact, authority_time};
-use postern_wire::{Entropy, PublicKey, SigningKey};
+use postern_operator::{Contact, authority_time};
+use postern_wire::PublicKey;
 use serde_json::json;
 
+use super::certifier::Certifier;
 use crate::context::Context;
 use crate::files::{ensure_absent, read_root};
 use crate::human;
@@ -150,7 +151,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             let root = read_root(&root_key, &admin)?;
             // A restored authority may have lost the operator's own key.
             admin.act_as(&root);
-            let epoch = rotate(&mut admin, &root, retire_older)?;
+            let epoch = Certifier::new(&root, &root_key, out).rotate(&mut admin, retire_older)?;
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
         Command::Resume { root_key, yes } => resume(&root_key, yes, context),
@@ -169,49 +170,11 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     }
 }
 
-/// Returns the new key's epoch.
-fn rotate(admin: &mut Client, root: &SigningKey, retire_older: bool) -> Result<u32> {
-    // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
-    admin.ask::<OperatorInfo>(Request::WhoAmI)?;
-    let (status, plain) =
-        (admin.status()?, |epoch, key: &SigningKey| Request::rotate_signer(root, epoch, key, false));
-    let mut epoch = status.signer;
-    // Epochs have no gaps, and the nodes' folders may remember a retirement whose cards no relay has any more.
-    while Some(epoch + 1) < status.oldest_signer {
-        epoch = add_key(admin, epoch, plain)?;
-    }
-    if !retire_older {
-        return add_key(admin, epoch, plain);
-    }
-    // The first key retires all that the authority knows of, so the command may be cut short after that request.
-    let epoch = add_key(admin, epoch, |epoch, key| Request::begin_retirement(root, epoch, key))?;
-    // A rotation that a restore lost may have left another key of that epoch.
-    add_key(admin, epoch, |epoch, key| Request::rotate_signer(root, epoch, key, true))
-}
-
-/// Returns the epoch of the new key, which is later than `epoch`.
-fn add_key(admin: &mut Client, mut epoch: u32, request: impl Fn(u32, &SigningKey) -> Request) -> Result<u32> {
-    loop {
-        epoch += 1;
-        let Err(error) = admin.ask::<()>(request(epoch, &SigningKey::generate(&mut Entropy::from_os())))
-        else {
-            return Ok(epoch);
-        };
-        if error.kind != ErrorKind::Refused {
-            return Err(error.into());
-        }
-        // A relay that was heard meanwhile knew a later key.
-        match admin.status()?.signer {
-            newest if newest >= epoch => epoch = newest,
-            _ => return Err(error.into()),
-        }
-    }
-}
-
 fn resume(root_key: &Path, yes: bool, context: &Context) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     let root = read_root(root_key, &admin)?;
     admin.act_as(&root);
+    let mut certifier = Certifier::new(&root, root_key, out);
     let without = loop {
         let stands: Resumption = admin.ask(Request::ResumeAuthority { agreed: None })?;
         if !stands.is_closed {
@@ -220,7 +183,7 @@ fn resume(root_key: &Path, yes: bool, context: &Context) -> Result<()> {
                 "The authority is open, and waits for nobody.",
             );
         } else if stands.unheard.is_empty() && stands.unvouched.is_empty() && !stands.is_resumed {
-            rotate(&mut admin, &root, false)?;
+            certifier.rotate(&mut admin, false)?;
             continue;
         }
         out.note(stakes(&stands));
@@ -230,7 +193,7 @@ fn resume(root_key: &Path, yes: bool, context: &Context) -> Result<()> {
             break stands.unheard;
         }
     };
-    let epoch = rotate(&mut admin, &root, true)?;
+    let epoch = certifier.rotate(&mut admin, true)?;
     let text = format!(
         "The authority is open, and signs with key {epoch}. Make new invites in place of unused ones."
     );

@@ -1,6 +1,7 @@
 //! Setting up, running and managing the network's own nodes.
 
 pub(crate) mod authority;
+mod certifier;
 pub(crate) mod init;
 pub(crate) mod relay;
 mod write_off;
