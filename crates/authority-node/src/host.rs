@@ -95,6 +95,9 @@ impl Host {
                 }
             }
             self.links.drop_silent(&mut self.reactor);
+            if let Some(node) = self.links.take_estranged() {
+                self.logic.send_relay_to(&mut self.reactor, &node);
+            }
             // Raft's frames leave before the logic's poll, which may be long.
             self.reactor.flush();
             due = self.reactor.settle(&mut self.logic);

@@ -9,6 +9,9 @@ use postern_net::{Event, Reactor};
 use postern_wire::{BootTime, LinkId, Network, PublicKey, Service};
 use tokio::sync::{mpsc, oneshot};
 
+/// So many probes in a row that a peer hangs up on are not the work of a crash.
+const REBUFFS_IN_A_ROW: u32 = 3;
+
 /// Each has its own link to a peer, so that nothing small waits behind something large.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
@@ -38,6 +41,7 @@ struct Outgoing {
     waiting: VecDeque<oneshot::Sender<Bytes>>,
     /// When the last response came, or the wait for one began.
     heard: BootTime,
+    has_opened: bool,
 }
 
 pub(crate) struct Links {
@@ -45,11 +49,19 @@ pub(crate) struct Links {
     outgoing: BTreeMap<LinkId, Outgoing>,
     incoming: BTreeMap<LinkId, (PublicKey, mpsc::UnboundedSender<Bytes>)>,
     callers: mpsc::UnboundedSender<Caller>,
+    /// Peers that have shown their key and then hung up on a probe, and how often since their last answer.
+    rebuffs: BTreeMap<PublicKey, (Contact, u32)>,
 }
 
 impl Links {
     pub(crate) fn new(callers: mpsc::UnboundedSender<Caller>) -> Self {
-        Self { members: BTreeSet::new(), outgoing: BTreeMap::new(), incoming: BTreeMap::new(), callers }
+        Self {
+            members: BTreeSet::new(),
+            outgoing: BTreeMap::new(),
+            incoming: BTreeMap::new(),
+            callers,
+            rebuffs: BTreeMap::new(),
+        }
     }
 
     /// Only these keys may call.
@@ -73,8 +85,13 @@ impl Links {
             self.outgoing.iter().find(|(_, link)| link.lane == lane && link.peer == peer).map(|(id, _)| *id);
         let id = known.unwrap_or_else(|| reactor.dial(Service::Raft, &peer.address, Some(peer.key)));
         let heard = BootTime::now();
-        let link =
-            self.outgoing.entry(id).or_insert(Outgoing { peer, lane, waiting: VecDeque::new(), heard });
+        let link = self.outgoing.entry(id).or_insert(Outgoing {
+            peer,
+            lane,
+            waiting: VecDeque::new(),
+            heard,
+            has_opened: false,
+        });
         if link.waiting.is_empty() {
             link.heard = heard;
         }
@@ -91,12 +108,24 @@ impl Links {
             _ if !ours => return Some(event),
             Event::Frame { frame, .. } => self.deliver(id, frame),
             Event::Closed { .. } => {
-                self.outgoing.remove(&id);
+                let link = self.outgoing.remove(&id);
+                if let Some(Outgoing { peer, lane: Lane::Probe, has_opened: true, .. }) = link {
+                    self.rebuffs.entry(peer.key).or_insert((peer, 0)).1 += 1;
+                }
                 self.incoming.remove(&id);
             }
-            Event::Connected { .. } | Event::Opened { .. } | Event::Drained { .. } => {}
+            Event::Opened { .. } => {
+                self.outgoing.get_mut(&id).into_iter().for_each(|it| it.has_opened = true)
+            }
+            Event::Connected { .. } | Event::Drained { .. } => {}
         }
         None
+    }
+
+    /// A peer that runs, and does not take this node for a member.
+    pub(crate) fn take_estranged(&mut self) -> Option<Contact> {
+        let mut estranged = self.rebuffs.extract_if(.., |_, (_, count)| *count >= REBUFFS_IN_A_ROW);
+        estranged.next().map(|(_, (peer, _))| peer)
     }
 
     fn accept(&mut self, reactor: &mut Reactor, link: LinkId, key: PublicKey) {
@@ -117,6 +146,7 @@ impl Links {
             && let Some(reply) = link.waiting.pop_front()
         {
             link.heard = BootTime::now();
+            self.rebuffs.remove(&link.peer.key);
             let _ = reply.send(frame);
         }
     }

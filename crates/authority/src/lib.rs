@@ -261,6 +261,22 @@ impl Authority {
         roster.by_key(key).is_some_and(|relay| roster.refusal(relay).is_none())
     }
 
+    /// Sends one relay to a node that runs but turns this one away. Its folder may be from before both others were
+    /// replaced, and it takes a later list of nodes only from relays, which dial nobody but their leader.
+    pub fn send_relay_to(&mut self, net: &mut dyn Network, node: &Contact) {
+        // A relay that leaves a closed log would have to tell everything again.
+        if self.leader.is_none() || self.is_closed() {
+            return;
+        }
+        let leased = self.links.iter().filter(|(_, (service, _))| *service == Service::Lease);
+        let links =
+            Vec::from_iter(leased.filter(|(_, (_, key))| self.serves_relay(*key)).map(|(link, _)| *link));
+        if let Some(&link) = links.get(self.entropy.below(links.len().max(1) as u64) as usize) {
+            guide::point_to_leader(net, link, Service::Lease, Some(node));
+            self.forget(link);
+        }
+    }
+
     /// Requests that an operator was allowed to make. Answer each with [`Self::answer_node`].
     pub fn take_node_requests(&mut self) -> Vec<(LinkId, NodeRequest)> {
         self.leader.as_mut().map(|leader| leader.take_node_requests()).unwrap_or_default()

@@ -78,6 +78,14 @@ fn a_relay_that_knows_only_replaced_nodes_learns_the_way_from_its_peers() {
 }
 
 #[test]
+fn an_old_folder_rejoins_after_both_other_nodes_were_replaced() {
+    for loss in [Loss::Stored { has_data: false }, Loss::RolledBack { copy: 1, is_data_only: false }] {
+        let replacements = [NORTH, WEST].map(|zone| Step::Replace(zone, Old::Dead));
+        play([Step::Copy, replacements[0], replacements[1], Step::Lose([None, Some(loss), None])]);
+    }
+}
+
+#[test]
 fn rolled_back_nodes_do_not_go_on_with_a_node_that_tells_them_of_its_own_replacement() {
     let rollback = Some(Loss::RolledBack { copy: 1, is_data_only: false });
     let losses = Step::Lose([rollback, Some(restore(0, Folder::Stored)), rollback]);
