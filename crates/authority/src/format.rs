@@ -81,6 +81,8 @@ impl Restored {
     /// For a backup that takes the place of a node's data. Its next leader then knows that later entries are lost.
     pub fn into_backup(mut self) -> Snapshot {
         self.0.restore.is_from_backup = true;
+        // Its names may have passed to other phones since.
+        self.0.deferred = Default::default();
         Snapshot(self.0.image())
     }
 }

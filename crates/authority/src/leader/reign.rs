@@ -163,7 +163,10 @@ impl Reign {
                 self.chores.announce_members(turn, &mut self.log);
             }
         }
-        if self.opening.is_open() {
+        if self.opening.is_open() && turn.state.deferred.first().is_some() {
+            // No lease is given until they are logged, and one may wait for the rest of an import.
+            return self.chores.propose_bulk(turn, &mut self.log);
+        } else if self.opening.is_open() {
             return self.serve(turn, self.timekeeping.time(turn));
         }
         self.opening.advance(turn, &mut self.log, &mut self.timekeeping);

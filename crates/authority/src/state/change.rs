@@ -8,6 +8,7 @@ use postern_wire::{DeviceId, Hash, Partition, PublicKey, RelayId, RequestId, Tim
 use serde::{Deserialize, Serialize};
 
 use super::clearances::Clearance;
+use super::deferred::DeferredRequest;
 use super::directory::{Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule};
 use super::keys::NextKey;
 use super::operators::{Issue, Operator};
@@ -234,4 +235,7 @@ pub(crate) enum Change {
     WitnessCommits,
     /// For each device's name, whose word says that its person has left.
     NoteLeavers(Vec<(String, u32)>),
+    Defer(DeferredRequest),
+    /// The first of those has been carried out or refused.
+    EndDeferred,
 }

@@ -7,6 +7,7 @@
 mod audit;
 mod change;
 mod clearances;
+mod deferred;
 mod directory;
 mod keyless_cards;
 mod keys;
@@ -33,6 +34,8 @@ pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
 pub(crate) use clearances::Lapse;
+use deferred::Deferred;
+pub(crate) use deferred::DeferredRequest;
 pub(crate) use directory::*;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
@@ -81,6 +84,7 @@ pub(crate) struct State {
     is_replaying_release: bool,
     pub restore: Restore,
     pub clearances: Clearances,
+    pub deferred: Deferred,
 }
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
@@ -119,6 +123,7 @@ pub(crate) struct Version4 {
     has_marked_outsiders: bool,
     joinings: Joinings,
     earlier_issues: EarlierIssues,
+    deferred: Deferred,
 }
 
 impl Image {
@@ -182,6 +187,7 @@ impl State {
             is_replaying_release: false,
             restore: image.restore,
             clearances: image.clearances,
+            deferred: image.version_4.deferred,
         })
     }
 
@@ -221,6 +227,7 @@ impl State {
                 has_marked_outsiders: self.has_marked_outsiders,
                 joinings: self.directory.joinings.clone(),
                 earlier_issues: self.directory.earlier_issues.clone(),
+                deferred: self.deferred.clone(),
             },
         }
     }
@@ -402,6 +409,8 @@ impl State {
             Change::WitnessCommits => self.witness_commits(),
             Change::NoteLeavers(notes) => notes.iter().for_each(|(device, by)| self.note_leaver(device, *by)),
             Change::Close => restore.close(),
+            Change::Defer(request) => self.deferred.add(request),
+            Change::EndDeferred => self.deferred.end_first(),
             Change::Believe { key, at } => restore.believe(*key, *at),
             Change::Misled => restore.is_misled = true,
             Change::Resume => restore.resumed_at_key = restore.is_closed.then_some(keys.newest()),

@@ -13,7 +13,7 @@ fn network() -> Rig {
     rig
 }
 
-fn add_operator(rig: &mut Rig, name: &str, role: Role, valid_ms: u64) -> PublicKey {
+pub(crate) fn add_operator(rig: &mut Rig, name: &str, role: Role, valid_ms: u64) -> PublicKey {
     let key = rig.new_key();
     ask!(rig, Request::AddOperator(AddOperator { name: name.into(), key, role, valid_ms, missions: Vec::new() }) => Operator).key
 }

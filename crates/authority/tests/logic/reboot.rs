@@ -5,7 +5,8 @@ use std::time::Duration;
 use postern_admin::*;
 use postern_wire::pb;
 
-use crate::requests::{ask, device, device_rows, grant_rows};
+use crate::operators::add_operator;
+use crate::requests::{DAY_MS, ask, device, device_rows, grant_rows};
 use crate::rig::{Rig, seconds};
 
 const MINUTE_MS: i64 = 60_000;
@@ -276,9 +277,7 @@ fn whatever_takes_permission_away_while_the_time_is_unknown_is_in_the_first_chec
             let logged = rig.status().revocation;
             assert!(logged > 0 && rig.relays.iter().all(|relay| relay.leased_at.is_none()));
             rig.send(rig.root.public(), Request::ConfirmClocks { now: rig.true_time() });
-            while rig.relays[0].leased_at.is_none() {
-                rig.step();
-            }
+            await_first_lease(&mut rig);
             assert_eq!(rig.relays[0].checkpoint().revocation, logged);
             rig.await_commit(logged);
             rig.ask(request.clone()).unwrap();
@@ -303,4 +302,60 @@ fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_i
     assert_eq!(edges_since(&mut rig, stolen_at), (0, 1));
     let later = rig.true_time();
     assert_eq!(edges_since(&mut rig, later), (0, 0));
+}
+
+#[test]
+fn a_revocation_that_the_hearing_holds_up_is_in_the_first_checkpoint_unless_its_key_proves_revoked() {
+    for (is_restored, is_key_revoked, outage) in
+        [(false, false, 60), (true, false, 60), (true, false, 7_200), (true, true, 60)]
+    {
+        let mut rig = Rig::new(1);
+        let kim = add_operator(&mut rig, "kim", Role::Admin, DAY_MS);
+        let early = rig.backup();
+        rig.add_devices("m", &["hq", "ben"]);
+        if is_key_revoked {
+            rig.ask(Request::RevokeOperator { name: "kim".into(), reason: String::new() }).unwrap();
+        }
+        let (log, before) = (if is_restored { early } else { rig.backup() }, rig.status().revocation);
+        rig.now = rig.now + seconds(outage);
+        rig.relays.iter_mut().for_each(|relay| relay.restart());
+        rig.relays[1..].iter_mut().for_each(|relay| relay.silent = true);
+        rig.take_over(Some(&log));
+        rig.run(seconds(1));
+        let restrict = rig.restriction(Action::Revoke, vec![device("ben")]);
+        rig.send(kim, Request::Restrict(restrict));
+        rig.run(seconds(5));
+
+        rig.take_over(Some(&rig.backup()));
+        rig.relays.iter_mut().for_each(|relay| relay.silent = false);
+        if outage > 3_600 {
+            rig.run(seconds(5));
+            rig.send(rig.root.public(), Request::ConfirmClocks { now: rig.true_time() });
+        }
+        await_first_lease(&mut rig);
+        assert_eq!(rig.relays[0].checkpoint().revocation, before + u64::from(!is_key_revoked));
+        assert_eq!(rig.show("ben").device.state == DeviceState::Revoked, !is_key_revoked);
+    }
+}
+
+fn await_first_lease(rig: &mut Rig) {
+    let deadline = rig.now + seconds(30);
+    while rig.relays[0].leased_at.is_none() {
+        assert!(rig.now < deadline, "no lease came");
+        rig.step();
+    }
+}
+
+#[test]
+fn a_confirmation_is_done_though_a_restore_still_waits_for_a_relay() {
+    let mut rig = Rig::new(1);
+    let early = rig.backup();
+    rig.add_devices("m", &["hq"]);
+    rig.now = rig.now + seconds(7_200);
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    rig.relays[2].silent = true;
+    rig.take_over(Some(&early));
+    rig.run(seconds(5));
+    assert_asks_first_for_a_confirmation(&mut rig);
+    assert_eq!(confirm(&mut rig), Ok(Response::Done));
 }

@@ -76,7 +76,14 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
         Action::Resume => "Resume",
     };
     carry_out(verb, &caution, context, |admin, preview, shown| {
-        Ok(admin.ask(Request::Restrict(Restrict { preview, shown, ..restrict.clone() }))?)
+        let answer = admin.ask(Request::Restrict(Restrict { preview, shown, ..restrict.clone() }));
+        let is_unanswered = answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable);
+        if is_unanswered && preview && !caution.dry_run && action != Action::Resume {
+            context
+                .out
+                .note("NOTHING is logged. With --yes, even a leader that still waits for relays takes this.");
+        }
+        Ok(answer?)
     })
 }
 

@@ -91,6 +91,16 @@ pub(super) fn in_steps<T: Send + 'static, G: Send + 'static>(
     }
 }
 
+fn common_cards_saved() -> impl FnMut(&mut Call) -> bool + Send + 'static {
+    let mut number = None;
+    // Cards get no numbers during the hearing.
+    move |call| {
+        let last = || call.state().directory.history().last_number_in(COMMON);
+        call.reign.opening().is_open()
+            && call.reign.relays().feeds.has_common_cards(call.state(), *number.get_or_insert_with(last))
+    }
+}
+
 /// What one request has done so far.
 pub(super) struct SoFar {
     /// The role that it needs.
@@ -275,15 +285,18 @@ impl<'t> Call<'_, 't> {
     /// relays, and the request's entry in the audit trail. Any hearing then brings those back.
     pub(super) fn confirm(&mut self, then: impl FnOnce(&mut Call) -> Outcome + Send + 'static) -> Outcome {
         self.so_far.is_unconfirmed = false;
-        let mut number = None;
-        // Cards get no numbers during the hearing.
-        let is_saved = move |call: &mut Call| {
-            let last = || call.state().directory.history().last_number_in(COMMON);
-            call.reign.opening().is_open()
-                && call.reign.relays().feeds.has_common_cards(call.state(), *number.get_or_insert_with(last))
-        };
         let pending = "it is logged, but pending until most relays have saved it";
-        self.await_feeds(FOLLOW_WAIT + SAVE_WAIT, pending, is_saved, then)
+        self.await_feeds(FOLLOW_WAIT + SAVE_WAIT, pending, common_cards_saved(), then)
+    }
+
+    /// As [`Self::confirm`], but never *pending*: for a change that is in force already, and that no relay keeps.
+    pub(super) fn confirm_if_possible(
+        &mut self,
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        self.so_far.is_unconfirmed = false;
+        let (deadline, mut is_saved) = (self.turn.now + FOLLOW_WAIT + SAVE_WAIT, common_cards_saved());
+        when(move |call| is_saved(call) || call.has_reached(deadline), then)
     }
 
     /// Goes on with `then` once custodians have saved these partitions' cards and grants as they are now, so

@@ -52,6 +52,14 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
     }
 }
 
+/// Whether the hearing goes on although every relay in reach has had its time.
+pub(super) fn is_held_up(turn: &Turn, reign: &Reign) -> bool {
+    let opening = reign.opening();
+    !opening.is_informed()
+        && !is_unfounded(turn)
+        && turn.now >= opening.wait(turn.state).expects_relays_until()
+}
+
 fn needs_no_hearing(request: &Request) -> bool {
     matches!(
         request,

@@ -8,6 +8,7 @@ mod closed;
 mod custodians;
 mod cut_row;
 mod dead_invites;
+mod deferral;
 mod devices;
 mod discard;
 mod disks;
@@ -58,7 +59,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
-use postern_wire::{LinkId, PublicKey, Service};
+use postern_wire::{LinkId, PublicKey, RequestId, Service};
 
 use super::lanes::{Lane, Place};
 use super::proposer::Ticket;
@@ -67,6 +68,7 @@ use super::turn::Turn;
 use crate::guide;
 use crate::state::{Change, OperatorIndex, State};
 use call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
+use deferral::Replay;
 use dispatch::{RowsAhead, dispatch};
 use queue::Queue;
 
@@ -76,6 +78,7 @@ pub(super) struct Sessions {
     /// Imports that were being staged when their links ended.
     abandoned: Vec<u64>,
     node_requests: Vec<(LinkId, NodeRequest)>,
+    replay: Replay,
 }
 
 struct Session {
@@ -86,6 +89,8 @@ struct Session {
     for_node: Option<NodeRequest>,
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
+    /// The last request that was offered for deferral.
+    deferred: Option<RequestId>,
 }
 
 enum Phase {
@@ -103,20 +108,7 @@ enum Phase {
 impl Sessions {
     /// From here on the link ends when its key stops being valid.
     pub(super) fn open(&mut self, state: &State, link: LinkId, key: PublicKey) {
-        self.sessions.entry(link).or_insert_with(|| Session {
-            operator: state.operators.by_key(key),
-            frames: Queue::default(),
-            phase: Phase::Idle,
-            so_far: SoFar {
-                role: Role::Admin,
-                staging: None,
-                is_proven: false,
-                is_unconfirmed: false,
-                lane: None,
-            },
-            for_node: None,
-            rows: Ok(RowsAhead::default()),
-        });
+        self.sessions.entry(link).or_insert_with(|| Session::of(state.operators.by_key(key)));
     }
 
     pub(super) fn frame(
@@ -155,7 +147,7 @@ impl Sessions {
         for import in self.abandoned.drain(..) {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
-        let mut wanted_proof = None;
+        let (mut wanted_proof, is_replaying) = (None, self.replay.poll(turn, reign));
         for (&link, session) in &mut self.sessions {
             if reign.log.is_stalled(turn.now) {
                 guide::point_to_leader(turn.net, link, Service::Admin, None);
@@ -163,7 +155,11 @@ impl Sessions {
                 continue;
             }
             session.vet(turn, reign);
+            if is_replaying && matches!(session.phase, Phase::Idle | Phase::Parked(_)) {
+                continue;
+            }
             session.work(turn, reign, link);
+            deferral::defer(session, turn, reign);
             if !matches!(session.phase, Phase::Working(..)) && session.so_far.lane.take().is_some() {
                 turn.wake_at(turn.now);
             }
@@ -181,6 +177,24 @@ impl Sessions {
 }
 
 impl Session {
+    fn of(operator: Option<OperatorIndex>) -> Self {
+        Self {
+            operator,
+            frames: Queue::default(),
+            phase: Phase::Idle,
+            so_far: SoFar {
+                role: Role::Admin,
+                staging: None,
+                is_proven: false,
+                is_unconfirmed: false,
+                lane: None,
+            },
+            for_node: None,
+            rows: Ok(RowsAhead::default()),
+            deferred: None,
+        }
+    }
+
     /// The one check of who is calling. Returns the operator for as long as the key is valid.
     fn vet(&mut self, turn: &Turn, reign: &Reign) -> Option<OperatorIndex> {
         if matches!(self.phase, Phase::Refusing(..)) {

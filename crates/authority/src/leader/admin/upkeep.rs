@@ -28,5 +28,6 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     let step = (i128::from(time.early.0) - i128::from(call.time().early.0)) / 1000;
     call.reign.set_clock(call.turn, clock);
     let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
-    call.log(vec![audit], |_| done(Response::Done))
+    // A repeat would bear a time that has grown old, and be refused.
+    call.log(vec![audit], |call| call.confirm_if_possible(|_| done(Response::Done)))
 }
