@@ -14,3 +14,7 @@
 
 **Cost.** It is a real one. If most nodes and one of a mailbox's custodians are down together, as in a power cut, what was queued until a minute afterwards is *unknown* in later reports, and cannot be cancelled for certain.
 Lone survivors still deliver. Snapshots that include memory still fool it.
+
+**Why no fix is possible for those** while a lone survivor delivers. If the nodes and that relay go back with their memory and their clocks, no byte anywhere differs from the run in which the phone never called:
+the other two custodians were down, and the phone is the thief's. The report would have to say *unknown* whenever two custodians have been down, and rollbacks of all three would still fool it.
+`nothing_is_never_handed_that_machines_released_before_they_were_rolled_back_with_their_memory` is expected to fail.

@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from harness.command import CURRENT, need, released, utc
+from harness.command import CURRENT, need, released, utc, wait_for
 from harness.deployment import ZONES
 from harness.links import route_to_authority
 from harness.machines import Machines
@@ -274,6 +274,22 @@ def test_a_wiped_relay_returns_after_all_nodes_were_replaced(small, control):
     assert net.becomes_well(90)
 
 
+@bug("restore-6")
+def test_a_wiped_relay_that_keeps_no_partition_returns_after_all_nodes_were_replaced(small, control):
+    net = small
+    net.add_relay("west-1")
+    net.settle()
+    net.op("relay", "drain", "west-1")
+    need(wait_for(lambda: net.relay("west-1")["partitions"] == 0, 60), "the relay still keeps partitions")
+    net.settle()
+    for zone in ZONES[:2] if control else ZONES:
+        net.replace_node(zone)
+    net.nodes.wipe("west-1")
+    net.nodes.restart(*RELAYS)
+    net.nodes.start("west-1")
+    assert wait_for(lambda: net.nodes["west-1"].probe("/readyz") == 200, 60)
+
+
 @bug("restore-7")
 def test_the_root_key_can_end_a_restore_whose_backup_lacks_the_operator(small, control):
     net, backup, first = small, small.backup(), small.admin
@@ -369,12 +385,12 @@ def test_no_order_under_a_recipients_lost_joining_passes_a_roster(net, control, 
     assert not order_under_a_lost_joining(net, control, loss, "hq", "ben")
 
 
-@open_bug("restore-9")
+@bug("restore-9")
 def test_no_order_under_a_senders_lost_joining_passes_a_roster(net, control):
     assert not order_under_a_lost_joining(net, control, "restore", "ben", "hq")
 
 
-@open_bug("restore-9")
+@bug("restore-9")
 def test_no_order_under_a_lost_joining_reaches_someone_in_65_missions(net, control):
     roster = [*ROSTER, *(f"ben,north,area {n:02}" for n in range(64))]
     assert not order_under_a_lost_joining(net, control, "rollback", "hq", "ben", roster)
@@ -467,6 +483,20 @@ def test_grants_deliver_after_the_time_is_set_back(deploy, control):
     net.grant("ana", "ben", "60d")
     time.sleep(12)
     assert net.recv("ben").texts == ["hello"]
+
+
+@open_bug("restore-11")
+def test_a_grant_from_before_the_time_was_set_back_lasts_no_longer_than_it_was_to(deploy, control):
+    net = deploy(partitions=16, start=False)
+    machines = Machines(net, *net.nodes, *RELAYS)
+    machines.shift_clocks(0 if control else 5 * 3600)
+    net.found()
+    net.first_relays(RELAYS)
+    net.pair("ana", "ben")
+    machines.shift_clocks(0)
+    time.sleep(7)
+    net.op("authority", "confirm-time")
+    assert max(grant["expires_at"] for grant in net.op("grant", "list").records) / 1000 <= time.time() + 86_400 + 60
 
 
 @bug("restore-12")
@@ -582,3 +612,91 @@ def test_a_backup_from_before_a_retirement_opens_though_the_relays_are_lost(smal
         net.op("authority", "rotate-key", *root, "--timeout", "15", must=False)
     time.sleep(5)
     assert "restoring" not in net.problems()
+
+
+@bug("restore-16")
+def test_a_retirement_covers_keys_that_the_backup_and_all_relays_have_lost(small, control):
+    net, backup, root = small, small.backup(), ("--root-key", small.root_key)
+    lost = max(net.op("authority", "rotate-key", *root).last["signer"] for _ in range(3))
+    if not control:
+        net.nodes.wipe(*RELAYS)
+    net.restore(backup)
+    if not control:
+        net.nodes.start(*RELAYS)
+    time.sleep(8)
+    net.op("authority", "rotate-key", *root, "--retire-older", "--timeout", "90s")
+    assert net.status()["oldest_signer"] > lost
+    net.settle()
+
+
+def test_a_phone_takes_a_key_of_an_epoch_that_it_has_passed(small):
+    """Two restores, each with all relays lost, give epoch 2 to one key, to another, and to the first again."""
+    net, first = small, small.backup("first")
+
+    def go_back(backup):
+        net.nodes.wipe(*RELAYS)
+        net.restore(backup)
+        net.nodes.start(*RELAYS)
+        net.settle()
+
+    def assert_mail_flows(text):
+        net.send("ana", "ben", text)
+        assert net.recv("ben", "15s").texts == [text]
+
+    net.op("authority", "rotate-key", "--root-key", net.root_key)
+    second = net.backup("second")
+    go_back(first)
+    need(net.op("authority", "rotate-key", "--root-key", net.root_key).last["signer"] == 2, "the epoch is a new one")
+    assert_mail_flows("under the later key")
+    go_back(second)
+    assert_mail_flows("under the earlier key")
+
+
+@bug("restore-29")
+def test_a_stored_folder_rejoins_after_both_other_nodes_were_replaced(small, control):
+    net = small
+    for zone in ["north"] if control else ["north", "west"]:
+        net.replace_node(zone)
+    net.nodes.kill("authority-south")
+    # Relays that still search for a leader would call on it.
+    net.grant("ana", "ben", "2d")
+    time.sleep(5)
+    net.use_stored_copy("authority-south")
+    net.nodes.start("authority-south")
+    time.sleep(3)
+    assert net.becomes_well(60)
+    net.send("ana", "ben", "orders")
+    net.nodes.kill("new-north")
+    assert net.recv("ben", "60s").texts == ["orders"]
+
+
+@bug("restore-30")
+@pytest.mark.parametrize("log", ["kept", "restored"])
+def test_a_revocation_is_taken_while_half_of_the_relays_are_unheard(small, control, log):
+    net, backup = small, small.backup()
+    net.send("ana", "ben", "last night's orders")
+    net.nodes.kill(*net.nodes)
+    if log == "restored":
+        net.load_backup(backup)
+    early = RELAYS[:2] if control else RELAYS[:1]
+    net.nodes.start(*net.nodes.authorities, *early)
+    time.sleep(10)
+    net.op("revoke", "--device", "ben", "--yes", "--timeout", "10s", must=False)
+    net.nodes.restart(*net.nodes.authorities)
+    net.nodes.start(*(relay for relay in RELAYS if relay not in early))
+    net.settle()
+    assert not net.recv("ben").texts
+
+
+@bug("restore-31")
+def test_confirm_time_does_not_say_refused_of_a_time_that_it_has_set(small, control):
+    net, backup = small, small.backup()
+    net.nodes.kill(*net.nodes)
+    machines = Machines(net, *net.nodes, "operator")
+    machines.boot("later")
+    machines.shift_clocks(7200)
+    net.load_backup(backup)
+    net.nodes.start(*net.nodes.authorities, *(RELAYS if control else RELAYS[:2]))
+    need(wait_for(lambda: "time_unknown" in net.problems(), 60), "the time is known")
+    assert net.op("authority", "confirm-time", must=False).code == 0
+    assert "time_unknown" not in net.problems()

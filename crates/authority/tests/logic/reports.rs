@@ -294,6 +294,30 @@ fn after_an_unnoticed_rollback_nothing_is_never_handed_that_a_lost_disk_may_have
     }
 }
 
+/// Expected to fail: see `journal/bug-restore-12-false-never-handed.md`.
+#[test]
+#[should_panic(expected = "never handed, though it was cleared")]
+fn nothing_is_never_handed_that_machines_released_before_they_were_rolled_back_with_their_memory() {
+    let mut rig = revoked(|rig| {
+        rig.run(seconds(20));
+        rig.relays[1..].iter_mut().for_each(|relay| relay.silent = true);
+        let (log, memory, then) = (rig.backup(), rig.relays[0].clone(), rig.now);
+        let clearance = Some(pb::Clearance { tenure: 1, until: CLEARED_UNTIL + 1 });
+        let clear = pb::Clear { device: rig.show("b").device.id.to_bytes(), clearance, ..Default::default() };
+        rig.relays[0].ask_feed(feed_request::Kind::Clear(clear));
+        rig.run(seconds(2));
+        (rig.relays[0], rig.now) = (memory, then);
+        rig.relays.iter_mut().for_each(|relay| relay.silent = false);
+        rig.take_over(Some(&log));
+        for node in 0..3 {
+            rig.authority.hear_uptime(postern_wire::PublicKey([node; 32]), seconds(20), rig.now);
+        }
+        rig.run(seconds(3));
+    });
+    (0..3).for_each(|relay| testify(&mut rig, relay, true, 2, ten_bundles()));
+    assert_eq!(counts(&mut rig)[3], 0, "never handed, though it was cleared");
+}
+
 /// A disk that is as old as the log looks just like one that has been through a power cut.
 #[test]
 fn only_a_relay_that_ran_through_an_outage_leaves_no_doubt_though_it_missed_a_retirement() {

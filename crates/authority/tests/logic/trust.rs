@@ -515,3 +515,70 @@ fn a_rank_that_no_leader_could_earn_does_not_stop_commits_for_good() {
     let number = rig.revoke(device("b"));
     rig.await_commit(number);
 }
+
+/// Expected to fail: see `journal/bug-restore-17-retirement-heard-from-nobody.md`.
+#[test]
+#[should_panic(expected = "it asks for another restore")]
+fn a_log_that_first_hears_relays_which_missed_a_retirement_needs_no_second_restore() {
+    let mut leak = Leak::new();
+    let rig = &mut leak.rig;
+    let unaware = rig.relays.clone();
+    rotate(rig, true);
+    let aware = rig.relays[2].clone();
+    rig.relays = unaware;
+    rig.relays[2] = aware;
+    rig.relays.iter_mut().for_each(Relay::restart);
+    rig.relays[2].silent = true;
+    rig.take_over(Some(&leak.backup));
+    rig.run(seconds(10));
+    rig.relays[2].silent = false;
+    rig.run(seconds(5));
+    let problems = rig.status().problems;
+    assert!(problems.iter().all(|it| !it.message.contains("once more")), "it asks for another restore");
+}
+
+/// Expected to fail: see `journal/bug-restore-18-forged-list-of-nodes.md`.
+#[test]
+#[should_panic(expected = "the forged list is believed")]
+fn a_seized_relay_and_a_key_in_force_cannot_name_the_nodes() {
+    let mut leak = Leak::new();
+    let seized = leak.rig.relays[0].clone();
+    let mut placement = seized.placement.unwrap().1;
+    placement.epoch += 1;
+    placement.authorities.iter_mut().for_each(|node| node.key = leak.rig.new_key().to_bytes());
+    let shown = pb::Recalled { placement: Some(leak.forge(&placement)), ..Default::default() };
+    let list = leak.rig.authority.node_list_in(seized.key.public(), &shown);
+    assert!(list.is_none(), "the forged list is believed");
+}
+
+/// Expected to fail: see `journal/bug-restore-19-retirement-is-two-requests.md`.
+#[test]
+#[should_panic(expected = "the lost key's epoch is in force")]
+fn one_request_retires_the_key_of_a_lost_rotation_too() {
+    let mut rig = lose_a_rotation();
+    rig.rotate(true);
+    assert!(rig.authority.oldest_signer() > 2, "the lost key's epoch is in force");
+}
+
+/// Expected to fail: see `journal/bug-restore-20-one-copy-after-a-retirement.md`.
+#[test]
+#[should_panic(expected = "the device is lost")]
+fn a_device_outlasts_the_log_and_the_one_custodian_that_saw_a_retirement() {
+    let mut rig = Rig::new(3);
+    let backup = rig.backup();
+    let id = rig.add_devices("m", &["a"])[0].id;
+    rig.run(seconds(1));
+    let keepers = Vec::from_iter((0..9).filter(|index| rig.relays[*index].cards.contains_key(&id)));
+    assert_eq!(keepers.len(), 3);
+    keepers[1..].iter().for_each(|index| rig.relays[*index].ignores_rotation = true);
+    rig.rotate(true);
+    rig.relays[keepers[0]].wipe();
+    rig.take_over(Some(&backup));
+    rig.run(seconds(5));
+    rig.follow_advice();
+    rig.await_ready();
+    assert!(
+        rig.ask(Request::ShowDevice { name: "a".into(), replacement: None }).is_ok(),
+        "the device is lost"
+    );
+}

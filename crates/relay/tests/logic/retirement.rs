@@ -69,6 +69,19 @@ fn a_relay_that_only_an_impostor_answers_learns_of_the_retirement_from_its_peers
     assert!(has_parcel(&collected(&mut rig, 0)));
 }
 
+/// Expected to fail: see `journal/bug-restore-17-retirement-heard-from-nobody.md`.
+#[test]
+#[should_panic(expected = "released under the retired key")]
+fn custodians_that_hear_of_a_retirement_from_nobody_release_nothing() {
+    let mut rig = with_a_bundle();
+    for relay in 0..3 {
+        rig.members[relay].impostor = Some(Authority::default());
+    }
+    rig.authority.has_retired = true;
+    rig.run(300);
+    assert!(!has_parcel(&collected(&mut rig, 0)), "released under the retired key");
+}
+
 /// Whether a relay that has followed `lost` releases again, under a log that signs with the second key and has retired nothing yet.
 fn follows_the_second_key_after(lost: Authority, retires_before: u32) -> bool {
     let mut rig = with_a_bundle();
