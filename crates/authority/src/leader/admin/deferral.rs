@@ -1,7 +1,7 @@
 //! Keeps a revocation or a suspension that the hearing holds up, and carries it out before the first lease.
 
 use postern_admin::{Action, Request};
-use postern_wire::LinkId;
+use postern_wire::{Approach, LinkId, Network, PublicKey, Service};
 
 use super::{Phase, Session, authorize, closed};
 use crate::leader::proposer::Ticket;
@@ -9,8 +9,32 @@ use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::state::{Change, DeferredRequest};
 
-/// No link has this id, so answers to it go nowhere.
 const NO_LINK: LinkId = LinkId(u64::MAX);
+
+/// Takes the answers to a request whose caller is gone.
+struct Nowhere;
+
+impl Network for Nowhere {
+    fn dial_by(&mut self, _: Approach, _: Service, _: &str, _: Option<PublicKey>) -> LinkId {
+        NO_LINK
+    }
+
+    fn send(&mut self, _: LinkId, _: &[u8]) {}
+
+    fn backlog(&self, _: LinkId) -> usize {
+        0
+    }
+
+    fn unconfirmed(&self, _: LinkId) -> usize {
+        0
+    }
+
+    fn trust(&mut self, _: LinkId) {}
+
+    fn close(&mut self, _: LinkId) {}
+
+    fn reset(&mut self, _: LinkId) {}
+}
 
 /// Logs the session's parked request, once, if it must outlast its link. It also stays parked.
 pub(super) fn defer(session: &mut Session, turn: &mut Turn, reign: &mut Reign) {
@@ -56,7 +80,9 @@ impl Replay {
             session
         });
         if session.vet(turn, reign).is_some() {
-            session.work(turn, reign, NO_LINK);
+            let mut unheard = Turn { net: &mut Nowhere, entropy: turn.entropy, ended: Vec::new(), ..*turn };
+            session.work(&mut unheard, reign, NO_LINK);
+            turn.due = unheard.due;
         }
         let is_logged = session.so_far.is_proven;
         if is_logged || !matches!(session.phase, Phase::Parked(_) | Phase::Working(..)) {
