@@ -582,3 +582,16 @@ fn a_device_outlasts_the_log_and_the_one_custodian_that_saw_a_retirement() {
         "the device is lost"
     );
 }
+
+/// Expected to fail: see `journal/bug-restore-21-key-for-names.md`.
+#[test]
+#[should_panic(expected = "later names are under the leaked key")]
+fn a_retirement_ends_the_key_for_names_too() {
+    let mut rig = Rig::new(1);
+    let key_for = |rig: &mut Rig, name| {
+        pb::Invite::from_text(&rig.add_devices("m", &[name])[0].invite).unwrap().names_key
+    };
+    let leaked = key_for(&mut rig, "a");
+    rig.rotate(true);
+    assert!(key_for(&mut rig, "b") != leaked, "later names are under the leaked key");
+}
