@@ -21,7 +21,14 @@ and allow no wrong *expired*. The Python client asks too.
 that broke off, and where a relay that could have served the bundle has restarted. `device.db` goes to format 4, since 0.3.0 would never settle a claim.
 
 **A reviewer then found** that a standby still heard *expired* of its repeat of an order that had been read: custodians vouch for a bundle, and the repeat is another one. A device that
-sees a receipt for a run that is not its own now says *unknown* of keyed bundles that expire no later (`a_standby_is_not_told_that_its_repeat_of_a_read_order_has_expired`). That leaves a
-primary whose orders were read and never signed for. To say *unknown* of every keyed bundle would close it, and take the exact word from every primary.
+sees a receipt for a run that is not its own now says *unknown* of keyed bundles that expire no later (`a_standby_is_not_told_that_its_repeat_of_a_read_order_has_expired`).
 
-**Still open,** from the same review: each stopped order's claim is a fence, so those past the edge's 1,000th end as *unknown*. A custodian that holds the receipt should need no fence.
+**That left a primary whose orders were read and never signed for.** With failover, the payload key now comes from the device's secret, the idempotency key, the deadline and the payload.
+A repeat is therefore the same bundle, which custodians look up by its id. The question reaches back to the last bundle that the recipient has signed for, since the first attempt may be older than
+the repeat. Reading the code again also showed that a rival's receipt was missed if the standby's own for that number came first in the list.
+Tests: `a_standbys_question_covers_the_primarys_attempt`, `a_standby_sees_the_primarys_receipt_behind_its_own_for_that_number`, and the scene.
+
+**Dropped on paper.** *Unknown* for every keyed bundle, which takes the exact word from every primary. Having relays look for a second branch, which a purge or a folded header hides.
+
+**Its cost.** A keyed bundle of a server with failover is *unknown* if a relay that served the recipient has restarted, or the recipient has had over 1,000 bundles, since the last one that it signed for on that edge.
+Whoever has the server's keys, an order's key and a guess at its bytes can test the guess against the ciphertext. A repeat of what a primary on 0.3.0 sent still has another id.

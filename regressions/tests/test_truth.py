@@ -630,7 +630,7 @@ def test_a_bundle_whose_cancellation_is_over_the_limit_comes(net, control):
     assert (answer == "OVER_LIMIT") == bool(net.recv("ana").texts)
 
 
-@open_bug("truth-2")
+@bug("truth-2")
 def test_a_standby_is_not_told_that_an_order_read_without_signing_has_expired(net, control):
     net.pair("hq", "ana")
     net.dev("hq", "settings", "--failover", "on")

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use postern_seal::{NamesKey, Opener, Sealer, SealingKey};
-use postern_wire::{DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, pb};
+use postern_wire::{
+    DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, Time, pb,
+};
 
 use crate::records::{self, Identity, Records};
 use crate::{Error, Result};
@@ -43,6 +45,12 @@ impl Me {
     /// Stands for the application's text in a record's key, which an encrypted store leaves readable.
     pub(crate) fn blind(&self, text: &str) -> Hash {
         Hash::of(&[b"postern/1/store-key\0", &self.signing_seed, text.as_bytes()])
+    }
+
+    /// What every copy of this device seals that order under. Nothing in the store stands for it.
+    pub(crate) fn order_secret(&self, idempotency_key: &str, deadline: Time) -> Hash {
+        let deadline = deadline.0.to_be_bytes();
+        Hash::of(&[b"postern/1/order-secret\0", &self.signing_seed, &deadline, idempotency_key.as_bytes()])
     }
 }
 

@@ -24,16 +24,17 @@ pub struct PayloadKey(Zeroizing<[u8; 32]>);
 impl PayloadKey {
     /// Draws a key and encrypts `payload` under it. An empty payload still has one chunk.
     pub fn seal(payload: &[u8], entropy: &mut Entropy) -> (Self, Bytes) {
-        Self::seal_as(Form::Payload, payload, entropy)
+        Self::seal_as(Form::Payload, payload, &Zeroizing::new(entropy.secret()))
     }
 
-    pub fn seal_with_id(id: RepeatId, payload: &[u8], entropy: &mut Entropy) -> (Self, Bytes) {
-        Self::seal_as(Form::IdAndPayload, &Zeroizing::new([&id, payload].concat()), entropy)
+    /// The key comes from the `secret` and the plaintext, so the same three always give the same body.
+    pub fn seal_with_id(id: RepeatId, payload: &[u8], secret: &[u8; 32]) -> (Self, Bytes) {
+        Self::seal_as(Form::IdAndPayload, &Zeroizing::new([&id, payload].concat()), secret)
     }
 
-    fn seal_as(form: Form, payload: &[u8], entropy: &mut Entropy) -> (Self, Bytes) {
+    fn seal_as(form: Form, payload: &[u8], secret: &[u8; 32]) -> (Self, Bytes) {
         // Two copies of a machine may draw the same. They still share a key only if they encrypt the same.
-        let drawn = hmac::Key::new(hmac::HMAC_SHA256, &*Zeroizing::new(entropy.secret()));
+        let drawn = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let key = Self(mac(&drawn, &[&[form as u8], payload]));
         let cipher = aes_gcm(key.as_bytes());
         let count = payload.len().div_ceil(CHUNK_PLAIN_BYTES).max(1);

@@ -7,7 +7,7 @@ use postern_wire::{DeviceId, ENVELOPE_VERSION, Entropy, Hash, chunk_count};
 fn two_copies_of_a_machine_encrypt_different_payloads_under_different_keys() {
     let key = |payload: &[u8]| *PayloadKey::seal(payload, &mut Entropy::from_seed(1)).0.as_bytes();
     assert_ne!(key(b"advance"), key(b"retreat"));
-    let (with_id, _) = PayloadKey::seal_with_id([0; 16], b"", &mut Entropy::from_seed(1));
+    let (with_id, _) = PayloadKey::seal_with_id([0; 16], b"", &Entropy::from_seed(1).secret());
     assert_ne!(key(&[0; 16]), *with_id.as_bytes());
 }
 

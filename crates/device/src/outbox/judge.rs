@@ -1,10 +1,10 @@
 //! What a receipt proves about the bundles that this store has sent.
 
-use postern_wire::{Lineage, Place, Receipt, SkipReason};
+use postern_wire::{GrantId, Lineage, Place, Receipt, SkipReason};
 
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
-use super::repeats::note_rival;
+use super::repeats::{note_rival, note_signed_for};
 use crate::directory::Directory;
 use crate::records::{Entry, Sending};
 use crate::transaction::Transaction;
@@ -36,6 +36,21 @@ pub(super) fn word_of(receipt: &Receipt, seq: u64, before: State) -> Word {
 }
 
 impl Outbox {
+    /// For each receipt of a list before any is taken, since one that settles a position hides a rival's for it.
+    pub(super) fn look_for_rival(
+        &self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        receipt: &Receipt,
+        signed: &[u8],
+    ) -> Result<()> {
+        let Receipt { grant, place, .. } = *receipt;
+        let is_rival = self.sending.get(grant).settled < place.seq
+            && tx.records.find(&entry_key(grant, place.seq))?.is_none_or(|entry| entry.run != place.run)
+            && is_genuine(tx, directory, grant, signed);
+        if is_rival { note_rival(tx, receipt) } else { Ok(()) }
+    }
+
     /// Settles the accepted positions that a receipt covers, and returns whether there were any.
     pub(super) fn take_receipt(
         &mut self,
@@ -45,16 +60,11 @@ impl Outbox {
         signed: &[u8],
     ) -> Result<bool> {
         let Receipt { grant, place, .. } = *receipt;
-        let Some(edge) = directory.find_edge(grant) else { return Ok(false) };
         let sending = self.sending.get(grant);
         let Sending { settled, accepted, tip, refused, .. } = *sending;
         let is_news = settled < place.seq && (settled < tip.seq || refused);
-        let key = directory.find_peer(edge.recipient).and_then(|peer| peer.keys).filter(|_| is_news);
-        if key.is_none_or(|(key, _)| Receipt::verify(signed, tx.me.network, &key).is_err()) {
+        if !is_news || !is_genuine(tx, directory, grant, signed) {
             return Ok(false);
-        }
-        if tx.records.find(&entry_key(grant, place.seq))?.is_none_or(|entry| entry.run != place.run) {
-            note_rival(tx, receipt)?;
         }
         let is_doubted = self.is_contested(tx, receipt)?;
         if is_doubted {
@@ -69,6 +79,9 @@ impl Outbox {
         let (covered, others) = entries.split_at(count_covered(&entries, place));
         // The recipient has gone past the others in runs that this store has forgotten, so their receipt may be gone.
         self.doubt_expired(tx, others)?;
+        if let Some(last) = covered.last().filter(|_| !is_doubted) {
+            note_signed_for(tx, grant, last.copy.bundle)?;
+        }
         for entry in covered {
             // A run's id depends on its first bundle.
             let is_believed = !is_doubted || entry.seq <= place.first && entry.seq < place.seq;
@@ -107,6 +120,11 @@ impl Outbox {
         }
         Ok(())
     }
+}
+
+fn is_genuine(tx: &Transaction, directory: &Directory, grant: GrantId, signed: &[u8]) -> bool {
+    let keys = directory.find_edge(grant).and_then(|edge| directory.find_peer(edge.recipient)?.keys);
+    keys.is_some_and(|(key, _)| Receipt::verify(signed, tx.me.network, &key).is_ok())
 }
 
 /// After a restore the receipt may be for another branch, which shares only some ancestors with this one.

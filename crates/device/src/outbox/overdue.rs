@@ -20,6 +20,7 @@ use super::bundles::{entry_key, sent_bundle};
 use super::claims::{find_claim, unanswered_questions};
 use super::dating::{may_be_dated_twice, signed_time};
 use super::handovers::NOTHING_KNOWN;
+use super::repeats::first_attempt_after;
 use crate::directory::Directory;
 use crate::records::{self, CopyId, Entry, SentBundle};
 use crate::timing::backoff;
@@ -58,6 +59,8 @@ pub(super) fn question(
         || tx.records.find(&records::undated().id(&copy.bundle.0))?.is_some()
         || !sent.commits_to_key && tx.records.find(&records::from_first_release())?.is_some();
     let queued_after = if may_be_undated { Time(0) } else { signed_time(tx, &sent)?.early };
+    let first_attempt = first_attempt_after(tx, grant, &sent)?;
+    let queued_after = first_attempt.map_or(queued_after, |time| time.min(queued_after));
     Ok(pb::Cancel {
         grant: grant.to_bytes(),
         run,
@@ -66,7 +69,9 @@ pub(super) fn question(
         expires_at: sent.expires_at.0,
         expired_and_queued_after: Some(queued_after.0),
         take_back: false,
-        has_one_number: seq > 0 && tx.records.find(&copy.inherited_key())?.is_none(),
+        has_one_number: seq > 0
+            && first_attempt.is_none()
+            && tx.records.find(&copy.inherited_key())?.is_none(),
     })
 }
 

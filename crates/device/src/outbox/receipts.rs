@@ -168,8 +168,12 @@ impl ReceiptWatcher {
         receipts: &[Bytes],
     ) -> Result<()> {
         self.inquiries.note_progress(tx.now);
-        for signed in receipts {
-            let Ok(receipt @ Receipt { lane: Lane::Main, .. }) = Receipt::parse(signed) else { continue };
+        let parsed = receipts.iter().filter_map(|signed| Some((Receipt::parse(signed).ok()?, signed)));
+        let receipts = Vec::from_iter(parsed.filter(|(receipt, _)| receipt.lane == Lane::Main));
+        for (receipt, signed) in &receipts {
+            outbox.look_for_rival(tx, directory, receipt, signed)?;
+        }
+        for (receipt, signed) in receipts {
             if outbox.take_receipt(tx, directory, &receipt, signed)? && !self.unwatched.is_empty() {
                 self.due = Some(tx.now);
             }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_names::name_key;
 use postern_seal::{PayloadKey, RepeatId};
-use postern_wire::limits::{CHUNK_TAG_BYTES, PAYLOAD_BYTES_MAX};
-use postern_wire::{BundleId, Hash, Receipt, Time, chunk_count};
+use postern_wire::limits::{CHUNK_TAG_BYTES, PAYLOAD_BYTES_MAX, VALIDITY_MAX};
+use postern_wire::{BundleId, GrantId, Hash, Receipt, Time, chunk_count};
 
 use super::bundles::{deliveries, sent_bundle};
 use crate::records::{self, Intent, SentBundle};
@@ -16,6 +16,8 @@ use crate::{Error, Outgoing, Reason, Result, Sent};
 
 /// A retry may count its validity down to the same deadline.
 const DEADLINE_SLACK: Duration = Duration::from_secs(2);
+/// Well over the time by which one copy's bundle must precede another's to come first.
+const BRANCH_SLACK: Duration = Duration::from_secs(10);
 
 pub(super) const KEY_TAKEN: Error = Error::BadInput(
     "that idempotency key belongs to another bundle, with other content, recipients or validity",
@@ -28,7 +30,8 @@ impl Outgoing<'_> {
         Intent { payload: Hash::of(&[&key.0, self.payload]), valid_for: self.valid_for }
     }
 
-    /// A standby has the same keys, so its repeat gets the same id. Other content gets another, and is never dropped.
+    /// A standby has the same keys, so its repeat is the very same bundle, and the custodians' word on it covers the
+    /// primary's too. With another deadline only the repeat id is the same. Other content is never dropped.
     pub(super) fn seal(&self, tx: &mut Transaction) -> Result<(PayloadKey, Bytes)> {
         let Some(key) = self.idempotency_key.filter(|_| tx.settings.failover) else {
             return Ok(PayloadKey::seal(self.payload, &mut tx.entropy));
@@ -37,7 +40,8 @@ impl Outgoing<'_> {
             return Err(Error::Limit(Reason::PayloadTooLarge));
         }
         let id = Hash::of(&[b"postern/1/repeat-id\0", &tx.me.blind(key).0, &self.intent().payload.0]);
-        Ok(PayloadKey::seal_with_id(id.first_half(), self.payload, &mut tx.entropy))
+        let secret = tx.me.order_secret(key, tx.clock.counted(tx.now) + self.valid_for);
+        Ok(PayloadKey::seal_with_id(id.first_half(), self.payload, &secret.0))
     }
 }
 
@@ -62,7 +66,7 @@ pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
     }
 }
 
-/// For a receipt that another copy of this device has earned, such as the primary whose standby this is.
+/// Notes a receipt that another copy of this device has earned, such as the primary whose standby this is.
 pub(super) fn note_rival(tx: &mut Transaction, receipt: &Receipt) -> Result<()> {
     match receipt.expires_at {
         Some(until) if Some(until) > tx.records.find(&records::rivalled_until())? => {
@@ -72,7 +76,30 @@ pub(super) fn note_rival(tx: &mut Transaction, receipt: &Receipt) -> Result<()> 
     }
 }
 
-/// Whether another copy may have sent the same order as a bundle of its own. Custodians do not vouch for that one.
+/// The recipient has signed for a bundle of this store, and so for whatever another copy had sent before.
+pub(super) fn note_signed_for(tx: &mut Transaction, grant: GrantId, bundle: BundleId) -> Result<()> {
+    if !tx.settings.failover {
+        return Ok(());
+    }
+    let queued_after = sent_bundle(tx, bundle)?.queued_after.before(BRANCH_SLACK);
+    tx.records.put(&records::signed_for_before().id(&grant.0), &queued_after)
+}
+
+/// From when the custodians must vouch for an order that another copy of this device may have queued first. What it
+/// queued before that has expired earlier, or has earned a [rival's receipt](note_rival).
+pub(super) fn first_attempt_after(
+    tx: &mut Transaction,
+    grant: GrantId,
+    sent: &SentBundle,
+) -> Result<Option<Time>> {
+    if sent.idempotency.is_none() || !tx.settings.failover {
+        return Ok(None);
+    }
+    let signed_for_before = tx.records.find(&records::signed_for_before().id(&grant.0))?;
+    Ok(Some(sent.expires_at.before(VALIDITY_MAX + BRANCH_SLACK).max(signed_for_before.unwrap_or_default())))
+}
+
+/// Whether another copy is known to have sent something that may be the same order, under another id or long ago.
 pub(super) fn may_be_a_repeat(tx: &mut Transaction, sent: &SentBundle) -> Result<bool> {
     Ok(sent.idempotency.is_some()
         && tx.settings.failover

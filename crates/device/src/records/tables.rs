@@ -119,6 +119,8 @@ tables! {
     first_expiry = b"Z": Time;
     /// No bundle that another copy of this device is known to have sent expires later.
     rivalled_until = b"^": Time;
+    /// By grant, with failover: the recipient has signed for all that any copy of this device queued before this.
+    signed_for_before = b"%": Time;
     /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
     counted_times = b"q": Time;
     /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up

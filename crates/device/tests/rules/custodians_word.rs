@@ -303,3 +303,54 @@ fn a_standby_is_not_told_that_its_repeat_of_a_read_order_has_expired() {
         assert_eq!(alice.state(sent), told);
     }
 }
+
+fn keyed(alice: &mut Phone, deadline: Duration) -> Sent {
+    alice.device.send_until(alice.now, &["bob".into()], b"go", EPOCH + deadline, Some("17")).unwrap()
+}
+
+/// No receipt tells the standby of the first attempt.
+#[test]
+fn a_standbys_question_covers_the_primarys_attempt() {
+    let (authority, mut alice, _, _) = pair();
+    alice.device.set_failover(true).unwrap();
+    let standby = alice.store.snapshot();
+    let (first, first_queued_at) = (keyed(&mut alice, HOUR), alice.time());
+    alice.post(&authority);
+    alice.wait(10 * MINUTE);
+    alice.restore(standby.snapshot());
+    keyed(&mut alice, HOUR);
+    alice.post(&authority);
+    alice.wait(HOUR);
+    alice.connect(&authority, Mode::SendOnly);
+    let [asked] = &questions(&mut alice)[..] else { panic!("one bundle has expired") };
+    assert_eq!((&asked.bundle[..], asked.has_one_number), (&first.id.0[..], false));
+    assert!(asked.expired_and_queued_after <= Some(first_queued_at.0));
+    alice.restore(standby);
+    assert_ne!(keyed(&mut alice, 3 * HOUR).id, first.id);
+}
+
+#[test]
+fn a_standby_sees_the_primarys_receipt_behind_its_own_for_that_number() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.device.set_failover(true).unwrap();
+    let standby = alice.store.snapshot();
+    keyed(&mut alice, HOUR);
+    let mut parcels = alice.post(&authority);
+    alice.wait(MINUTE);
+    alice.restore(standby);
+    alice.send("taking over");
+    parcels.extend(alice.post(&authority));
+    let repeat = keyed(&mut alice, HOUR);
+    alice.post(&authority);
+    bob.connect(&authority, Mode::Collect);
+    let mut receipts = pb::Receipts::default();
+    for parcel in parcels {
+        bob.hear(parcel);
+        receipts.receipts.splice(..0, bob.receipts().receipts);
+    }
+    alice.wait(2 * HOUR);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(receipts));
+    answer(&mut alice, vouched(true));
+    assert_eq!(alice.state(repeat), State::Unknown);
+}
