@@ -1,4 +1,4 @@
-# truth-25: past 1,000 on an edge, stopped orders end as `unknown` (open)
+# truth-25: past 1,000 on an edge, stopped orders end as `unknown`
 
 **Found by** an independent tester of the fix for truth-2, which brought it. It takes no fault.
 
@@ -7,6 +7,10 @@
 **Cause.** A sender now asks the custodians before it believes a recipient's skip, and each such question also blocks the bundle, as a cancellation does (`outbox/claims.rs`).
 The receipt has emptied the queue, so the edge's limit of cancellations is 1,000. A refusal counts as "not vouched for".
 
-**Not fixed, and nothing has been tried yet.** A custodian that holds the receipt should need no block. The fix for truth-2 stays, since it ended a false *never had*, and this errs towards *unknown*.
+**Fix.** The limit also counts the positions that the edge's highest receipt skips for any reason but an expiry, up to the most that an edge can queue.
 
-**Test.** `test_every_stopped_order_of_many_ends_as_not_member` is expected to fail.
+**Dropped on paper.** Asking with no block where the custodians hold the receipt. After a return to the mission, a restored sender could bring the order to a restored phone.
+
+**Tests.** `a_position_whose_notice_was_taken_leaves_room_for_its_fence`, and the scene `test_every_stopped_order_of_many_ends_as_not_member`.
+
+**Cost.** A recipient that makes up skips lets its sender keep as many fences as a full queue would.

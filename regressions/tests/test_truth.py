@@ -599,7 +599,7 @@ def test_a_standby_is_not_told_that_a_read_order_has_expired(net, control):
     assert "expired" not in told + net.outcomes("standby", repeat, 4)
 
 
-@open_bug("truth-25")
+@bug("truth-25")
 def test_every_stopped_order_of_many_ends_as_not_member(net, control):
     net.team("hq", "ana")
     net.grant("hq", "ana")
@@ -614,7 +614,7 @@ def test_every_stopped_order_of_many_ends_as_not_member(net, control):
     assert wait_for(lambda: all(hq.deliveries(it.id)[0].state == State.NOT_MEMBER for it in sent), 30)
 
 
-@open_bug("truth-26")
+@bug("truth-26")
 def test_a_bundle_whose_cancellation_is_over_the_limit_comes(net, control):
     net.pair("hq", "ana")
     hq = load(net, "hq")

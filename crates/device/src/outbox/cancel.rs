@@ -38,6 +38,10 @@ impl CopyId {
         records::cancelling().id(&self.bundle.0).number(self.index)
     }
 
+    pub(super) fn left_bare_key(self) -> Key<()> {
+        records::left_bare().id(&self.bundle.0).number(self.index)
+    }
+
     fn refusal_key(self) -> Key<Cancelled> {
         records::cancel_refusals().id(&self.bundle.0).number(self.index)
     }
@@ -310,6 +314,12 @@ impl Canceller {
         };
         match self.asked.entry(subject) {
             btree_map::Entry::Occupied(asked) if answers(answer, &asked.get().question) => {
+                // The refusal would say that the bundle still goes. Its header makes room for the fence, once it is stored.
+                if answer.refusal == Reason::QuotaExceeded as i32
+                    && tx.records.find(&asked.get().copy.left_bare_key())?.is_some()
+                {
+                    return Ok(());
+                }
                 (self.unanswered, self.rounds_in_vain) = (self.unanswered.saturating_sub(1), 0);
                 outbox.take_cancel_answer(tx, asked.remove(), answer)
             }

@@ -49,6 +49,7 @@ impl Outbox {
             }
         }
         if envelope.wrapped_key().is_some() && tx.records.find(&entry.copy.cancelling_key())?.is_some() {
+            tx.records.put(&entry.copy.left_bare_key(), &())?;
             envelope = envelope.shrunk();
         }
         Ok((envelope, sent_bundle(tx, entry.copy.bundle)?))

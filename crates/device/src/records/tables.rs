@@ -130,6 +130,8 @@ tables! {
     cancelling = b"C": CopyId;
     /// By bundle and recipient: why relays have turned the last such request down.
     cancel_refusals = b"R": Cancelled;
+    /// By bundle and recipient: copies whose header has left alone, before such a request was answered.
+    left_bare = b"&": ();
     /// By grant and sequence number.
     claims = b"Q": Claim;
     /// By number.

@@ -354,3 +354,16 @@ fn a_standby_sees_the_primarys_receipt_behind_its_own_for_that_number() {
     answer(&mut alice, vouched(true));
     assert_eq!(alice.state(repeat), State::Unknown);
 }
+
+#[test]
+fn a_copy_whose_header_has_left_alone_is_never_called_over_the_limit() {
+    let (authority, mut alice, _, _) = pair();
+    let sent = alice.send("1");
+    cancel(&mut alice, sent);
+    alice.connect(&authority, Mode::SendOnly);
+    answer(&mut alice, pb::CancelAnswer { refusal: Reason::QuotaExceeded.into(), ..Default::default() });
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Pending);
+    alice.wait(millis(1_000));
+    answer(&mut alice, vouched(true));
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Yes);
+}

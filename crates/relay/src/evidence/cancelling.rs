@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use postern_wire::limits::{EDGE_CANCELLED_MAX, VALIDITY_MAX};
+use postern_wire::limits::{EDGE_CANCELLED_MAX, EDGE_QUEUE_BUNDLES_MAX, VALIDITY_MAX};
 use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::pb::{self, Reason};
@@ -27,6 +27,7 @@ use postern_wire::{
 };
 
 use super::Recording;
+use super::edge::highest_skips;
 use super::handed::page_time;
 use crate::custody::Queue;
 use crate::effect::Effect;
@@ -124,6 +125,13 @@ fn is_signed_for(queue: &Queue, cancel: &pb::Cancel) -> bool {
     })
 }
 
+/// Each may have a fence: those that wait, and those whose notice the recipient has taken, since a fence outlasts that.
+fn fenceable_positions(queue: &Queue) -> u64 {
+    let noticed = highest_skips(queue).into_iter().filter(|skip| skip.reason != SkipReason::Expired);
+    let counts = noticed.map(|skip| (skip.to - skip.from).saturating_add(1));
+    counts.fold(queue.bundles, u64::saturating_add).min(EDGE_QUEUE_BUNDLES_MAX)
+}
+
 impl Recording<'_> {
     /// The edge's sender asks.
     pub(crate) fn open_inquiry(&mut self, net: &mut Sockets, route: Route, cancel: pb::Cancel) -> Option<()> {
@@ -148,9 +156,9 @@ impl Recording<'_> {
         let needs_fence = asked_from.is_none() || cancel.take_back && !is_over;
         let notes = self.custody.notes();
         let is_over_limit = || {
+            let spare = (notes.count_cancelled(device, grant) as u64).checked_sub(EDGE_CANCELLED_MAX);
             !notes.is_cancelled(device, grant, bundle)
-                && notes.count_cancelled(device, grant) as u64
-                    >= EDGE_CANCELLED_MAX + queue.map_or(0, |queue| queue.bundles)
+                && spare.is_some_and(|spare| spare >= queue.map_or(0, fenceable_positions))
         };
         let refusal = match needs_fence {
             false => None,

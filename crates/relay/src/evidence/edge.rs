@@ -31,7 +31,7 @@ fn stretch(run: u64, from: u64, to: u64) -> pb::Stretch {
     pb::Stretch { run, from, to, ..Default::default() }
 }
 
-fn highest_skips(queue: &Queue) -> Vec<Skip> {
+pub(super) fn highest_skips(queue: &Queue) -> Vec<Skip> {
     let highest = queue.receipts.highest().and_then(|(_, bytes)| Receipt::parse(bytes).ok());
     highest.map(|receipt| receipt.skips).unwrap_or_default()
 }

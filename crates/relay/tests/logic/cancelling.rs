@@ -373,3 +373,25 @@ fn at_the_edges_limit_no_answer_passes_for_a_fence() {
     assert_eq!(cancel(&mut rig, SENDER, &order), None);
     assert_eq!(fetch(&mut rig, 0), [false]);
 }
+
+#[test]
+fn a_position_whose_notice_was_taken_leaves_room_for_its_fence() {
+    let (mut rig, order) = with_order();
+    let sender = rig.connect(0, SENDER);
+    for id in 0..u128::from(EDGE_CANCELLED_MAX) {
+        let other = pb::Cancel { bundle: id.to_be_bytes().to_vec().into(), seq: 0, ..request(&order) };
+        rig.send(sender, FromDevice::Cancel(other));
+    }
+    rig.run(300);
+    let skips = vec![Skip { from: 1, to: 1, reason: SkipReason::NotMember }];
+    let receipt = Receipt { grant: GrantId([EDGE; 16]), place: place(1), skips, ..Receipt::default() };
+    let recipient = rig.connect(0, EDGE);
+    rig.send(
+        recipient,
+        FromDevice::Acknowledge(pb::Receipts { receipts: vec![signed_receipt(EDGE, &receipt)] }),
+    );
+    rig.run(600);
+    assert_eq!(answer_to(&mut rig, SENDER, request(&order)), Some(true));
+    let other = pb::Cancel { bundle: vec![0xee; 16].into(), seq: 0, ..request(&order) };
+    assert_eq!(whole_answer_to(&mut rig, SENDER, other).unwrap().refusal(), pb::Reason::QuotaExceeded);
+}
