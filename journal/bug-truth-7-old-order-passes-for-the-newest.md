@@ -15,8 +15,9 @@ excuse is gone: what comes behind a later bundle must be marked, and nothing may
 
 **Cost.** Applications must look at `late`. A new bundle can be marked after a restore, as the mark goes by bounds on the sender's clock.
 
-**Still open.** A sender whose clocks all went back with a snapshot signs too early a time, and its new bundle goes ahead of an older one that waits. Ordering by arrival alone would mend
-that, but would put behind later ones what had only waited in an outbox. The sender should rather notice that its time has jumped, and then not call its bundles closely timed.
+**A sender whose clocks all went back with a snapshot** signed too early a time, and its new bundle went ahead of an older one that waited. The sender sees that jump at its next contact,
+before the bundle leaves. It now signs the bundle again with no claim to a close time, so that its arrival counts. The bundle may be marked `late`, since it may as well be from before the snapshot.
+Tests: `a_phone_whose_clocks_went_back_claims_no_close_time_for_what_it_queued`, and the scene `test_a_rolled_back_senders_bundle_does_not_jump_ahead`.
 
-**Also open.** An independent tester of the fix showed that a recipient which read the later bundle on 0.3.0 misses the mark, since its old records have no time for it.
-`test_a_late_order_is_marked_though_the_later_one_was_read_before_the_update` is expected to fail.
+**A recipient that read the later bundle on 0.3.0** missed the mark, as an independent tester of the fix showed: its old records have no time for it. The update now takes the bound that they keep for counting notices.
+The test is the scene `test_a_late_order_is_marked_though_the_later_one_was_read_before_the_update`.

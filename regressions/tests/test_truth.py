@@ -264,7 +264,7 @@ device.close()
 """
 
 
-@open_bug("truth-7")
+@bug("truth-7")
 def test_a_rolled_back_senders_bundle_does_not_jump_ahead(net, control):
     net.pair("hq", "ana")
     net.send("hq", "ana", "0 before the snapshot")
@@ -666,7 +666,7 @@ def test_a_report_counts_a_branch_whose_receipts_had_gone_before_the_restore(net
     assert may_have_been_read(net.revoke_and_report("ana")) >= 17
 
 
-@open_bug("truth-7")
+@bug("truth-7")
 def test_a_late_order_is_marked_though_the_later_one_was_read_before_the_update(net, control):
     old = None if control else released("0.3.0")
     net.team("hq", "ana")

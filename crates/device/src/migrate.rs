@@ -1,6 +1,7 @@
 //! Brings an earlier release's records up to date, in the transaction that opens the store.
 
 use crate::directory::Directory;
+use crate::inbox::Inbox;
 use crate::outbox::{Outcomes, deliveries, waiting_key};
 use crate::records::FORMAT;
 use crate::transaction::Transaction;
@@ -10,10 +11,11 @@ pub(crate) fn migrate(
     tx: &mut Transaction,
     directory: &mut Directory,
     outcomes: &mut Outcomes,
+    inbox: &mut Inbox,
 ) -> Result<()> {
     match tx.records.find(&records::format())? {
         Some(FORMAT) => return Ok(()),
-        Some(3) => return leave_format_3(tx),
+        Some(3) => return leave_format_3(tx, inbox),
         Some(2) => {}
         Some(_) => return Err(Error::Damaged("a later release has written the store".into())),
         None => leave_format_1(tx, outcomes)?,
@@ -21,10 +23,11 @@ pub(crate) fn migrate(
     // Earlier formats kept less of each grant. What format 3 adds to other records reads as absent in theirs.
     directory.start_over();
     crate::directory::index_named_missions(tx)?;
-    leave_format_3(tx)
+    leave_format_3(tx, inbox)
 }
 
-fn leave_format_3(tx: &mut Transaction) -> Result<()> {
+fn leave_format_3(tx: &mut Transaction, inbox: &mut Inbox) -> Result<()> {
+    inbox.estimate_queueing(tx);
     // It left out the copies that no relay had accepted. Without it, the next link looks at all.
     tx.records.delete(&records::first_expiry())?;
     tx.records.put(&records::format(), &FORMAT)

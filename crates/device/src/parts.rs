@@ -67,7 +67,7 @@ impl Parts {
         parts.load().ok();
         parts.stale = true;
         parts.transact(clocks.now, |parts| {
-            migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox.outcomes)
+            migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox.outcomes, &mut parts.inbox)
         })?;
         parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)

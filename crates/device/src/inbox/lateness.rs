@@ -24,6 +24,15 @@ impl Inbox {
         receiving.lateness = Lateness { newest, elsewhere, ..receiving.lateness };
     }
 
+    /// For the records of an earlier release, which have only the tally's bound, or no time at all.
+    pub(crate) fn estimate_queueing(&mut self, tx: &Transaction) {
+        let used = self.receiving.iter().filter(|(_, it)| it.highest > 0).map(|(grant, _)| grant);
+        for grant in Vec::from_iter(used) {
+            let receiving = self.receiving.get_mut(grant);
+            receiving.lateness.newest = receiving.tally.queued_by.unwrap_or(tx.clock.latest(tx.now));
+        }
+    }
+
     /// For positions that the device had before it was restored. Nothing says when those were queued.
     pub(super) fn note_forgetting(&mut self, tx: &Transaction, grant: GrantId) {
         self.receiving.get_mut(grant).lateness.forgotten_by = tx.clock.counted(tx.now);

@@ -25,7 +25,8 @@ impl Outbox {
     ) -> Result<()> {
         let unfollowed = match correction {
             Correction::Doubtful(span) => {
-                return tx.records.put(&records::unfollowed_step(), &(tx.counters.sent, span));
+                tx.records.put(&records::unfollowed_step(), &(tx.counters.sent, span))?;
+                None
             }
             Correction::Back(_) => tx.records.find(&records::unfollowed_step())?,
             _ => None,
@@ -110,7 +111,13 @@ fn date_anew(
         Correction::Back(span) => span,
         // It was not queued in the future.
         Correction::Unknown if queued > tx.clock.latest(tx.now) => queued - tx.clock.counted(tx.now),
-        Correction::Unknown | Correction::Doubtful(_) => return Ok(false),
+        Correction::Unknown => return Ok(false),
+        // As after a snapshot, it may have been queued that much later. Its header then claims no close time, and so
+        // does not go ahead of what the machine has sent meanwhile. It gains no validity.
+        Correction::Doubtful(span) => {
+            sent.queued_by = (sent.queued_by + span).min(tx.clock.latest(tx.now)).max(sent.queued_by);
+            return tx.records.put(&records::sent_bundles().id(&bundle.0), &sent).map(|()| true);
+        }
         // When it was queued stays as it is: a later time could take it past a revocation.
         Correction::Ahead(span) => {
             sent.expires_at = sent.expires_at + span;

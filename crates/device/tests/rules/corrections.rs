@@ -124,3 +124,13 @@ fn a_wrong_step_and_its_correction_cut_no_validity() {
     }
     assert_near(&[alice.device.sent(sent.id).unwrap().unwrap().expires_at], &[sent.expires_at]);
 }
+
+#[test]
+fn a_phone_whose_clocks_went_back_claims_no_close_time_for_what_it_queued() {
+    let (authority, mut alice, _) = alice_who_heard(Duration::ZERO, Duration::ZERO);
+    let sent = alice.send("1");
+    alice.booted_after = MINUTE;
+    alice.connect(&authority, Mode::SendOnly);
+    let header = *envelope(&alice.submits()[0]).header();
+    assert_eq!((header.queued_at(), header.expires_at), (None, sent.expires_at));
+}
