@@ -1,4 +1,4 @@
-# Bundles that were read end as *unknown* (open)
+# Bundles that were read end as *unknown*
 
 **Found by** an independent tester.
 
@@ -6,5 +6,12 @@
 
 **Cause.** A receipt lists 64 ranges of skips. Beyond that it folds the oldest into one range of *unknown*, with what lay between them.
 
-**Not fixed.** We wrote no code. On paper, a sender starts a new run once about 32 bundles of a run expire before their predecessor, so that each run's receipt has room for its own skips.
-That changes ordinary traffic, and we had no time left to try it under load. The word that is told is weak, but not false.
+**Fix.** A sender starts a new run once 31 bundles of a run expire before their predecessor, or are for another mission. Each run's receipt then has room for its own skips.
+Traffic with one validity and one mission is as before.
+
+**Tests.** `bundles_that_were_read_between_many_expired_ones_end_as_delivered`, and the scene of that name.
+
+**Cost.** Mixed traffic has a run, and a receipt at the relays, for each 62 bundles at worst. Those that still await their ping when a run ends are sealed again.
+
+**What is left.** A run can still get over 64 skips that its sender could not foresee: from cancellations of every other bundle, or from a recipient that misses bundles on over 64 separate absences
+while the sender keeps one link and takes no receipt. The word for what was read between the oldest is then *unknown*, which is weak but true.

@@ -547,7 +547,7 @@ def test_verify_passes_no_retired_keys_report_unasked(deploy, control, obstacle)
     assert net.op("revocation", "verify", file, key=kim, must=False).code
 
 
-@open_bug("truth-20")
+@bug("truth-20")
 def test_bundles_that_were_read_between_many_expired_ones_end_as_delivered(net, control):
     net.pair("hq", "ana")
     hq, orders = load(net, "hq"), []

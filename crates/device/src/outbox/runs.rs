@@ -15,7 +15,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::{BootTime, BundleId, Envelope, GrantId, Hash, Header, Lineage, Place, Receipt};
+use postern_wire::limits::RECEIPT_SKIPS_MAX;
+use postern_wire::{
+    BootTime, BundleId, Envelope, GrantId, Hash, Header, Lineage, MissionTag, Place, Receipt, Time,
+};
 
 use super::Outbox;
 use super::bundles::{entry_key, envelop, sent_bundle, wrap};
@@ -31,6 +34,9 @@ use crate::{Error, Result};
 const BURST_GAP_MAX: Duration = Duration::from_secs(1);
 /// How many runs of an edge a process knows for its own once they are accepted.
 const ACCEPTED_RUNS_MAX: usize = 8;
+/// A receipt that has too many skips calls its oldest positions *unknown*. Each run has a receipt of its own, so a run ends
+/// before its own skips could be too many. Each [turn](OwnTip::turns_at) can begin one skip, and split another.
+const TURNS_MAX: usize = RECEIPT_SKIPS_MAX / 2 - 1;
 
 pub(super) fn first_number(hash: Hash) -> u64 {
     u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer"))
@@ -62,6 +68,17 @@ struct OwnTip {
     written_at: BootTime,
     /// This process's earlier runs: all that may have positions that are not accepted, and the last few others.
     earlier: Vec<u64>,
+    expires_at: Time,
+    mission: Option<MissionTag>,
+    /// How many its run has had.
+    turns: usize,
+}
+
+impl OwnTip {
+    /// Whether the next bundle can be skipped where this one is delivered, however the recipient collects.
+    fn turns_at(&self, next: &Header) -> bool {
+        next.expires_at < self.expires_at || next.mission.is_some() && next.mission != self.mission
+    }
 }
 
 impl Runs {
@@ -88,12 +105,17 @@ impl Runs {
 
     fn set_tip(&mut self, header: &Header, written_at: BootTime) {
         let (grant, place, lineage) = (header.grant, header.place, header.lineage());
-        let mut earlier = Vec::new();
+        let (mut earlier, mut turns) = (Vec::new(), 0);
         if let Some(own) = self.own_tips.remove(&grant) {
+            if own.place.run == place.run {
+                turns = own.turns + usize::from(own.turns_at(header));
+            }
             earlier = own.earlier;
             earlier.extend((own.place.run != place.run).then_some(own.place.run));
         }
-        self.own_tips.insert(grant, OwnTip { place, lineage, era: self.era, written_at, earlier });
+        let (era, Header { expires_at, mission, .. }) = (self.era, *header);
+        self.own_tips
+            .insert(grant, OwnTip { place, lineage, era, written_at, earlier, expires_at, mission, turns });
     }
 }
 
@@ -118,6 +140,7 @@ impl Outbox {
         let goes_on = own.place == tip
             && own.lineage.is_some() == (header.version >= 3)
             && own.era == self.runs.era
+            && (own.turns < TURNS_MAX || !own.turns_at(&header))
             && (self.runs.has_link || now - own.written_at <= BURST_GAP_MAX);
         let (place, follows) = (Place { seq: tip.seq + 1, ..tip }, own.lineage.unwrap_or_default());
         goes_on.then_some(Header { place, follows, is_marked: false, ..header })

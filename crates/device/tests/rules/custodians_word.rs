@@ -367,3 +367,17 @@ fn a_copy_whose_header_has_left_alone_is_never_called_over_the_limit() {
     answer(&mut alice, vouched(true));
     assert_eq!(answer_of(&mut alice, sent), Cancelled::Yes);
 }
+
+#[test]
+fn bundles_that_were_read_between_many_expired_ones_end_as_delivered() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let lasting =
+        Vec::from_iter((0..100).map(|_| (alice.send("order"), alice.send_for(&["bob"], b"", MINUTE)).0));
+    let parcels = alice.post(&authority);
+    [&mut alice, &mut bob].into_iter().for_each(|phone| phone.wait(2 * MINUTE));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels.chunks(2).flat_map(|pair| [pair[0].clone(), shrunk(&pair[1])]));
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert!(lasting.into_iter().all(|sent| alice.state(sent) == State::Delivered));
+}
