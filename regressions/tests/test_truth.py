@@ -494,7 +494,7 @@ def test_an_order_that_was_queued_offline_is_cancelled_for_certain(net, control,
     assert cancel(net, sent["id"], "30s") == "cancelled"
 
 
-@open_bug("truth-17")
+@bug("truth-17")
 def test_a_cancelled_orders_notice_does_not_say_not_member(net, control):
     net.team("hq", "ana")
     order = net.order("hq", "ridge", "advance").last["id"]

@@ -128,10 +128,12 @@ impl<'gate> Permit<'gate> {
 
     /// The notice for a bundle that its sender has taken back.
     ///
-    /// A sender also takes an order back when it hears that one end has left, and the header does not say why. So if
-    /// one end was out of the mission after the order was queued, the notice tells of that leaving, though it is over.
-    pub fn cancellation(self, envelope: &Envelope, turn: u64) -> Permitted<'gate> {
-        let is_for_leaving = self.is_for_leaving || self.returned_at >= Some(envelope.header().queued_after);
+    /// A sender also takes an order back when it hears that one end has left, and the header does not say why. So unless
+    /// its fence says that it `is_wished` by the application, the notice tells of any leaving since the order was queued,
+    /// though that is over.
+    pub fn cancellation(self, envelope: &Envelope, is_wished: bool, turn: u64) -> Permitted<'gate> {
+        let is_for_leaving =
+            self.is_for_leaving || !is_wished && self.returned_at >= Some(envelope.header().queued_after);
         let mut permitted = Self { until: None, is_for_leaving, ..self }.parcel(envelope, Bytes::new(), turn);
         if let ToDevice::Parcel(parcel) = &mut permitted.frame {
             parcel.cancelled = true;

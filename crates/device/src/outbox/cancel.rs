@@ -220,7 +220,7 @@ impl Request {
     ) -> Result<Self> {
         let sent = sent_bundle(tx, copy.bundle)?;
         let (asked, expires_at) = (question(tx, grant, position, copy)?, latest_expiry(tx, &sent)?.0);
-        let question = pb::Cancel { take_back: true, expires_at, ..asked };
+        let question = pb::Cancel { take_back: true, is_cancellation: true, expires_at, ..asked };
         Ok(Self { copy, grant, question, has_one_recipient })
     }
 }

@@ -69,6 +69,7 @@ pub(super) fn question(
         expires_at: sent.expires_at.0,
         expired_and_queued_after: Some(queued_after.0),
         take_back: false,
+        is_cancellation: false,
         has_one_number: seq > 0
             && first_attempt.is_none()
             && tx.records.find(&copy.inherited_key())?.is_none(),
@@ -78,7 +79,8 @@ pub(super) fn question(
 /// A relay of release 0.3.0 repeats a question without the fields that it does not know.
 pub(super) fn answers(answer: &pb::CancelAnswer, asked: &pb::Cancel) -> bool {
     let repeated = answer.cancel.as_ref().filter(|it| it.bundle == asked.bundle);
-    repeated.is_some_and(|it| pb::Cancel { has_one_number: asked.has_one_number, ..it.clone() } == *asked)
+    let pb::Cancel { has_one_number, is_cancellation, .. } = *asked;
+    repeated.is_some_and(|it| pb::Cancel { has_one_number, is_cancellation, ..it.clone() } == *asked)
 }
 
 /// The position that the question is about, which may have moved to another run since.

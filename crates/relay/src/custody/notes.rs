@@ -32,6 +32,7 @@ struct Note {
     until: Time,
     wake_token: Box<str>,
     told_of: u64,
+    is_cancellation: bool,
     /// `None` if the disk had no room.
     at: Option<Location>,
 }
@@ -72,6 +73,7 @@ impl Note {
             bundle,
             wake_token,
             told_of: self.told_of,
+            is_cancellation: self.is_cancellation,
             is_pause: subject == Subject::WakePause,
         }
     }
@@ -85,14 +87,15 @@ impl Notes {
     /// Returns whether the subject's note is durable at the store's present sync point.
     pub(super) fn keep(&mut self, store: &mut Store, new: &pb::Note) -> Result<bool, WireError> {
         let (device, subject) = parse(new)?;
-        let known = self.get(device, subject).map(|known| (known.until.0, known.at.is_some()));
+        let known =
+            self.get(device, subject).map(|known| (known.until.0, known.at.is_some(), known.is_cancellation));
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
         let has_room = match store.room() {
             Room::Plenty => true,
             Room::Busy => matches!(subject, Subject::Cancelled(..)),
             Room::Full => false,
         };
-        if known < Some((new.until, has_room)) {
+        if known < Some((new.until, has_room, new.is_cancellation)) {
             let at = has_room.then(|| record::append_note(store, &new.encode_to_vec()));
             self.insert(store, new, at)?;
         }
@@ -106,7 +109,9 @@ impl Notes {
         found: &pb::Note,
     ) -> Result<(), WireError> {
         let (device, subject) = parse(found)?;
-        if self.get(device, subject).is_some_and(|known| known.until.0 >= found.until) {
+        if self.get(device, subject).is_some_and(|known| {
+            (known.until.0, known.is_cancellation) >= (found.until, found.is_cancellation)
+        }) {
             store.free(at);
             return Ok(());
         }
@@ -116,8 +121,13 @@ impl Notes {
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
         let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new() };
-        let note =
-            Note { until: Time(new.until), wake_token: new.wake_token[..].into(), told_of: new.told_of, at };
+        let note = Note {
+            until: Time(new.until),
+            wake_token: new.wake_token[..].into(),
+            told_of: new.told_of,
+            is_cancellation: new.is_cancellation,
+            at,
+        };
         let old = self.mailboxes.entry(device).or_insert_with(blank).notes.insert(subject, note);
         old.iter().for_each(|old| old.free(store));
         Ok(())
@@ -133,6 +143,11 @@ impl Notes {
 
     pub(crate) fn is_cancelled(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some()
+    }
+
+    /// Whether its fence is at the wish of the sender's application.
+    pub(crate) fn is_cancellation(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
+        self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)
     }
 
     pub(crate) fn count(&self, device: DeviceId) -> usize {

@@ -582,7 +582,9 @@ impl Stream {
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
                 let notice = if is_cancelled {
-                    permit.cancellation(&bundle.envelope, rank)
+                    let (notes, id) = (context.custody.notes(), bundle.envelope.header().bundle());
+                    let is_wished = notes.is_cancellation(edge.terms.recipient, piece.grant, id);
+                    permit.cancellation(&bundle.envelope, is_wished, rank)
                 } else {
                     permit.parcel(&bundle.envelope, bundle.body, rank)
                 };

@@ -230,6 +230,7 @@ impl Recording<'_> {
             until: fence.until,
             grant: cancel.grant.clone(),
             bundle: cancel.bundle.clone(),
+            is_cancellation: cancel.is_cancellation,
             ..Default::default()
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;

@@ -114,6 +114,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             expired_and_queued_after: count.is_multiple_of(2).then_some(0),
             take_back: count.is_multiple_of(3),
             has_one_number: count.is_multiple_of(3),
+            is_cancellation: count.is_multiple_of(6),
         }),
         FromDevice::WakeToken(_) => FromDevice::WakeToken(["a", "b"][count as usize % 2].repeat(256)),
     }
