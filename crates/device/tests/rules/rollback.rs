@@ -405,3 +405,17 @@ fn an_answer_for_the_other_copy_accepts_no_resubmission_on_another_edge() {
     alice.stored(&first[..1]);
     assert_eq!(sent.map(|it| alice.state(it)), [State::Queued; 2]);
 }
+
+#[test]
+fn an_answer_for_the_other_copy_accepts_no_bundle_in_the_middle_of_a_run() {
+    let (authority, mut alice, _, _) = pair();
+    let snapshot = alice.store.snapshot();
+    let [(_, first), (sent, second)] = [["A", "A2"], ["B", "B2"]].map(|texts| {
+        open_link(&mut alice, &authority, &snapshot);
+        (texts.map(|text| alice.send(text)), alice.submits())
+    });
+    assert_eq!((first.len(), second.len()), (2, 2));
+    alice.stored(&first);
+    alice.stored(&second[..1]);
+    assert_eq!(sent.map(|it| alice.state(it)), [State::Accepted, State::Queued]);
+}
