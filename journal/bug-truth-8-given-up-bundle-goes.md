@@ -1,4 +1,4 @@
-# A bundle that was given up goes after a restore (open)
+# A bundle that was given up goes after a restore
 
 **Found by** an independent reader of the promises, where it stood as a limit, who then showed it on the real programs.
 
@@ -6,7 +6,14 @@
 
 **Cause.** Giving up is recorded only in the phone's own store. With no edge there are no custodians to tell.
 
-**Not fixed.** We wrote no code. On paper, the sender's own custodians could keep the ids that it has given up, and name them in the Welcome. Or the original could fence the id once a
-grant appears, which fails if it is lost first.
+**Fix.** A device tells its own custodians when it last gave a bundle up, and each Welcome repeats that time (`outbox/ungranted.rs`). A store that hears a later time than its own is a backup.
+It then gives up what it had queued before both that time and the recipient's first grant: as `no_grant` if the grant is later still, and otherwise as `in_doubt`.
 
-**Dropped on paper.** Giving up every bundle that is older than its grant. A phone that queues offline for a new contact would lose its mail.
+**Tests.** `a_backup_does_not_send_what_its_original_has_given_up`, `every_custodian_tells_a_device_when_it_last_gave_bundles_up`, and the scene.
+
+**Dropped on paper.** Giving up every bundle that is older than its grant: a phone that queues offline for a new contact would lose its mail. Fencing the id once a grant appears, which fails if the original is lost first.
+
+**Cost.** One note for each such device at its custodians, for 30 days. A restored phone can give up as `in_doubt` a bundle that its original had sent, or would have.
+
+**What is left.** The application hears `no_grant` as the custodian does, and not after it. So the bundle can still go if the link breaks in that moment and the phone never connects again before its restore,
+or if the backup reaches a custodian that has missed the note and not merged yet, or runs 0.3.0. To close that, `no_grant` would have to wait for two zones' disks, and a restored phone for a whole custodian.

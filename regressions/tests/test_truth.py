@@ -329,7 +329,7 @@ def test_with_both_ends_restored_an_old_order_does_not_pass_for_the_newest(net, 
     assert in_order(before, net.recv("ana"))[-1] == "2 retreat"
 
 
-@open_bug("truth-8")
+@bug("truth-8")
 def test_a_bundle_that_was_given_up_does_not_go_after_a_restore(net, control):
     net.add("hq", "ana")
     net.recv("hq")

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use postern_wire::limits::DEVICE_SILENCE_MAX;
+use postern_wire::limits::{DEVICE_SILENCE_MAX, VALIDITY_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, LinkId, Message, Nonce, PublicKey, Unpacker};
+use postern_wire::{BootTime, LinkId, Message, Nonce, PublicKey, Time, Unpacker};
 
 use super::approach::Way;
 use super::credit::Credit;
@@ -73,6 +73,8 @@ pub(super) struct Link {
     has_to_confirm: Option<bool>,
     /// The last that was sent on this link.
     wake_token: Option<String>,
+    /// What its relay knows of when this device last gave a bundle up.
+    gave_up_at: Time,
     pub collector: Option<Collector>,
     intake: Intake,
     greeted_at: Option<BootTime>,
@@ -122,6 +124,7 @@ impl Link {
             overdue: OverdueWatcher::default(),
             has_to_confirm: None,
             wake_token: None,
+            gave_up_at: Time(0),
             collector: None,
             intake: Intake::default(),
             greeted_at: None,
@@ -162,6 +165,7 @@ impl Link {
             self.uplink.note_round_trip(parts.tx.now - asked_at);
         }
         self.marks_ends = welcome.marks_ends;
+        self.gave_up_at = self.gave_up_at.max(Time(welcome.gave_up_at));
         let shown = parts.directory.take_welcome(&mut parts.tx, welcome, peer, asked_at, self.challenge);
         // A Welcome that came unasked takes nothing from what an earlier one has shown.
         let fresh_at = self.lease.filter(|lease| lease.is_fresh()).map(|lease| lease.asked_at);
@@ -279,6 +283,11 @@ impl Link {
                 self.uplink.send(Kind::WakeToken(self.wake_token.insert(token.clone()).clone()));
                 // So that the device does not go to sleep before it has arrived.
                 self.receipts_through = self.uplink.sent_bytes();
+            }
+            let gave_up_at = outbox.gave_up_at(tx)?;
+            if self.serving && gave_up_at > self.gave_up_at.max(tx.clock.passed(now).before(VALIDITY_MAX)) {
+                self.uplink.send(Kind::GaveUpAt(gave_up_at.0));
+                (self.gave_up_at, self.receipts_through) = (gave_up_at, self.uplink.sent_bytes());
             }
             // Asking for receipts can use up any budget, and leave nothing done.
             if !has_budget || self.submitter.is_done(outbox) {

@@ -27,6 +27,7 @@ mod runs;
 mod settle;
 mod submit;
 mod unconfirmed;
+mod ungranted;
 mod unplaced;
 mod version1;
 
@@ -88,6 +89,8 @@ pub(crate) struct Outbox {
     /// This and the next are read from the store when they are first needed.
     has_unconfirmed: Option<bool>,
     first_expiry: Option<Time>,
+    /// So is when this store last [gave a copy up](ungranted).
+    gave_up_at: Option<Time>,
 }
 
 impl Outbox {
@@ -100,7 +103,7 @@ impl Outbox {
         }
         self.outcomes.reload(outcomes);
         self.cancel_requests += 1;
-        (self.has_unconfirmed, self.first_expiry) = (None, None);
+        (self.has_unconfirmed, self.first_expiry, self.gave_up_at) = (None, None, None);
         self.endings.extend(waiting.iter().filter_map(|waiting| waiting.recalled.and(waiting.meant_for)));
         self.unplaced.reload(waiting);
         self.unaddressed = orders.iter().map(|order| order.number).collect();

@@ -6,6 +6,7 @@ use super::Outbox;
 use super::bundles::{envelop, sent_bundle, wrap};
 use super::dating::{dated, latest_expiry, signed_time};
 use super::orders::{has_left, mission_of};
+use super::ungranted::rivals_word;
 use super::unplaced::{waiting_key, waiting_list};
 use crate::directory::Directory;
 use crate::records::{CopyId, Edge, SentBundle, Waiting};
@@ -95,7 +96,12 @@ impl Outbox {
                     decision => decision,
                 };
                 match decision {
-                    Decision::GiveUp(state) => self.settle(tx, waiting.copy, state)?,
+                    Decision::GiveUp(state) => {
+                        if state == State::NoGrant {
+                            self.note_give_up(tx, directory)?;
+                        }
+                        self.settle(tx, waiting.copy, state)?
+                    }
                     // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since
                     // sent both. If the restored phone left A out, B could arrive ahead of the notice for A.
                     Decision::Go(grant)
@@ -179,7 +185,7 @@ impl Outbox {
         };
         let edge = directory.edge(grant);
         let mission = mission_of(tx, waiting.copy.bundle)?.filter(|_| state == State::Queued);
-        Ok(match self.bar(directory, sent, waiting, edge) {
+        Ok(match self.bar(directory, sent, waiting, edge).or(rivals_word(tx, directory, sent, waiting)?) {
             Some(state) => Decision::GiveUp(state),
             None if directory.lags() && has_left(tx, grant, mission)? => Decision::AwaitCheckpoint,
             None if has_left(tx, grant, mission)? => {

@@ -381,3 +381,28 @@ fn bundles_that_were_read_between_many_expired_ones_end_as_delivered() {
     alice.hear(Down::Receipts(bob.receipts()));
     assert!(lasting.into_iter().all(|sent| alice.state(sent) == State::Delivered));
 }
+
+#[test]
+fn a_backup_does_not_send_what_its_original_has_given_up() {
+    for is_given_up in [true, false] {
+        let (mut authority, mut alice, _, _) = pair();
+        let carol = Phone::join(&mut authority, "carol");
+        let sent = alice.send_for(&["carol"], b"go", HOUR);
+        let backup = alice.store.snapshot();
+        alice.wait(MINUTE);
+        alice.connect(&authority, Mode::SendOnly);
+        let said =
+            alice.drain().into_iter().find_map(|it| if let Up::GaveUpAt(at) = it { Some(at) } else { None });
+        assert_eq!((alice.state(sent), said.is_some()), (State::NoGrant, true));
+        alice.set_mode(Mode::Offline);
+        alice.wait(MINUTE);
+        authority.grant(alice.device.id(), carol.device.id(), alice.time());
+        authority.gave_up_at = said.filter(|_| is_given_up).unwrap_or(0);
+        alice.restore(backup);
+        alice.wait(MINUTE);
+        let later = alice.send_for(&["carol"], b"stay", HOUR);
+        alice.post(&authority);
+        let first = if is_given_up { State::NoGrant } else { State::Accepted };
+        assert_eq!([alice.state(sent), alice.state(later)], [first, State::Accepted]);
+    }
+}

@@ -38,6 +38,8 @@ pub(crate) struct Authority {
     cards: BTreeMap<DeviceId, pb::DeviceCard>,
     grants: BTreeMap<GrantId, pb::Grant>,
     number: u64,
+    /// What its relays say in each Welcome.
+    pub gave_up_at: u64,
 }
 
 impl Authority {
@@ -186,6 +188,7 @@ impl Authority {
             signers: vec![signer.sign(key("root").public().network(), 0, &key("root"))],
             custodians: ZONES.map(contact).into(),
             serving: true,
+            gave_up_at: self.gave_up_at,
             time_early: time.0,
             time_late: time.0,
             ..Default::default()

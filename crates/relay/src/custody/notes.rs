@@ -1,11 +1,11 @@
-//! What a mailbox's custodians are told about it: which bundles are cancelled, and how and when its device is woken.
+//! What a mailbox's custodians are told about it: which bundles are cancelled, when its device last gave any up, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use postern_store::{Location, Room, Store};
+use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, Message, Partition, Time, WireError, pb};
 
 use super::record;
@@ -21,6 +21,7 @@ enum Subject {
     WakeToken,
     WakeCall,
     WakePause,
+    GiveUp,
     Cancelled(GrantId, BundleId),
 }
 
@@ -52,6 +53,7 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
     let subject = match note.grant.is_empty() {
         true if note.told_of != 0 => Subject::WakeCall,
         true if note.is_pause => Subject::WakePause,
+        true if note.is_give_up => Subject::GiveUp,
         true => Subject::WakeToken,
         false => Subject::Cancelled(GrantId::parse(&note.grant)?, BundleId::parse(&note.bundle)?),
     };
@@ -61,7 +63,9 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
 impl Note {
     fn to_wire(&self, device: DeviceId, partition: Partition, subject: Subject) -> pb::Note {
         let (grant, bundle) = match subject {
-            Subject::WakeToken | Subject::WakeCall | Subject::WakePause => (Bytes::new(), Bytes::new()),
+            Subject::WakeToken | Subject::WakeCall | Subject::WakePause | Subject::GiveUp => {
+                Default::default()
+            }
             Subject::Cancelled(grant, bundle) => (grant.to_bytes(), bundle.to_bytes()),
         };
         let wake_token = self.wake_token.to_string();
@@ -75,6 +79,7 @@ impl Note {
             told_of: self.told_of,
             is_cancellation: self.is_cancellation,
             is_pause: subject == Subject::WakePause,
+            is_give_up: subject == Subject::GiveUp,
         }
     }
 
@@ -92,7 +97,7 @@ impl Notes {
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
         let has_room = match store.room() {
             Room::Plenty => true,
-            Room::Busy => matches!(subject, Subject::Cancelled(..)),
+            Room::Busy => matches!(subject, Subject::Cancelled(..) | Subject::GiveUp),
             Room::Full => false,
         };
         if known < Some((new.until, has_room, new.is_cancellation)) {
@@ -157,6 +162,10 @@ impl Notes {
     pub(crate) fn count_cancelled(&self, device: DeviceId, grant: GrantId) -> usize {
         let [first, last] = [0, u8::MAX].map(|byte| Subject::Cancelled(grant, BundleId([byte; 16])));
         self.mailboxes.get(&device).map_or(0, |mailbox| counted(mailbox.notes.range(first..=last)).count())
+    }
+
+    pub(crate) fn gave_up_at(&self, device: DeviceId) -> Time {
+        self.get(device, Subject::GiveUp).map_or(Time(0), |note| note.until.before(VALIDITY_MAX))
     }
 
     /// The token, which is empty once it is taken back, and how long it lasts.

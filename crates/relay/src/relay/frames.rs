@@ -6,7 +6,7 @@ use postern_wire::pb::feed_request::Kind as FeedRequest;
 use postern_wire::pb::lease_reply::Kind as LeaseReply;
 use postern_wire::pb::peer_reply::Kind as PeerReply;
 use postern_wire::pb::peer_request::Kind as PeerRequest;
-use postern_wire::{DeviceId, GrantId, LinkId, Message, RelayId, WireError, pb};
+use postern_wire::{DeviceId, GrantId, LinkId, Message, RelayId, Time, WireError, pb};
 
 use super::Relay;
 use crate::fence::Sockets;
@@ -51,6 +51,10 @@ impl Relay {
         match self.deliver().device_frame(net, link, frame, has_feed)? {
             Some((device, pb::from_device::Kind::WakeToken(token))) => {
                 self.wake().take_token(net, device, token)
+            }
+            Some((device, pb::from_device::Kind::GaveUpAt(at))) => {
+                self.record().take_give_up(net, device, Time(at));
+                Ok(())
             }
             Some((sender, frame)) => self.accept().take_from_device(net, link, sender, frame),
             None => Ok(()),

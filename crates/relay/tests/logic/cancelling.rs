@@ -395,3 +395,18 @@ fn a_position_whose_notice_was_taken_leaves_room_for_its_fence() {
     let other = pb::Cancel { bundle: vec![0xee; 16].into(), seq: 0, ..request(&order) };
     assert_eq!(whole_answer_to(&mut rig, SENDER, other).unwrap().refusal(), pb::Reason::QuotaExceeded);
 }
+
+#[test]
+fn every_custodian_tells_a_device_when_it_last_gave_bundles_up() {
+    let mut rig = Rig::new();
+    let (sender, at) = (rig.connect(0, SENDER), rig.start.0);
+    [at, at - 1].into_iter().for_each(|at| rig.send(sender, FromDevice::GaveUpAt(at)));
+    rig.run(600);
+    for relay in 0..3 {
+        restart(&mut rig, relay);
+        let sender = rig.connect(relay, SENDER);
+        rig.run(50);
+        let is_told = |frame: &ToDevice| matches!(frame, ToDevice::Welcome(it) if it.gave_up_at == at);
+        assert!(rig.told(sender).iter().any(is_told));
+    }
+}

@@ -116,6 +116,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             has_one_number: count.is_multiple_of(3),
             is_cancellation: count.is_multiple_of(6),
         }),
+        FromDevice::GaveUpAt(_) => FromDevice::GaveUpAt(count),
         FromDevice::WakeToken(_) => FromDevice::WakeToken(["a", "b"][count as usize % 2].repeat(256)),
     }
 }
