@@ -434,10 +434,8 @@ def test_the_preview_of_a_release_names_an_edge_that_stays_closed(net, control):
     assert net.recv("hq").texts or "suspended" in preview.text + preview.errors
 
 
-@pytest.mark.parametrize(
-    "outage",
-    [pytest.param("two-relays", marks=bug("truth-14")), pytest.param("every-node", marks=open_bug("truth-14"))],
-)
+@bug("truth-14")
+@pytest.mark.parametrize("outage", ["two-relays", "every-node"])
 def test_a_report_is_vouched_for_once_every_node_is_back(deploy, control, outage):
     net = deploy(partitions=16)
     net.pair("ana", "ben")

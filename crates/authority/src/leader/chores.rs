@@ -39,7 +39,7 @@ impl Chores {
             Kind::Enrol(enrol) => self.enrolments.queue(turn, link, enrol),
             Kind::Clear(clear) => self.clearances.queue(link, clear),
             Kind::ListClearances(asked) => self.clearances.queue_listing(link, asked),
-            Kind::Testimony(testimony) => self.testimonies.take_whole(turn, relay, &testimony),
+            Kind::Testimony(testimony) => self.testimonies.take_whole(turn, link, relay, &testimony),
             Kind::TestimonyPart(part) => self.testimonies.take_part(turn, link, relay, part),
             Kind::Follow(_)
             | Kind::Followed(_)
@@ -55,6 +55,7 @@ impl Chores {
 
     pub(super) fn log_clearances(&mut self, turn: &mut Turn, log: &mut Proposer) {
         self.clearances.poll(turn, log);
+        self.testimonies.answer(turn);
     }
 
     pub(super) fn enrol(&mut self, turn: &mut Turn, log: &mut Proposer, feeds: &mut Feeds, time: Time) {

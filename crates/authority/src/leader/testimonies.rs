@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use postern_wire::pb::feed_reply::Kind as Reply;
 use postern_wire::{LinkId, Message, RelayId, pb};
 
+use super::feeds::send;
 use super::proposer::{Proposer, Ticket};
 use super::turn::Turn;
 use crate::state::Change;
@@ -23,6 +25,8 @@ struct Arriving {
 pub(super) struct Testimonies {
     arriving: BTreeMap<LinkId, Arriving>,
     taken: BTreeSet<(u64, RelayId)>,
+    /// A relay purges nothing until it hears that its testimony is logged.
+    unanswered: BTreeSet<(LinkId, u64, RelayId)>,
     /// Each change with its length. Short testimonies do not wait for the parts of long ones.
     short: VecDeque<(Change, usize)>,
     parts: VecDeque<(Change, usize)>,
@@ -31,8 +35,15 @@ pub(super) struct Testimonies {
 }
 
 impl Testimonies {
-    pub(super) fn take_whole(&mut self, turn: &Turn, relay: RelayId, testimony: &pb::Testimony) {
+    pub(super) fn take_whole(
+        &mut self,
+        turn: &Turn,
+        link: LinkId,
+        relay: RelayId,
+        testimony: &pb::Testimony,
+    ) {
         let revocation = testimony.revocation;
+        self.unanswered.insert((link, revocation, relay));
         if self.is_wanted(turn, revocation, relay) {
             self.taken.insert((revocation, relay));
             let testimony = Bytes::from(testimony.encode_to_vec());
@@ -45,6 +56,7 @@ impl Testimonies {
     pub(super) fn take_part(&mut self, turn: &Turn, link: LinkId, relay: RelayId, part: pb::TestimonyPart) {
         let testimony = part.testimony.unwrap_or_default();
         let revocation = testimony.revocation;
+        self.unanswered.extend((!part.more).then_some((link, revocation, relay)));
         let earlier = self.arriving.remove(&link).filter(|it| it.revocation == revocation && part.index > 0);
         let mut arriving = earlier.unwrap_or(Arriving { revocation, parts: Vec::new(), bytes: 0 });
         if arriving.parts.len() != part.index as usize || !self.is_wanted(turn, revocation, relay) {
@@ -76,6 +88,16 @@ impl Testimonies {
 
     pub(super) fn forget(&mut self, link: LinkId) {
         self.arriving.remove(&link);
+        self.unanswered.retain(|(other, ..)| *other != link);
+    }
+
+    pub(super) fn answer(&mut self, turn: &mut Turn) {
+        let revocations = &turn.state.revocations;
+        let is_done =
+            |&(_, number, relay): &(LinkId, u64, RelayId)| !revocations.awaits_testimony(number, relay);
+        for (link, number, _) in self.unanswered.extract_if(.., is_done) {
+            send(turn.net, link, Reply::Testified(number));
+        }
     }
 
     /// One entry at a time. It has as much as a frame, or else one change.

@@ -22,6 +22,7 @@ pub(crate) struct Relay {
     lease: Option<(pb::Lease, u64)>,
     pub lease_link: Option<LinkId>,
     pub feed_link: Option<LinkId>,
+    pub testified: Vec<u64>,
     /// Neither reads nor writes.
     pub silent: bool,
     /// Applies revocations, but never says that it has saved them.
@@ -88,6 +89,7 @@ impl Relay {
             lease: None,
             lease_link: None,
             feed_link: None,
+            testified: Vec::new(),
             silent: false,
             disk_stuck: false,
             wall_skew_ms: 0,
@@ -416,6 +418,7 @@ impl Relay {
             }
             feed_reply::Kind::Cleared(clear) => self.clearances.push(clear),
             feed_reply::Kind::Clearances(_) => {}
+            feed_reply::Kind::Testified(number) => self.testified.push(number),
             feed_reply::Kind::Given(given) => self.given = given,
             feed_reply::Kind::Enrolled(enrolled) => self.enrolled.push(enrolled),
             feed_reply::Kind::Inspect(pb::Inspect { request, grants, .. }) => {

@@ -128,6 +128,13 @@ fn custodians_that_return_after_the_purge_vouch_with_the_first_unless_they_have_
 }
 
 #[test]
+fn a_custodian_hears_that_its_testimony_is_logged_each_time_it_gives_it() {
+    let mut rig = revoked(|_| {});
+    (0..2).for_each(|_| testify(&mut rig, 0, true, 1, ten_bundles()));
+    assert_eq!((&rig.relays[0].testified[..], rig.relays[1].testified.len()), (&[1, 1][..], 0));
+}
+
+#[test]
 fn custodians_testify_again_to_an_authority_that_has_lost_everything() {
     let mut rig = revoked(|_| {});
     rig.take_over(None);

@@ -74,7 +74,9 @@ impl SignedRecords {
                     others.push(((tells_of_retirement, bulletin.number), kind, 0, record));
                 }
                 SignedKind::Checkpoint => rank(0, pb::Checkpoint::unverified(&signed)?.number, record),
-                SignedKind::Followed | SignedKind::Whole => rank(0, number_in(&signed), record),
+                SignedKind::Followed | SignedKind::Whole | SignedKind::Unpurged => {
+                    rank(0, number_in(&signed), record)
+                }
                 SignedKind::Revocation => {
                     let revocation = pb::Revocation::unverified(&signed)?;
                     let key = (revocation.number, Hash::of(&[&signed.payload]));
@@ -130,7 +132,7 @@ impl SignedRecords {
     }
 }
 
-/// The number in a `Followed` or a `Whole` record: a signed mark, or eight bare bytes.
+/// The number in one of a relay's own notes: a signed mark, or eight bare bytes.
 pub(crate) fn number_in(record: &pb::Signed) -> u64 {
     if record.signature.is_empty() {
         record.payload.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))

@@ -9,6 +9,7 @@ mod handed;
 mod numbers;
 mod recording;
 mod testimony;
+mod unpurged;
 
 use postern_wire::{BootTime, DeviceId, Header, Partition, Time, pb};
 

@@ -123,7 +123,7 @@ impl Recording<'_> {
     }
 
     pub(crate) fn tick(&mut self, net: &mut Sockets, has_left: impl Fn(DeviceId) -> bool) {
-        self.evidence.testifier.give_way_to_purges(self.view.now);
+        self.evidence.testifier.give_way_to_purges(self.custody, self.view.now);
         let Some(time) = self.view.gate.time(self.view.now) else { return };
         let due = self.evidence.clearing.review(self.view.now, time.early);
         self.effects.extend(due.into_iter().map(Effect::ClearanceDue));
@@ -148,6 +148,15 @@ impl Recording<'_> {
                 self.peers.tell(net, co_custodian, ToPeer::Logbooks(pb::Logbooks { logbooks }));
             }
         }
+    }
+
+    pub(crate) fn summon(&mut self, revocation: &pb::Revocation) {
+        let sources = Sources { view: self.view, replicas: self.replicas, handed: &self.evidence.handed };
+        self.evidence.testifier.summon(&sources, self.custody, revocation);
+    }
+
+    pub(crate) fn summon_again(&mut self, is_damaged: bool) {
+        self.evidence.testifier.summon_again(self.view, self.custody, is_damaged);
     }
 
     fn testify(&mut self) {

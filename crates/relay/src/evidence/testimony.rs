@@ -13,6 +13,7 @@ use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Place, Time, TimeBounds};
 use super::edge::{Examined, Scope, Tally};
 use super::giving::Giving;
 use super::handed::Handed;
+use super::unpurged::Unpurged;
 use crate::custody::{Custody, Directory, ReadAhead, Reader, StoredBundle};
 use crate::replicas::Replicas;
 use crate::view::View;
@@ -47,6 +48,8 @@ struct Summons {
     since: BootTime,
     /// The edges may have been purged.
     is_repeat: bool,
+    /// The placement's epoch, if the last boot has left the partitions [as they were](Unpurged) at the revocation.
+    kept_in: Option<u64>,
     holds_up_purges: bool,
     /// A directory number that has every grant which it names.
     directory: Option<u64>,
@@ -86,6 +89,7 @@ pub(crate) struct Testifier {
     draft: Option<Draft>,
     pub(crate) giving: Giving,
     booted_by: Option<Time>,
+    unpurged: Unpurged,
 }
 
 fn ended(revocation: &pb::Revocation, kind: MeasureKind) -> impl Iterator<Item = [u8; 16]> {
@@ -114,36 +118,48 @@ fn ended_count(revocation: &pb::Revocation) -> usize {
 }
 
 impl Testifier {
-    pub(crate) fn summon(&mut self, now: BootTime, revocation: &pb::Revocation) {
-        if ended_count(revocation) > 0 {
-            self.summoned.push(Summons {
-                revocation: revocation.clone(),
-                since: now,
-                is_repeat: false,
-                holds_up_purges: true,
-                directory: None,
-            });
+    pub(super) fn summon(&mut self, sources: &Sources, custody: &mut Custody, revocation: &pb::Revocation) {
+        if ended_count(revocation) == 0 {
+            return;
+        }
+        let (View { now, layout, .. }, number) = (sources.view, revocation.number);
+        self.summoned.push(Summons::new(now, revocation));
+        if sources.replicas.iter().all(|(_, it)| it.is_whole() && it.purged_through() < number) {
+            self.unpurged.add(custody, now, number, layout.epoch);
         }
     }
 
     /// For the revocations that were on the disk.
-    pub(crate) fn summon_again(&mut self, now: BootTime, gate: &Gate) {
-        let all = gate.revocations.after(0).map(|(_, revocation)| revocation);
-        let ending: Vec<_> = all.filter(|revocation| ended_count(revocation) > 0).collect();
-        ending.into_iter().rev().take(REPEATED_AT_START).for_each(|revocation| self.summon(now, revocation));
-        self.summoned.iter_mut().for_each(|summons| summons.is_repeat = true);
+    pub(super) fn summon_again(&mut self, view: View, custody: &mut Custody, is_damaged: bool) {
+        let all = view.gate.revocations.after(0).map(|(_, revocation)| revocation);
+        let mut ending: Vec<_> = all.filter(|revocation| ended_count(revocation) > 0).collect();
+        ending.reverse();
+        ending.truncate(REPEATED_AT_START);
+        self.unpurged.recall(custody, view.now, is_damaged);
+        self.unpurged.forget_if(custody, |number| ending.iter().all(|it| it.number != number));
+        for revocation in ending {
+            let epoch = view.layout.epoch;
+            let kept_in = self.unpurged.covers(revocation.number, epoch).then_some(epoch);
+            self.summoned.push(Summons { is_repeat: true, kept_in, ..Summons::new(view.now, revocation) });
+        }
     }
 
     /// After a fork, higher numbers mean other revocations.
-    pub(crate) fn forget_after(&mut self, kept: u64) {
+    pub(crate) fn forget_after(&mut self, custody: &mut Custody, kept: u64) {
         self.summoned.retain(|summons| summons.revocation.number <= kept);
         self.draft.take_if(|draft| draft.summons.revocation.number > kept);
         self.giving.forget_after(kept);
+        self.unpurged.forget_if(custody, |number| number > kept);
+    }
+
+    /// The authority has logged this relay's testimony.
+    pub(crate) fn take_logged(&mut self, custody: &mut Custody, revocation: u64) {
+        self.unpurged.forget_if(custody, |number| number == revocation);
     }
 
     /// Whether ended edges must stay as they are.
-    pub(crate) fn is_busy(&self) -> bool {
-        self.holding_up_purges().next().is_some()
+    pub(crate) fn is_busy(&self, custody: &Custody) -> bool {
+        self.holding_up_purges().next().is_some() || self.unpurged.holds_up_purges(custody)
     }
 
     /// The edge whose bundles are half counted. No receipt may free any of them.
@@ -157,10 +173,13 @@ impl Testifier {
     }
 
     /// After a long wait purges go ahead, and testimony will say so.
-    pub(super) fn give_way_to_purges(&mut self, now: BootTime) {
+    pub(super) fn give_way_to_purges(&mut self, custody: &mut Custody, now: BootTime) {
+        self.unpurged.give_way_after(custody, now, PURGE_WAIT_MAX);
         if self.holding_up_purges().any(|summons| now - summons.since >= PURGE_WAIT_MAX) {
             self.summoned.extend(self.draft.take().map(|draft| draft.summons));
-            self.summoned.iter_mut().for_each(|it| (it.is_repeat, it.holds_up_purges) = (true, false));
+            self.summoned
+                .iter_mut()
+                .for_each(|it| (it.is_repeat, it.kept_in, it.holds_up_purges) = (true, None, false));
         }
     }
 
@@ -195,6 +214,22 @@ impl Testifier {
 }
 
 impl Summons {
+    fn new(now: BootTime, revocation: &pb::Revocation) -> Self {
+        let revocation = revocation.clone();
+        Self {
+            revocation,
+            since: now,
+            is_repeat: false,
+            kept_in: None,
+            holds_up_purges: true,
+            directory: None,
+        }
+    }
+
+    fn has_leavers(&self) -> bool {
+        ended(&self.revocation, MeasureKind::LeaveMission).next().is_some()
+    }
+
     fn is_prompt(&self, time: TimeBounds) -> bool {
         time.late - Time(self.revocation.issued_at) < PROMPT_WITHIN
     }
@@ -210,9 +245,7 @@ impl Summons {
         let checkpoint = sources.view.gate.lease().map(|lease| lease.checkpoint());
         // A leaver's other edges stay open, so what waits on them now may be read before the commit.
         let committed = checkpoint.map_or(0, |it| it.revocation.saturating_sub(it.pending));
-        if committed < self.revocation.number
-            && ended(&self.revocation, MeasureKind::LeaveMission).next().is_some()
-        {
+        if committed < self.revocation.number && self.has_leavers() {
             return false;
         }
         // A grant that it does not know yet may end in a mailbox whose clearances it has.
@@ -223,11 +256,20 @@ impl Summons {
     }
 
     fn partitions(&self, sources: &Sources) -> Vec<pb::Seats> {
+        let is_kept = self.kept_in == Some(sources.view.layout.epoch);
+        // A leaver's other edges have stayed open.
+        let was_whole = is_kept && !self.has_leavers();
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for (partition, replica) in sources.replicas.iter() {
             let tenure = super::tenure(sources.view, partition).unwrap_or(0);
-            let after_purge = self.is_repeat || self.revocation.number <= replica.purged_through();
-            let state = (tenure, sources.view.layout.version(partition), replica.is_whole(), after_purge);
+            let after_purge =
+                !is_kept && (self.is_repeat || self.revocation.number <= replica.purged_through());
+            let state = (
+                tenure,
+                sources.view.layout.version(partition),
+                was_whole || replica.is_whole(),
+                after_purge,
+            );
             alike.entry(state).or_default().push(partition);
         }
         let describe = |((tenure, epoch, whole, after_purge), partitions)| pb::Seats {
@@ -236,7 +278,7 @@ impl Summons {
             epoch,
             whole,
             after_purge,
-            is_intact: !self.is_repeat,
+            is_intact: is_kept || !self.is_repeat,
         };
         alike.into_iter().map(describe).collect()
     }

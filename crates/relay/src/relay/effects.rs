@@ -90,10 +90,10 @@ impl Relay {
             Effect::FeedEnded => self.deliver().abandon_enrolments(net),
             Effect::ReportDue => self.uplink.tell_feed(net, FeedRequest::Report(self.report(self.now))),
 
-            Effect::RevocationsCut(kept) => self.evidence.testifier().forget_after(kept),
+            Effect::RevocationsCut(kept) => self.evidence.testifier().forget_after(&mut self.custody, kept),
             Effect::RevocationApplied(revocation) => {
                 self.deliver().act_on(net, &revocation);
-                self.evidence.testifier().summon(self.now, &revocation);
+                self.record().summon(&revocation);
             }
             Effect::MembersChanged => {
                 self.peers.drop_strangers(net, self.ledger.view(self.now), &mut self.effects)

@@ -201,6 +201,7 @@ impl Relay {
             FeedReply::Given(given) => self.deliver().take_given_numbers(given),
             FeedReply::Enrolled(enrolled) => self.deliver().enrolled(net, enrolled),
             FeedReply::Cleared(clear) => self.record().take_cleared(None, &clear)?,
+            FeedReply::Testified(number) => self.evidence.testifier().take_logged(&mut self.custody, number),
             FeedReply::Clearances(logged) => self.record().take_logged_clearances(&logged),
             FeedReply::Inspect(pb::Inspect { request, grants, counts_untagged }) => {
                 let edges = grants

@@ -110,7 +110,7 @@ impl Relay {
         } else {
             relay.repair().take_up_replicas();
             relay.repair().recall_milestone(recovered.found);
-            relay.evidence.testifier().summon_again(now, relay.ledger.view(now).gate);
+            relay.record().summon_again(recovered.found.damaged > 0);
         }
         Ok(relay)
     }
@@ -217,7 +217,7 @@ impl Relay {
         recording.tick(net, |device| sessions.links_of(device).is_empty());
         self.pass_on_effects(net);
         // Testimony is about what ended edges hold.
-        if !self.evidence.testifier().is_busy() {
+        if !self.evidence.testifier().is_busy(&self.custody) {
             self.apply().purge_step();
         }
         let early = self.view().gate.time(self.now).map(|time| time.early);

@@ -167,6 +167,7 @@ pub(crate) struct Rig {
     pub logged_clearances: Vec<pb::Clearance>,
     /// The authority stands in for a second zone when a relay asks it to.
     pub grants_clearances: bool,
+    pub logs_testimony: bool,
     /// The revocations that the authority calls committed when it lists those.
     pub committed: u64,
     /// Authority time at the first step.
@@ -209,6 +210,7 @@ impl Rig {
             directory: directory(),
             logged_clearances: Vec::new(),
             grants_clearances: false,
+            logs_testimony: true,
             committed: 0,
             start: START,
             summaries: 0,
@@ -541,6 +543,17 @@ impl Rig {
                 {
                     let cleared = pb::feed_reply::Kind::Cleared(clear.clone());
                     member.deliver(now, link, &pb::FeedReply { kind: Some(cleared) });
+                }
+                let testified = match &request {
+                    Some(pb::feed_request::Kind::Testimony(whole)) => Some(whole),
+                    Some(pb::feed_request::Kind::TestimonyPart(part)) if !part.more => {
+                        part.testimony.as_ref()
+                    }
+                    _ => None,
+                };
+                if let Some(testimony) = testified.filter(|_| self.logs_testimony) {
+                    let logged = pb::feed_reply::Kind::Testified(testimony.revocation);
+                    member.deliver(now, link, &pb::FeedReply { kind: Some(logged) });
                 }
                 match request {
                     Some(pb::feed_request::Kind::Followed(number)) => member.followed = number,

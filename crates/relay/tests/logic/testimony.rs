@@ -378,3 +378,23 @@ fn a_relay_says_for_how_long_its_disk_has_finished_no_sync() {
     rig.run(STEPS_A_SECOND);
     assert!(rig.report(0).sync_wait_ms < 1_000);
 }
+
+#[test]
+fn relays_that_all_crash_before_their_testimony_is_logged_still_vouch() {
+    for is_logged in [false, true] {
+        let mut rig = Rig::new();
+        let order = queued_now(&rig, 1);
+        submit(&mut rig, 0, order);
+        rig.logs_testimony = is_logged;
+        revoke(&mut rig);
+        rig.run(1_000);
+        (0..3).for_each(|relay| rig.restart(relay));
+        rig.members.iter_mut().for_each(|member| member.testimony = None);
+        rig.run(21_000);
+        for member in &rig.members {
+            let evidence = member.testimony.as_ref().unwrap().evidence.as_ref().unwrap();
+            assert_eq!(evidence.seats.iter().all(|it| it.whole && !it.after_purge), !is_logged);
+            assert!(is_logged || waiting(evidence) == (0, 1));
+        }
+    }
+}
