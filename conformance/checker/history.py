@@ -176,10 +176,15 @@ class History:
                 by = saved
         return at <= by
 
-    def is_undone(self, copy: Copy, at: int) -> bool:
-        """Whether a later restore brought back what its sender then gave up in the outbox."""
-        restores = self.restores[copy.edge[0]]
-        return at < copy.accepted and any(copy.sent["at"] <= saved < at <= back < copy.came for saved, back in restores)
+    def numbers_used_twice(self, copies: list[Copy], by: int) -> int:
+        """How far a least count on their edge can be short: by what a restored sender has placed anew, for each
+        time that the recipient learns of it."""
+        sender, device = copies[0].edge
+        restores = self.restores[sender]
+        forgotten = sum(
+            any(saved < it.accepted and it.sent["at"] <= back <= by for saved, back in restores) for it in copies
+        )
+        return forgotten * (1 + self.life(device, by))
 
     def was_in_backup(self, copy: Copy, by: int) -> bool:
         return any(copy.sent["at"] <= saved and back <= by for saved, back in self.restores[copy.edge[0]])

@@ -152,13 +152,16 @@ def gaps(history: History) -> Findings:
         if copy.accepted != NEVER:
             waiting[copy.edge, history.life(copy.edge[0], copy.sent["at"])].append(copy)
     notices: Counter[Edge] = Counter()
-    # Edges of restored senders that have had a least count.
-    open_ended: set[Edge] = set()
+    # How many gaps the least counts so far may leave uncounted, and how many they have.
+    allowed: Counter[Edge] = Counter()
+    uncounted: Counter[Edge] = Counter()
     for event in history.timeline:
         if event["ev"] == "skipped" and event["reason"] != "restored":
             notices[event["from"], event["device"]] += event["count"]
             if event.get("at_least") and history.rollbacks[event["from"]]:
-                open_ended.add((event["from"], event["device"]))
+                edge = event["from"], event["device"]
+                own = [copy for copy in history.copies.values() if copy.edge == edge]
+                allowed[edge] = history.numbers_used_twice(own, event["at"] + CLOCK_MARGIN) if own else 0
             yield unless(event["reason"] != "unopenable", "an honest sender's bundle did not open:", event)
             for named in history.named_in(event):
                 early = event["reason"] == "expired" and event["at"] + EXPIRY_MARGIN < named.sent["expires_at"]
@@ -175,7 +178,8 @@ def gaps(history: History) -> Findings:
                 notices[copy.edge] -= 1
                 is_over = copy.sent["expires_at"] < event["at"] + EXPIRY_MARGIN or copy.stopped <= event["at"]
                 yield unless(is_over, copy, "was passed over:", event)
-                is_told = notices[copy.edge] >= 0 or copy.edge in open_ended
+                uncounted[copy.edge] += notices[copy.edge] < 0
+                is_told = notices[copy.edge] >= 0 or uncounted[copy.edge] <= allowed[copy.edge]
                 yield unless(is_told, copy, "left a gap with no notice before", event)
                 notices[copy.edge] = max(notices[copy.edge], 0)
 
@@ -216,7 +220,7 @@ def told_of_a_revocation(history: History, copy: Copy, told: Event) -> Findings:
     yield unless(is_revoked or at < copy.accepted, copy, "was accepted and nothing was revoked, yet:", told)
     # "In doubt" is about when the bundle was queued, which a backup's original may have known better.
     if told["state"] != "in_doubt" or not history.was_in_backup(copy, at):
-        yield unless(copy.came == NEVER or history.is_undone(copy, at), copy, "was handed over, yet:", told)
+        yield unless(copy.came == NEVER, copy, "was handed over, yet:", told)
 
 
 def senders_left_waiting(history: History) -> Findings:

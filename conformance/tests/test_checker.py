@@ -62,6 +62,14 @@ def revived(saved):
     return {"more": [queued, given_up, *restore, accepted, handed(4, 40), delivered(4, 40.1)]}
 
 
+def short_count(gaps):
+    """The sender forgets 4. What it sends next expires, and the notice counts none of that."""
+    restore = [fault(29, "snapshot", "device:a"), *sent(4, 30), delivered(4, 31), fault(35, "rollback", "device:a")]
+    expired = [each for n in range(5, 5 + gaps) for each in sent(n, 31 + n, expires_at=45)]
+    notice = event("skipped", 50, count=0, reason="expired", at_least=True, ids=[])
+    return {"more": [*restore, *expired, *sent(9, 40), notice, delivered(9, 51)]}
+
+
 def broken(**changes):
     return set(Verdict([each for part in (sound() | changes).values() for each in part], relays_per_zone=1).broken)
 
@@ -167,6 +175,8 @@ PLANTED = {
     "withheld from a revoked sender": ("told", {"more": [*request("revoke", 50, devices=["a"]), WITHHELD]}),
     "withheld from a restored one": ("told", {"more": [fault(40, "rollback", "device:a"), *EDGE_REVOKED, WITHHELD]}),
     "given up, and in no backup": ("told", revived(saved=29)),
+    "given up, and brought back by a restore": ("told", revived(saved=31)),
+    "a least count that is short by more": ("P5", short_count(gaps=2)),
     "given up before the backup": ("told", revived(saved=33)),
     "withheld in a refusal alone": ("told", {"more": [*EDGE_REVOKED, REFUSED]}),
     "not told of the expiry": ("told", {"more": FOLLOWED}),
@@ -193,7 +203,7 @@ ALLOWED = {
         "first": [*COLLECTED, fault(20, "start", "device:b"), delivered(2, 20.5)],
         "notice": [],
     },
-    "given up, and brought back by a restore": revived(saved=31),
+    "a least count that is short by one number used twice": short_count(gaps=1),
     "withheld, and never handed over": {"more": UNREAD_WITHHELD},
     "told of the expiry": {"more": [*FOLLOWED, event("told", 23, id="2", to="b", state="expired")]},
     "queued after the revocation": carried(queued_at=30.1),

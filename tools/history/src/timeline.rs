@@ -113,13 +113,6 @@ impl Device {
         self.restores.iter().any(|restore| did_at <= restore.snapshot && restore.at <= by)
     }
 
-    /// Whether a restore had by then brought back a bundle that it had given up since the backup.
-    pub(crate) fn revived(&self, sent_at: Micros, given_up_at: Micros, by: Micros) -> bool {
-        let mut restores = self.restores.iter();
-        restores
-            .any(|it| (sent_at..given_up_at).contains(&it.snapshot) && (given_up_at..=by).contains(&it.at))
-    }
-
     /// Whether its store at `at` had what it did at the earlier time. A later backup can bring back what it had forgotten.
     pub(crate) fn remembers(&self, did_at: Micros, mut at: Micros) -> bool {
         for restore in self.restores.iter().rev() {

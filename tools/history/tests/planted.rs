@@ -426,12 +426,12 @@ fn withheld_is_a_falsehood_of_whatever_was_handed_over_or_where_nothing_was_revo
 }
 
 #[test]
-fn only_a_later_restore_lets_what_was_given_up_in_the_outbox_come() {
+fn no_restore_lets_what_was_given_up_in_the_outbox_come() {
     let given_up = |rollback| {
         let story = Story::new().queued(5.0, "x", FAR).fault(5.5, "snapshot", "device:a");
         story.told(7.0, "x", "no_grant").fault(rollback, "rollback", "device:a").got(10.0, "x")
     };
-    given_up(8.0).passes();
+    given_up(8.0).breaks(&["senders"]);
     given_up(6.0).breaks(&["senders"]);
     given_up(11.0).breaks(&["senders"]);
     let too_old = Story::new().fault(4.0, "snapshot", "device:a").queued(5.0, "x", FAR);
@@ -744,6 +744,15 @@ fn only_a_restore_lets_an_order_for_a_late_joiner_follow_what_was_sent_after_it(
             .got(31.0, "order")
     };
     overtaken(addressed(restored(queued()), 21.0)).passes();
+    let long_after = |late: bool| {
+        let order = json!({"id": "order", "device": "b", "from": "a", "digest": "order", "late": late});
+        let story = queued().sent(15.0, "later", FAR).got(16.0, "plain").got(16.5, "later");
+        let story =
+            addressed(restored(story), 21.0).line("accepted", 22.0, json!({"id": "order", "to": ["b"]}));
+        story.handed(31.0, "order").line("delivered", 31.0, order)
+    };
+    long_after(true).passes();
+    long_after(false).breaks(&["P5"]);
     overtaken(restored(addressed(queued(), 10.2))).breaks(&["P5"]);
     restored(addressed(queued(), 12.0)).got(30.0, "plain").passes();
     addressed(queued(), 12.0).got(30.0, "plain").breaks(&["P5", "progress"]);
@@ -797,4 +806,27 @@ fn a_sender_hears_of_a_late_joiners_leaving_unless_it_has_forgotten_her() {
     let story = story.fault(10.11, "snapshot", "device:a").fault(12.0, "rollback", "device:a");
     let story = story.line("addressed", 13.0, json!({"id": "order", "to": "b"}));
     story.moves("leave", 20.0, "b").stopped(30.0, "order").reconnect(40.0).breaks(&["senders"]);
+}
+
+#[test]
+fn a_mark_does_not_excuse_a_restored_senders_bundle_whose_notice_the_recipient_remembers() {
+    let notice = json!({"device": "b", "from": "a", "count": 1, "reason": "cancelled", "ids": ["x"]});
+    let x = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": true});
+    let story = Story::new().sent(5.0, "x", FAR).sent(5.5, "y", FAR).fault(6.0, "snapshot", "device:a");
+    let story = story.line("cancel_asked", 6.5, json!({"id": "x", "to": "b"})).line("skipped", 7.0, notice);
+    let story =
+        story.fault(8.0, "rollback", "device:a").got(9.0, "y").handed(10.0, "x").line("delivered", 10.0, x);
+    let report = check_events(&story.settled().0, &Options::default());
+    assert!(report.broken().any(|it| it.check.starts_with("P5")));
+}
+
+#[test]
+fn a_report_goes_unvouched_only_after_a_fault() {
+    let account = json!({
+        "number": 1, "device": "b", "vouched": false, "all_named": false, "in_doubt": false, "edges": [], "bundles": [],
+    });
+    let reported =
+        || Story::new().revoke(300.0, json!({"devices": ["b"]})).line("reported", 302.0, account.clone());
+    reported().breaks(&["reports"]);
+    reported().fault(299.0, "kill", "relay:north:0").fault(301.0, "start", "relay:north:0").passes();
 }

@@ -37,9 +37,8 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
             Some(Passed::Delivered(at)) => {
                 finding.violation(|| format!("{} and at {}", delivered(), time(at)))
             }
-            // A backup of its sender can bring it back on a second branch, which no history shows.
             Some(Passed::Overtaken(_))
-                if delivery.late && edge.sender.restored_with(edge.parcels[index].sent.at, now) => {}
+                if delivery.late && may_come_again(edge, &edge.parcels[index], now) => {}
             Some(Passed::Overtaken(at)) => {
                 finding.violation(|| format!("{}, after a later one at {}", delivered(), time(at)));
             }
@@ -72,6 +71,35 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     last_gaps_have_notices(edge, &passed, notices, finding);
     if has_branches {
         branches_go_by_time(edge, finding);
+        late_joiners_orders_are_marked(edge, finding);
+    }
+}
+
+/// Whether a backup of its sender has brought it back on a second branch, which no history shows, and the recipient could
+/// not drop it: it has forgotten the bundle or its notice, or that notice went by another copy's earlier date.
+fn may_come_again(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
+    let mut dealt_with = [parcel.delivered_at, parcel.withdrawn_at, parcel.stopped_at].into_iter();
+    edge.sender.restored_with(parcel.sent.at, now)
+        && (dealt_with.any(|at| edge.recipient.forgot(at, now))
+            || edge.context.latest_expiries.contains_key(&parcel.sent.id))
+}
+
+/// An order that a backup has given a late joiner has no place in any line. It still must not pass for the last word.
+fn late_joiners_orders_are_marked(edge: &Edge, finding: &mut Finding) {
+    let doubt = edge.context.clock_error + super::SENDERS_CLOCK_ERROR;
+    let honest_until = edge.recipient.hostile_since.unwrap_or(NEVER);
+    for (index, delivery) in edge.deliveries.iter().enumerate().take_while(|(_, it)| it.at < honest_until) {
+        let Some(order) = edge.parcel(delivery.id).filter(|it| it.may_be_for_others && !delivery.late) else {
+            continue;
+        };
+        let remembered =
+            edge.deliveries[..index].iter().filter(|it| edge.recipient.remembers(it.at, delivery.at));
+        let mut earlier = remembered.filter_map(|it| edge.parcel(it.id));
+        if let Some(later) = earlier.find(|it| order.sent.at + doubt < it.sent.at) {
+            finding.violation(|| {
+                format!("{} came unmarked after {}", edge.describe(order), edge.describe(later))
+            });
+        }
     }
 }
 
@@ -101,11 +129,7 @@ fn parents(edge: &Edge) -> Vec<Option<usize>> {
         let precedes = |earlier: &Parcel| {
             // In a backup it may have had no position yet, and ended before it got a second one.
             let given_up = earlier.given_up_at < parcel.delivered_at;
-            // A backup can bring a bundle back that was given up, at a place that no history shows.
-            !given_up
-                && !earlier.may_be_for_others
-                && edge.sender.remembers(earlier.sent.at, parcel.sent.at)
-                && !edge.sender.revived(earlier.sent.at, earlier.refused_at, earlier.delivered_at)
+            !given_up && !earlier.may_be_for_others && edge.sender.remembers(earlier.sent.at, parcel.sent.at)
         };
         parents.push(edge.parcels[..index].iter().rposition(precedes));
     }

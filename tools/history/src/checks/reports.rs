@@ -63,7 +63,10 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
         return Some(format!("calls {} collected, but only {handed} were handed over", share.acknowledged));
     }
     if !report.vouched {
-        return None;
+        // Or a report could escape the rest by always pleading a fault.
+        let has_cause = edge.context.has_unrecorded_faults
+            || edge.context.timeline.faults.iter().any(|it| it.at <= report.at);
+        return (!has_cause).then(|| "is not vouched for, though no node had failed".into());
     }
 
     // A lost relay takes along what it alone had.

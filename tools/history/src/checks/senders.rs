@@ -52,12 +52,9 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
     let by = answer.at + edge.context.clock_error;
     // *In doubt* is about when the bundle was queued, which a backup's original may have known better.
     let was_in_backup = edge.sender.restored_with(parcel.sent.at, by);
-    // A later restore brings back what was given up in the outbox, and a grant or a return may then let it go.
-    let came_at = parcel.delivered_at.min(parcel.handed_at);
-    let is_undone = answer.at < parcel.accepted_at && edge.sender.revived(parcel.sent.at, answer.at, came_at);
-    let has_come = came_at != NEVER && !is_undone;
+    let has_come = parcel.delivered_at.min(parcel.handed_at) != NEVER;
     // A released library goes by the recipient's receipt, which knows nothing of a download that broke off.
-    let was_had = if edge.context.has_released_senders { parcel.is_delivered() } else { came_at != NEVER };
+    let was_had = if edge.context.has_released_senders { parcel.is_delivered() } else { has_come };
     let orders = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders];
     let is_revoked = || orders.iter().flat_map(|orders| &orders.revocations).any(|it| it.asked <= by);
     match answer.word {

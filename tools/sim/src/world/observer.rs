@@ -13,10 +13,11 @@ use postern_store::MemoryDisk;
 use postern_wire::limits::{CALL_AGE_MAX, LEASE_AGE_MAX};
 use postern_wire::pb::{from_device, lease_reply, lease_request, to_device};
 use postern_wire::{
-    Admission, BundleId, Call, DialNonce, Envelope, GrantId, Header, IdMap, IdSet, Lineage, LinkId, Message,
-    Receipt, Service, Unpacker, pb,
+    Admission, BundleId, Call, DeviceId, DialNonce, Envelope, GrantId, Header, IdMap, IdSet, Lineage, LinkId,
+    Message, Receipt, Service, Unpacker, pb,
 };
 
+use super::orders::Subject;
 use crate::clock::{MS, Micros, true_time, unix};
 use crate::net::Departure;
 use crate::world::World;
@@ -33,6 +34,7 @@ pub(crate) struct Observer {
     pub(crate) history: Vec<Event>,
     pub(crate) failures: Vec<String>,
     pub(crate) fingerprint: u64,
+    pub(crate) device_ids: IdMap<HostId, DeviceId>,
     pub(crate) senders: IdMap<BundleId, HostId>,
     pub(crate) accepted: IdSet<(BundleId, String)>,
     /// The last state that each sender's application saw for each recipient.
@@ -59,6 +61,8 @@ pub(crate) struct Observer {
     unpackers: IdMap<LinkId, Unpacker>,
     /// For each edge, the highest sequence number that its recipient has signed for.
     acknowledged: IdMap<GrantId, u64>,
+    /// The sender and the recipient of each grant that a device has read.
+    ends: IdMap<GrantId, [DeviceId; 2]>,
     collects: IdMap<(LinkId, u64), Micros>,
     /// For each device, when it asked for the last caught-up verdict that it read.
     verdicts: IdMap<HostId, Micros>,
@@ -113,6 +117,15 @@ impl Observer {
             *start = drawn_at.max(*start);
             if self.checkpoints.last().is_none_or(|(newest, _)| drawn_at > *newest) {
                 self.checkpoints.push((drawn_at, decode(&lease.checkpoint.unwrap_or_default().payload)));
+            }
+        }
+        if service == Service::Device
+            && let Some(to_device::Kind::Directory(directory)) = decode::<pb::ToDevice>(frame).kind
+        {
+            for grant in directory.grants.iter().map(|signed| decode::<pb::Grant>(&signed.payload)) {
+                let ends =
+                    [&grant.sender, &grant.recipient].map(|id| DeviceId::parse(id).expect("it is sound"));
+                self.ends.insert(GrantId::parse(&grant.grant).expect("it is sound"), ends);
             }
         }
         if service == Service::Device
@@ -254,7 +267,7 @@ impl World {
         let margin = if is_signed_off { Options::default().expiry_margin } else { Duration::ZERO };
         let may_be_freed = self.observer.handed.contains(&header.bundle())
             || header.expires_at <= true_time(self.now()) + margin
-            || self.roster.revocations > 0;
+            || self.may_be_purged(header.grant);
         if may_be_freed {
             return;
         }
@@ -277,6 +290,17 @@ impl World {
                 format!("{} was called stored, but is not durable in two zones", header.bundle()),
             );
         }
+    }
+
+    fn may_be_purged(&self, grant: GrantId) -> bool {
+        let [sender, recipient] = self.observer.ends[&grant];
+        let is = |host: HostId, id| self.observer.device_ids[&host] == id;
+        self.roster.ever_revoked.iter().any(|subject| match *subject {
+            Subject::Device(host) => is(host, sender) || is(host, recipient),
+            Subject::Edge(index) => {
+                is(self.roster.edges[index].from, sender) && is(self.roster.edges[index].to, recipient)
+            }
+        })
     }
 
     /// Tells the checker only that some relays may be behind. The observer judges freshness itself.

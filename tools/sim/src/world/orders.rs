@@ -41,13 +41,14 @@ pub(crate) struct Roster {
     pub(crate) revoked: BTreeSet<Subject>,
     pub(crate) suspended: BTreeSet<Subject>,
     busy: BTreeSet<Subject>,
-    pub(crate) revocations: u64,
+    /// Also those edges that have been granted again.
+    pub(crate) ever_revoked: BTreeSet<Subject>,
 }
 
 impl Roster {
     pub(crate) fn new(root: SigningKey) -> Self {
         let (edges, revoked, suspended, busy) = Default::default();
-        Self { root, edges, revoked, suspended, busy, revocations: 0 }
+        Self { root, edges, revoked, suspended, busy, ever_revoked: BTreeSet::new() }
     }
 
     pub(crate) fn is_revoked(&self, device: HostId) -> bool {
@@ -173,7 +174,7 @@ impl World {
         match action {
             Action::Revoke => {
                 roster.revoked.insert(subject);
-                roster.revocations += 1;
+                roster.ever_revoked.insert(subject);
             }
             Action::Suspend => _ = roster.suspended.insert(subject),
             Action::Resume => _ = roster.suspended.remove(&subject),

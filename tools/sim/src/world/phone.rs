@@ -2,7 +2,7 @@
 
 use postern_device::{Clocks, Config, Delay, Delivery, Device, Event, MemoryStore, Mode, Skipped, State};
 use postern_history::Event as Line;
-use postern_wire::{BundleId, Entropy, Hash, SigningKey, pb};
+use postern_wire::{BundleId, DeviceId, Entropy, Hash, SigningKey, pb};
 
 use super::hosts::{HostId, Role};
 use super::twin::Twin;
@@ -44,6 +44,8 @@ impl Phone {
 
 impl World {
     pub(crate) fn add_phone_host(&mut self, name: String, zone: usize, invite: &str) -> HostId {
+        let invite = pb::Invite::from_text(invite).expect("the authority gave a readable invite");
+        let id = DeviceId::parse(&invite.subject).expect("it is for a device");
         let phone = Phone {
             logic: None,
             store: MemoryStore::new(),
@@ -54,10 +56,11 @@ impl World {
             joined: false,
             has_small_disk: false,
             caught_up_at: None,
-            invite: Some(pb::Invite::from_text(invite).expect("the authority gave a readable invite")),
+            invite: Some(invite),
         };
         // The device makes its own key when it first starts.
         let host = self.add_host(name, zone, SigningKey::from_seed([0; 32]), Role::Phone(Box::new(phone)));
+        self.observer.device_ids.insert(host, id);
         self.net.stations[host].receive_window = self.dice.spread(300..200_000) as usize;
         self.start(host);
         host
