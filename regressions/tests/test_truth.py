@@ -679,3 +679,28 @@ def test_a_late_order_is_marked_though_the_later_one_was_read_before_the_update(
     net.copy("backup", "hq")
     net.outcomes("hq", first, wait=3, until=())
     assert not in_order(net.recv("cy"))
+
+
+@bug("truth-40")
+@pytest.mark.parametrize("how", ["replace", "regrant"])
+def test_a_cancelled_bundle_does_not_reach_the_new_phone(deploy, control, how):
+    net = deploy(partitions=8)
+    net.team("hq", "ana", "bo")
+    hq = load(net, "hq", Paths(net, bytes_per_second=50_000))
+    hq.sync(seconds(10))
+    # While hq is offline it gets 15 contacts, and ana a new phone or a new grant.
+    net.import_devices(*(f"d{n},other" for n in range(15)))
+    net.grant_all(("hq", f"d{n}") for n in range(15))
+    home = "ana"
+    if control:
+        pass
+    elif how == "replace":
+        net.replace_phone("ana", home := "ana2")
+    else:
+        net.op("revoke", "--edge", "hq:ana", "--yes")
+        net.op("grant", "add", "hq", "ana", "--for", "1d", "--regrant")
+    time.sleep(3)
+    sent = hq.send(["ana", "bo"], b"attack", HOUR)
+    assert hq.cancel(sent.id, seconds(15), ["ana"])[0].answer.name == "YES"
+    hq.sync(seconds(30))
+    assert "attack" not in net.recv(home).texts

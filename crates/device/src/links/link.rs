@@ -389,8 +389,13 @@ impl Link {
         }
         let doubts_verdict =
             self.is_stale() && self.collector.as_ref().is_some_and(|collector| collector.delay().is_none());
+        // Only a current directory lets the answer to a cancellation count.
+        let needs_directory = parts.outbox.is_cancelling() && parts.directory.lags();
         if !self.serving
-            || !(parts.outbox.needs_checkpoint() || doubts_verdict || self.submitter.awaits_lease())
+            || !(parts.outbox.needs_checkpoint()
+                || needs_directory
+                || doubts_verdict
+                || self.submitter.awaits_lease())
         {
             (self.refresh_at, self.refreshes) = (None, 0);
         } else if self.refresh_at.is_none() {
@@ -492,7 +497,7 @@ impl Link {
                 self.overdue.drop_ended(tx, outbox)?;
             }
             (Frame::CancelAnswer(answer), _) => {
-                self.canceller.take_answer(tx, outbox, &answer)?;
+                self.canceller.take_answer(tx, directory, outbox, &answer)?;
                 self.overdue.take_answer(tx, directory, outbox, &answer)?
             }
             (Frame::Watched(answer), _) => self.watcher.take_watched(tx, directory, outbox, &answer)?,

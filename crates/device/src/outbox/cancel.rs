@@ -54,6 +54,8 @@ struct Request {
     question: pb::Cancel,
     /// No copy of this device can have sent it to another phone of that name.
     has_one_recipient: bool,
+    /// The newest grant to that name. An answer says nothing of a later one.
+    latest: GrantId,
 }
 
 /// For the recipients in `to`, or for all if it is empty.
@@ -126,10 +128,27 @@ impl Outbox {
         Ok(all)
     }
 
+    /// Otherwise the next round asks again.
+    fn is_conclusive(
+        &self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        request: &Request,
+        answer: &pb::CancelAnswer,
+    ) -> Result<bool> {
+        if answer.refusal != 0 {
+            // It would say that the bundle still goes. A header makes room for its fence, once it is stored.
+            let is_over_limit = answer.refusal == Reason::QuotaExceeded as i32;
+            return Ok(!is_over_limit || tx.records.find(&request.copy.left_bare_key())?.is_none());
+        }
+        let is_latest = |it: Addressee| self.grant_to(directory, &it.name) == Some(request.latest);
+        Ok(!directory.lags() && tx.records.find(&request.copy.key())?.is_none_or(is_latest))
+    }
+
     fn take_cancel_answer(
         &mut self,
         tx: &mut Transaction,
-        Request { copy, grant, question, has_one_recipient }: Request,
+        Request { copy, grant, question, has_one_recipient, .. }: Request,
         answer: &pb::CancelAnswer,
     ) -> Result<()> {
         if tx.records.find(&copy.cancelling_key())?.is_none() {
@@ -187,7 +206,7 @@ impl Outbox {
                 for Entry { copy, run, seq, .. } in tx.records.all(&records::entries().id(&grant.0))? {
                     if copies.remove(&copy) {
                         self.questioned.extend((seq > self.sending.get(grant).accepted).then_some(grant));
-                        requests.push(Request::new(tx, copy, grant, (run, seq), true)?);
+                        requests.push(Request::new(tx, copy, (grant, latest), (run, seq), true)?);
                     }
                 }
             }
@@ -195,11 +214,17 @@ impl Outbox {
                 |it: &GrantId| directory.edge(*it).recipient == directory.edge(latest).recipient;
             for waiting in tx.records.all(&waiting_list(tx, &name))? {
                 if waiting.meant_for.as_ref().is_some_and(leads_to_latest) && copies.remove(&waiting.copy) {
-                    requests.push(Request::new(tx, waiting.copy, latest, (0, 0), true)?);
+                    requests.push(Request::new(tx, waiting.copy, (latest, latest), (0, 0), true)?);
                 }
             }
             for copy in copies {
-                requests.push(Request::new(tx, copy, latest, (0, 0), grants.iter().all(leads_to_latest))?);
+                requests.push(Request::new(
+                    tx,
+                    copy,
+                    (latest, latest),
+                    (0, 0),
+                    grants.iter().all(leads_to_latest),
+                )?);
             }
         }
         Ok((requests, is_any_waiting))
@@ -214,14 +239,14 @@ impl Request {
     fn new(
         tx: &mut Transaction,
         copy: CopyId,
-        grant: GrantId,
+        (grant, latest): (GrantId, GrantId),
         position: (u64, u64),
         has_one_recipient: bool,
     ) -> Result<Self> {
         let sent = sent_bundle(tx, copy.bundle)?;
         let (asked, expires_at) = (question(tx, grant, position, copy)?, latest_expiry(tx, &sent)?.0);
         let question = pb::Cancel { take_back: true, is_cancellation: true, expires_at, ..asked };
-        Ok(Self { copy, grant, question, has_one_recipient })
+        Ok(Self { copy, grant, question, has_one_recipient, latest })
     }
 }
 
@@ -306,6 +331,7 @@ impl Canceller {
     pub(crate) fn take_answer(
         &mut self,
         tx: &mut Transaction,
+        directory: &Directory,
         outbox: &mut Outbox,
         answer: &pb::CancelAnswer,
     ) -> Result<()> {
@@ -314,10 +340,7 @@ impl Canceller {
         };
         match self.asked.entry(subject) {
             btree_map::Entry::Occupied(asked) if answers(answer, &asked.get().question) => {
-                // The refusal would say that the bundle still goes. Its header makes room for the fence, once it is stored.
-                if answer.refusal == Reason::QuotaExceeded as i32
-                    && tx.records.find(&asked.get().copy.left_bare_key())?.is_some()
-                {
+                if !outbox.is_conclusive(tx, directory, asked.get(), answer)? {
                     return Ok(());
                 }
                 (self.unanswered, self.rounds_in_vain) = (self.unanswered.saturating_sub(1), 0);

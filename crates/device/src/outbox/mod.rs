@@ -153,6 +153,10 @@ impl Outbox {
         self.unplaced.look_again();
     }
 
+    pub(crate) fn is_cancelling(&self) -> bool {
+        self.has_cancellations
+    }
+
     pub(crate) fn needs_checkpoint(&self) -> bool {
         self.unplaced.needs_checkpoint() || !self.unaddressed.is_empty()
     }

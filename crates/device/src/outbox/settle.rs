@@ -48,7 +48,7 @@ impl Outbox {
                 self.advance(tx, entry.copy, false, |_| State::Unknown)?;
             }
         }
-        if envelope.wrapped_key().is_some() && tx.records.find(&entry.copy.cancelling_key())?.is_some() {
+        if envelope.wrapped_key().is_some() && self.is_withdrawn(tx, grant, seq)? {
             tx.records.put(&entry.copy.left_bare_key(), &())?;
             envelope = envelope.shrunk();
         }

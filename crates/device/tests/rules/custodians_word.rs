@@ -406,3 +406,20 @@ fn a_backup_does_not_send_what_its_original_has_given_up() {
         assert_eq!([alice.state(sent), alice.state(later)], [first, State::Accepted]);
     }
 }
+
+#[test]
+fn a_cancellation_is_asked_again_on_a_grant_that_has_come_meanwhile() {
+    let (mut authority, mut alice, _, old) = pair();
+    alice.wait(MINUTE);
+    let sent = alice.send("1");
+    cancel(&mut alice, sent);
+    alice.connect(&authority, Mode::SendOnly);
+    let cancel = questions(&mut alice).pop();
+    let new = authority.regrant(old, EPOCH, EPOCH + millis(2_000));
+    alice.hear(authority.directory());
+    alice.hear(Down::CancelAnswer(pb::CancelAnswer { cancel, ..vouched(true) }));
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Pending);
+    alice.wait(millis(1_000));
+    assert!(answer(&mut alice, vouched(true)).iter().any(|it| it.take_back && it.grant == new.to_bytes()));
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Yes);
+}
