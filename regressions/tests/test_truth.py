@@ -704,3 +704,24 @@ def test_a_cancelled_bundle_does_not_reach_the_new_phone(deploy, control, how):
     assert hq.cancel(sent.id, seconds(15), ["ana"])[0].answer.name == "YES"
     hq.sync(seconds(30))
     assert "attack" not in net.recv(home).texts
+
+
+@bug("truth-39")
+@heavy
+def test_expiries_do_not_use_up_an_edges_cancellations(net, control):
+    net.pair("hq", "ana")
+    hq, ana = load(net, "hq"), load(net, "ana")
+    hq.follow()
+    if control:
+        ana.follow()
+    for _ in range(10):
+        for _ in range(70):
+            hq.send_all([Outgoing(to=["ana"], payload=b"position", valid_for=seconds(6))] * 10)
+            time.sleep(0.1)
+        ana.sync(seconds(10))
+    time.sleep(8)
+    ana.sync(seconds(10))
+    ana.close()
+    order = accepted(hq, hq.send(["ana"], b"attack", HOUR))
+    assert hq.cancel(order.id, seconds(10))[0].answer.name == "YES"
+    assert "attack" not in net.recv("ana").texts

@@ -4,6 +4,8 @@
 //! bundle. So the position is let go, but the copy keeps its state until the custodians have said whether they handed it
 //! over. It is *unknown* if they did, or do not answer. The next link then asks again.
 
+use std::time::Duration;
+
 use postern_wire::{GrantId, Time, pb};
 
 use super::Outbox;
@@ -14,6 +16,8 @@ use crate::transaction::Transaction;
 use crate::{Result, State};
 
 const ASKED_AGAIN_MAX: usize = 256;
+/// A notice can come 4 s before the expiry. To wait for that saves a fence, which would use up the edge's limit.
+const EXPIRY_AWAITED_MAX: Duration = Duration::from_secs(6);
 
 fn key(grant: GrantId, seq: u64) -> Key<Claim> {
     records::claims().id(&grant.0).number(seq)
@@ -25,9 +29,24 @@ pub(super) fn find_claim(tx: &mut Transaction, asked: &pb::Cancel) -> Result<Opt
     Ok(tx.records.find(&key(grant, asked.seq))?.filter(|claim| asked.bundle == claim.copy.bundle.0[..]))
 }
 
-/// One that has not expired is taken back too, or a custodian that lacks the receipt could still hand it over.
+/// One that is not about to expire is taken back too, or a custodian that lacks the receipt could still hand it over.
 fn question_about(tx: &mut Transaction, claim: &Claim) -> Result<pb::Cancel> {
-    Ok(pb::Cancel { take_back: true, ..question(tx, claim.grant, (claim.run, claim.seq), claim.copy)? })
+    let asked = question(tx, claim.grant, (claim.run, claim.seq), claim.copy)?;
+    Ok(pb::Cancel {
+        take_back: Time(asked.expires_at) > tx.clock.passed(tx.now) + EXPIRY_AWAITED_MAX,
+        ..asked
+    })
+}
+
+/// The latest expiry that these questions must wait for.
+pub(super) fn awaited_expiry(tx: &mut Transaction, questions: &[pb::Cancel]) -> Result<Time> {
+    let mut latest = Time(0);
+    for asked in questions.iter().filter(|it| !it.take_back) {
+        if find_claim(tx, asked)?.is_some() {
+            latest = latest.max(Time(asked.expires_at));
+        }
+    }
+    Ok(latest)
 }
 
 pub(super) fn new_questions(tx: &mut Transaction, grant: GrantId) -> Result<Vec<pb::Cancel>> {

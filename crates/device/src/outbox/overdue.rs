@@ -17,7 +17,7 @@ use postern_wire::{BootTime, BundleId, GrantId, Time, pb};
 
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
-use super::claims::{find_claim, unanswered_questions};
+use super::claims::{awaited_expiry, find_claim, unanswered_questions};
 use super::dating::{may_be_dated_twice, signed_time};
 use super::handovers::NOTHING_KNOWN;
 use super::repeats::first_attempt_after;
@@ -224,6 +224,11 @@ impl OverdueWatcher {
             let count = (uplink.budget_left() / EXCHANGE_BYTES).clamp(1, ASKED_AT_ONCE_MAX as u64) as usize;
             self.asked = self.unasked.drain(..self.unasked.len().min(count)).collect();
             self.asks = 0;
+            let wait = awaited_expiry(tx, &self.asked)? - tx.clock.passed(tx.now);
+            if !wait.is_zero() {
+                self.ask_again_at = tx.now + wait;
+                return Ok(Some(self.ask_again_at));
+            }
         } else if self.ask_again_at > tx.now {
             return Ok(Some(self.ask_again_at));
         } else if self.asks > 0 {

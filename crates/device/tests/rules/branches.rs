@@ -348,6 +348,7 @@ fn a_receipt_does_not_vouch_for_a_branch_by_its_sibling() {
     bob.wait(millis(2000));
     bob.connect(&authority, Mode::Collect);
     bob.hear(shrunk(&parcels[2]));
+    alice.wait(millis(2000));
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
     alice.answer_watches();

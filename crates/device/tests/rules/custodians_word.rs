@@ -74,7 +74,11 @@ fn a_skip_in_a_receipt_is_told_only_if_the_custodians_vouch_for_it() {
             alice.restart();
             alice.connect(&authority, Mode::SendOnly);
             assert!(alice.device.unfinished().is_some() && alice.device.awaits_receipts());
-            assert!(answer(&mut alice, vouched(never_handed)).iter().all(|it| it.take_back));
+            assert!(
+                answer(&mut alice, vouched(never_handed))
+                    .iter()
+                    .all(|it| it.take_back == (claim == State::NotMember))
+            );
             assert_eq!(alice.story(), [told.code()]);
             assert!(alice.device.unfinished().is_none() && !alice.device.awaits_receipts());
         }
@@ -422,4 +426,22 @@ fn a_cancellation_is_asked_again_on_a_grant_that_has_come_meanwhile() {
     alice.wait(millis(1_000));
     assert!(answer(&mut alice, vouched(true)).iter().any(|it| it.take_back && it.grant == new.to_bytes()));
     assert_eq!(answer_of(&mut alice, sent), Cancelled::Yes);
+}
+
+#[test]
+fn a_notice_that_comes_just_before_the_expiry_costs_no_fence() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let sent = alice.send_for(&["bob"], b"", MINUTE);
+    let notice = shrunk(&alice.post(&authority)[0]);
+    [&mut alice, &mut bob].into_iter().for_each(|phone| phone.wait(MINUTE - millis(1_000)));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(notice);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert_eq!(questions(&mut alice), []);
+    for _ in 0..25 {
+        alice.wait(millis(100));
+        assert!(answer(&mut alice, vouched(true)).iter().all(|it| !it.take_back));
+    }
+    assert_eq!(alice.state(sent), State::Expired);
 }

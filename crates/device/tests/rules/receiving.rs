@@ -78,6 +78,7 @@ fn one_header_stands_for_an_expired_prefix() {
     bob.drain();
     bob.hear_all([shrunk(&parcels[2]), parcels[3].clone(), shrunk(&parcels[0]), shrunk(&parcels[1])]);
     assert_eq!(bob.story(), ["3+ expired", "4"]);
+    alice.wait(millis(2000));
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
     alice.answer_watches();
