@@ -6,8 +6,10 @@
 
 **Cause.** Giving up is recorded only in the phone's own store. With no edge there are no custodians to tell.
 
-**Fix.** A device tells its own custodians when it last gave a bundle up, and each Welcome repeats that time (`outbox/ungranted.rs`). A store that hears a later time than its own is a backup.
-It then gives up what it had queued before both that time and the recipient's first grant: as `no_grant` if the grant is later still, and otherwise as `in_doubt`.
+**Fix.** A device tells its own custodians by when all that it has given up was queued, and each Welcome repeats that time (`outbox/given_up.rs`). A store that hears a later time than its own is a backup.
+It then gives up what it had queued before both that time and the recipient's grant, as `in_doubt`.
+
+**The first fix covered only `no_grant`.** With the checker's excuse gone, three of 5,228 seeds showed the same of `withheld`, for a bundle that was queued between a revocation and a new grant (37000590, 37101035, 37104034).
 
 **Tests.** `a_backup_does_not_send_what_its_original_has_given_up`, `every_custodian_tells_a_device_when_it_last_gave_bundles_up`, and the scene.
 

@@ -725,3 +725,22 @@ def test_expiries_do_not_use_up_an_edges_cancellations(net, control):
     order = accepted(hq, hq.send(["ana"], b"attack", HOUR))
     assert hq.cancel(order.id, seconds(10))[0].answer.name == "YES"
     assert "attack" not in net.recv("ana").texts
+
+
+@bug("truth-41")
+def test_a_cancelled_order_does_not_reach_a_joiner_from_a_standby(net, control):
+    net.team("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.nodes.freeze(*net.nodes.relays)
+    order = net.order("hq", "ridge", "attack", "--timeout", "1s", must=False).last["id"]
+    net.copy("hq", "standby")
+    net.nodes.thaw(*net.nodes.relays)
+    time.sleep(2)
+    net.settle()
+    net.dev("hq", "cancel", order)
+    net.add("cy")
+    time.sleep(2)
+    net.recv("hq" if control else "standby")
+    time.sleep(1)
+    assert not net.recv("ana").texts
+    assert not net.recv("cy").texts

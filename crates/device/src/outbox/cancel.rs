@@ -16,7 +16,7 @@ use postern_wire::{BootTime, BundleId, GrantId};
 use super::Outbox;
 use super::bundles::sent_bundle;
 use super::dating::latest_expiry;
-use super::orders::{take_no_joiners, takes_joiners};
+use super::orders::{mission_of, take_no_joiners, takes_joiners};
 use super::overdue::{answers, find_entry, is_open, question};
 use super::unplaced::waiting_list;
 use crate::directory::Directory;
@@ -225,6 +225,12 @@ impl Outbox {
                     (0, 0),
                     grants.iter().all(leads_to_latest),
                 )?);
+            }
+        }
+        for Request { copy, .. } in &requests {
+            if mission_of(tx, copy.bundle)?.is_some() {
+                let sent = sent_bundle(tx, copy.bundle)?;
+                self.note_give_up(tx, &sent)?;
             }
         }
         Ok((requests, is_any_waiting))

@@ -6,6 +6,7 @@ mod claims;
 mod contacts;
 mod dating;
 mod ending;
+mod given_up;
 mod handovers;
 mod headers;
 mod holds;
@@ -27,7 +28,6 @@ mod runs;
 mod settle;
 mod submit;
 mod unconfirmed;
-mod ungranted;
 mod unplaced;
 mod version1;
 
@@ -89,7 +89,7 @@ pub(crate) struct Outbox {
     /// This and the next are read from the store when they are first needed.
     has_unconfirmed: Option<bool>,
     first_expiry: Option<Time>,
-    /// So is when this store last [gave a copy up](ungranted).
+    /// So is the time by which all was queued that this store has [given up](given_up).
     gave_up_at: Option<Time>,
 }
 

@@ -5,8 +5,8 @@ use postern_wire::{GrantId, Header};
 use super::Outbox;
 use super::bundles::{envelop, sent_bundle, wrap};
 use super::dating::{dated, latest_expiry, signed_time};
+use super::given_up::may_be_given_up;
 use super::orders::{has_left, mission_of};
-use super::ungranted::rivals_word;
 use super::unplaced::{waiting_key, waiting_list};
 use crate::directory::Directory;
 use crate::records::{CopyId, Edge, SentBundle, Waiting};
@@ -97,8 +97,8 @@ impl Outbox {
                 };
                 match decision {
                     Decision::GiveUp(state) => {
-                        if state == State::NoGrant {
-                            self.note_give_up(tx, directory)?;
+                        if self.live_grant_to(directory, &name).is_none() {
+                            self.note_give_up(tx, &sent)?;
                         }
                         self.settle(tx, waiting.copy, state)?
                     }
@@ -185,8 +185,9 @@ impl Outbox {
         };
         let edge = directory.edge(grant);
         let mission = mission_of(tx, waiting.copy.bundle)?.filter(|_| state == State::Queued);
-        Ok(match self.bar(directory, sent, waiting, edge).or(rivals_word(tx, directory, sent, waiting)?) {
+        Ok(match self.bar(directory, sent, waiting, edge) {
             Some(state) => Decision::GiveUp(state),
+            None if may_be_given_up(tx, sent, waiting, edge)? => Decision::GiveUp(State::InDoubt),
             None if directory.lags() && has_left(tx, grant, mission)? => Decision::AwaitCheckpoint,
             None if has_left(tx, grant, mission)? => {
                 Decision::Stop(if waiting.was_submitted { State::Unknown } else { State::NotMember })

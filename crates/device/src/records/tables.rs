@@ -132,7 +132,7 @@ tables! {
     cancel_refusals = b"R": Cancelled;
     /// By bundle and recipient: copies whose header has left alone, before such a request was answered.
     left_bare = b"&": ();
-    /// When this store last gave a copy up for want of a grant, and when another copy of the device did, if that was later.
+    /// All that this store has given up with no fence was queued before this. The same for another copy, if that is later.
     gave_up_at = b"!": Time;
     rival_gave_up_at = b"$": Time;
     /// By grant and sequence number.

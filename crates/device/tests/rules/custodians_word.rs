@@ -406,7 +406,7 @@ fn a_backup_does_not_send_what_its_original_has_given_up() {
         alice.wait(MINUTE);
         let later = alice.send_for(&["carol"], b"stay", HOUR);
         alice.post(&authority);
-        let first = if is_given_up { State::NoGrant } else { State::Accepted };
+        let first = if is_given_up { State::InDoubt } else { State::Accepted };
         assert_eq!([alice.state(sent), alice.state(later)], [first, State::Accepted]);
     }
 }
@@ -444,4 +444,26 @@ fn a_notice_that_comes_just_before_the_expiry_costs_no_fence() {
         assert!(answer(&mut alice, vouched(true)).iter().all(|it| !it.take_back));
     }
     assert_eq!(alice.state(sent), State::Expired);
+}
+
+#[test]
+fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled() {
+    let (mut authority, mut alice, _, _) = members();
+    let (sent, backup) = (order(&mut alice), alice.store.snapshot());
+    alice.post(&authority);
+    cancel(&mut alice, sent);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.poll();
+    let said =
+        alice.drain().into_iter().find_map(|it| if let Up::GaveUpAt(at) = it { Some(at) } else { None });
+    alice.set_mode(Mode::Offline);
+    let carol = Phone::join(&mut authority, "carol");
+    let grant = authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+    authority.name_missions(grant, &["ridge"]);
+    authority.gave_up_at = said.unwrap();
+    alice.restore(backup);
+    alice.wait(MINUTE);
+    alice.post(&authority);
+    let states = alice.device.deliveries(sent.id).unwrap().into_iter().map(|it| it.state);
+    assert_eq!(Vec::from_iter(states), [State::Accepted, State::InDoubt]);
 }
