@@ -723,7 +723,7 @@ def test_undoing_a_stolen_keys_renewal_destroys_no_good_mail(net, control):
     assert net.recv("ana").texts == ["orders"]
 
 
-@open_bug("permit-34")
+@bug("permit-34")
 def test_a_release_by_the_true_time_frees_nothing_that_came_later_while_clocks_were_behind(deploy, control):
     net, relays = deploy(partitions=16, start=False), [f"{zone}-0" for zone in ("north", "south", "west")]
     machines = Machines(net, *net.nodes, *relays)
@@ -742,3 +742,15 @@ def test_a_release_by_the_true_time_frees_nothing_that_came_later_while_clocks_w
     net.settle()
     net.op("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes", must=False)
     assert not net.recv("hq").texts
+    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes")
+    assert net.recv("hq").texts == ["forged"]
+
+
+@bug("permit-43")
+def test_the_command_lets_0_3_0_resume_no_missing_phone_with_its_mission(deploy, control):
+    net = deploy(CURRENT if control else released("0.3.0"))
+    net.team("hq", "ben")
+    net.send("hq", "ben", "orders")
+    for words in (("suspend", "--device", "ben"), ("suspend", "--mission", "ridge"), ("resume", "--mission", "ridge")):
+        net.call("operator", ["--admin", net.admin, *words, "--yes"], control, CURRENT)
+    assert not net.recv("ben", "5s").texts

@@ -11,6 +11,7 @@ use super::clearances::Clearance;
 use super::deferred::DeferredRequest;
 use super::directory::{Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule};
 use super::keys::NextKey;
+use super::lags::Lag;
 use super::operators::{Issue, Operator};
 use super::revocations::Order;
 use super::roster::{Duty, Relay};
@@ -238,4 +239,5 @@ pub(crate) enum Change {
     Defer(DeferredRequest),
     /// The first of those has been carried out or refused.
     EndDeferred,
+    NoteLag(Lag),
 }

@@ -11,6 +11,7 @@ mod deferred;
 mod directory;
 mod keyless_cards;
 mod keys;
+mod lags;
 mod measures;
 mod operators;
 mod people;
@@ -40,6 +41,7 @@ pub(crate) use directory::*;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
 pub(crate) use keys::{Keys, NextKey};
+pub(crate) use lags::Lag;
 pub(crate) use measures::{describe, measure, subjects};
 pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR, UNKNOWN_OPERATOR};
 use restore::Restore;
@@ -85,6 +87,7 @@ pub(crate) struct State {
     pub restore: Restore,
     pub clearances: Clearances,
     pub deferred: Deferred,
+    pub lags: Vec<Lag>,
 }
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
@@ -124,6 +127,7 @@ pub(crate) struct Version4 {
     joinings: Joinings,
     earlier_issues: EarlierIssues,
     deferred: Deferred,
+    lags: Vec<Lag>,
 }
 
 impl Image {
@@ -188,6 +192,7 @@ impl State {
             restore: image.restore,
             clearances: image.clearances,
             deferred: image.version_4.deferred,
+            lags: image.version_4.lags,
         })
     }
 
@@ -228,6 +233,7 @@ impl State {
                 joinings: self.directory.joinings.clone(),
                 earlier_issues: self.directory.earlier_issues.clone(),
                 deferred: self.deferred.clone(),
+                lags: self.lags.clone(),
             },
         }
     }
@@ -407,6 +413,7 @@ impl State {
                 released::upgrade(self);
             }
             Change::WitnessCommits => self.witness_commits(),
+            Change::NoteLag(lag) => self.lags.push(*lag),
             Change::NoteLeavers(notes) => notes.iter().for_each(|(device, by)| self.note_leaver(device, *by)),
             Change::Close => restore.close(),
             Change::Defer(request) => self.deferred.add(request),

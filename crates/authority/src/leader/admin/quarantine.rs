@@ -15,7 +15,7 @@ use super::custodians::{count_waiting, partition_of};
 use super::restrict::{answer, subject};
 use super::selection::{Selected, check_as_shown, check_subject_count};
 use super::{revocations, rules};
-use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, subjects};
+use crate::state::{Change, DeviceIndex, GrantIndex, Lag, Outlook, State, measure, subjects};
 
 /// A grant that lasts longer gets its renewal in good time.
 const LAPSE_MARGIN: Duration = Duration::from_secs(60);
@@ -108,8 +108,9 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     let phones = devices.iter().map(phone).collect::<Result<Vec<_>, Error>>()?;
     let dates_a_loss = phones.iter().any(|phone| cut_off_at(state, *phone) >= Some(before))
         || (is_list && has_loss_since(state, before));
+    let (lost, before) = (before, Lag::earliest_stamp(&state.lags, before));
     for phone in phones {
-        let spared = if dates_a_loss { check_not_lost_earlier(state, phone, before) } else { Ok(()) };
+        let spared = if dates_a_loss { check_not_lost_earlier(state, phone, lost) } else { Ok(()) };
         match spared.and_then(|()| releasable(state, phone, grant, before)) {
             Ok(edges) => grants.extend(edges),
             Err(error) => idle.add(0, error),

@@ -8,6 +8,7 @@ use postern_wire::{Time, TimeBounds};
 use super::call::{Call, Outcome, done};
 use super::check;
 use crate::clock::Clock;
+use crate::state::{Change, Lag};
 pub(super) use rotation::rotate_signer;
 
 pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
@@ -26,8 +27,11 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
         ))
     })?;
     let step = (i128::from(time.early.0) - i128::from(call.time().early.0)) / 1000;
+    // After an outage the time was unknown, and nothing was stamped by it.
+    let lag = call.reign.timekeeping().clock().and_then(|old| Lag::between(old.at(call.turn.now), time));
     call.reign.set_clock(call.turn, clock);
     let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
+    let changes = lag.map(Change::NoteLag).into_iter().chain([audit]).collect();
     // A repeat would bear a time that has grown old, and be refused.
-    call.log(vec![audit], |call| call.confirm_if_possible(|_| done(Response::Done)))
+    call.log(changes, |call| call.confirm_if_possible(|_| done(Response::Done)))
 }
