@@ -1,6 +1,6 @@
 # The new command gave an authority on 0.3.0 more that it would misread
 
-**Found by** comparing every request with what 0.3.0 does by it, after [permit-24](bug-permit-24-newer-command-older-authority.md).
+**Found by** comparing every request with what 0.3.0 does by it, after [permit-24](bug-permit-24-newer-command-older-authority.md). An independent tester of the operator's tools also showed the resumption on real processes, as permit-43.
 
 | request | what 0.3.0 does |
 | --- | --- |

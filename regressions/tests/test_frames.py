@@ -89,9 +89,9 @@ def test_a_network_that_a_testimony_has_stopped_recovers_when_it_is_upgraded(dep
     assert wait_for(lambda: flows(net, "after"), 90)
     net.add("late")
     net.grant("ana", "late")
-    # One that never left the relays is lost when they restart, and the report says so.
-    if control or edges == 22:
-        assert wait_for(lambda: net.op("revocation", "report", 1).last["devices"][0]["vouched"], 60)
+    is_vouched = wait_for(lambda: net.op("revocation", "report", 1).last["devices"][0]["vouched"], 60)
+    # One that never left the relays is lost when they restart, and the report must say so.
+    assert bool(is_vouched) == (control or edges == 22)
 
 
 @heavy
