@@ -142,7 +142,7 @@ def test_also_when_the_recipient_is_short_of_disk(net, control):
     assert [it for it in first + net.recv("hq").texts if len(it) < 99] == ["1: advance", "2: do not advance"]
 
 
-@open_bug("custody-25")
+@bug("custody-25")
 def test_also_when_the_phone_was_replaced_before_the_upgrade(deploy, control):
     net = deploy(released("0.3.0"), partitions=16)
     net.team("hq", "ana")

@@ -61,7 +61,11 @@ impl Follower {
         let mut directory = pb::Directory::default();
         for &(number, item) in state.directory.history().after(COMMON, self.common) {
             if signatures.cost >= cost_max {
-                return pb::Feed { directory: Some(directory), ..Default::default() };
+                return pb::Feed {
+                    directory: Some(directory),
+                    names_earlier_phones: true,
+                    ..Default::default()
+                };
             } else if number == state.directory.number_of(item) {
                 self.add(state, signatures, item, &mut directory);
             }
@@ -94,7 +98,7 @@ impl Follower {
         self.cursors.iter_mut().for_each(|(_, after)| *after = reached.max(*after));
         let common_through = if directory.through == 0 { self.common } else { 0 };
         let mark = heap.is_empty().then(|| signatures.mark(state));
-        pb::Feed { directory: Some(directory), partitions, common_through, mark }
+        pb::Feed { directory: Some(directory), partitions, common_through, mark, names_earlier_phones: true }
     }
 
     fn add(&mut self, state: &State, signatures: &mut Signatures, item: Item, directory: &mut pb::Directory) {

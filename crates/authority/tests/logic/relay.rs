@@ -387,7 +387,7 @@ impl Relay {
 
     pub(crate) fn feed_reply(&mut self, frame: &[u8]) {
         match pb::FeedReply::decode(frame).unwrap().kind.unwrap() {
-            feed_reply::Kind::Feed(pb::Feed { directory, partitions, common_through, mark }) => {
+            feed_reply::Kind::Feed(pb::Feed { directory, partitions, common_through, mark, .. }) => {
                 self.mark = mark.or(self.mark.take());
                 let directory = directory.unwrap_or_default();
                 for signed in directory.cards {

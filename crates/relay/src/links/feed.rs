@@ -141,6 +141,10 @@ impl Following<'_> {
     }
 
     pub(crate) fn take_directory(&mut self, news: pb::Feed) -> Result<(), WireError> {
+        if self.uplink.trust.note_feed(news.names_earlier_phones) {
+            self.effects.push_back(Effect::DirectoryInDoubt);
+            return Ok(());
+        }
         let directory = news.directory.unwrap_or_default();
         let devices = self.custody.mail_mut().adopt(&directory)?;
         self.effects.push_back(Effect::DirectoryChanged(devices));

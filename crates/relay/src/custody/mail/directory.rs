@@ -261,9 +261,20 @@ impl Directory {
         };
         self.highest_number = self.highest_number.max(grant.number);
         let earlier_phones = GrantId::parse(&grant.earlier_phones).ok().map(Box::new);
+        // The upgrade to release 0.4.0 added that to grants, and left their numbers.
+        let says_more = |edge: &Edge| {
+            (grant.number, signed.signer) == (edge.number, edge.record.signer)
+                && earlier_phones.is_some()
+                && edge.earlier_phones.is_none()
+        };
         match self.edges.get_mut(&terms.grant) {
             Some(edge)
-                if !supersedes(self.oldest_signer, (grant.number, signed), (edge.number, &edge.record)) =>
+                if !says_more(edge)
+                    && !supersedes(
+                        self.oldest_signer,
+                        (grant.number, signed),
+                        (edge.number, &edge.record),
+                    ) =>
             {
                 return Ok(None);
             }
