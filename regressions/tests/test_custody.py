@@ -727,3 +727,16 @@ def test_a_relay_opens_its_shutter_before_any_socket_that_callers_reach(net):
         return min(numbers[name] for name in sockets if name in numbers)
 
     assert lowest("netlink") < lowest("tcp")
+
+
+@bug("custody-30")
+def test_status_knows_that_a_newer_revocation_stops_relays_of_0_3_0(deploy, control):
+    net = deploy(released("0.3.0"), partitions=16)
+    net.pair("hq", "ana")
+    net.upgrade([])
+    if not control:
+        net.op("grant", "add", "hq", "ana", "--for", "1h", "--shorten")
+    time.sleep(5)
+    net.send("hq", "ana", "order")
+    need(net.recv("ana", "5s").texts == ["order"] * control, "the relays did not do as 0.3.0 does")
+    assert net.status()["diagnosis"]["delivering"] == ("yes" if control else "no")

@@ -1,9 +1,11 @@
 //! What ails each relay, by its own reports and by those of its peers.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_admin::Condition;
+use postern_wire::pb::MeasureKind;
 use postern_wire::{RelayId, pb};
 
 use super::View;
@@ -22,6 +24,8 @@ pub(super) struct Conditions {
     /// Who cannot reach whom, among relays that report.
     cuts: BTreeSet<(RelayId, RelayId)>,
     outdated: BTreeSet<RelayId>,
+    /// Those of an earlier release that a newer kind of revocation has stopped.
+    stopped: BTreeSet<RelayId>,
     are_known: bool,
 }
 
@@ -71,7 +75,16 @@ impl Conditions {
         // Release 0.2.0 calls itself 0.1.0.
         let outdated =
             reports.iter().filter(|(_, report)| report.version == "0.1.0").map(|(id, _)| *id).collect();
-        Self { conditions, cuts, outdated, are_known }
+        let newest_kind = LazyCell::new(|| newest_kind_logged(view));
+        let is_stopped =
+            |report: &pb::RelayReport| newest_kind_known(report).is_some_and(|known| known < *newest_kind);
+        let stopped = reports.iter().filter(|(_, report)| is_stopped(report)).map(|(id, _)| *id).collect();
+        Self { conditions, cuts, outdated, stopped, are_known }
+    }
+
+    /// Whether it releases nothing until it is upgraded.
+    pub(super) fn is_stopped(&self, relay: RelayId) -> bool {
+        self.stopped.contains(&relay)
     }
 
     pub(super) fn of(&self, relay: RelayId) -> Condition {
@@ -102,6 +115,22 @@ impl Conditions {
         let is_blamed = |id| self.of(id) <= Condition::Unreachable;
         self.cuts.iter().copied().filter(move |(from, to)| !is_blamed(*from) && !is_blamed(*to))
     }
+}
+
+/// `None` for this release and later ones.
+pub(super) fn newest_kind_known(report: &pb::RelayReport) -> Option<MeasureKind> {
+    match &*report.version {
+        "0.1.0" => Some(MeasureKind::DiscardQuarantine),
+        "0.3.0" => Some(MeasureKind::ReleaseHeld),
+        _ => None,
+    }
+}
+
+fn newest_kind_logged(view: View) -> MeasureKind {
+    let revocations = &view.state.revocations;
+    let measures =
+        (1..=revocations.latest()).filter_map(|number| revocations.get(number)).flat_map(|it| it.measures());
+    measures.map(|measure| measure.kind()).max().unwrap_or_default()
 }
 
 /// `is_missed` is absent if no peer can say.

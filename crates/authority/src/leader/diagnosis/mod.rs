@@ -168,7 +168,7 @@ fn outdated_relays(view: View) -> Option<Problem> {
             .relays()
             .tracker
             .recent_report(*id, view.now)
-            .is_some_and(|it| ["0.1.0", "0.3.0"].contains(&&*it.version))
+            .is_some_and(|it| conditions::newest_kind_known(it).is_some())
     };
     let outdated = Vec::from_iter(view.state.roster.relays.keys().copied().filter(is_outdated));
     let message = format!(
