@@ -740,3 +740,19 @@ def test_status_knows_that_a_newer_revocation_stops_relays_of_0_3_0(deploy, cont
     net.send("hq", "ana", "order")
     need(net.recv("ana", "5s").texts == ["order"] * control, "the relays did not do as 0.3.0 does")
     assert net.status()["diagnosis"]["delivering"] == ("yes" if control else "no")
+
+
+@bug("custody-31")
+def test_a_relay_whose_disk_is_stuck_is_replaced(deploy, control):
+    net = deploy(partitions=16, per_zone=2)
+    machine = Machines(net, "north-0")
+    net.nodes.restart("north-0")
+    net.settle()
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "before")
+    if not control:
+        machine.delay_syncs(3_600)
+        net.add("ben")
+        assert wait_for(lambda: net.relay("north-1")["partitions"] == 16, 150)
+    net.send("hq", "ana", "after")
+    assert net.recv("ana").texts == ["before", "after"]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::{RelayId, pb};
 
 use crate::peers::{LinkCost, Peers};
-use crate::{Duty, Relay, Situation, ZONES};
+use crate::{Duty, Relay, STUCK_AFTER, Situation, ZONES};
 
 /// A relay that has been silent for less than this is up. It reports about once a second.
 const UP_WITHIN: Duration = Duration::from_secs(4);
@@ -47,6 +47,12 @@ impl Member<'_> {
         self.up
             && self.relay.duty == Duty::Active
             && self.relay.report.is_some_and(|report| !report.disk_full)
+            && !self.is_stuck_for(STUCK_AFTER)
+    }
+
+    /// Whether it runs, and its disk has finished no write for so long.
+    pub(crate) fn is_stuck_for(&self, span: Duration) -> bool {
+        self.up && self.relay.report.is_some_and(|report| Duration::from_millis(report.sync_wait_ms) >= span)
     }
 }
 

@@ -23,8 +23,10 @@ use layout::Layout;
 pub use peers::PEERS_MAX;
 pub use traffic::Traffic;
 
-/// A custodian that the leader and its peers have missed for this long is replaced.
+/// A custodian that the leader and its peers have missed for this long is replaced. So is one whose disk is stuck.
 pub const REPLACE_AFTER: Duration = Duration::from_secs(60);
+/// A disk that has finished no write for this long is stuck.
+pub const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// The first placement waits this long after the last enrolment for relays that are only invited.
 const INVITED_WAIT: Duration = Duration::from_secs(10);
 /// An epoch restarts unfinished catch-ups, so what is not urgent waits this long for them.

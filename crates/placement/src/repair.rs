@@ -1,4 +1,4 @@
-//! Replacing custodians that are gone or dead.
+//! Replacing custodians that are gone or dead, or whose disks are stuck.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -30,7 +30,10 @@ pub(crate) fn replace_missed(layout: &mut Layout) {
     };
     let is_steady = layout.zones.each_ref().map(|members| members.iter().any(has_stayed));
     replace(layout, REPAIR_BYTES_MAX, |layout, share, zone| {
-        is_steady[zone] && is_missed(layout, share, zone, REPLACE_AFTER) && !would_stall(layout, share, zone)
+        let is_stuck = layout.members[share.custodians[zone]].is_stuck_for(REPLACE_AFTER);
+        is_steady[zone]
+            && (is_stuck || is_missed(layout, share, zone, REPLACE_AFTER))
+            && !would_stall(layout, share, zone)
     });
 }
 

@@ -369,3 +369,17 @@ fn a_new_leader_keeps_what_traffic_has_evened_out() {
     world.run(400);
     assert_eq!(world.moves, moves);
 }
+
+#[test]
+fn a_relay_whose_disk_is_stuck_is_replaced_after_a_minute_and_given_nothing() {
+    let mut world = World::new(3, 96);
+    (world.relays[0].stuck_at, world.relays[3].stuck_at) = (Some(world.now), Some(world.now));
+    world.run(59);
+    assert_eq!(world.moves, 0);
+    world.run(120);
+    assert_eq!([0, 3, 6].map(|north| world.held_by(north).len()), [0, 0, 96]);
+    (world.relays[0].stuck_at, world.relays[3].stuck_at) = (None, None);
+    world.run(1);
+    world.settle();
+    assert_even(&world, 25);
+}

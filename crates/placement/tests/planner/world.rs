@@ -16,6 +16,8 @@ pub(crate) struct Model {
     pub reaches_authority: bool,
     /// A relay that is given more is full, and whole in none of its partitions.
     pub disk_bytes: Option<u64>,
+    /// When its disk last finished a write, if it has been stuck since.
+    pub stuck_at: Option<u64>,
     heard: u64,
     missed: Option<u64>,
     report: Option<pb::RelayReport>,
@@ -31,7 +33,7 @@ pub(crate) struct World {
     pub effective_after: u64,
     /// Survivors stay whole beside a dead custodian, and pair in its vacancy.
     pub has_survivors: bool,
-    now: u64,
+    pub now: u64,
     taken: Vec<u64>,
     /// When each epoch was made, from epoch 1.
     epochs: Vec<u64>,
@@ -60,6 +62,7 @@ impl World {
             alive: true,
             reaches_authority: true,
             disk_bytes: None,
+            stuck_at: None,
             heard,
             missed: None,
             report: None,
@@ -198,6 +201,7 @@ impl World {
                 report.usage =
                     Some(pb::Usage { disk_bytes, room_bytes: disk_bytes, held_bytes, ..Default::default() });
             }
+            report.sync_wait_ms = relay.stuck_at.map_or(0, |at| 1_000 * (self.now - at));
             if relay.alive && relay.reaches_authority {
                 let id = RelayId::parse(&relay.card.relay).unwrap();
                 self.traffic.observe(BootTime(Duration::from_secs(self.now)), id, &report);
@@ -254,7 +258,7 @@ impl World {
                 let forced =
                     matches!(leaving.duty, Duty::Gone | Duty::WrittenOff) || self.now - leaving.heard > 10;
                 assert!(
-                    forced || reported_whole,
+                    forced || reported_whole || leaving.stuck_at.is_some_and(|at| self.now - at >= 60),
                     "a live custodian left a partition that was short of copies"
                 );
                 self.moves += 1;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_admin::Condition;
+use postern_placement::STUCK_AFTER;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{RelayId, pb};
 
@@ -17,7 +18,6 @@ const SETTLING: Duration = Duration::from_secs(5);
 const MISSED_WITHIN: Duration = Duration::from_secs(9);
 /// By then they have said that a relay is back.
 const FOUND_WITHIN: Duration = Duration::from_secs(3);
-const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Conditions {
     conditions: BTreeMap<RelayId, Condition>,
