@@ -1,6 +1,6 @@
 //! What the status promises and advises while relays die.
 
-use postern_admin::{Request, Response};
+use postern_admin::{ChangeMembers, Request, Response};
 use postern_wire::{Node, pb};
 
 use crate::rig::{Rig, seconds};
@@ -139,4 +139,22 @@ fn why_finds_an_obstacle_in_custodians_that_block_the_mail_or_do_not_answer() {
     assert_eq!(last_obstacle(&mut rig), "update_needed");
     rig.relays[..2].iter_mut().for_each(|relay| relay.silent = true);
     assert_eq!(last_obstacle(&mut rig), "custodians_silent");
+}
+
+#[test]
+fn a_leaving_is_answered_by_its_commit_while_disks_are_full() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("ridge", &["ben"]);
+    for relay in &mut rig.relays {
+        (relay.withholds_reports, relay.lacks_room_for_papers) = (true, true);
+        let report = pb::RelayReport { boot: relay.boot.to_bytes(), disk_full: true, ..Default::default() };
+        relay.ask_feed(pb::feed_request::Kind::Report(report));
+    }
+    rig.run(seconds(1));
+    let leave =
+        ChangeMembers { names: vec!["ben".into()], leave: Some("ridge".into()), ..Default::default() };
+    let Ok(Response::MembersChanged(left)) = rig.ask(Request::ChangeMembers(leave)) else {
+        panic!("no answer")
+    };
+    rig.await_commit(left.revocation.unwrap());
 }

@@ -27,6 +27,7 @@ pub(crate) struct Relay {
     pub silent: bool,
     /// Applies revocations, but never says that it has saved them.
     pub disk_stuck: bool,
+    pub lacks_room_for_papers: bool,
     /// Added to its wall clock.
     pub wall_skew_ms: i64,
     pub refusal: String,
@@ -92,6 +93,7 @@ impl Relay {
             testified: Vec::new(),
             silent: false,
             disk_stuck: false,
+            lacks_room_for_papers: false,
             wall_skew_ms: 0,
             refusal: String::new(),
             checkpoint: None,
@@ -403,6 +405,9 @@ impl Relay {
                         );
                     }
                     self.grants.insert(GrantId::parse(&grant.grant).unwrap(), (signed, grant));
+                }
+                if self.lacks_room_for_papers {
+                    return;
                 }
                 if common_through != 0 {
                     self.ask_feed(feed_request::Kind::CommonSaved(common_through));

@@ -342,6 +342,24 @@ impl<'t> Call<'_, 't> {
         self.await_relays(patience, pending, is_saved, then)
     }
 
+    /// Like [`Self::spread`], for a change that a restore gets back from its revocation alone. Full disks keep room for
+    /// revocations and not for cards, so where two are full, the commit has to be enough.
+    pub(super) fn spread_if_there_is_room(
+        &mut self,
+        partitions: impl IntoIterator<Item = Partition>,
+        rows: usize,
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        let (tracker, now) = (&self.reign.relays().tracker, self.turn.now);
+        let reports =
+            self.state().roster.relays.keys().filter_map(|relay| tracker.recent_report(*relay, now));
+        if reports.filter(|report| report.disk_full).count() < 2 {
+            return self.spread(partitions, rows, then);
+        }
+        self.so_far.is_unconfirmed = false;
+        then(self)
+    }
+
     fn audit_entry(&self, action: &str, subject: String, reason: &str) -> AuditEntry {
         AuditEntry {
             at: self.time().late,

@@ -156,6 +156,7 @@ pub(super) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
         [(from, _), (to, _)] if from != to => "mission move",
         _ => return Err(check::bad_input("name a mission to join, or another to leave")),
     };
+    let is_leaving = join.is_none();
     let (mut devices, mut regroupings, mut faults) = (BTreeSet::new(), Vec::new(), Faults::default());
     let scope = Scope::of(call);
     for name in &names {
@@ -208,11 +209,14 @@ pub(super) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
                         ..summary
                     }))
                 };
-                rules::await_grants(call, devices, move |call| {
-                    call.spread(partitions, foreseen.ended, |call| match count {
-                        Some(count) => count.finish(call, move |_, edges| answer(edges)),
-                        None => answer(foreseen),
-                    })
+                let rows = foreseen.ended;
+                let finish = |call: &mut Call| match count {
+                    Some(count) => count.finish(call, move |_, edges| answer(edges)),
+                    None => answer(foreseen),
+                };
+                rules::await_grants(call, devices, move |call| match revocation {
+                    Some(_) if is_leaving => call.spread_if_there_is_room(partitions, rows, finish),
+                    _ => call.spread(partitions, rows, finish),
                 })
             })
         })
