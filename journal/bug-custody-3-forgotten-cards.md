@@ -17,5 +17,7 @@ Phones that were told "complete" without the card would never have asked again. 
 
 **Dropped on paper.** Only putting the pruning off. That leaves the authority's memory right by an argument about timing, and ending the link needs none.
 
-**Cost.** One new feed link after a partition has moved away, and a card with each `Rewind`. A *sender* that missed its recipient's card before the upgrade gets it
-only when that grant is next renewed.
+**Cost.** One new feed link after a partition has moved away, and a card with each `Rewind`.
+
+**A sender** that had missed its recipient's card got it only when that grant was renewed. At each start, it now asks for the directory from just before such a grant.
+The test is `a_sender_asks_again_for_a_grant_that_came_without_its_recipients_card`.

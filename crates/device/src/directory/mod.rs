@@ -212,7 +212,7 @@ impl Directory {
     pub(crate) fn hello(&self, receipt_serial: u64) -> pb::Hello {
         pb::Hello {
             card: self.signed_card().cloned(),
-            directory: self.known.directory,
+            directory: self.before_missing_card().unwrap_or(self.known.directory),
             signer: self.keys.complete_through(),
             bulletin: self.bulletin.number,
             receipt_serial,
@@ -222,6 +222,16 @@ impl Directory {
             wants_ends: true,
             reminders_from: Default::default(),
         }
+    }
+
+    /// A relay before release 0.4.0 may have left a recipient's card out. It comes again with its grant, which each
+    /// process asks for once.
+    fn before_missing_card(&self) -> Option<u64> {
+        let edges = (self.told_through == 0).then(|| self.edges())?;
+        let lacks_card = |edge: &&Edge| {
+            edge.sender == self.own_id && !edge.revoked && self.find_peer(edge.recipient).is_none()
+        };
+        edges.filter(lacks_card).map(|edge| edge.number.saturating_sub(1).min(self.known.directory)).min()
     }
 
     fn known_mut(&mut self) -> &mut KnownNetwork {

@@ -692,3 +692,19 @@ fn custodians_that_are_gone_do_not_keep_the_device_from_asking_the_way() {
         assert!(dialled.contains(&"authority".to_owned()), "{handshake_ms}: {dialled:?}");
     }
 }
+
+#[test]
+fn a_sender_asks_again_for_a_grant_that_came_without_its_recipients_card() {
+    let (mut authority, mut alice, _, _) = pair();
+    let carol = Phone::join(&mut authority, "carol");
+    authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+    let Down::Directory(whole) = authority.directory() else { unreachable!() };
+    for (cards, asks_from) in [(Vec::new(), whole.through - 1), (whole.cards.clone(), whole.through)] {
+        alice.set_mode(Mode::SendOnly);
+        alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
+        alice.hear(Down::Directory(pb::Directory { cards, ..whole.clone() }));
+        alice.restart();
+        alice.set_mode(Mode::SendOnly);
+        assert!(matches!(&alice.said()[0], Up::Hello(hello) if hello.directory == asks_from));
+    }
+}
