@@ -16,15 +16,18 @@ impl Directory {
         }
         let Some(signed) = &welcome.bulletin else { return Ok(()) };
         let Ok(Some(bulletin)) = self.keys.take_bulletin(signed, &self.bulletin) else { return Ok(()) };
-        let (oldest_signer, revoked) = (self.bulletin.oldest_signer.max(1), self.revoked_relays_met());
+        let oldest_signer = self.bulletin.oldest_signer.max(1);
+        let revokes_relay =
+            bulletin.revoked_relay_keys.iter().any(|key| !self.bulletin.revoked_relay_keys.contains(key));
         self.known_mut().bulletin = bulletin.encode_to_vec().into();
         self.bulletin = pb::Bulletin::decode(self.known.bulletin.clone()).map_err(Error::damaged)?;
         if bulletin.oldest_signer > oldest_signer {
             self.keep_retirement(records, signed)?;
             self.doubt_papers();
         }
-        // Nobody signs how far the directory goes, so a seized relay may have left papers out.
-        if self.revoked_relays_met() > revoked {
+        // Nobody signs how far the directory goes, so a seized relay may have left papers out. It also wrote the
+        // list of relays that the device has met, and may have taken itself off that.
+        if revokes_relay {
             self.known_mut().directory = 0;
         }
         Ok(())
@@ -37,10 +40,6 @@ impl Directory {
         self.retirement.is_some()
             && (bulletin.is_some_and(|it| it.oldest_signer < self.oldest_signer())
                 || checkpoint.is_none_or(|it| self.is_retired_signer(it.signer)))
-    }
-
-    fn revoked_relays_met(&self) -> usize {
-        self.known.relays.iter().filter(|relay| self.is_revoked_relay(relay.key)).count()
     }
 
     fn keep_retirement(&mut self, records: &mut Records, bulletin: &pb::Signed) -> Result<()> {

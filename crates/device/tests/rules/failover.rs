@@ -610,10 +610,10 @@ mod distrust {
     }
 
     #[test]
-    fn the_directory_is_fetched_again_once_a_relay_that_was_used_is_revoked() {
-        for (revoked, is_fetched) in [("west", true), ("elsewhere", false)] {
+    fn the_directory_is_fetched_again_once_any_relay_is_revoked() {
+        for (revoked, is_fetched) in [(Some("west"), true), (Some("unlisted"), true), (None, false)] {
             let (authority, mut alice, _, _) = pair();
-            let revoked_relay_keys = vec![relay_key(revoked).to_bytes()];
+            let revoked_relay_keys = Vec::from_iter(revoked.map(|relay| relay_key(relay).to_bytes()));
             let bulletin = pb::Bulletin { number: 1, revoked_relay_keys, ..Default::default() };
             alice.set_mode(Mode::SendOnly);
             welcome(&mut alice, &authority, &bulletin);
