@@ -36,4 +36,4 @@ With the first fix, the tester's script was caught up, with the order, after 2.7
 
 **Cost.** Each relay learns for itself, so such a phone still loses up to two links at each custodian: those runs had 10 to 12 connections. For five minutes its bundles end about 2 s sooner.
 
-**Left.** With the first fix and a round trip of 2.5 s, one run of two was never caught up while the reports kept coming. That was not traced.
+**At a round trip of 2.5 s,** one run of two was never caught up with the first fix. With the present one, four runs of four were, after about 55 s. The scene now plays that distance too.

@@ -8,6 +8,6 @@
 
 **Fix.** The resolver keeps an answer that was slow. The next dial to that name uses it at once, while the name is looked up again. A quick answer or a failure ends that. It holds for every link: peers, Raft and phones too.
 
-**Test.** `a_slow_answer_serves_the_next_dial…` in `net`.
+**Tests.** `a_slow_answer_serves_the_next_dial…` in `net`, and the scene `test_relays_reach_the_authority_while_each_look_up_takes_2_s`.
 
 **Cost.** While look-ups are slow, a name that has moved costs one dial to its old address.

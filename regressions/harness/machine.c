@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <limits.h>
+#include <netdb.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -38,6 +39,15 @@ int open64(const char *path, int flags, int mode) {
     char boot[PATH_MAX];
     if (!strcmp(path, "/proc/sys/kernel/random/boot_id") && !access(place(boot, "boot"), F_OK)) path = boot;
     return ((int (*)(const char *, int, ...))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}
+
+int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
+    static const char prefix[] = "named-";
+    if (name && !strncmp(name, prefix, strlen(prefix))) {
+        sleep(setting("look-up"));
+        name += strlen(prefix);
+    }
+    return ((__typeof__(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);
 }
 
 static int slowly(const char *call, int file) {

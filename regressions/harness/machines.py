@@ -1,4 +1,4 @@
-"""Wrong clocks, reboots and slow disks, for the processes of some nodes, devices or the "operator"."""
+"""Wrong clocks, reboots, slow disks and slow look-ups, for the processes of some nodes, devices or the "operator"."""
 
 import struct
 import subprocess
@@ -30,6 +30,10 @@ class Machines:
 
     def delay_syncs(self, seconds: int) -> None:
         self._set("sync", seconds)
+
+    def delay_look_ups(self, seconds: int) -> None:
+        """Of names such as `named-127.0.0.1`, which no name server is asked for."""
+        self._set("look-up", seconds)
 
     def boot(self, name: str) -> None:
         """The same name gives the same boot again."""

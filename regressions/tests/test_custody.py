@@ -622,8 +622,9 @@ def test_a_revocation_that_takes_seconds_to_arrive_costs_no_relay_its_leases(dep
 
 @heavy
 @bug("custody-19")
-def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, control):
-    (net, radio), names = over_radio(deploy, 0.15), [f"tracker{n}" for n in range(30)]
+@pytest.mark.parametrize(("round_trip", "patience"), [(0.15, 20), (2.5, 100)], ids=["near", "far"])
+def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, control, round_trip, patience):
+    (net, radio), names = over_radio(deploy, round_trip), [f"tracker{n}" for n in range(30)]
     net.add("hq", "boss", *names)
     net.grant_all([(name, "hq") for name in ["boss", *names]])
     net.dev("hq", "recv")
@@ -638,8 +639,9 @@ def test_an_expiring_backlog_does_not_end_every_link_of_a_distant_phone(deploy, 
 
     with again_and_again(report):
         time.sleep(12)
-        recv = net.spawn("hq", *radio.there, CURRENT, "--json", "--home", net.home("hq"), "recv", "--timeout", "20s")
-        text = recv.communicate(timeout=80)[0].decode()
+        words = ("--json", "--home", net.home("hq"), "recv", "--timeout", f"{patience}s")
+        recv = net.spawn("hq", *radio.there, CURRENT, *words)
+        text = recv.communicate(timeout=patience + 60)[0].decode()
     assert recv.returncode == 0
     assert order in [bundle["id"] for bundle in Answer(0, text).bundles]
 
@@ -735,7 +737,7 @@ def test_status_knows_that_a_newer_revocation_stops_relays_of_0_3_0(deploy, cont
     net.pair("hq", "ana")
     net.upgrade([])
     if not control:
-        net.op("grant", "add", "hq", "ana", "--for", "1h", "--shorten")
+        net.op("grant", "sync", net.sheet("edges.csv", "from,to,valid_for", "hq,ana,1h", "ana,hq,1h"), "--yes")
     time.sleep(5)
     net.send("hq", "ana", "order")
     need(net.recv("ana", "5s").texts == ["order"] * control, "the relays did not do as 0.3.0 does")
@@ -756,3 +758,32 @@ def test_a_relay_whose_disk_is_stuck_is_replaced(deploy, control):
         assert wait_for(lambda: net.relay("north-1")["partitions"] == 16, 150)
     net.send("hq", "ana", "after")
     assert net.recv("ana").texts == ["before", "after"]
+
+
+@bug("custody-20")
+def test_relays_reach_the_authority_while_each_look_up_takes_2_s(net, control):
+    net.pair("hq", "ana")
+    machines, addresses = Machines(net, *RELAYS), [net.nodes[name].address for name in net.nodes.authorities]
+    machines.delay_look_ups(0 if control else 2)
+    net.nodes.kill(*RELAYS)
+    for name in RELAYS:
+        for address in addresses:
+            net.nodes[name].configure(f'routes."{address}" = "named-{address}"')
+    net.nodes.start(*RELAYS)
+    assert net.becomes_well(60)
+    net.send("hq", "ana", "order")
+    assert net.recv("ana").texts == ["order"]
+
+
+@heavy
+@bug("custody-11")
+def test_ending_a_million_edges_deposes_no_leader(net, control):
+    net.pair("hq", "stolen")
+    net.import_devices(*(f"member{n},big" for n in range(20 if control else 1000)))
+    net.op("mission", "set", "big", "--talk", "all", "--yes", "--timeout", "500s")
+    net.settle(300)
+    term = net.status()["term"]
+    net.op("mission", "set", "big", "--talk", "none", "--yes", "--timeout", "300s")
+    net.op("revoke", "--mission", "big", "--yes", "--timeout", "120s")
+    net.op("revoke", "--device", "stolen", "--yes", "--timeout", "60s")
+    assert net.status()["term"] == term

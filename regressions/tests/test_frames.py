@@ -1,6 +1,5 @@
 """Frames that outgrow their reader, and headers and receipts from a faulty phone."""
 
-import contextlib
 import multiprocessing
 import os
 import shutil
@@ -209,9 +208,15 @@ def test_a_bundle_dated_in_the_future_spoils_no_report(net, control):
     clock.earliest = lambda: true() + (0 if control else 20 * 365 * 86_400_000)
     odd.outbox.queue(["ben"], b"hello", 3600)
     clock.earliest = true
-    # Relays may refuse that one bundle.
-    with contextlib.suppress(*([] if control else [TimeoutError])):
-        odd.run_until(lambda: odd.outbox.is_answered, 15)
+    refusals, take_answers = [], odd.outbox.take_answers
+
+    def note_refusals(answers):
+        refusals.extend(refusal.reason for refusal in answers.refused)
+        take_answers(answers)
+
+    odd.outbox.take_answers = note_refusals
+    odd.run_until(lambda: odd.outbox.is_answered or pb.REASON_TIME_UNCERTAIN in refusals, 15)
+    assert odd.outbox.is_answered == control
     odd.hang_up()
     net.recv("ben")
     time.sleep(6)

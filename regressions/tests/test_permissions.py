@@ -692,9 +692,9 @@ def test_an_outsiders_waiting_bundle_is_no_order_once_he_has_joined(net, control
 def test_a_leaving_is_answered_while_grants_wait_for_room_on_full_disks(deploy, control):
     net = deploy(partitions=64, disks={f"{zone}-0": 200 for zone in ("north", "south", "west")})
     net.team("hq", "ana", "ben")
+    file = net.sheet("grants.csv", GRANTS, *(f"{a},{b},10d" for a, b in net.crowd(10_000, 11)))
     for name in [] if control else net.nodes.relays:
         net.fill_disk(name)
-    file = net.sheet("grants.csv", GRANTS, *(f"{a},{b},10d" for a, b in net.crowd(10_000, 11)))
     ends_within(net, 40, "grant", "import", file, "--timeout", "10s")
     assert net.op("mission", "leave", "ridge", "ben", "--yes", "--timeout", "15s", must=False).code == 0
 
