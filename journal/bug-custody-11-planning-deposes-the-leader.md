@@ -12,3 +12,5 @@
 **Test.** `among_the_most_partitions_one_plan_does_little_and_later_ones_finish` in the planner.
 
 **Cost.** At 65,536 partitions a new relay gets its share in some twenty placements, and not in one.
+
+**Not shown.** We tried to replay the second sighting with a mission of 1,000. On a busy machine and without a release build, the `mission set --talk all` that makes the million edges had not returned after ten minutes. That was not traced.

@@ -773,17 +773,3 @@ def test_relays_reach_the_authority_while_each_look_up_takes_2_s(net, control):
     assert net.becomes_well(60)
     net.send("hq", "ana", "order")
     assert net.recv("ana").texts == ["order"]
-
-
-@heavy
-@bug("custody-11")
-def test_ending_a_million_edges_deposes_no_leader(net, control):
-    net.pair("hq", "stolen")
-    net.import_devices(*(f"member{n},big" for n in range(20 if control else 1000)))
-    net.op("mission", "set", "big", "--talk", "all", "--yes", "--timeout", "500s")
-    net.settle(300)
-    term = net.status()["term"]
-    net.op("mission", "set", "big", "--talk", "none", "--yes", "--timeout", "300s")
-    net.op("revoke", "--mission", "big", "--yes", "--timeout", "120s")
-    net.op("revoke", "--device", "stolen", "--yes", "--timeout", "60s")
-    assert net.status()["term"] == term

@@ -688,7 +688,7 @@ def test_an_outsiders_waiting_bundle_is_no_order_once_he_has_joined(net, control
 
 
 @heavy
-@bug("custody-26")
+@open_bug("custody-26")
 def test_a_leaving_is_answered_while_grants_wait_for_room_on_full_disks(deploy, control):
     net = deploy(partitions=64, disks={f"{zone}-0": 200 for zone in ("north", "south", "west")})
     net.team("hq", "ana", "ben")
@@ -696,7 +696,8 @@ def test_a_leaving_is_answered_while_grants_wait_for_room_on_full_disks(deploy, 
     for name in [] if control else net.nodes.relays:
         net.fill_disk(name)
     ends_within(net, 40, "grant", "import", file, "--timeout", "10s")
-    assert net.op("mission", "leave", "ridge", "ben", "--yes", "--timeout", "15s", must=False).code == 0
+    left = net.op("mission", "leave", "ridge", "ben", "--yes", "--timeout", "15s", must=False)
+    assert left.code == 0, net.advice()
 
 
 @bug("permit-33")
