@@ -157,12 +157,13 @@ impl Recording<'_> {
         let notes = self.custody.notes();
         let is_over_limit = || {
             let spare = (notes.count_cancelled(device, grant) as u64).checked_sub(EDGE_CANCELLED_MAX);
-            !notes.is_cancelled(device, grant, bundle)
-                && spare.is_some_and(|spare| spare >= queue.map_or(0, fenceable_positions))
+            spare.is_some_and(|spare| spare >= queue.map_or(0, fenceable_positions))
         };
         let refusal = match needs_fence {
             false => None,
             true if is_over => Some(Reason::Unspecified),
+            // A refusal would say that nothing is blocked.
+            true if notes.is_cancelled(device, grant, bundle) => None,
             // Whoever has a suspended phone must not take back what it had sent.
             true if gate.revocations.is_device_suspended(edge.terms.sender) => Some(Reason::Suspended),
             true => is_over_limit().then_some(Reason::QuotaExceeded),

@@ -410,3 +410,12 @@ fn every_custodian_tells_a_device_when_it_last_gave_bundles_up() {
         assert!(rig.told(sender).iter().any(is_told));
     }
 }
+
+#[test]
+fn a_suspended_sender_is_not_refused_what_is_blocked_already() {
+    let (mut rig, order) = with_order();
+    answer_to(&mut rig, SENDER, request(&order));
+    rig.authority.order(pb::MeasureKind::SuspendDevice, SENDER);
+    rig.run(100);
+    assert_eq!(answer_to(&mut rig, SENDER, request(&order)), Some(true));
+}
