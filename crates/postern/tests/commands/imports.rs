@@ -163,7 +163,7 @@ fn a_leavers_name_without_an_id_brings_her_phone_back_only_on_the_operators_word
     sync(&desk, "name,mission\nhq,ridge\nAna Silva,ridge\n", &[]);
     roster("name", "");
     desk.json("device sync roster.csv --yes");
-    for (heading, mission) in [("name", "ridge"), ("device", "harbour")] {
+    for (heading, mission) in [("name", "ridge"), ("device", "harbour"), ("device", "ridge")] {
         roster(heading, &format!("Ana Silva,{mission}\n"));
         desk.run("device sync roster.csv --yes").exits(1).says("line 3").says("--same-people");
     }

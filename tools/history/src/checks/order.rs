@@ -136,9 +136,11 @@ fn parents(edge: &Edge) -> Vec<Option<usize>> {
     parents
 }
 
-/// What was refused outright, or sealed under a grant since revoked, leaves no gap.
+/// What was refused outright, or sealed under a grant since revoked, leaves no gap. A backup may place its header later.
 fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
-    (parcel.is_accepted() || parcel.refused_at == NEVER) && !edge.may_be_purged(parcel, at)
+    let is_placed_later = parcel.refused_at < at && at < parcel.accepted_at;
+    (parcel.is_accepted() && !is_placed_later || parcel.refused_at == NEVER)
+        && !edge.may_be_purged(parcel, at)
 }
 
 /// An accepted bundle that will not come has its notice even if nothing follows it.
