@@ -12,3 +12,8 @@ rightly, and relays accepted that copy, but the recipient dropped it.
 **Test.** `a_bundle_that_has_had_its_notice_under_an_earlier_date_comes_marked_on_another_branch`.
 
 **Still open.** The first notice, which calls a valid bundle expired after two reboots. To trust the wall clock there would let a wrong one lengthen a validity.
+
+No sender can tell these two histories apart. In one, the phone was off for 20 s, queued a bundle for 15 s, rebooted and connected. In the other, it queued that bundle at once with its wall clock 20 s ahead,
+was off for 20 s, and had its clock set right. Every clock reading is the same, and in the second the bundle has expired. So to send it in the first breaks P3 in the second.
+We also looked at the words alone. The sender hears *unknown* of a bundle that has expired by the time it is dated. To spare the recipient its `expired` notice, the bundle would have to leave no notice at all,
+or one of a cancellation, which would drop a backup's valid copy again.

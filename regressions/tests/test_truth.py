@@ -744,3 +744,24 @@ def test_a_cancelled_order_does_not_reach_a_joiner_from_a_standby(net, control):
     time.sleep(1)
     assert not net.recv("ana").texts
     assert not net.recv("cy").texts
+
+
+@open_bug("truth-27")
+def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
+    net.team("hq", "ana", zone="north")
+    hq, ana = load(net, "hq"), load(net, "ana")
+    hq.follow()
+    ana.follow()
+    accepted(hq, hq.send(["ana"], b"first", HOUR))
+    accepted(hq, hq.send(["ana"], b"second", HOUR))
+    got, others = [], [] if control else ["south-0", "west-0"]
+    net.nodes.freeze(*others)
+    hq.send(["ana"], b"read", HOUR)
+    need(wait_for(lambda: got.extend(bundles(ana)) or len(got) == 3, 10), "the bundle did not come")
+    hq.close()
+    ana.close()
+    net.nodes.kill(*others, "north-0")
+    net.nodes.wipe("north-0")
+    net.nodes.start(*others, "north-0")
+    net.settle()
+    assert may_have_been_read(net.revoke_and_report("ana")) >= len(got)
