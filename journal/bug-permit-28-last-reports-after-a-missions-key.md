@@ -8,6 +8,6 @@
 
 **Fix.** An explicit grant that ends in the revocation of its sender's leaving counts as it does for a leaver, unless its recipient leaves by that revocation too. The grant's end is named for a phone that was replaced meanwhile as well.
 
-**Tests.** `the_last_reports_of_one_whom_a_missions_key_leaves_out_can_be_released`, the regression scene, and the model.
+**Tests.** `the_last_reports_of_one_whom_a_missions_key_leaves_out_can_be_released`, and the regression scene.
 
 **Cost.** None.

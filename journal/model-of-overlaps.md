@@ -12,9 +12,47 @@ A second test plays *eventful* seeds:
 | After every command, in all seeds | A grant's previous edition ends no later than its present one |
 
 **Left out.** Overlaps of two replacements, of `--broken` or a grant with a revocation, and of a typed grant with a roster: one of their orders is a refusal, and the authority takes the safer part of each.
-The repeat of a replacement, which the command decides. While days pass, releases of held mail, and renewals for a revoked phone that has no successor. Direct tests cover those.
+The repeat of a replacement, which the command decides. While days pass, releases and renewals for a revoked phone that has no successor. Direct tests cover those.
 
 **What it found** in the fixed code is in [the entry on outdated plans](bug-permit-6-planned-then-applied.md). It also showed that an ended mission's edges stayed held when its end was moved after a restore,
 that a new phone's grant forgot the limit of the one before it, and that edges were reported as reopened although their mission was over.
 
-Of the eventful seeds 100,000 to 104,999, four disagreed. One was [a repeat that said done too early](bug-permit-3-repeats-said-done.md), and [three are open](bug-permit-27-model-disagrees.md).
+Of the eventful seeds 100,000 to 104,999, four disagreed. One was [a repeat that said done too early](bug-permit-3-repeats-said-done.md), and three were [permit-27](bug-permit-27-model-disagrees.md).
+
+## Further seeds
+
+The model now keeps the terms of releases, and demands that `--talk none` or a new end is refused for a mission with no member and no rule. The authority's answer had depended on whether a restore had forgotten that mission.
+
+Of the seeds 200,000 to 209,999, eight disagreed, and of 300,000 to 319,999, four. All twelve agree now.
+
+| seed | what was wrong |
+| --- | --- |
+| 200835 | A file's rows were judged partly before a roster and partly after. Grants now wait for the changes to missions that are ahead of them |
+| 204976 | A non-member's leaving took no release back, though it kept a new one from being made |
+| 209269 | A regranted edge took over the limit of its revoked grant |
+| 311453, 312873 | A renewal was planned before a `grant sync` and applied after it. It now takes turns with syncs, up to its first entry |
+| 317601 | `mission set` found no mission between a roster's leavers and its joiners. It now waits for the roster |
+| 201983, 202974, 311023 | The model: it did not hold a withdrawn edge that had lapsed, and changed a revoked one |
+| 205130, 206181, 206607 | Not traced. They agreed after the mending of the others |
+
+No run of 20,000 seeds has yet ended without a disagreement.
+
+## It finds the old bugs
+
+The model cannot be built on the old code, whose gate and grants lack what it reads. So each old habit was put back for a run of eventful seeds. Without any, the first 200 agree.
+
+| habit | bugs | seeds that disagree |
+| --- | --- | --- |
+| Commands take no turns, and act on outdated plans | permit-4, 6 | 4 of 200 |
+| A file's rows are not judged when they are applied | permit-6 | 0 of 200: grants now wait for leavings, so only a file in several entries needs that |
+| A repeat waits for no earlier attempt | permit-3 | 88 of 200 |
+| Relays are told no earlier end | permit-1, 18 | 66 of 200 |
+| A sync spares an explicit grant behind a rule | permit-2 | 3 of 200 |
+| Renewals pass earlier phones by | permit-8 | 16 of 200 |
+| A renewal follows a mover | permit-5 | 4 of 200 |
+| A resumption lifts every cause | permit-10 | 5 of 200 |
+| A release reaches one who no longer leads | permit-7 | 10 of 1,000 |
+| A new phone is not named in a suspension | permit-26 | 3 of 1,000 |
+| A release extends a grant | permit-27 | 1 of 200 |
+| A mission key's leaver has no last reports | permit-28 | 0 of 1,000. Only its direct tests find it |
+| A grant knows only its last issuer | permit-33 | 3 of 200 |

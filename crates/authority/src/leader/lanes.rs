@@ -46,6 +46,7 @@ impl Lane {
             Request::AddGrants(it) if it.sync.is_some() => (Self::GrantSync, it.dry_run),
             Request::AddGrants(it) if it.mission.is_some() => (Self::MissionGrants, it.dry_run),
             Request::AddGrants(it) => (Self::Grants, it.dry_run),
+            Request::RenewGrants(it) => (Self::Grants, it.dry_run),
             _ => return None,
         };
         (!only_looks).then_some(lane)

@@ -13,6 +13,7 @@ use super::newcomers::NewMissions;
 use super::search::{Search, plain};
 use super::spelling::is_slip;
 use super::{check, rearrange, rules};
+use crate::leader::lanes::Lane;
 use crate::state::{DeviceIndex, Footing, Rearrangement, Rule, State};
 
 pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
@@ -63,6 +64,18 @@ fn describe(call: &Call, name: &str, rule: Option<Rule>) -> MissionInfo {
 }
 
 pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
+    let missions = call.state().directory.missions();
+    if set.dry_run
+        || set.missions.iter().all(|name| missions.by_name(name).is_some_and(|it| missions.is_in_use(it)))
+    {
+        return set_rules(call, set);
+    }
+    // A roster that is under way may be about to add its joiners to that mission.
+    call.leave_lane();
+    Call::enter_lane(Lane::Roster, |call| set_rules(call, set))
+}
+
+fn set_rules(call: &mut Call, set: SetMissions) -> Outcome {
     let SetMissions { missions, talk, until, open_ended, term_ms, reason, dry_run } = set;
     check::reason(&reason)?;
     let term = term_ms.map(|millis| check::validity(millis, GRANT_VALIDITY_MAX)).transpose()?;

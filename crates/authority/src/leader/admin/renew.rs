@@ -88,7 +88,11 @@ fn go_on(
             let grants = left.split_off(left.len().saturating_sub(RENEWALS_AN_ENTRY));
             call.reign.tending.pace.spend(grants.len(), call.turn.now);
             changes.push(Change::Renew { grants, not_after: answer.expires_at, issue });
-            call.log(changes, move |call| go_on(call, left, Vec::new(), issue, answer))
+            call.log(changes, move |call| {
+                // The rest may take minutes, and no withdrawal is to wait for that.
+                call.leave_lane();
+                go_on(call, left, Vec::new(), issue, answer)
+            })
         },
     )
 }

@@ -162,7 +162,7 @@ fn a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_log
 
 #[test]
 fn the_model_agrees_on_the_seeds_that_have_found_bugs() {
-    for seed in [100_519, 103_353, 104_757, 200_835, 204_976, 209_269] {
+    for seed in [100_519, 103_353, 104_757, 200_835, 204_976, 209_269, 311_453, 312_873, 317_601] {
         play(Dice::eventful(seed), seed, &mut String::new());
     }
 }

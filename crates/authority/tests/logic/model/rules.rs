@@ -402,7 +402,7 @@ impl Model {
             }
             edge.held_since = (!is_permitted).then(|| edge.held_since.unwrap_or(step));
             if is_permitted {
-                if std::mem::take(&mut edge.is_withdrawn) {
+                if std::mem::take(&mut edge.is_withdrawn) && !edge.status.is_revoked() {
                     edge.explicit_day = 0;
                 }
                 edge.limit = if permitted < edge.until_day { Some(permitted) } else { edge.limit };
