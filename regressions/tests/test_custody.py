@@ -773,3 +773,27 @@ def test_relays_reach_the_authority_while_each_look_up_takes_2_s(net, control):
     assert net.becomes_well(60)
     net.send("hq", "ana", "order")
     assert net.recv("ana").texts == ["order"]
+
+
+@bug("custody-40")
+def test_no_old_disk_brings_a_cancelled_bundle_back_after_a_write_off(deploy, control):
+    net = deploy(partitions=8)
+    net.pair("hq", "ana")
+    hq = load(net, "hq")
+    hq.follow()
+    accepted(hq, hq.send(["ana"], b"one", HOUR))
+    net.recv("ana")
+    sent = accepted(hq, hq.send(["ana"], b"attack", HOUR))
+    time.sleep(1)
+    net.nodes.snapshot("north-0")
+    need(hq.cancel(sent.id, seconds(10))[0].answer.name == "YES", "not cancelled")
+    hq.close()
+    net.nodes.kill("west-0")
+    time.sleep(11)
+    if not control:
+        net.op("relay", "write-off", "west-0", "--yes")
+    # south-0 is only down, and keeps its disk, with the block on it.
+    net.nodes.kill("north-0", "south-0")
+    net.nodes.put_back("north-0")
+    net.nodes.start("north-0")
+    assert net.recv("ana", "25s").texts == []

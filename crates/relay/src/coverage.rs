@@ -72,7 +72,11 @@ impl Heard<'_> {
         };
         let mut times = Vec::from_iter(self.layout.custodians(self.partition).iter().map(whole_at));
         times.sort_unstable();
-        times.into_iter().nth_back(ZONES_NEEDED - 1).filter(|_| self.unheard().count() <= 1)
+        // A custodian that is written off is not waited for, but neither has it told of any cancellation.
+        let custodians = self.layout.custodians(self.partition).iter();
+        let heard = custodians.filter(|custodian| self.coverage(custodian.relay).is_some()).count();
+        let has_cancellations = heard >= ZONES_NEEDED && self.unheard().count() <= 1;
+        times.into_iter().nth_back(ZONES_NEEDED - 1).filter(|_| has_cancellations)
     }
 
     /// Two survivors that had merged each had all that was accepted until the vacancy ended. If one has lost its disk
