@@ -19,7 +19,7 @@ use crate::uplink::Uplink;
 /// An inbox that is not empty leaves this much room for sending.
 const SENDING_BYTES: u64 = 2 << 20;
 /// The records that come with any parcel.
-const RECORDS_BYTES: u64 = 512;
+const RECORDS_BYTES: u64 = 1_024;
 const LOOK_AGAIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]

@@ -13,7 +13,7 @@ use crate::transaction::Transaction;
 use crate::{Error, Outgoing, Result, Sent, State};
 
 /// The records that each recipient's copy takes.
-const COPY_BYTES: usize = 512;
+const COPY_BYTES: usize = 1_024;
 
 impl Outbox {
     pub(crate) fn queue(

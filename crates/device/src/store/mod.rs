@@ -1,10 +1,12 @@
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod disk;
+mod guard;
 mod memory;
 mod recent;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod side_files;
 mod sqlite;
+mod survey;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod table;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]

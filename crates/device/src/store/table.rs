@@ -14,14 +14,16 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 
 use super::KeyBytes;
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
+use super::guard::{checked, guard_of};
 use super::side_files::{FileNumber, SideFiles};
+use super::survey::{bytes, copy_under_true_keys, survey};
 use crate::{Error, Result};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
 const VERSION: i64 = 4;
 const PAGE_BYTES: u64 = 4_096;
-/// A row's key in the index, its nonce and tag, and SQLite's headers.
-const ROW_OVERHEAD_BYTES: u64 = 100;
+/// A row's key in the index, its nonce, tag and checksums, and SQLite's headers.
+const ROW_OVERHEAD_BYTES: u64 = 150;
 /// How many pages one step of shrinking moves.
 const SHRINK_PAGES: std::ops::RangeInclusive<u64> = 8..=4_096;
 /// Making a file able to shrink copies it through memory.
@@ -36,9 +38,13 @@ const READER_WAIT_MAX: Duration = Duration::from_millis(250);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
 /// An empty value under this key shows whether the store is encrypted, and with which key.
 const KEY_CHECK: &[u8] = b"\0";
-/// What version 3 adds. A row that names a side file holds its value's place there.
-const ADD_SIDE_FILES: &str = "ALTER TABLE records ADD COLUMN side_file INTEGER;
-    CREATE INDEX by_side_file ON records (side_file) WHERE side_file IS NOT NULL";
+/// A row that names a side file holds its value's place there. Earlier releases wrote no [guard](super::guard).
+const COLUMNS: &str = "(key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, side_file INTEGER, guard BLOB) STRICT";
+const INDEX_SIDE_FILES: &str = "CREATE INDEX by_side_file ON records (side_file) WHERE side_file IS NOT NULL";
+const ADD_SIDE_FILES: &str = "ALTER TABLE records ADD COLUMN side_file INTEGER";
+const ADD_GUARDS: &str = "ALTER TABLE records ADD COLUMN guard BLOB";
+/// How much of an earlier release's rows one transaction gives their guards.
+const GUARDING_BYTES: u64 = 4 << 20;
 
 pub(super) struct Table {
     connection: Connection,
@@ -106,7 +112,67 @@ impl Table {
         if !store.is_prepared {
             store.prepare()?;
         }
+        store.look_over()?;
         Ok(store)
+    }
+
+    fn look_over(&mut self) -> Result<()> {
+        let surveyed = self.begin_reading().and_then(|()| survey(&self.connection));
+        self.roll_back();
+        let survey = match surveyed {
+            // The calls that need that page will say so, and the others can go on.
+            Err(Error::Damaged(_)) => return Ok(()),
+            survey => survey?,
+        };
+        if !survey.is_index_true {
+            tracing::warn!("a key in the device's store has changed, and is mended");
+            self.rebuild().inspect_err(|_| self.roll_back())?;
+        }
+        if survey.has_unguarded_rows {
+            // They can be read as they are, and the next start goes on with them.
+            self.patience = Duration::ZERO;
+            self.guard_earlier_rows().ok();
+            self.roll_back();
+            self.patience = BUSY_TIME_MAX;
+        }
+        Ok(())
+    }
+
+    fn rebuild(&mut self) -> Result<()> {
+        self.begin()?;
+        self.connection.execute_batch(&format!("CREATE TABLE mended {COLUMNS}"))?;
+        copy_under_true_keys(&self.connection)?;
+        self.connection.execute_batch(&format!(
+            "DROP TABLE records; ALTER TABLE mended RENAME TO records; {INDEX_SIDE_FILES}"
+        ))?;
+        self.has_deleted = true;
+        self.commit()
+    }
+
+    fn guard_earlier_rows(&mut self) -> Result<()> {
+        let mut after = i64::MIN;
+        loop {
+            self.begin()?;
+            let mut written = 0;
+            while written < GUARDING_BYTES {
+                let next =
+                    "SELECT rowid, key, value FROM records WHERE rowid > ? AND guard IS NULL ORDER BY rowid";
+                let row: Option<(i64, Vec<u8>, Vec<u8>)> = self
+                    .connection
+                    .prepare_cached(next)?
+                    .query_row([after], |row| row.try_into())
+                    .optional()?;
+                let Some((rowid, key, value)) = row else { return self.commit() };
+                let bytes = 2 * (value.len() as u64 + PAGE_BYTES);
+                if self.room()? < GUARDING_BYTES + bytes {
+                    return self.commit();
+                }
+                self.run("UPDATE records SET guard = ? WHERE rowid = ?", (guard_of(&key, &value), rowid))?;
+                self.room_left -= bytes;
+                (after, written) = (rowid, written + value.len() as u64 + ROW_OVERHEAD_BYTES);
+            }
+            self.commit()?;
+        }
     }
 
     fn prepare(&mut self) -> Result<()> {
@@ -115,15 +181,14 @@ impl Table {
         match checked_version(&self.connection, self.cipher.as_ref())? {
             0 => {
                 self.connection.execute_batch(&format!(
-                    "CREATE TABLE records (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL) STRICT;
-                     {ADD_SIDE_FILES}; PRAGMA user_version = {VERSION}"
+                    "CREATE TABLE records {COLUMNS}; {INDEX_SIDE_FILES}; PRAGMA user_version = {VERSION}"
                 ))?;
                 self.put(KEY_CHECK, &[])?;
             }
-            1 | 2 => self
-                .connection
-                .execute_batch(&format!("{ADD_SIDE_FILES}; PRAGMA user_version = {VERSION}"))?,
-            3 => self.connection.execute_batch(&format!("PRAGMA user_version = {VERSION}"))?,
+            1 | 2 => self.connection.execute_batch(&format!(
+                "{ADD_SIDE_FILES}; {INDEX_SIDE_FILES}; {ADD_GUARDS}; PRAGMA user_version = {VERSION}"
+            ))?,
+            3 => self.connection.execute_batch(&format!("{ADD_GUARDS}; PRAGMA user_version = {VERSION}"))?,
             _ => {}
         }
         self.commit()?;
@@ -210,10 +275,10 @@ impl Table {
         self.commit()
     }
 
-    /// For a row that starts with its value and its side file.
+    /// For a row that starts with its value, its guard and its side file.
     fn value(&self, key: &[u8], row: &Row) -> Result<Bytes> {
-        let value = decrypt(self.cipher.as_ref(), key, row.get(0)?)?;
-        match row.get(1)? {
+        let value = decrypt(self.cipher.as_ref(), key, guarded_value(key, row)?)?;
+        match row.get_ref(2)?.as_i64_or_null().map_err(Error::damaged)? {
             Some(number) => self.side_files.read(number, &value),
             None => Ok(value),
         }
@@ -227,13 +292,27 @@ fn checked_version(connection: &Connection, cipher: Option<&RandomizedNonceKey>)
         0 if number("SELECT count(*) FROM sqlite_schema")? == 0 => Ok(0),
         0 => Err(Error::Damaged("it is another program's database".into())),
         version @ 1..=VERSION => {
-            let select = "SELECT value FROM records WHERE key = ?";
-            let check = connection.query_row(select, [KEY_CHECK], |row| row.get(0)).optional()?;
-            let check = check.ok_or_else(|| Error::Damaged("its first record is missing".into()))?;
+            let guard = if version == VERSION { "guard" } else { "NULL" };
+            // It is the first row, whatever has become of the index.
+            let select = format!("SELECT value, {guard} FROM records NOT INDEXED ORDER BY rowid LIMIT 1");
+            let check =
+                connection.query_row(&select, [], |row| Ok(guarded_value(KEY_CHECK, row))).optional()?;
+            let check = check.ok_or_else(|| Error::Damaged("its first record is missing".into()))??;
             let is_right = decrypt(cipher, KEY_CHECK, check).is_ok_and(|value| value.is_empty());
             if is_right { Ok(version) } else { Err(Error::WrongKey) }
         }
         other => Err(Error::Damaged(format!("its format is {other}, not {VERSION}"))),
+    }
+}
+
+/// For a row that starts with its value and its guard.
+fn guarded_value(key: &[u8], row: &Row) -> Result<Vec<u8>> {
+    let value = bytes(row, 0)?.to_vec();
+    match row.get_ref(1)?.as_bytes_or_null().map_err(Error::damaged)? {
+        Some(guard) => {
+            checked(key, value, guard).ok_or_else(|| Error::Damaged("a record has changed".into()))
+        }
+        None => Ok(value),
     }
 }
 
@@ -287,10 +366,10 @@ impl Table {
 
     /// Holds the room that storing `rows` rows of `bytes` in all can take, and returns whether that worked.
     ///
-    /// The new pages may be half empty, and are in both the log and the file. Each row may also put two of the
+    /// A guard can be as long as its value. The new pages may be half empty, and are in both the log and the file. Each row may also put two of the
     /// table's present pages in the log.
     pub(super) fn hold_room(&self, rows: usize, bytes: usize) -> Result<bool> {
-        let new = 4 * (bytes as u64 + rows as u64 * ROW_OVERHEAD_BYTES);
+        let new = 4 * (2 * bytes as u64 + rows as u64 * ROW_OVERHEAD_BYTES);
         let changed = self.total_bytes()?.min(2 * rows as u64 * PAGE_BYTES);
         Ok(self.disk.extend_reserve(new + changed).is_ok())
     }
@@ -325,7 +404,7 @@ impl Table {
 
     pub(super) fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
         let mut select =
-            self.connection.prepare_cached("SELECT value, side_file FROM records WHERE key = ?")?;
+            self.connection.prepare_cached("SELECT value, guard, side_file FROM records WHERE key = ?")?;
         select.query([key])?.next()?.map(|row| self.value(key, row)).transpose()
     }
 
@@ -337,11 +416,11 @@ impl Table {
         mut take: impl FnMut(&[u8], Bytes) -> bool,
     ) -> Result<()> {
         let mut select = self.connection.prepare_cached(
-            "SELECT value, side_file, key FROM records WHERE key >= ? AND key < ? ORDER BY key",
+            "SELECT value, guard, side_file, key FROM records WHERE key >= ? AND key < ? ORDER BY key",
         )?;
         let mut rows = select.query([from, to])?;
         while let Some(row) = rows.next()? {
-            let key = row.get_ref(2)?.as_blob().map_err(Error::damaged)?;
+            let key = bytes(row, 3)?;
             if !take(key, self.value(key, row)?) {
                 break;
             }
@@ -382,11 +461,13 @@ impl Table {
                 nonce.map_err(|_| Error::Io("no random nonce was to be had".into()))?.as_ref(),
             );
         }
-        self.room_left = self.room_left.saturating_sub(2 * (value.len() as u64 + PAGE_BYTES));
+        let guard = guard_of(key, &value);
+        self.room_left = self.room_left.saturating_sub(2 * ((value.len() + guard.len()) as u64 + PAGE_BYTES));
         self.bytes_since_scrub += value.len() as u64;
         self.run(
-            "INSERT INTO records VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET value = ?2, side_file = ?3",
-            (key, &value[..], side_file),
+            "INSERT INTO records VALUES (?1, ?2, ?3, ?4)
+             ON CONFLICT DO UPDATE SET value = ?2, side_file = ?3, guard = ?4",
+            (key, &value[..], side_file, guard),
         )
     }
 
@@ -403,7 +484,7 @@ impl Table {
         let growth = self.total_bytes()?.saturating_sub(self.disk.store_bytes()?);
         let free = self.disk.free_bytes()?.saturating_sub(MARGIN_BYTES + 2 * growth);
         let pages = free.min(free.midpoint(self.unused_bytes()?));
-        self.room_left = pages - pages / 16;
+        self.room_left = pages - pages / 8;
         Ok(self.room_left)
     }
 

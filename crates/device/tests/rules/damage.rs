@@ -150,7 +150,9 @@ fn a_length_from_the_disk_is_not_believed() {
     let folder = killed(folder.path());
     let place = postcard::to_stdvec(&(0u64, 1u64 << 60, [0u8; 32])).unwrap();
     let connection = rusqlite::Connection::open(folder.path().join("db")).unwrap();
-    connection.execute("UPDATE records SET value = ? WHERE side_file IS NOT NULL", [place]).unwrap();
+    connection
+        .execute("UPDATE records SET value = ?, guard = NULL WHERE side_file IS NOT NULL", [place])
+        .unwrap();
     drop(connection);
     assert!(matches!(open(folder.path(), None).unwrap().get(b"a"), Err(Error::Damaged(_))));
 }
@@ -249,4 +251,84 @@ fn with_failover_no_notice_signs_for_a_bundle_that_relays_still_have() {
     assert!(matches!(bob.device.next_event(), Err(Error::Damaged(_))) && bob.device.confirm(1).is_err());
     bob.poll();
     assert_eq!(bob.wires.acknowledgements, 0);
+}
+
+/// Bob's closed store, with two bundles in its inbox, and what he sees if he opens a copy and takes a third.
+fn closed_inbox(key: Option<&[u8; 32]>) -> (Vec<u8>, impl Fn(&[u8]) -> postern_device::Result<Vec<Event>>) {
+    let (folder, mut authority) = (tempfile::tempdir().unwrap(), Authority::default());
+    let [mut alice, mut bob] = ["alice", "bob"].map(|each| {
+        let invite = authority.invite(each);
+        Phone::redeem(&mut authority, &invite, (each == "bob").then(|| open(folder.path(), key).unwrap()))
+    });
+    authority.grant(alice.device.id(), bob.device.id(), EPOCH);
+    alice.post(&authority);
+    bob.connect(&authority, Mode::Collect);
+    alice.send("meet at 0600");
+    alice.send(&"north gate ".repeat(100));
+    bob.hear_all(alice.post(&authority));
+    let (now, key) = (bob.now, key.copied());
+    drop(bob);
+    let read = move |file: &[u8]| {
+        let copy = tempfile::tempdir().unwrap();
+        std::fs::write(copy.path().join("db"), file).unwrap();
+        let store = open(copy.path(), key.as_ref())?;
+        let mut device = Device::open(store, Config::default(), Entropy::from_seed(1), clocks(now))?;
+        device.show_inbox();
+        let events = std::iter::from_fn(|| device.next_event().transpose()).collect::<Result<_, _>>()?;
+        device.confirm(2).map(|()| events)
+    };
+    (std::fs::read(folder.path().join("db")).unwrap(), read)
+}
+
+#[test]
+fn a_flipped_bit_in_any_key_value_or_guard_costs_nothing() {
+    for key in [None, Some(&[1; 32])] {
+        let ((file, read), folder) = (closed_inbox(key), tempfile::tempdir().unwrap());
+        let whole = read(&file).unwrap();
+        assert_eq!(whole.len(), 2);
+        std::fs::write(folder.path().join("db"), &file).unwrap();
+        let connection = rusqlite::Connection::open(folder.path().join("db")).unwrap();
+        let mut select = connection.prepare("SELECT key, value, guard FROM records").unwrap();
+        for row in select.query_map([], |row| <(Vec<u8>, Vec<u8>, Vec<u8>)>::try_from(row)).unwrap() {
+            let (key, value, guard) = row.unwrap();
+            let starts =
+                |needle: &[u8]| Vec::from_iter((0..file.len()).filter(|at| file[*at..].starts_with(needle)));
+            let row = [&key[..], &value, &guard].concat();
+            let mut places = Vec::new();
+            for start in starts(&row) {
+                places
+                    .extend([key.len() - 1, key.len() + value.len() / 2, row.len() - 1].map(|at| start + at));
+            }
+            assert!(!places.is_empty());
+            // In the index too, where the key is long enough to be found.
+            places.extend(
+                starts(&key).iter().filter(|_| key.len() > 8).flat_map(|at| [*at, at + key.len() - 1]),
+            );
+            for at in places {
+                let mut damaged = file.clone();
+                damaged[at] ^= 1;
+                assert_eq!(read(&damaged).as_ref(), Ok(&whole), "byte {at}, in the row {key:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_item_that_is_beyond_mending_becomes_a_notice() {
+    let (mut file, read) = closed_inbox(None);
+    let start = file.windows(10).position(|bytes| bytes == b"north gate").unwrap();
+    file[start..start + 1_000].fill(b'?');
+    let events = read(&file).unwrap();
+    assert!(matches!(&events[..], [Event::Bundle(_), Event::Skipped(it)] if it.reason == Skip::Damaged));
+}
+
+#[test]
+fn the_rows_of_an_earlier_release_get_guards() {
+    let folder = tempfile::tempdir().unwrap();
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/device-2.db");
+    std::fs::copy(sample, folder.path().join("db")).unwrap();
+    drop(open(folder.path(), None).unwrap());
+    let connection = rusqlite::Connection::open(folder.path().join("db")).unwrap();
+    let counts = connection.query_row("SELECT count(*), count(guard) FROM records", [], |row| row.try_into());
+    assert!(matches!(counts, Ok((all @ 1i64.., guarded)) if all == guarded), "{counts:?}");
 }
