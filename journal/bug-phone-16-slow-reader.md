@@ -8,4 +8,4 @@
 
 **Fix.** Lines that are being read count as progress too.
 
-**Tests.** The script `recv_cuts_off_a_long_backlog`. It takes the default timeout to show, so it has no quick test.
+**Tests.** The script `recv_cuts_off_a_long_backlog`. `bad_days::a_slow_reader_is_given_the_whole_backlog` shows it with 300 bundles, in the 30 s of the default timeout.

@@ -20,3 +20,8 @@
 
 **Found in review.** A wrong step ahead was ignored, and its correction was not, which took an hour off a waiting bundle. The device now remembers the last step that it has not followed
 (`corrections::a_wrong_step_and_its_correction_cut_no_validity`).
+
+**Still open.** If the phone's wall clock was as wrong as the network's, a step forward cuts its queued bundles' validity. Both ends hear `expired`.
+The phone's clocks and the Welcome are then exactly those of a machine that was paused and had its clock set afterwards, where following the step would deliver an order that has expired. So no rule on the phone can serve both.
+It would take checkpoints that sign the sum of all steps, which was not built. A relay's word would not do, as a seized one could then lengthen validities.
+The scene `test_a_step_forward_cuts_no_validity_though_the_phones_clock_was_wrong_too` is expected to fail.

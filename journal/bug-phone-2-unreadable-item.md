@@ -13,6 +13,17 @@
 **Cost.** A new skip reason, and one more row for a bundle of 2 KiB or more. The bundle itself is lost: it was signed for while it was whole, so relays have freed it.
 
 **Found in review.** With failover on, the bundle was not signed for yet, and confirming its notice signed for it: the sender heard `delivered`, and the standby lost it.
-There the fix is undone, and the inbox stops with an error that says to let the standby take over. Fetching it again was not built.
+The inbox now waits at such an item, and a new link brings the bundle again as a duplicate (`inbox/lost.rs`). If relays no longer give it out, it becomes a notice,
+and the receipt calls its position *unknown*. A relay that holds the edge back counts as not having it.
 
-**Still open.** Rows have no checksum without a store key, so a flipped bit in `device.db` is given out as genuine. With a key, a damaged row other than a payload's can stop the device.
+**A flipped bit** in `device.db` was given out as genuine without a store key. Each row now has a guard (`store/guard.rs`): a CRC-64 of key and value, twice, and the value's parity in stripes of 512 bytes or more.
+A checksum alone would have turned every flipped bit in a counter or an edge into a dead device. Dropping such records was given up on paper: without its record, a cancellation is forgotten and a duplicate is new.
+
+A flipped bit in a *key* hides a record, which no guard of a row can show. So opening compares the table's keys with the index's, and rebuilds the table if they differ (`store/survey.rs`).
+
+**Tests.** In `damage::`: `a_flipped_bit_in_any_key_value_or_guard_costs_nothing`, `an_item_that_is_beyond_mending_becomes_a_notice`, `the_rows_of_an_earlier_release_get_guards`
+and `with_failover_a_lost_bundle_is_fetched_again…`. The scenes marked phone-2, and `crates/ffi/tests/BadDays.kt`.
+
+**Cost.** A row of up to 512 bytes takes twice the room, and a long one a sixteenth more. Opening reads every key twice. The first start after an upgrade writes every row once, as far as the disk has room.
+
+**What is left.** Damage to SQLite's own structure, such as a lost page, fails the calls that need it with `damaged`. A key that changes while the store is open hides its record until the next start.

@@ -17,7 +17,12 @@
 
 **Wrong first.** The first version never hung up while mail was left: with no credit to give, it still answered each pong with a new credit, which needed a ping. Syncs then ran to their timeouts. The testers' scripts showed it, though three of them passed all the same.
 
-**Cost.** A sync with a budget submits one round trip later, and takes a few more round trips as the budget runs out. Reminders after a restore still come without regard to the budget, though the link ends when they have used it up.
+**Cost.** A sync with a budget submits one round trip later, and takes a few more round trips as the budget runs out.
 
 **Found in review.** While the authority was out, each budget went on repeating what a relay without a fresh lease had stored. Under a budget those now wait for a relay that has one
-(`progress::a_budget_is_not_spent_on_what_another_stale_relay_has_stored`). Questions about expired bundles ignored the budget too, and now keep to it. Pending cancellations still go whatever it says: 300 took 39 KB.
+(`progress::a_budget_is_not_spent_on_what_another_stale_relay_has_stored`). Questions about expired bundles ignored the budget too, and now keep to it.
+
+**Cancellations** went whatever the budget said: 300 took 39 KB. They now go ahead of the outbox, in batches of half of what is left, and the link waits for each batch's answers (`test_cancellations_go_bit_by_bit`).
+
+**Reminders.** A relay sent a restored phone all of them at once: 41 KB for 300 runs. The Hello now names a limit, which is the budget or 8 KiB if that is more, and the next Hello names the run to go on from.
+The grant alone would not have done, as one edge can have more reminders than any budget (`test_a_restored_phones_reminders_come_bit_by_bit`). A relay of an earlier release ignores both.

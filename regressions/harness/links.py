@@ -106,7 +106,9 @@ def route_to_authority(net: Deployment, *relays: str) -> list[Proxy]:
     return made
 
 
-def wake_calls(net: Deployment, answers_after: float = 0) -> queue.Queue[float]:
+def wake_calls(
+    net: Deployment, answers_after: float = 0, status: int = 201, pause: int | None = None
+) -> queue.Queue[float]:
     """Restarts the relays with a push bridge, and gives the times of its calls."""
     calls: queue.Queue[float] = queue.Queue()
 
@@ -114,7 +116,9 @@ def wake_calls(net: Deployment, answers_after: float = 0) -> queue.Queue[float]:
         def do_POST(self) -> None:
             calls.put(time.monotonic())
             time.sleep(answers_after)
-            self.send_response(201)
+            self.send_response(status)
+            if pause:
+                self.send_header("Retry-After", str(pause))
             self.send_header("Content-Length", "0")
             self.end_headers()
 

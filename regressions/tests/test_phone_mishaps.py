@@ -55,6 +55,20 @@ def test_with_failover_a_damaged_report_still_reaches_the_standby(net, control):
     assert any(it.bundles for it in heard)
 
 
+@bug("phone-2")
+def test_with_failover_a_damaged_report_is_fetched_again(net, control):
+    net.team("hq", "ana")
+    sent = net.send_bytes("ana", "hq", 2 * MIB).last["id"]
+    later = net.send("ana", "hq", "later").last["id"]
+    net.app("hq", COLLECTS_AND_DIES)
+    sides = list(net.home("hq").glob("*.side-*"))
+    need(sides, "no side file")
+    if not control:
+        sides[0].unlink()
+    heard = net.recv("hq")
+    assert heard.code == 0 and [it["id"] for it in heard.bundles] == [sent, later]
+
+
 def flip_in(path, needle):
     data = bytearray(path.read_bytes())
     at = data.find(needle)
@@ -63,7 +77,7 @@ def flip_in(path, needle):
     path.write_bytes(data)
 
 
-@open_bug("phone-2")
+@bug("phone-2")
 def test_a_flipped_bit_in_the_inbox_is_not_given_out(net, control):
     net.team("hq", "ana")
     text = "meet at 0600 at the north gate"
@@ -79,13 +93,8 @@ def test_a_flipped_bit_in_the_inbox_is_not_given_out(net, control):
 
 
 @heavy
-@pytest.mark.parametrize(
-    "kind",
-    [
-        pytest.param(kind, marks=(open_bug if kind == "cancelled" else bug)("phone-5"))
-        for kind in ("expired", "cancelled", "unsent-expired")
-    ],
-)
+@bug("phone-5")
+@pytest.mark.parametrize("kind", ["expired", "cancelled", "unsent-expired"])
 def test_questions_keep_to_a_budget(net, control, kind):
     net.team("hq", "ana", "ben")
     paths = Paths(net, delay=0.02)
@@ -140,6 +149,58 @@ def test_a_budget_moves_the_outbox_while_the_authority_is_out(net, control, budg
     assert not queued
 
 
+@bug("phone-5")
+@pytest.mark.parametrize("budget", [1, 5_000])
+def test_cancellations_go_bit_by_bit(net, control, budget):
+    net.team("hq", "ana")
+    ana, count = load(net, "ana"), 20 if budget == 1 else 150
+    sent = ana.send_all([Outgoing(to=["hq"], payload=b"position", valid_for=HOUR)] * count)
+    need(ana.sync(seconds(20)).is_done(), "not accepted")
+    net.nodes.stop(*net.nodes.relays)
+    for each in sent:
+        ana.cancel(each.id, seconds(0))
+    ana.go_offline()
+    net.nodes.start(*net.nodes.relays)
+    net.settle()
+    costs = costs_until_done(ana, None if control else budget)
+    assert {ana.deliveries(each.id)[0].state.name for each in sent} == {"CANCELLED"}
+    assert control or max(costs) < budget + 8_000
+
+
+def costs_until_done(device, budget):
+    costs = []
+    for _ in range(200):
+        before = device.status().traffic_bytes
+        synced = device.sync(seconds(20), byte_budget=budget)
+        costs.append(device.status().traffic_bytes - before)
+        if synced.is_done():
+            print(costs)
+            return costs
+    pytest.fail(f"never done: {costs}")
+
+
+@bug("phone-5")
+@pytest.mark.parametrize("budget", [1, 5_000])
+def test_a_restored_phones_reminders_come_bit_by_bit(net, control, budget):
+    net.team("hq", "ana")
+    net.recv("hq")
+    net.copy("hq", "backup")
+    # Each process of a sender starts a run, and each run has a receipt.
+    for _ in range(300):
+        ana = load(net, "ana")
+        ana.send(["hq"], b"position", HOUR)
+        need(ana.sync(seconds(20), collect=False).is_done(), "not accepted")
+        ana.close()
+    need(len(net.recv("hq").bundles) == 300, "not collected")
+    net.send("ana", "hq", "new")
+    hq = load(net, "backup")
+    costs = costs_until_done(hq, None if control else budget)
+    heard = events(hq)
+    assert [it.payload for it in heard if it.is_bundle()] == [b"new"]
+    assert sum(it.count for it in heard if it.is_skipped()) == 300
+    assert control or max(costs) < budget + 16_384
+
+
 @bug("phone-18")
 def test_a_wrong_step_and_its_correction_cut_no_validity(deploy, control):
     relays = [f"{zone}-0" for zone in ZONES]
@@ -169,7 +230,7 @@ def test_a_wrong_step_and_its_correction_cut_no_validity(deploy, control):
     assert abs(lost) < 30
 
 
-@open_bug("phone-20")
+@bug("phone-20")
 @pytest.mark.parametrize("box", ["inbox", "outbox"])
 def test_a_flipped_bit_under_a_store_key_stops_nothing_else(net, control, box):
     """Flips one bit in each row that one bundle has added, on a copy each."""

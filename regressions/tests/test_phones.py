@@ -754,7 +754,7 @@ def test_held_receipts_over_the_budget_go_bit_by_bit(net, control, budget):
     assert got == [b"help"]
 
 
-@open_bug("phone-39")
+@bug("phone-39")
 def test_with_failover_unconfirmed_mail_does_not_use_up_every_budget(net, control):
     net.team("hq", "ana")
     hq, ana = load(net, "hq"), load(net, "ana")

@@ -3,7 +3,7 @@
 /// A frame's length, and the header and tag of the record that it travels in.
 pub(crate) const FRAME_OVERHEAD_BYTES: u64 = 26;
 /// A few relays' Welcomes. A budget that ended before the greeting would never achieve anything.
-const GREETING_BYTES_MAX: u64 = 8 << 10;
+pub(crate) const GREETING_BYTES_MAX: u64 = 8 << 10;
 /// What the smallest budget has after the greeting: enough to ask how much of a body the relay has, and begin a chunk.
 const WORK_BYTES_MIN: u64 = 1 << 10;
 

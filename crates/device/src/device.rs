@@ -10,7 +10,7 @@ use postern_wire::{
 
 use crate::budget::Budget;
 use crate::identity::enrol;
-use crate::inbox::open_ahead;
+use crate::inbox::{Next, open_ahead};
 use crate::links::{Input, Links};
 use crate::outbox;
 use crate::parts::Parts;
@@ -31,6 +31,7 @@ const EXPIRY_CHECK_MIN: Duration = Duration::from_millis(100);
 /// A ping must come before the relay gives the link up.
 const PING_PERIODS: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(110);
 const _: () = assert!(PING_PERIODS.end().as_secs() < DEVICE_SILENCE_MAX.as_secs());
+const FIRST_ERASING_STEP: u64 = 64;
 const NOTHING_DUE: Duration = Duration::from_secs(3600);
 
 /// A device's protocol logic. It does no I/O but through its [`Store`], and reads no clock.
@@ -312,12 +313,29 @@ impl Device {
 
     /// Outcomes from other processes come last, so that old ones never stand before news.
     pub fn next_event(&mut self) -> Result<Option<Event>> {
-        let Parts { tx, outbox, inbox, .. } = &mut self.parts;
-        let item = if self.shows_inbox { inbox.next_item(tx)? } else { None };
+        let item = if self.shows_inbox { self.next_item()? } else { None };
+        let Parts { tx, outbox, .. } = &mut self.parts;
         match item.or_else(|| tx.events.pop()) {
             None => Ok(outbox.outcomes.next_unshown(tx)?.map(Event::Delivery)),
             event => Ok(event),
         }
+    }
+
+    fn next_item(&mut self) -> Result<Option<Event>> {
+        let lost = match self.parts.inbox.next_item(&mut self.parts.tx)? {
+            Next::Item(item) => return Ok(item),
+            Next::Lost(number, label) => (number, label),
+        };
+        self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.note_lost(tx, lost))?;
+        self.parts.tx.events.withdraw(&Event::CaughtUp);
+        self.parts.tx.emit(Event::Delayed(Delay::Store));
+        (self.must_hang_up, self.reported) = (true, None);
+        Ok(None)
+    }
+
+    /// Whether reading events has left something for a poll to do.
+    pub(crate) fn wants_poll(&self) -> bool {
+        self.must_hang_up
     }
 
     /// Bounds the memory of events that nobody reads, by dropping the oldest. The inbox and the outcomes lose nothing.
@@ -342,6 +360,27 @@ impl Device {
 
     /// Erases the inbox up to and including this number. One that this store has not shown is refused.
     pub fn confirm(&mut self, number: u64) -> Result<()> {
+        match self.confirm_at_once(number) {
+            Err(Error::DiskFull) => {}
+            result => return result,
+        }
+        // Erasing takes room in the store's log, so a full disk is made room on in steps.
+        let unconfirmed = self.unconfirmed()?;
+        let (mut done, mut step) = (self.parts.tx.counters.inbox - unconfirmed, FIRST_ERASING_STEP);
+        self.parts.tx.records.0.scrub();
+        while done < number {
+            let through = number.min(done + step);
+            match self.confirm_at_once(through) {
+                Ok(()) => (done, step) = (through, step + step.div_ceil(4)),
+                Err(Error::DiskFull) if step > 1 => step /= 2,
+                Err(error) => return Err(error),
+            }
+            self.parts.tx.records.0.scrub();
+        }
+        Ok(())
+    }
+
+    fn confirm_at_once(&mut self, number: u64) -> Result<()> {
         self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.confirm(tx, number))
     }
 
@@ -502,6 +541,9 @@ impl Device {
                 budget.note_greeted();
             }
             let Parts { tx, directory, outbox, inbox, .. } = parts;
+            if directory.is_revoked() || links.delay().is_none() {
+                inbox.give_up_lost(tx)?;
+            }
             outbox.place_waiting(tx, directory)?;
             if tx.clock.can_date() {
                 outbox.unblock_edges(tx, directory)?;

@@ -72,11 +72,12 @@ pub(crate) fn enrol(records: &mut Records, invite: &pb::Invite, entropy: &mut En
     if earlier.is_none() {
         records.put(&records::format(), &records::FORMAT)?;
     }
-    // The authority may have taken the earlier keys, with its reply lost on the way.
-    let (signing_seed, sealing_key) = earlier.filter(|earlier| earlier.root == root).map_or_else(
-        || (entropy.bytes(), entropy.bytes()),
-        |earlier| (earlier.signing_seed, earlier.sealing_key),
-    );
+    // The authority may have taken the earlier keys, with its reply lost on the way. Another device must not share them.
+    let (signing_seed, sealing_key) =
+        earlier.filter(|earlier| (earlier.root, earlier.id) == (root, id)).map_or_else(
+            || (entropy.bytes(), entropy.bytes()),
+            |earlier| (earlier.signing_seed, earlier.sealing_key),
+        );
     let enrolment = pb::Enrolment {
         subject: id.to_bytes(),
         signing_key: SigningKey::from_seed(signing_seed).public().to_bytes(),

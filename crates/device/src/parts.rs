@@ -219,11 +219,13 @@ impl Parts {
         let claims = tx.records.all(&records::claims())?;
         let cancellations = tx.records.between(&records::cancelling(), &records::cancelling(), 1)?;
         let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
+        let lost = tx.records.find(&records::lost_item())?;
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, waiting, &orders, outcomes);
         outbox.load_questions(&claims, !cancellations.is_empty());
         inbox.reload(are_all);
+        inbox.load_lost(lost);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));
         for (edge, sending, receiving) in edges {
             outbox.load_edge(edge.grant, sending, directory.is_held(edge.grant));

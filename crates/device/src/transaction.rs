@@ -45,6 +45,10 @@ impl Events {
         self.0.pop_front().map(|(_, event)| event)
     }
 
+    pub(crate) fn withdraw(&mut self, event: &Event) {
+        self.0.retain(|(_, other)| other != event);
+    }
+
     pub(crate) fn count(&self) -> usize {
         self.0.len()
     }

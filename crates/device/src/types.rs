@@ -300,7 +300,7 @@ pub enum Delay {
     /// A custodian is still sending, or comparing with its peers.
     Collecting,
     Relay(Reason),
-    /// The device's own store cannot be written.
+    /// The device's own store cannot be written, or has lost a bundle that the next connection fetches again.
     Store,
     /// The rest waits at the relays until there is room. Confirming the inbox makes some.
     DiskFull,

@@ -140,7 +140,7 @@ fn agent(roots: RootCerts) -> Agent {
 fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<(), (WakeFailure, String)> {
     // It may have come from a peer.
     if !is_wake_token(token) {
-        return Err((WakeFailure::UnknownToken, "a token is malformed".into()));
+        return Err((WakeFailure::UnknownToken(None), "a token is malformed".into()));
     }
     let request = agent.post(url.0.replace(PLACEHOLDER, token));
     let sent = request.header("TTL", TTL_SECONDS).header("Urgency", "high").header("Topic", "mail").send(&[]);
@@ -150,7 +150,7 @@ fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<(), (WakeFailure, S
     let (status, pause) = (response.status(), retry_after(response.headers()));
     let failure = match (status, pause) {
         _ if status.is_success() => return Ok(()),
-        (StatusCode::NOT_FOUND | StatusCode::GONE, _) => WakeFailure::UnknownToken,
+        (StatusCode::NOT_FOUND | StatusCode::GONE, _) => WakeFailure::UnknownToken(pause),
         // This status speaks of the whole service. A 429 speaks of one push resource (RFC 8030, 8.4).
         (StatusCode::SERVICE_UNAVAILABLE, Some(pause)) => WakeFailure::AllPaused(pause),
         (_, Some(pause)) => WakeFailure::TokenPaused(pause),

@@ -152,4 +152,10 @@ impl pb::Collect {
     pub fn new(request: u64) -> Self {
         Self { request, envelope_version: ENVELOPE_VERSION.into(), ..Self::default() }
     }
+
+    /// For `kept_runs`. A sender chooses its runs' ids, and must not be able to choose another edge's name.
+    pub fn run_name(grant: crate::GrantId, run: u64) -> u64 {
+        let hash = Hash::of(&[&grant.0, &run.to_be_bytes()]);
+        u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer"))
+    }
 }

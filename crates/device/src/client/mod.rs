@@ -292,6 +292,9 @@ impl Client {
                     self.waker.wake();
                     events = take_events(&mut state.device, count)?;
                 }
+                if state.device.wants_poll() {
+                    self.waker.wake();
+                }
                 Ok(Some(events).filter(|events| !events.is_empty()))
             })?;
             if let Some(events) = events {

@@ -217,10 +217,9 @@ impl Directory {
             bulletin: self.bulletin.number,
             receipt_serial,
             custodians: self.custodians_digest(),
-            challenge: Default::default(),
             retirement: self.retirement.clone(),
             wants_ends: true,
-            reminders_from: Default::default(),
+            ..Default::default()
         }
     }
 

@@ -4,7 +4,7 @@ use postern_wire::{BundleId, GrantId};
 
 use super::tally::Count;
 use crate::directory::Directory;
-use crate::records::{self, InboxItem};
+use crate::records::{self, InboxItem, Label};
 use crate::transaction::Transaction;
 use crate::{Error, Result, Skip, Skipped};
 
@@ -30,40 +30,51 @@ pub(super) fn add_to_inbox(tx: &mut Transaction, item: impl FnOnce(u64) -> Inbox
     tx.counters.inbox += 1;
     let (number, item) = (tx.counters.inbox, item(tx.counters.inbox));
     if let InboxItem::Bundle(bundle) = &item
-        && bundle.payload.len() >= LABELLED_BYTES_MIN
+        && (bundle.payload.len() >= LABELLED_BYTES_MIN || tx.settings.failover)
     {
-        tx.records.put(&records::labels().number(number), &(bundle.from.clone(), bundle.id))?;
+        tx.records.put(
+            &records::labels().number(number),
+            &Label { from: bundle.from.clone(), id: bundle.id, late: bundle.late },
+        )?;
     }
     tx.records.put(&records::inbox().number(number), &item)
 }
 
-/// The first items in `first..=last`. One that cannot be read comes as a notice, so that it stops no others.
-pub(super) fn read(tx: &mut Transaction, first: u64, last: u64, bytes: usize) -> Result<Vec<InboxItem>> {
+pub(super) enum Read {
+    Items(Vec<InboxItem>),
+    /// The first one cannot be read, and is to be [fetched again](super::lost).
+    Lost(u64, Label),
+}
+
+/// The first items in `first..=last`. One that cannot be read or had again comes as a notice, so that it stops no others.
+pub(super) fn read(tx: &mut Transaction, first: u64, last: u64, bytes: usize) -> Result<Read> {
     let key = |number| records::inbox().number(number);
     match tx.records.within(&key(first), &key(last), bytes) {
         Err(Error::Damaged(_)) => {}
-        items => return items,
+        items => return items.map(Read::Items),
     }
     let Some(number) = first_number(tx, first)?.filter(|number| *number <= last) else {
-        return Ok(Vec::new());
+        return Ok(Read::Items(Vec::new()));
     };
     let cause = match tx.records.find(&key(number)) {
         Err(Error::Damaged(cause)) => cause,
-        item => return Ok(Vec::from_iter(item?)),
+        item => return Ok(Read::Items(Vec::from_iter(item?))),
     };
     // If this fails too, the damage is not the item's.
     tx.records.get(&records::counters())?;
-    // Confirming a notice would sign for it, and relays would free the copy that a standby can still collect.
-    if !tx.records.all(&records::held_receipts().number(number))?.is_empty() {
-        return Err(Error::Damaged(format!(
-            "{cause}; relays still have that bundle, so let the standby take over"
-        )));
-    }
     tracing::warn!(number, cause, "an item of the inbox cannot be read");
-    let (from, id) = tx.records.find(&records::labels().number(number)).unwrap_or_default().unzip();
+    let is_unsigned = !tx.records.all(&records::held_receipts().number(number))?.is_empty();
+    Ok(match tx.records.find(&records::labels().number(number)).unwrap_or_default() {
+        Some(label) if is_unsigned => Read::Lost(number, label),
+        label => Read::Items(vec![damage_notice(number, label)]),
+    })
+}
+
+pub(super) fn damage_notice(number: u64, label: Option<Label>) -> InboxItem {
+    let (from, id) = label.map(|label| (label.from, label.id)).unzip();
     let (from, ids) = (from.unwrap_or_default(), Vec::from_iter(id));
     let (count, at_least) = (ids.len() as u64, ids.is_empty());
-    Ok(vec![InboxItem::Skipped(Skipped { number, from, count, reason: Skip::Damaged, ids, at_least })])
+    InboxItem::Skipped(Skipped { number, from, count, reason: Skip::Damaged, ids, at_least })
 }
 
 /// Of the first item from `least` on, whether or not it can be read.

@@ -7,6 +7,7 @@ mod gaps;
 mod intake;
 mod items;
 mod lateness;
+mod lost;
 mod open;
 mod order;
 mod repeats;
@@ -23,7 +24,7 @@ use postern_wire::{BootTime, GrantId};
 pub(crate) use collect::Collector;
 use download::Downloads;
 pub(crate) use intake::Intake;
-use items::notice;
+use items::{Read, notice};
 pub(crate) use open::{Parcel, open_ahead};
 use tally::Count;
 
@@ -31,7 +32,7 @@ pub(crate) use items::{save_shown, unconfirmed};
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
-use crate::records::{self, InboxItem, Receiving};
+use crate::records::{self, InboxItem, Label, Receiving};
 use crate::transaction::Transaction;
 use crate::{Error, Event, Result, Skip};
 
@@ -50,6 +51,14 @@ pub(crate) struct Inbox {
     read_ahead: VecDeque<InboxItem>,
     /// No item up to this number is left. `None` until it is needed.
     confirmed: Option<u64>,
+    /// The item that is being fetched again. Those after it wait.
+    lost: Option<(u64, Label)>,
+}
+
+pub(crate) enum Next {
+    Item(Option<Event>),
+    /// It has just turned out so.
+    Lost(u64, Label),
 }
 
 impl Inbox {
@@ -75,13 +84,17 @@ impl Inbox {
     }
 
     /// The next stored item, unless an event comes before it.
-    pub(crate) fn next_item(&mut self, tx: &mut Transaction) -> Result<Option<Event>> {
+    pub(crate) fn next_item(&mut self, tx: &mut Transaction) -> Result<Next> {
         let through = tx.events.next_follows().unwrap_or(tx.counters.inbox);
+        let through = self.lost.as_ref().map_or(through, |(number, _)| through.min(number - 1));
         if self.shown >= through {
-            return Ok(None);
+            return Ok(Next::Item(None));
         }
         if self.read_ahead.is_empty() {
-            self.read_ahead = items::read(tx, self.shown + 1, through, READ_AHEAD_BYTES)?.into();
+            match items::read(tx, self.shown + 1, through, READ_AHEAD_BYTES)? {
+                Read::Items(items) => self.read_ahead = items.into(),
+                Read::Lost(number, label) => return Ok(Next::Lost(number, label)),
+            }
         }
         let (number, event) = match self.read_ahead.pop_front() {
             Some(InboxItem::Bundle(bundle)) => (bundle.number, Some(Event::Bundle(bundle))),
@@ -93,7 +106,7 @@ impl Inbox {
             self.saved_shown = number;
         }
         self.shown = number;
-        Ok(event)
+        Ok(Next::Item(event))
     }
 
     pub(crate) fn forget_read_ahead(&mut self) {
@@ -118,6 +131,9 @@ impl Inbox {
                 ));
             }
             self.read_ahead.clear();
+        }
+        if self.lost.as_ref().is_some_and(|(number, _)| *number <= through) {
+            self.take_lost(tx)?;
         }
         self.confirmed = None;
         items::erase(tx, through)

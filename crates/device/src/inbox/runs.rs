@@ -105,6 +105,17 @@ impl Inbox {
         Ok(count)
     }
 
+    /// Takes back that the application has had this position, on every run that may descend from it.
+    pub(super) fn disown(&mut self, tx: &mut Transaction, header: &Header) -> Result<()> {
+        let (runs, seq) = (|| records::runs().id(&header.grant.0), header.place.seq);
+        for mut run in tx.records.all(&runs())?.into_iter().filter(|run| run.tip.seq >= seq) {
+            run.disown(seq);
+            tx.records.put(&runs().number(run.tip.run), &run)?;
+        }
+        self.receiving.get_mut(header.grant).current.disown(seq);
+        Ok(())
+    }
+
     /// Signs for the position that the run of `header` has reached, or with the serial of a `held` receipt for its own.
     pub(super) fn sign_receipt(
         &self,
@@ -213,6 +224,19 @@ impl Run {
             _ => self.skips.push(SkipRange(wire::Skip { from, to, reason })),
         }
         self.tip.seq = to;
+        self.limit_skips();
+    }
+
+    fn disown(&mut self, seq: u64) {
+        let index = self.skips.partition_point(|skip| skip.0.to < seq);
+        if seq <= self.tip.seq && self.skips.get(index).is_none_or(|skip| seq < skip.0.from) {
+            self.skips
+                .insert(index, SkipRange(wire::Skip { from: seq, to: seq, reason: SkipReason::Unknown }));
+            self.limit_skips();
+        }
+    }
+
+    fn limit_skips(&mut self) {
         // Dropping the oldest range would claim that it was delivered.
         if self.skips.len() > RECEIPT_SKIPS_MAX {
             let (SkipRange(oldest), SkipRange(next)) = (self.skips.remove(0), &mut self.skips[0]);

@@ -12,6 +12,7 @@ use super::approach::Way;
 use super::credit::Credit;
 use super::pulse::Pulse;
 use super::route::Target;
+use crate::budget::GREETING_BYTES_MAX;
 use crate::directory::ShownLease;
 use crate::inbox::{Collector, Intake, Parcel};
 use crate::outbox::{Canceller, Outbox, OverdueWatcher, ReceiptWatcher, Submitter};
@@ -84,6 +85,8 @@ pub(super) struct Link {
     unanswered: Option<BootTime>,
     /// While the relay is doubted, with when it was drawn.
     challenge: Option<(Nonce, BootTime)>,
+    /// How much more the relay sends of reminders before the next Hello, if a budget limits that.
+    reminder_bytes_left: Option<u64>,
     /// When the application asked whether it is caught up. `None` until the next turn.
     verdict_wanted_at: Option<BootTime>,
     /// How far the relay takes the device's directory to go.
@@ -131,6 +134,7 @@ impl Link {
             greeted_after: 0,
             unanswered: None,
             challenge: None,
+            reminder_bytes_left: None,
             verdict_wanted_at: None,
             directory_through: 0,
             papers_under: None,
@@ -271,6 +275,10 @@ impl Link {
             0 => self.uplink.allow_crossing(),
             bytes => self.uplink.set_aside(bytes.saturating_mul(MAIL_COST)),
         }
+        // Cancellations are urgent, and a long outbox would leave them nothing.
+        if has_budget && self.serving {
+            self.canceller.pump(tx, directory, outbox, &mut self.uplink)?;
+        }
         // A budget pays for nothing that a relay which does not serve would throw away.
         if if has_budget {
             self.synced
@@ -316,6 +324,7 @@ impl Link {
         self.has_spent = is_spent
             && self.uplink.is_settled()
             && !self.submitter.awaits_answer()
+            && !self.canceller.awaits_batch()
             && !(self.submitter.awaits_lease() && self.unanswered.is_some())
             && self.watcher.awaited_bytes() == 0;
         if is_spent {
@@ -359,7 +368,7 @@ impl Link {
             0
         } else if !self.uplink.has_budget() {
             u64::MAX
-        } else if self.submitter.is_done(outbox) {
+        } else if self.submitter.is_done(outbox) && !self.canceller.awaits_answers(outbox) {
             affordable
         } else {
             self.credit.outstanding().clamp(affordable.div_ceil(2), affordable)
@@ -411,7 +420,8 @@ impl Link {
         // One slow answer does not say by how much the time has been set.
         let needs_time =
             self.serving && !self.is_doubted() && parts.tx.clock.disputes(parts.directory.anchor());
-        self.wants_welcome |= must_challenge || needs_lease || needs_time;
+        let pays_for_reminders = self.reminder_bytes_left == Some(0) && !self.uplink.is_over_budget();
+        self.wants_welcome |= must_challenge || needs_lease || needs_time || pays_for_reminders;
         let has_new_order = self.synced
             && parts.outbox.latest_unaddressed().is_some_and(|number| number > self.greeted_after);
         let interval = if has_new_order { ORDER_GREETING_INTERVAL } else { REFRESH_INTERVAL };
@@ -421,9 +431,14 @@ impl Link {
         }
         self.directory_through = self.directory_through.max(parts.directory.through());
         let mut hello = parts.directory.hello(parts.tx.counters.receipts);
-        if let Some(Reminding { serial, from }) = parts.tx.records.find(&records::reminding())? {
-            (hello.receipt_serial, hello.reminders_from) = (serial, from.to_bytes());
+        if let Some(Reminding { serial, from: (grant, seq) }) = parts.tx.records.find(&records::reminding())?
+        {
+            (hello.receipt_serial, hello.reminders_from, hello.reminders_from_seq) =
+                (serial, grant.to_bytes(), seq);
         }
+        self.reminder_bytes_left =
+            self.uplink.has_budget().then(|| self.uplink.budget_left().max(GREETING_BYTES_MAX));
+        hello.reminder_bytes = self.reminder_bytes_left.unwrap_or(0);
         hello.card.take_if(|_| self.serving || self.way == Way::Noise);
         // It would not fit the call. A relay that turns out to lack it is dialled again with TLS.
         hello.retirement.take_if(|_| !self.serving && self.way == Way::Noise);
@@ -506,6 +521,8 @@ impl Link {
                 self.watcher.start_over(tx.now);
             }
             (Frame::Reminders(reminders), collector) => {
+                let bytes = reminders.receipts.iter().map(|receipt| receipt.len() as u64).sum();
+                self.reminder_bytes_left = self.reminder_bytes_left.map(|left| left.saturating_sub(bytes));
                 let (receipts, was_ahead) = inbox.take_reminders(tx, directory, &reminders.receipts)?;
                 collector.iter_mut().for_each(|collector| collector.note_reminders(&receipts));
                 if was_ahead {

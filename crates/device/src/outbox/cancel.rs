@@ -17,7 +17,7 @@ use super::Outbox;
 use super::bundles::sent_bundle;
 use super::dating::latest_expiry;
 use super::orders::{mission_of, take_no_joiners, takes_joiners};
-use super::overdue::{answers, find_entry, is_open, question};
+use super::overdue::{EXCHANGE_BYTES, answers, find_entry, is_open, question};
 use super::unplaced::waiting_list;
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, Entry, Key};
@@ -285,14 +285,17 @@ impl Canceller {
         let is_due = self.due.take_if(|at| *at <= tx.now).is_some();
         if is_due && self.unasked.is_empty() {
             (self.asked, self.rounds_in_vain) = (BTreeMap::new(), self.rounds_in_vain + 1);
-            self.look(tx, directory, outbox)?;
+            self.look(tx, directory, outbox, uplink.has_budget())?;
         } else if has_news {
-            self.look(tx, directory, outbox)?;
+            self.look(tx, directory, outbox, uplink.has_budget())?;
             self.rounds_in_vain *= u32::from(self.unasked.is_empty());
         } else if !is_due && (self.unanswered > 0 || self.unasked.is_empty()) {
             return Ok(self.due);
         }
-        self.unanswered = self.unasked.len().min(ASKED_AT_ONCE_MAX);
+        // Half of a budget is left for the outbox, in case these get no answer. Any budget pays for one.
+        let affordable = (uplink.budget_left() / 2).div_ceil(EXCHANGE_BYTES).max(has_news.into());
+        self.unanswered = self.unasked.len().min(affordable.min(ASKED_AT_ONCE_MAX as u64) as usize);
+        uplink.set_aside(self.unanswered as u64 * EXCHANGE_BYTES / 2);
         for request in self.unasked.drain(..self.unanswered) {
             uplink.send(Kind::Cancel(request.question.clone()));
             self.asked.insert(subject(&request.question), request);
@@ -311,11 +314,17 @@ impl Canceller {
         Ok(self.due)
     }
 
-    fn look(&mut self, tx: &mut Transaction, directory: &Directory, outbox: &mut Outbox) -> Result<()> {
+    fn look(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        outbox: &mut Outbox,
+        has_budget: bool,
+    ) -> Result<()> {
         let (mut requests, is_any_waiting) = outbox.open_requests(tx, directory)?;
         requests.retain(|it| !self.asked.contains_key(&subject(&it.question)));
         // From a random start, so that many short connections cover them all.
-        if requests.len() > ASKED_AT_ONCE_MAX {
+        if requests.len() > if has_budget { 1 } else { ASKED_AT_ONCE_MAX } {
             let start = tx.entropy.below(requests.len() as u64);
             requests.rotate_left(start as usize);
         }
@@ -325,6 +334,11 @@ impl Canceller {
 
     fn is_open(&self) -> bool {
         self.is_any_waiting || !self.asked.is_empty() || !self.unasked.is_empty()
+    }
+
+    /// Whether the last batch may yet be answered in time.
+    pub(crate) fn awaits_batch(&self) -> bool {
+        self.unanswered > 0
     }
 
     /// Whether answers are still to be expected, which a short connection waits for.

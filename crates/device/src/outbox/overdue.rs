@@ -36,7 +36,7 @@ const RECENT: Duration = Duration::from_secs(4);
 pub(super) const FOUND_AT_ONCE_MAX: usize = 50_000;
 const ASKED_AT_ONCE_MAX: usize = 256;
 /// A question and its answer, with room to spare, so that a budget does not end before the answers have come.
-const EXCHANGE_BYTES: u64 = 500;
+pub(super) const EXCHANGE_BYTES: u64 = 500;
 const ASK_AGAIN_MIN: Duration = Duration::from_secs(1);
 const ASK_AGAIN_MAX: Duration = Duration::from_secs(8);
 const ASKS_MAX: u32 = 4;

@@ -323,6 +323,22 @@ pub(crate) enum InboxItem {
     Skipped(Skipped),
 }
 
+/// What it takes to name a bundle of the inbox whose own record is lost, or to fetch it again.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub from: String,
+    pub id: BundleId,
+    pub late: bool,
+}
+
+/// A delivered order that a standby of its sender may send again.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Repeatable {
+    /// What is queued later is a new order.
+    #[serde(deserialize_with = "added_later")]
+    pub until: Option<Time>,
+}
+
 /// A position to sign for once the application has confirmed it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeldReceipt {
@@ -348,8 +364,8 @@ pub(crate) struct Partial {
 pub(crate) struct Reminding {
     /// Of the last receipt that the device remembered by itself.
     pub serial: u64,
-    /// It has been reminded of all edges before this one.
-    pub from: GrantId,
+    /// It has been reminded of all edges before this one, and there of all runs that start before this `seq`.
+    pub from: (GrantId, u64),
 }
 
 /// What one byte budget hands on to the next, so that nothing waits for ever.

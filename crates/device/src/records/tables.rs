@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, HeldReceipt, Identity, InboxItem, Intent,
-    KnownNetwork, Moment, Outcome, Outsider, Partial, Peer, Rationing, Reach, Receiving, Reminding, Run,
-    Sending, SentBundle, Unaddressed, Waiting,
+    KnownNetwork, Label, Moment, Outcome, Outsider, Partial, Peer, Rationing, Reach, Receiving, Reminding,
+    Repeatable, Run, Sending, SentBundle, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -149,15 +149,17 @@ tables! {
     /// By the time to forget it, sender and bundle, so that old ones go in one sweep.
     seen = b"s": ();
     /// By sender and repeat id: the orders that have been delivered.
-    repeat_ids = b"O": ();
+    repeat_ids = b"O": Repeatable;
     /// The same, by the time to forget it first.
     ageing_repeat_ids = b"P": (DeviceId, RepeatId);
     /// By number.
     inbox = b"x": InboxItem;
     /// The number of the last item that any process has shown.
     shown = b"A": u64;
-    /// By number, for the long bundles in the inbox, which may be kept outside the store's file: their sender and id.
-    labels = b"D": (String, BundleId);
+    /// By number, for the bundles in the inbox that are long or not signed for.
+    labels = b"D": Label;
+    /// An item of the inbox that cannot be read, while relays may still have it.
+    lost_item = b"`": (u64, Label);
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
     rationing = b"G": Rationing;

@@ -45,6 +45,8 @@ struct Unmerged {
     recent: Recent,
     batches: u64,
     bytes: usize,
+    /// How many of the table's rows the merge has to delete, at the most.
+    hidden_rows: usize,
     /// Another process made some of the batches. Two that took turns to add one would each read them all every time.
     is_foreign: bool,
     /// By their first byte, the first and the last key in the table. Most look-ups that find nothing end here.
@@ -194,10 +196,12 @@ impl Store for SqliteStore {
 
     fn commit(&mut self) -> Result<()> {
         if let Some(open) = self.open.as_ref().filter(|open| !open.is_direct && open.writes > 0) {
-            let Unmerged { batches, bytes, recent, .. } = &mut self.unmerged;
+            let Unmerged { batches, bytes, recent, hidden_rows, .. } = &mut self.unmerged;
             let is_small = *batches == 0 && open.writes < WRITES_MIN;
             // On a full disk every write waits for the merge, even one that would free space.
-            if is_small || !self.table.hold_room(recent.write_count(), *bytes + open.batch.len())? {
+            if is_small
+                || !self.table.hold_room(recent.write_count() + *hidden_rows, *bytes + open.batch.len())?
+            {
                 self.merge()?;
             } else {
                 (*batches, *bytes) = (*batches + 1, *bytes + open.batch.len());
@@ -258,6 +262,13 @@ impl Store for SqliteStore {
             self.add_to_batch(&Write::Delete(from, to));
         }
         if is_in_table {
+            let mut unread = from;
+            while let (start, end) = self.unmerged.recent.first_unhidden(unread, to)
+                && start < end
+            {
+                (self.unmerged.hidden_rows, unread) =
+                    (self.unmerged.hidden_rows + self.table.count(start, end)?, end);
+            }
             self.unmerged.recent.hide(from, to);
         }
         Ok(())

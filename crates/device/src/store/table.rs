@@ -428,6 +428,12 @@ impl Table {
         Ok(())
     }
 
+    pub(super) fn count(&self, from: &[u8], to: &[u8]) -> Result<usize> {
+        let mut select =
+            self.connection.prepare_cached("SELECT count(*) FROM records WHERE key >= ? AND key < ?")?;
+        Ok(select.query_row([from, to], |row| row.get::<_, i64>(0))? as usize)
+    }
+
     /// The first and the last key in `from..to`.
     pub(super) fn span(&self, from: &[u8], to: &[u8]) -> Result<Option<(KeyBytes, KeyBytes)>> {
         let mut select = self.connection.prepare_cached(

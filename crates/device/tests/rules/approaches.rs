@@ -205,3 +205,22 @@ fn a_phone_finds_relays_that_were_rebuilt_at_their_old_addresses() {
         assert!(is_served, "{:?}", bob.wires.dialled);
     }
 }
+
+#[test]
+fn an_invite_for_another_device_gets_other_keys_and_the_same_invite_the_same() {
+    let (mut authority, store) = (Authority::default(), postern_device::MemoryStore::new());
+    let [ana, ben] = ["ana", "ben"].map(|name| authority.invite(name));
+    let keys = [&ana, &ana, &ben].into_iter().zip(1..).map(|(invite, seed)| {
+        let (store, entropy) = (Box::new(store.clone()), postern_wire::Entropy::from_seed(seed));
+        let device = postern_device::Device::create(
+            store,
+            invite,
+            Default::default(),
+            entropy,
+            clocks(Default::default()),
+        );
+        device.unwrap().signing_key().public()
+    });
+    let keys = Vec::from_iter(keys);
+    assert!(keys[0] == keys[1] && keys[1] != keys[2]);
+}

@@ -241,16 +241,37 @@ fn an_outcome_whose_event_is_dropped_still_comes() {
 }
 
 #[test]
-fn with_failover_no_notice_signs_for_a_bundle_that_relays_still_have() {
-    let folder = tempfile::tempdir().unwrap();
-    let (authority, mut alice, mut bob) = pair_with_folder("bob", folder.path());
-    bob.device.set_failover(true).unwrap();
-    alice.send_for(&["bob"], &vec![7; LONG_BYTES], HOUR);
-    bob.hear_all(alice.post_with_chunks(&authority));
-    MISHAPS[0](&side_file(folder.path()));
-    assert!(matches!(bob.device.next_event(), Err(Error::Damaged(_))) && bob.device.confirm(1).is_err());
-    bob.poll();
-    assert_eq!(bob.wires.acknowledgements, 0);
+fn with_failover_a_lost_bundle_is_fetched_again_and_never_called_delivered_if_it_cannot_be() {
+    for relays_have_it in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let (authority, mut alice, mut bob) = pair_with_folder("bob", folder.path());
+        bob.device.set_failover(true).unwrap();
+        alice.send_for(&["bob"], &vec![7; LONG_BYTES], HOUR);
+        alice.send("after");
+        let frames = alice.post_with_chunks(&authority);
+        bob.hear_all(frames.clone());
+        bob.verdict(CAUGHT_UP);
+        MISHAPS[0](&side_file(folder.path()));
+        assert!(bob.story() == ["store"] && bob.device.confirm(1).is_err());
+        bob.poll();
+        assert_eq!(bob.wires.acknowledgements, 0);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(frames.into_iter().filter(|_| relays_have_it));
+        bob.verdict(CAUGHT_UP);
+        let events = bob.events();
+        let [first, Event::Bundle(after), Event::CaughtUp] = &events[..] else { panic!("{events:?}") };
+        match first {
+            Event::Bundle(long) => assert!(relays_have_it && long.payload == vec![7; LONG_BYTES]),
+            other => {
+                assert!(!relays_have_it && matches!(other, Event::Skipped(it) if it.reason == Skip::Damaged))
+            }
+        }
+        bob.device.confirm(after.number).unwrap();
+        bob.poll();
+        let last = postern_wire::Receipt::parse(bob.receipts().receipts.last().unwrap()).unwrap();
+        let skipped = Vec::from_iter(last.skips.iter().map(|skip| (skip.from, skip.to)));
+        assert_eq!((last.place.seq, skipped), (2, if relays_have_it { vec![] } else { vec![(1, 1)] }));
+    }
 }
 
 /// Bob's closed store, with two bundles in its inbox, and what he sees if he opens a copy and takes a third.

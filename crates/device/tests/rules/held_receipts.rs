@@ -67,3 +67,10 @@ fn a_budget_pays_for_held_receipts_only_once_the_relay_serves() {
     let said = bob.drain().into_iter().filter(|frame| matches!(frame, Up::Acknowledge(_) | Up::Collect(_)));
     assert!(matches!(Vec::from_iter(said)[..], [Up::Acknowledge(_), Up::Collect(_)]));
 }
+
+#[test]
+fn a_request_for_mail_names_what_is_stored_and_not_signed_for() {
+    let (_, mut bob) = confirmed_offline();
+    bob.set_mode(Mode::Collect);
+    assert!(bob.said().iter().any(|frame| matches!(frame, Up::Collect(it) if it.kept_through == [3])));
+}

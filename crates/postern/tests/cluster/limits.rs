@@ -155,6 +155,8 @@ fn garbage_on_any_port_costs_only_its_connection() {
                 0 => Request::Submit(pb::Submit { envelopes, body, ..Default::default() }),
                 1 => Request::Upload(pb::Upload { bundle, index, data: junk, grants: vec![grant] }),
                 2 => Request::Collect(pb::Collect {
+                    kept_runs: Vec::new(),
+                    kept_through: Vec::new(),
                     frugal_from: 0,
                     abridge: true,
                     pack: round % 2 == 0,

@@ -30,7 +30,7 @@ pub(super) struct UnsentPapers {
     had: u64,
     /// After a Hello, the serial of the last receipt that the device remembers.
     receipt_serial: Option<u64>,
-    reminders_from: GrantId,
+    reminders_from: (GrantId, u64),
     /// By their numbers. `None` once the last frame has gone, which may be empty.
     papers: Option<BinaryHeap<Reverse<(u64, Paper)>>>,
     carded: IdSet<DeviceId>,
@@ -59,9 +59,11 @@ impl UnsentPapers {
     fn look_at(&mut self, edge: &Edge, directory: &Directory, device: DeviceId, reminders: &mut ReceiptFeed) {
         let above_serial = self
             .receipt_serial
-            .filter(|_| edge.terms.recipient == device && edge.terms.grant >= self.reminders_from);
+            .filter(|_| edge.terms.recipient == device && edge.terms.grant >= self.reminders_from.0);
         if above_serial.zip(edge.queue.as_ref()).is_some_and(|(last, it)| it.receipts.serial_max() > last) {
-            reminders.want(edge.terms.grant, Wanted { above_serial, ..Wanted::default() });
+            let (grant, seq) = self.reminders_from;
+            let from = (if edge.terms.grant == grant { seq } else { 0 }, 0);
+            reminders.want(edge.terms.grant, Wanted { from, above_serial, ..Wanted::default() });
         }
         self.add(edge.number, Paper::Grant(edge.terms.grant));
         self.add_card(directory, edge.other_end(device));

@@ -66,7 +66,9 @@ impl Delivering<'_> {
         session.directory_through = hello.directory;
         session.has_custodians = hello.custodians;
         session.wants_ends = hello.wants_ends;
-        session.reminders_from = GrantId::parse(&hello.reminders_from).unwrap_or_default();
+        session.reminders_from =
+            (GrantId::parse(&hello.reminders_from).unwrap_or_default(), hello.reminders_from_seq);
+        session.reminder_bytes_left = if hello.reminder_bytes == 0 { u64::MAX } else { hello.reminder_bytes };
         let (key, caller, served) = (session.key, session.caller, session.served());
         let (device, partition) =
             match served.map_or_else(|| self.identify(hello.card.as_ref(), caller, key), Ok) {

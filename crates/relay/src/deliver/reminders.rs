@@ -10,6 +10,8 @@ use crate::custody::{Custody, Reader, Wanted};
 use crate::fence::{Fence, Sockets};
 
 const BACKLOG_BYTES_MAX: usize = 64 << 10;
+/// Few are longer, so a batch seldom passes the device's limit by more than one.
+const RECEIPT_BYTES_GUESS: u64 = 256;
 
 impl Session {
     /// Returns whether all are sent.
@@ -22,8 +24,12 @@ impl Session {
     ) -> bool {
         while !self.reminders.is_idle()
             && net.backlog(link) < BACKLOG_BYTES_MAX
-            && let Some(receipts) = self.reminders.next_batch(&mut custody.mail_mut(), Reader::Session(link))
+            && let count_max @ 1.. = self.reminder_bytes_left.div_ceil(RECEIPT_BYTES_GUESS)
+            && let Some(receipts) =
+                self.reminders.next_batch_of(&mut custody.mail_mut(), Reader::Session(link), count_max)
         {
+            let bytes = receipts.iter().map(|receipt| receipt.len() as u64).sum();
+            self.reminder_bytes_left = self.reminder_bytes_left.saturating_sub(bytes);
             fence.tell(net, link, ToDevice::Reminders(pb::Receipts { receipts }));
             self.is_end_due = true;
         }

@@ -45,8 +45,10 @@ pub(super) struct Session {
     /// The device wants to hear when it has been sent all papers and reminders, and has been sent some since it last did.
     pub(super) wants_ends: bool,
     pub(super) is_end_due: bool,
-    /// Its Hello asks for no reminders of lower grants.
-    pub(super) reminders_from: GrantId,
+    /// Its Hello asks for no reminders of lower grants, nor of that edge's runs that start earlier.
+    pub(super) reminders_from: (GrantId, u64),
+    /// What is left of the Hello's `reminder_bytes`.
+    pub(super) reminder_bytes_left: u64,
     /// A few bytes that ask for the whole directory, so they are answered once a turn at most.
     pub(super) repeated_hello: Option<Box<pb::Hello>>,
 
@@ -84,7 +86,8 @@ impl Sessions {
             unsent_papers: UnsentPapers::default(),
             wants_ends: false,
             is_end_due: false,
-            reminders_from: GrantId::default(),
+            reminders_from: Default::default(),
+            reminder_bytes_left: u64::MAX,
             repeated_hello: None,
 
             stream: None,

@@ -11,7 +11,7 @@ use postern_gate::{Stamp, Verdict};
 use postern_store::Prefetch;
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::limits::CHUNK_BYTES;
-use postern_wire::pb::Reason;
+use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, LinkId, Place, Time, TimeBounds};
 
 use super::Delivering;
@@ -120,6 +120,8 @@ pub(super) struct Stream {
     pub(super) care: Care,
     /// See `Collect.frugal_from`.
     pub(super) frugal_from: u32,
+    /// See `Collect.kept_runs`. An edge that starts again starts from its beginning.
+    kept: BTreeMap<u64, u64>,
     /// How many notes the mailbox had at the last look.
     notes: usize,
 }
@@ -144,10 +146,17 @@ struct Context<'a, 'net> {
 }
 
 impl Stream {
-    pub(super) fn of(device: DeviceId, care: Care, custody: &Custody, view: View, frugal_from: u32) -> Self {
-        let notes = custody.notes().count(device);
+    pub(super) fn of(
+        device: DeviceId,
+        care: Care,
+        custody: &Custody,
+        view: View,
+        collect: &pb::Collect,
+    ) -> Self {
+        let (notes, frugal_from) = (custody.notes().count(device), collect.frugal_from);
+        let kept = collect.kept_runs.iter().copied().zip(collect.kept_through.iter().copied()).collect();
         let mut stream =
-            Self { frugal_from, notes, ..Self::new(custody.directory().list_incoming(device), care) };
+            Self { frugal_from, kept, notes, ..Self::new(custody.directory().list_incoming(device), care) };
         stream.open_some(custody, view);
         stream
     }
@@ -178,10 +187,27 @@ impl Stream {
             self.prefetch = custody.mail().plan_drain(due());
         }
         let prompt_reads = if self.is_short() { PROMPT_READS_MAX } else { 0 };
-        for (grant, _) in waiting {
+        for (grant, queue) in waiting {
             self.flows.entry(grant).or_default().prompt_reads = prompt_reads;
             self.start(grant);
+            if let Some(place) = self.last_kept(grant, queue) {
+                let (flow, rank) =
+                    (self.flows.entry(grant).or_default(), Rank { time: Time(0), place }.next());
+                // With its order known, an arrival that makes a branch starts the edge again.
+                (flow.sent, flow.planned, flow.order) = (rank, rank, Some(Order::Line));
+            }
         }
+    }
+
+    /// The device has this bundle and, as the edge has no branches, all that wait before it.
+    fn last_kept(&self, grant: GrantId, queue: &Queue) -> Option<Place> {
+        if self.kept.is_empty() || queue.may_have_branches() {
+            return None;
+        }
+        queue.span_ends().rev().find_map(|(start, last)| {
+            let seq = *self.kept.get(&pb::Collect::run_name(grant, start.run))?;
+            (start.seq <= seq).then_some(Place { seq: seq.min(last.seq), ..start })
+        })
     }
 
     fn is_short(&self) -> bool {
@@ -229,6 +255,7 @@ impl Stream {
             envelope_version: 1,
             care,
             frugal_from: 0,
+            kept: BTreeMap::new(),
             notes: 0,
         }
     }

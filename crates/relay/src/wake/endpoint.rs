@@ -25,8 +25,8 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(900);
 /// Why a call did not go through.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WakeFailure {
-    /// The subscription has ended, or the URL is wrong.
-    UnknownToken,
+    /// The subscription has ended, or the URL is wrong. The endpoint may want a pause too.
+    UnknownToken(Option<Duration>),
     /// The endpoint wants no call for this token for so long.
     TokenPaused(Duration),
     /// It wants no call at all for so long.
@@ -37,8 +37,10 @@ pub enum WakeFailure {
 impl WakeFailure {
     pub fn pause(self) -> Option<Duration> {
         match self {
-            Self::TokenPaused(pause) | Self::AllPaused(pause) => Some(pause.min(PAUSE_MAX)),
-            Self::UnknownToken | Self::Other => None,
+            Self::UnknownToken(Some(pause)) | Self::TokenPaused(pause) | Self::AllPaused(pause) => {
+                Some(pause.min(PAUSE_MAX))
+            }
+            Self::UnknownToken(None) | Self::Other => None,
         }
     }
 }
@@ -59,7 +61,7 @@ impl Setback {
     }
 
     fn is_unknown_token(&self) -> bool {
-        self.failure == Some(WakeFailure::UnknownToken)
+        matches!(self.failure, Some(WakeFailure::UnknownToken(_)))
     }
 }
 
@@ -122,7 +124,7 @@ impl Endpoint {
     pub(super) fn call_went_through(&mut self, setback: Option<&Setback>, now: BootTime) {
         self.failing = None;
         match setback.and_then(|setback| setback.failure) {
-            Some(WakeFailure::UnknownToken) => self.tokens_mended_at = now,
+            Some(WakeFailure::UnknownToken(_)) => self.tokens_mended_at = now,
             Some(_) => self.mended_at = now,
             None => {}
         }
@@ -135,7 +137,7 @@ impl Endpoint {
         detail: String,
         now: BootTime,
     ) {
-        let is_unknown_token = failure == WakeFailure::UnknownToken;
+        let is_unknown_token = matches!(failure, WakeFailure::UnknownToken(_));
         self.report.failures += 1;
         self.report.last_failure = detail;
         let is_recent = |(_, last): &(BootTime, BootTime)| now - *last < FAILURE_MEMORY;

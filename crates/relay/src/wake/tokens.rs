@@ -71,13 +71,13 @@ impl Waking<'_> {
         }
     }
 
-    /// Or else puts it in line. No call is made for a suspended device, so its token can wait.
+    /// Or else puts it in line.
     fn save_token(&mut self, net: &mut Sockets, device: DeviceId, note: pb::Note) {
         let (revocations, tokens) = (&self.view.gate.revocations, &mut self.wakes.tokens);
         if revocations.is_device_revoked(device) || self.replicas.get(note.partition).is_none() {
             return;
         }
-        let must_wait = revocations.is_device_suspended(device) || self.custody.store().room() == Room::Busy;
+        let must_wait = self.custody.store().room() == Room::Busy;
         if must_wait || !tokens.ration.spend(device, WRITES, self.view.now) {
             tokens.waiting.insert(device, note);
             return tokens.line.push_back(device);

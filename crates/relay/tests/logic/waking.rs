@@ -170,7 +170,7 @@ fn set_token(rig: &mut Rig, device: u8, token: &str) {
 
 #[test]
 fn a_failure_is_reported_and_the_phone_is_woken_soon_after_it_ends() {
-    for failure in [WakeFailure::Other, WakeFailure::UnknownToken] {
+    for failure in [WakeFailure::Other, WakeFailure::UnknownToken(None)] {
         let mut rig = with_token("token");
         send(&mut rig, 0, 1);
         let count = calls(&mut rig, 300, Some(failure)).len() as u64;
@@ -215,7 +215,7 @@ fn a_pause_of_the_whole_endpoint_spares_it_each_relays_calls_for_other_tokens() 
 
 #[test]
 fn a_new_token_is_called_at_once_whatever_became_of_the_last() {
-    for failure in [WakeFailure::UnknownToken, WakeFailure::TokenPaused(Duration::from_secs(3_600))] {
+    for failure in [WakeFailure::UnknownToken(None), WakeFailure::TokenPaused(Duration::from_secs(3_600))] {
         let mut rig = with_token("old");
         send(&mut rig, 0, 1);
         assert!(!calls(&mut rig, 20, Some(failure)).is_empty());

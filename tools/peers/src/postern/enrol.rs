@@ -142,15 +142,12 @@ impl Member {
         let card = Some(self.card.clone());
         frame(FromDevice::Hello(pb::Hello {
             wants_ends: true,
-            reminders_from: Default::default(),
-            custodians: 0,
-            retirement: None,
-            challenge: Default::default(),
             card,
             directory: self.directory_through,
             signer: 1,
             bulletin: u64::MAX,
             receipt_serial,
+            ..Default::default()
         }))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_device::{Client, Options, Outgoing};
+use postern_device::{Client, Options, Outgoing, SyncLimits, Synced};
 use postern_wire::Time;
 use serde_json::Value;
 
@@ -67,6 +67,22 @@ fn what_a_reader_leaves_in_the_pipe_comes_again() {
     assert_eq!(payload(&reader.next_object()).unwrap(), b"order");
     assert_eq!(reader.stop_reading(), 1);
     assert_eq!(desk.collect("b").len(), 19);
+}
+
+/// The mail is on the phone already, so no traffic speaks for going on past the default timeout of 30 s.
+#[test]
+fn a_slow_reader_is_given_the_whole_backlog() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    queue(&desk, 300, b"order");
+    desk.collect("a");
+    let limits = SyncLimits { timeout: Duration::from_secs(60), bytes: None, collect: true };
+    assert_eq!(Client::open(&desk.path("b"), &Options::default()).unwrap().sync(limits), Ok(Synced::Done));
+    let mut reader = Running::start(desk.command("--json --home b recv"));
+    for line in 0..300 {
+        assert_eq!(payload(&reader.next_object()).unwrap(), b"order");
+        std::thread::sleep(Duration::from_secs(u64::from(line < 32)));
+    }
+    assert_eq!(reader.next_object()["event"], "caught_up");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::receipts::{RunKey, run_key};
 use super::{MailWriter, ReadAhead, Reader, record};
 
 /// With the most skips, this many still fit one frame.
-const BATCH_MAX: usize = 256;
+const BATCH_MAX: u64 = 256;
 
 /// Those of an edge's receipts that pass these bounds. The default is all.
 #[derive(Clone, Copy)]
@@ -68,10 +68,20 @@ impl ReceiptFeed {
 
     /// Each edge's ancestors come first. `None` if nothing is left, or until `reader` has been given a read.
     pub(crate) fn next_batch(&mut self, writer: &mut MailWriter, reader: Reader) -> Option<Vec<Bytes>> {
+        self.next_batch_of(writer, reader, u64::MAX)
+    }
+
+    /// The same, with a limit on a batch that has not been begun.
+    pub(crate) fn next_batch_of(
+        &mut self,
+        writer: &mut MailWriter,
+        reader: Reader,
+        count_max: u64,
+    ) -> Option<Vec<Bytes>> {
         while self.batch.is_empty() || !self.reading.is_empty() {
             if self.reading.is_empty() {
                 self.edges.first_key_value()?;
-                self.start_batch(writer, reader);
+                self.start_batch(writer, reader, count_max.min(BATCH_MAX) as usize);
             }
             while let Some(((), records)) = self.reading.pop() {
                 self.batch.extend(records.map(|(record, _)| record::receipt_data(&record)));
@@ -83,9 +93,9 @@ impl ReceiptFeed {
         Some(std::mem::take(&mut self.batch))
     }
 
-    fn start_batch(&mut self, writer: &mut MailWriter, reader: Reader) {
+    fn start_batch(&mut self, writer: &mut MailWriter, reader: Reader, count_max: usize) {
         let mut picked = Vec::new();
-        while picked.len() < BATCH_MAX
+        while picked.len() < count_max
             && let Some((grant, wanted)) = self.edges.pop_first()
         {
             let Some(queue) = writer.mail.directory.queue(grant) else { continue };
@@ -95,7 +105,7 @@ impl ReceiptFeed {
                 .take_while(|(run, _)| *run <= wanted.through)
                 .filter(|(_, held)| held.seq > wanted.above_seq && Some(held.serial) > wanted.above_serial)
                 .map(|(run, _)| (grant, run));
-            picked.extend(runs.by_ref().take(BATCH_MAX - picked.len()));
+            picked.extend(runs.by_ref().take(count_max - picked.len()));
             self.edges.extend(runs.next().map(|(_, from)| (grant, Wanted { from, ..wanted })));
         }
         for (grant, run) in picked {

@@ -1,0 +1,13 @@
+# phone-34: after 30 days, an order under a reused key was dropped and called delivered
+
+**Found by** a reading of the code. It was shown on the device's logic, and not on the real programs, since it takes 30 days.
+
+**How it showed.** With failover on, a sender used a key again that it had forgotten, with the same text. A recipient that had been offline dropped the order as a standby's repeat, and signed for it.
+
+**Cause.** Both ends forget after 30 days, but the recipient only in a sweep, which comes after the mail that it has just collected.
+
+**Fix.** The recipient stores until when an order can be a repeat, and compares that with the time at which the new one was queued.
+
+**Test.** `receiving::an_order_under_a_key_that_its_sender_has_forgotten_is_no_repeat`.
+
+**What is left.** Ids that an earlier release has stored go only by the sweep.
