@@ -665,7 +665,7 @@ def freeze_in_a_write(net, app, is_writing):
 
 
 @heavy
-@open_bug("phone-27")
+@bug("phone-27")
 def test_members_who_have_not_joined_slow_nothing(net, control):
     net.team("hq", "ana")
     mission = "other" if control else "ridge"

@@ -19,6 +19,7 @@ mod orders;
 mod outcomes;
 mod outgoing;
 mod overdue;
+mod parked;
 mod placing;
 mod queue;
 mod receipts;
@@ -150,7 +151,7 @@ impl Outbox {
 
     /// The time has moved on, which may decide a copy that waits.
     pub(crate) fn look_again(&mut self) {
-        self.unplaced.look_again();
+        self.unplaced.look_at_the_unparked();
     }
 
     pub(crate) fn is_cancelling(&self) -> bool {

@@ -166,7 +166,7 @@ impl Outbox {
     /// The bundle with this number gets no more recipients, so it holds back nothing.
     pub(super) fn stop_addressing(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
         if self.unaddressed.remove(&number) {
-            self.unplaced.look_again();
+            self.unplaced.look_at_the_unparked();
             tx.records.delete(&records::unaddressed().number(number))?;
         }
         Ok(())

@@ -7,7 +7,8 @@ use super::bundles::{envelop, sent_bundle, wrap};
 use super::dating::{dated, latest_expiry, signed_time};
 use super::given_up::may_be_given_up;
 use super::orders::{has_left, mission_of};
-use super::unplaced::{waiting_key, waiting_list};
+use super::parked::Dates;
+use super::unplaced::waiting_key;
 use crate::directory::Directory;
 use crate::records::{CopyId, Edge, SentBundle, Waiting};
 use crate::transaction::Transaction;
@@ -56,8 +57,11 @@ impl Outbox {
     /// Places or gives up the copies that wait, if anything has happened that could decide one.
     pub(crate) fn place_waiting(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
         let passed = tx.clock.passed(tx.now);
-        for name in self.unplaced.take_due(passed) {
-            for waiting in tx.records.all(&waiting_list(tx, &name))? {
+        let mut dates = Dates::new();
+        for (name, is_routine) in self.unplaced.take_due(passed) {
+            let (copies, mut parking) = self.unparked(tx, directory, (&name, is_routine), &mut dates)?;
+            for waiting in copies {
+                parking.begin_copy();
                 // An expiry is signed for good, so it waits for authority time.
                 let sent = match dated(tx, waiting.copy.bundle)? {
                     Some(sent) => sent,
@@ -115,6 +119,9 @@ impl Outbox {
                         }
                     }
                     decision => {
+                        if has_expired || matches!(decision, Decision::AwaitJoin) && !has_ended {
+                            parking.park(&sent);
+                        }
                         if matches!(decision, Decision::AwaitCheckpoint) {
                             self.unplaced.await_checkpoint(&name);
                         }
@@ -131,7 +138,9 @@ impl Outbox {
                 }
                 self.doubts.remove(&waiting.copy);
                 tx.records.delete(&waiting_key(tx, sent.number, &waiting))?;
+                parking.end_copy();
             }
+            parking.save(tx)?;
         }
         Ok(())
     }

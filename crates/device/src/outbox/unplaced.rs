@@ -1,6 +1,6 @@
 //! Keeps track of the copies that have no position.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_names::name_key;
 use postern_wire::Time;
@@ -23,13 +23,16 @@ pub(super) struct Unplaced {
     due: BTreeSet<String>,
     next_expiry: Option<Time>,
     are_all_due: bool,
+    /// All are due but for the [parked](super::parked) copies.
+    is_routine_due: bool,
 }
 
 impl Unplaced {
-    pub(super) fn reload(&mut self, waiting: Vec<Waiting>) {
+    pub(super) fn reload(&mut self, mut waiting: Vec<Waiting>) {
+        waiting.dedup_by(|one, other| one.name == other.name);
         self.names = waiting.into_iter().map(|waiting| name_key(&waiting.name).into_owned()).collect();
         self.with_bundles = self.names.clone();
-        self.look_again();
+        self.look_at_the_unparked();
     }
 
     pub(super) fn wait(&mut self, tx: &mut Transaction, sent: &SentBundle, waiting: Waiting) -> Result<()> {
@@ -39,22 +42,29 @@ impl Unplaced {
         Ok(())
     }
 
-    /// The names to decide on, if anything has happened that could decide a copy. Each counts as done
-    /// unless it is [kept](Self::keep).
-    pub(super) fn take_due(&mut self, passed: Time) -> BTreeSet<String> {
+    /// The names to decide on, if anything has happened that could decide a copy, and whether that is only routine.
+    /// Each counts as done unless it is [kept](Self::keep).
+    pub(super) fn take_due(&mut self, passed: Time) -> BTreeMap<String, bool> {
         if self.names.is_empty() {
             self.own.clear();
         }
         let mut due = std::mem::take(&mut self.due);
-        if std::mem::take(&mut self.are_all_due) || self.next_expiry.is_some_and(|at| at <= passed) {
+        let are_all_due = std::mem::take(&mut self.are_all_due);
+        if are_all_due | std::mem::take(&mut self.is_routine_due)
+            || self.next_expiry.is_some_and(|at| at <= passed)
+        {
             (self.awaiting_checkpoint, self.with_bundles, self.next_expiry) = Default::default();
-            return std::mem::take(&mut self.names);
+            let with_occasion = |name| {
+                let is_routine = !are_all_due && !due.contains(&name);
+                (name, is_routine)
+            };
+            return std::mem::take(&mut self.names).into_iter().map(with_occasion).collect();
         }
         due.iter().for_each(|name| _ = self.awaiting_checkpoint.remove(name));
         due.iter().for_each(|name| _ = self.with_bundles.remove(name));
         due.retain(|name| self.names.remove(name));
         self.next_expiry.take_if(|_| self.names.is_empty());
-        due
+        due.into_iter().map(|name| (name, false)).collect()
     }
 
     pub(super) fn await_checkpoint(&mut self, name: &str) {
@@ -88,6 +98,10 @@ impl Unplaced {
 
     pub(super) fn look_again(&mut self) {
         self.are_all_due = true;
+    }
+
+    pub(super) fn look_at_the_unparked(&mut self) {
+        self.is_routine_due = true;
     }
 
     pub(super) fn contains(&self, name: &str) -> bool {

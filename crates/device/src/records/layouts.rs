@@ -310,6 +310,13 @@ pub(crate) struct Waiting {
     pub recalled: Option<Recalled>,
 }
 
+/// The copies for one name, up to the bundle with this number, wait for it to join unless they have expired.
+#[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Parked {
+    pub through: u64,
+    pub first_expiry: Option<Time>,
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Recalled {
     pub run: u64,

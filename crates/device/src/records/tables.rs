@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, HeldReceipt, Identity, InboxItem, Intent,
-    KnownNetwork, Label, Moment, Outcome, Outsider, Partial, Peer, Rationing, Reach, Receiving, Reminding,
-    Repeatable, Run, Sending, SentBundle, Unaddressed, Waiting,
+    KnownNetwork, Label, Moment, Outcome, Outsider, Parked, Partial, Peer, Rationing, Reach, Receiving,
+    Reminding, Repeatable, Run, Sending, SentBundle, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -97,6 +97,8 @@ tables! {
     entries = b"n": Entry;
     /// By the hash of the name's key, the bundle's number and the copy's index.
     waiting = b"w": Waiting;
+    /// By the hash of the name's key.
+    parked = b"|": Parked;
     /// By the key's hash.
     idempotency = b"y": BundleId;
     /// By bundle, for orders: the hash of the key alone, under which it is listed as well as with its mission.

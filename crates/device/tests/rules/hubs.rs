@@ -228,3 +228,31 @@ fn an_order_is_accepted_ahead_of_a_long_directory() {
         work
     });
 }
+
+#[test]
+fn bundles_that_wait_for_members_to_join_cost_a_greeting_nothing_and_still_expire_and_go() {
+    let mut hub = Hub::new(20, false);
+    let names = Vec::from_iter((0..20).map(|unit| format!("unit-{unit}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let sent = [2, 1].repeat(25).into_iter().map(|hours| hub.phone.send_for(&names, b"hold", hours * HOUR));
+    let sent = Vec::from_iter(sent);
+    let greet = |hub: &mut Hub| {
+        hub.phone.set_mode(Mode::Offline);
+        hub.phone.connect(&Authority::default(), Mode::SendOnly);
+        hub.hear(0..0, false, pb::Standing::Good);
+    };
+    greet(&mut hub);
+    hub.store.take_count();
+    greet(&mut hub);
+    let rows = hub.store.take_count();
+    assert!(rows < 500, "{rows} rows for 1,000 copies");
+
+    hub.phone.set_mode(Mode::Offline);
+    hub.phone.wait(HOUR * 3 / 2);
+    greet(&mut hub);
+    hub.phone.answer_watches();
+    let states = Vec::from_iter(sent.iter().map(|sent| hub.phone.state(*sent)));
+    assert_eq!(states, [postern_device::State::Queued, postern_device::State::Expired].repeat(25));
+    hub.hear(0..1, true, pb::Standing::Good);
+    assert_eq!(hub.phone.post_on_link().len(), 25);
+}
