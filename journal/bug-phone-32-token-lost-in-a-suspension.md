@@ -6,7 +6,7 @@
 
 **Cause.** A suspended phone's token waited in one relay's memory, to spare the disks a flood. A suspension can last for days.
 
-**Fix.** It is stored like any other. The ration of one write in 2 s bounds the flood.
+**Fix.** It is stored, under a ration of its own: one write in 2 s. With the usual ration, a flood during the suspension held up the last token after it, which `waking::the_last_of_many_tokens…` showed.
 
 **Test.** The scene `test_a_token_that_is_set_in_a_suspension_outlasts_restarts`.
 

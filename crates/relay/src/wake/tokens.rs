@@ -20,11 +20,14 @@ const WRITES: Paces = Paces {
     each: Pace { interval: Duration::from_secs(2), burst: 8 },
     all: Pace { interval: Duration::from_millis(1), burst: 4_096 },
 };
+/// Apart, so that what a device has sent during a suspension does not hold up its last token afterwards.
+const WRITES_WHILE_SUSPENDED: Paces = Paces { each: Pace { burst: 1, ..WRITES.each }, ..WRITES };
 const TRIES_A_TICK: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Tokens {
     ration: Ration,
+    ration_while_suspended: Ration,
     waiting: IdMap<DeviceId, pb::Note>,
     /// The devices in `waiting`, each once.
     line: VecDeque<DeviceId>,
@@ -78,7 +81,11 @@ impl Waking<'_> {
             return;
         }
         let must_wait = self.custody.store().room() == Room::Busy;
-        if must_wait || !tokens.ration.spend(device, WRITES, self.view.now) {
+        let (ration, paces) = match revocations.is_device_suspended(device) {
+            true => (&mut tokens.ration_while_suspended, WRITES_WHILE_SUSPENDED),
+            false => (&mut tokens.ration, WRITES),
+        };
+        if must_wait || !ration.spend(device, paces, self.view.now) {
             tokens.waiting.insert(device, note);
             return tokens.line.push_back(device);
         }
