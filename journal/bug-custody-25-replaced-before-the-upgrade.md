@@ -9,6 +9,8 @@
 **Fix.** A relay takes a grant that names an earlier phone's in place of the same edition that does not. It fetches all papers at each start. Relays are upgraded first, though, so the feed now says whether its grants
 name earlier phones, and a relay fetches everything again when that changes. Renumbering such grants would have needed a log entry and a pass over all grants.
 
+**A mistake.** At first the empty feed that answers each report counted as one of 0.3.0, so nearly every change made all relays fetch everything again. `upgrade::missions::the_missions_of_a_live_network_go_on` showed it.
+
 **Cost.** One more fetch of the directory by each relay, at the authority's upgrade. Until that is done, mail comes in the order of 0.3.0.
 
 **Scene.** `test_also_when_the_phone_was_replaced_before_the_upgrade`.

@@ -141,7 +141,8 @@ impl Following<'_> {
     }
 
     pub(crate) fn take_directory(&mut self, news: pb::Feed) -> Result<(), WireError> {
-        if self.uplink.trust.note_feed(news.names_earlier_phones) {
+        // An empty feed only shows that the link is alive, and says nothing of the authority's release.
+        if news.directory.is_some() && self.uplink.trust.note_feed(news.names_earlier_phones) {
             self.effects.push_back(Effect::DirectoryInDoubt);
             return Ok(());
         }
