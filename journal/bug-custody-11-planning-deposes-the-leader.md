@@ -13,4 +13,4 @@
 
 **Cost.** At 65,536 partitions a new relay gets its share in some twenty placements, and not in one.
 
-**Not shown.** We tried to replay the second sighting with a mission of 1,000. On a busy machine and without a release build, the `mission set --talk all` that makes the million edges had not returned after ten minutes. That was not traced.
+**Not shown.** We tried to replay the second sighting with a mission of 1,000. On a busy machine and without a release build, the `mission set --talk all` that makes the million edges had not returned after ten minutes. That build had [a mistake](bug-custody-25-replaced-before-the-upgrade.md) that made relays fetch the directory again and again.

@@ -688,7 +688,7 @@ def test_an_outsiders_waiting_bundle_is_no_order_once_he_has_joined(net, control
 
 
 @heavy
-@open_bug("custody-26")
+@bug("custody-26")
 def test_a_leaving_is_answered_while_grants_wait_for_room_on_full_disks(deploy, control):
     net = deploy(partitions=64, disks={f"{zone}-0": 200 for zone in ("north", "south", "west")})
     net.team("hq", "ana", "ben")
