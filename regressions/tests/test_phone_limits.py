@@ -1,7 +1,10 @@
-"""Wake tokens, full disks and wrong clocks, at a phone."""
+"""Wake tokens, budgets, full disks and wrong clocks, at a phone."""
 
 import contextlib
+import fcntl
 import os
+import struct
+import subprocess
 import time
 
 import pytest
@@ -116,3 +119,69 @@ def test_a_step_forward_cuts_no_validity_though_the_phones_clock_was_wrong_too(d
     net.settle()
     net.send("ana", "ben", "hello", "--valid-for", "10m", must=False)
     assert net.recv("ben").texts == ["hello"]
+
+
+@bug("phone-40")
+@pytest.mark.parametrize(("members", "budget"), [(120, 10_000), (60, 4_000)])
+def test_a_cancelled_order_does_not_stop_a_budgeted_phone(net, control, members, budget):
+    net.add("lead")
+    names = [f"p{n}" for n in range(members)]
+    net.join(net.import_devices(*(f"{name},ridge" for name in names)))
+    net.grant_all([("lead", name) for name in names] + [("p0", "lead")])
+    time.sleep(1)
+    net.dev("lead", "contacts")
+    lead = load(net, "lead")
+    order = lead.send(names, b"move at dawn", HOUR)
+    need(lead.sync(seconds(20)).is_done(), "the order was not accepted")
+    net.send_bytes("p0", "lead", 40_000)
+    if not control:
+        lead.cancel(order.id, seconds(0))  # as when it is out of coverage: `pending`
+        lead.go_offline()
+    photo, got, traffic = lead.send(["p0"], os.urandom(40_000), HOUR), 0, []
+    for _ in range(100):
+        before = lead.status().traffic_bytes
+        result = lead.sync(seconds(8), budget)
+        traffic.append(lead.status().traffic_bytes - before)
+        got += len(bundles(lead))
+        if result.is_done():
+            break
+        time.sleep(0.3)
+    state, cancelled = lead.deliveries(photo.id)[0].state.name, {it.state.name for it in lead.deliveries(order.id)}
+    print(len(traffic), "syncs; photo", state, "; collected", got, "; order", cancelled, traffic[:5], traffic[-1])
+    assert (state, got) == ("ACCEPTED", 1)
+
+
+SHUT_DOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+
+
+@open_bug("phone-41")
+def test_a_wiped_folder_can_join_after_a_power_cut(net, control):
+    home, image = net.home("ana"), net.root / "disk"
+    home.mkdir(parents=True)
+    subprocess.run(
+        f"truncate -s 64M {image}; mkfs.ext4 -q {image}; mount -o loop {image} {home}", shell=True, check=True
+    )
+    net.mounts.append(home)
+    net.add("ana")
+    net.dev("ana", "wipe", "--yes")
+    if not control:
+        folder = os.open(home, os.O_RDONLY)
+        fcntl.ioctl(folder, SHUT_DOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(folder)
+    subprocess.run(f"umount {home}; mount -o loop {image} {home}", shell=True, check=True)
+    joined = net.dev("ana", "join", net.invite("bo"), must=False)
+    assert joined.code == 0, joined
+
+
+@open_bug("phone-42")
+def test_a_sync_that_has_spent_its_budget_hangs_up(net, control):
+    names = [f"p{n}" for n in range(20)]
+    net.add("lead")
+    net.join(net.import_devices(*(f"{name},ridge" for name in names)))
+    net.grant_all([("lead", name) for name in names])
+    net.dev("lead", "contacts")
+    lead, results = load(net, "lead"), []
+    lead.send(names, os.urandom(60_000), HOUR)
+    while not (result := lead.sync(seconds(8), 30_000 if control else 10_000)).is_done() and len(results) < 30:
+        results.append(result)
+    assert all(it.is_out_of_bytes() for it in results), [str(it) for it in results]
