@@ -485,7 +485,7 @@ def test_grants_deliver_after_the_time_is_set_back(deploy, control):
     assert net.recv("ben").texts == ["hello"]
 
 
-@open_bug("restore-11")
+@bug("restore-11")
 def test_a_grant_from_before_the_time_was_set_back_lasts_no_longer_than_it_was_to(deploy, control):
     net = deploy(partitions=16, start=False)
     machines = Machines(net, *net.nodes, *RELAYS)
@@ -497,6 +497,35 @@ def test_a_grant_from_before_the_time_was_set_back_lasts_no_longer_than_it_was_t
     time.sleep(7)
     net.op("authority", "confirm-time")
     assert max(grant["expires_at"] for grant in net.op("grant", "list").records) / 1000 <= time.time() + 86_400 + 60
+
+
+@bug("restore-33")
+@pytest.mark.parametrize("then", ["move", "regrant", "broken"])
+def test_acts_from_before_the_time_was_set_back_count_as_earlier(deploy, control, then):
+    net = deploy(partitions=8, start=False)
+    machines = Machines(net, *net.nodes, *RELAYS)
+    machines.shift_clocks(-5 * 3600 if control else 5 * 3600)
+    net.found()
+    net.first_relays(RELAYS)
+    net.add("ana", "ben")
+    net.grant("ana", "ben", "5d")
+    net.send("ana", "ben", "first", "--valid-for", "2d")
+    if then == "regrant":
+        net.op("mission", "move", "ridge", "dam", "ben", "--yes")
+    machines.shift_clocks(0)
+    time.sleep(7)
+    net.op("authority", "confirm-time")
+    time.sleep(12)
+    net.settle()
+    if then == "broken":
+        net.replace_phone("ana", "ana2", "--broken")
+        assert net.recv("ben").texts == ["first"]
+    elif then == "regrant":
+        net.grant("ana", "ben", "6d")
+        assert net.op("grant", "renew", "--expiring", "7d").last["renewed"] == 1
+    else:
+        net.op("mission", "move", "ridge", "dam", "ben", "--yes")
+        assert net.op("grant", "renew", "--expiring", "7d").last["renewed"] == 0
 
 
 @bug("restore-12")

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::clearances::Clearance;
 use super::deferred::DeferredRequest;
-use super::directory::{Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule};
+use super::directory::{
+    Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule, Setback,
+};
 use super::keys::NextKey;
 use super::lags::Lag;
 use super::operators::{Issue, Operator};
@@ -240,4 +242,5 @@ pub(crate) enum Change {
     /// The first of those has been carried out or refused.
     EndDeferred,
     NoteLag(Lag),
+    SetBack(Setback),
 }

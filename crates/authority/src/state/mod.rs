@@ -128,6 +128,7 @@ pub(crate) struct Version4 {
     earlier_issues: EarlierIssues,
     deferred: Deferred,
     lags: Vec<Lag>,
+    dates: Dates,
 }
 
 impl Image {
@@ -166,6 +167,7 @@ impl State {
         let mut revocations = Revocations::open(image.revocations, image.recovered_revocations);
         revocations.testimony_parts = image.version_4.testimony_parts;
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
+        directory.dates = image.version_4.dates;
         directory.joinings = image.version_4.joinings;
         directory.earlier_issues = image.version_4.earlier_issues;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
@@ -234,6 +236,7 @@ impl State {
                 earlier_issues: self.directory.earlier_issues.clone(),
                 deferred: self.deferred.clone(),
                 lags: self.lags.clone(),
+                dates: self.directory.dates.clone(),
             },
         }
     }
@@ -413,6 +416,9 @@ impl State {
                 released::upgrade(self);
             }
             Change::WitnessCommits => self.witness_commits(),
+            Change::SetBack(step) => {
+                directory.set_back(*step, (1..).map_while(|number| Some(revocations.get(number)?.issue.at)))
+            }
             Change::NoteLag(lag) => self.lags.push(*lag),
             Change::NoteLeavers(notes) => notes.iter().for_each(|(device, by)| self.note_leaver(device, *by)),
             Change::Close => restore.close(),

@@ -142,7 +142,7 @@ impl<'t> Call<'_, 't> {
     }
 
     pub(super) fn issue(&self) -> Issue {
-        Issue { by: self.operator, at: self.time().late }
+        Issue { by: self.operator, at: self.state().directory.dates().fresh(self.time().late) }
     }
 
     /// How long until senders can tell that what they queue comes after this revocation.
@@ -362,7 +362,7 @@ impl<'t> Call<'_, 't> {
 
     fn audit_entry(&self, action: &str, subject: String, reason: &str) -> AuditEntry {
         AuditEntry {
-            at: self.time().late,
+            at: self.issue().at,
             operator: self.state().operators.name(self.operator).to_owned(),
             action: action.to_owned(),
             subject,

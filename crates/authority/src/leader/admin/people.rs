@@ -115,9 +115,10 @@ pub(super) fn doubt_of_return(
     }
     let phone = &directory.devices()[known];
     let left_at = |mission| Some(state.revocations.get(leavings.number_of(known, mission)?)?.issue.at);
-    let left_at = leavings.former_missions(known).filter_map(left_at).max();
-    let is_new_phone = left_at.is_some_and(|at| at < phone.issue.at);
-    let is_rehired = row.hired_at.zip(left_at).is_some_and(|(hired, left)| hired > left);
+    let left_at =
+        leavings.former_missions(known).filter_map(left_at).map(|at| directory.dates().moment(at)).max();
+    let is_new_phone = left_at.is_some_and(|at| at < directory.dates().moment(phone.issue.at));
+    let is_rehired = row.hired_at.zip(left_at).is_some_and(|(hired, left)| hired > left.at);
     let is_unused = phone.keys.is_none() && phone.invite_expiry < now;
     if row.last_cell == Some(LastCell::Status) || row.lacks_status {
         let (cause, advice) = match row.lacks_status {

@@ -221,7 +221,9 @@ fn cut_off_at(state: &State, phone: DeviceIndex) -> Option<Time> {
 fn has_loss_since(state: &State, time: Time) -> bool {
     use MeasureKind::{RevokeDevice, RevokeOperator, SuspendDevice};
     let all = (1..=state.revocations.latest()).rev().filter_map(|number| state.revocations.get(number));
-    let mut measures = all.take_while(|it| it.issue.at >= time).flat_map(|it| it.measures());
+    let mut measures = all
+        .take_while(|it| state.directory.dates().moment(it.issue.at).at >= time)
+        .flat_map(|it| it.measures());
     measures.any(|it| matches!(it.kind(), RevokeDevice | RevokeOperator | SuspendDevice))
 }
 
@@ -264,7 +266,7 @@ fn releasable(
     let is_freed_further = |grant: &GrantIndex| released_before(state, *grant) > Some(before);
     if !device.restriction.is_revoked() && edges.is_empty() {
         refusal("is not revoked, and no report of it is held for someone who has stayed")
-    } else if device.issue.at > before && earlier().is_some() {
+    } else if directory.dates().moment(device.issue.at).at > before && earlier().is_some() {
         refusal("had no phone at that time")
     } else if edges.is_empty() {
         refusal("has no quarantined edge")
@@ -292,5 +294,5 @@ fn senders(state: &State, holder: DeviceIndex) -> impl Iterator<Item = DeviceInd
 }
 
 fn revoked_at(state: &State, number: u64) -> Option<Time> {
-    state.revocations.get(number).map(|revocation| revocation.issue.at)
+    state.revocations.get(number).map(|revocation| state.directory.dates().moment(revocation.issue.at).at)
 }

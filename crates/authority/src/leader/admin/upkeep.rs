@@ -3,12 +3,12 @@
 mod rotation;
 
 use postern_admin::{Error, ErrorKind, Response};
-use postern_wire::{Time, TimeBounds};
+use postern_wire::{Hash, RequestId, Time, TimeBounds};
 
 use super::call::{Call, Outcome, done};
 use super::check;
 use crate::clock::Clock;
-use crate::state::{Change, Lag};
+use crate::state::{Change, Cut, Lag, Setback};
 pub(super) use rotation::rotate_signer;
 
 pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
@@ -29,9 +29,38 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     let step = (i128::from(time.early.0) - i128::from(call.time().early.0)) / 1000;
     // After an outage the time was unknown, and nothing was stamped by it.
     let lag = call.reign.timekeeping().clock().and_then(|old| Lag::between(old.at(call.turn.now), time));
+    let old = call.time();
     call.reign.set_clock(call.turn, clock);
     let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
-    let changes = lag.map(Change::NoteLag).into_iter().chain([audit]).collect();
+    let mut changes = Vec::from_iter(lag.map(Change::NoteLag).into_iter().chain([audit]));
+    if time.late < old.early {
+        changes.extend(set_back(call, Setback { from: old.late, to: time.early }));
+    }
     // A repeat would bear a time that has grown old, and be refused.
     call.log(changes, |call| call.confirm_if_possible(|_| done(Response::Done)))
+}
+
+/// A grant that is dated in the future has its end from the wrong time too, so that is moved by the step.
+fn set_back(call: &Call, step: Setback) -> Vec<Change> {
+    const REASON: &str = "granted while the time was ahead";
+    let (directory, now) = (&call.state().directory, call.time());
+    let misdated = directory.grants().indexed().filter(|(index, grant)| {
+        directory.dates().moment(grant.issue.at).at > now.late
+            && directory.grants().explicit_until(*index) == grant.not_after
+            && directory.edges().is_latest(*index)
+    });
+    let cuts = misdated.map(|(index, grant)| {
+        let until = Time(grant.not_after.0.saturating_sub(step.from.0 - step.to.0));
+        Cut { grant: index, until: Some(until), only_if_withdrawn: false }
+    });
+    let cuts = Vec::from_iter(cuts.filter(|cut| directory.loss(*cut, now.early).is_some()));
+    let mut changes = vec![Change::SetBack(step)];
+    if !cuts.is_empty() {
+        let [from, to] = [step.from, step.to].map(|time| time.0.to_be_bytes());
+        let request = RequestId(Hash::of(&[b"postern/1/setback", &from, &to]).first_half());
+        let audit = call.audit_of_revocation(request, "shorten", check::count(cuts.len(), "edge"), REASON);
+        let order = call.bare_order(request, Vec::new(), REASON);
+        changes.extend([Change::SyncGrants { cuts, order, now: now.early }, audit]);
+    }
+    changes
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_wire::{GrantId, pb};
 
+use super::dates::Dates;
 use super::devices::Devices;
 use super::grants::Grants;
 use super::holds::Holds;
@@ -30,11 +31,12 @@ pub(crate) struct Edges<'a> {
     devices: &'a Devices,
     grants: &'a Grants,
     holds: &'a Holds,
+    dates: &'a Dates,
 }
 
 impl<'a> Edges<'a> {
-    pub(super) fn new(devices: &'a Devices, grants: &'a Grants, holds: &'a Holds) -> Self {
-        Self { devices, grants, holds }
+    pub(super) fn new(devices: &'a Devices, grants: &'a Grants, holds: &'a Holds, dates: &'a Dates) -> Self {
+        Self { devices, grants, holds, dates }
     }
 
     pub(crate) fn edge(self, sender: DeviceIndex, recipient: DeviceIndex) -> Edge {
@@ -190,7 +192,9 @@ impl<'a> Edges<'a> {
     pub(crate) fn earlier_phones_grant(self, index: GrantIndex) -> Option<GrantId> {
         let Grant { sender, recipient, .. } = self.grants[index];
         // After a restore, indexes are in the order in which cards came back.
-        let rank = |phone: DeviceIndex| (self.devices[phone].holds_name, self.devices[phone].issue.at, phone);
+        let rank = |phone: DeviceIndex| {
+            (self.devices[phone].holds_name, self.dates.moment(self.devices[phone].issue.at), phone)
+        };
         let others = self.grants_between(sender, recipient).map(|other| &self.grants[other]);
         let earlier =
             others.filter(|grant| grant.recipient == recipient && rank(grant.sender) < rank(sender));

@@ -340,8 +340,9 @@ impl Directory {
         for rules::RuledEdge { ends, known, due, .. } in self.ruled_edges(device, now).collect::<Vec<_>>() {
             let Some((not_after, issue)) = due else { continue };
             // A renewal must not hide who granted the edge since.
-            let earlier =
-                known.map(|known| self.grants()[known].issue).filter(|earlier| earlier.at >= issue.at);
+            let earlier = known
+                .map(|known| self.grants()[known].issue)
+                .filter(|earlier| self.dates.moment(earlier.at) >= self.dates.moment(issue.at));
             let term = Term { not_after, explicit_until: Time(0) };
             match known.filter(|_| self.devices[ends.0].restriction.is_revoked()) {
                 Some(released) => self.renew(released, term, earlier.unwrap_or(issue)),

@@ -37,7 +37,7 @@ impl Directory {
 
     pub(super) fn add_earlier_issues(&mut self, grant: GrantIndex, mut issues: Vec<Issue>) {
         issues.extend(self.issues(grant));
-        issues.sort_by_key(|it| (it.at, it.by));
+        issues.sort_by_key(|it| (self.dates.moment(it.at), it.by));
         issues.dedup();
         let is_kept = |(at, issue): &(usize, &Issue)| {
             **issue != self.grants[grant].issue

@@ -93,9 +93,10 @@ impl Outlook {
                 .any(|footing| self.is_suspended(directory, footing));
             // Where nothing says whether she led, the edge shows it: it was open until she left, and all else is the same.
             let has_led = |rule: &Rule| {
-                leaving
-                    .has_led
-                    .unwrap_or(leaving.number == hold.number && own.issue.at.max(rule.issue.at) < hold.since)
+                let is_older = |date| directory.dates.moment(date) < directory.dates.moment(hold.since);
+                leaving.has_led.unwrap_or(
+                    leaving.number == hold.number && is_older(own.issue.at) && is_older(rule.issue.at),
+                )
             };
             let rule =
                 self.rule(directory, mission).filter(|rule| rule.lets_talk(own.leads || has_led(rule)));

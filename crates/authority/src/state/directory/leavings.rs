@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use postern_wire::{DeviceId, MissionTag, Time};
 use serde::{Deserialize, Serialize};
 
+use super::dates::Dates;
 use super::devices::Devices;
 use super::holds::{Holds, Leaving, ROSTER, RULE};
 use super::missions::{LONG_LIST, Missions, Move, Part};
@@ -24,6 +25,7 @@ pub(crate) struct Leavings<'a> {
     pub(super) devices: &'a Devices,
     pub(super) missions: &'a Missions,
     pub(super) holds: &'a Holds,
+    pub(super) dates: &'a Dates,
 }
 
 impl Leavings<'_> {
@@ -125,7 +127,9 @@ impl Leavings<'_> {
             Some(_) if !grant.restriction.is_revoked() => self.parting(end, other).is_some(),
             _ => {
                 !self.share_mission(end, other)
-                    && self.partings(end, other).any(|it| it.since >= grant.issue.at)
+                    && self
+                        .partings(end, other)
+                        .any(|it| self.dates.moment(it.since) >= self.dates.moment(grant.issue.at))
             }
         };
         let has_left = |&(end, other): &(DeviceIndex, DeviceIndex)| {

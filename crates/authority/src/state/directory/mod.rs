@@ -1,11 +1,12 @@
 //! Devices, grants and missions.
 //!
-//! `devices`, `grants`, `missions`, `holds`, `imports`, `numbers` and `history` each keep their own state. `edges`,
+//! `devices`, `grants`, `missions`, `holds`, `dates`, `imports`, `numbers` and `history` each keep their own state. `edges`,
 //! `leavings`, `rules`, `last_reports`, `cuts` and `difference` only read. What changes several parts at once is a method of [`Directory`]:
 //! here, or in `issue`, `restrict`, `dossier`, `long_lists` and `adopt`.
 
 mod adopt;
 mod cuts;
+mod dates;
 mod devices;
 mod difference;
 mod dossier;
@@ -36,6 +37,7 @@ use postern_seal::NamesKey;
 use postern_wire::{Partition, Time};
 
 pub(crate) use cuts::{Cut, Loss};
+pub(crate) use dates::{Dates, Setback};
 use devices::Devices;
 pub(crate) use difference::{Difference, Rearrangement};
 pub(crate) use dossier::LOST_MISSION;
@@ -63,6 +65,7 @@ pub(crate) struct Directory {
     holds: Holds,
     pub imports: Imports,
     pub(super) joinings: Joinings,
+    pub(super) dates: Dates,
     pub(super) earlier_issues: EarlierIssues,
     numbers: Numbers,
     history: History,
@@ -88,6 +91,7 @@ impl Directory {
             missions: Missions::open(&records, &added, names),
             holds: Holds::default(),
             joinings: Joinings::default(),
+            dates: Dates::default(),
             earlier_issues: EarlierIssues::default(),
             unwritten_lists: BTreeSet::new(),
             is_replaying_release: false,
@@ -141,11 +145,11 @@ impl Directory {
     }
 
     pub(crate) fn edges(&self) -> Edges<'_> {
-        Edges::new(&self.devices, &self.grants, &self.holds)
+        Edges::new(&self.devices, &self.grants, &self.holds, &self.dates)
     }
 
     pub(crate) fn leavings(&self) -> Leavings<'_> {
-        Leavings { devices: &self.devices, missions: &self.missions, holds: &self.holds }
+        Leavings { devices: &self.devices, missions: &self.missions, holds: &self.holds, dates: &self.dates }
     }
 
     pub(crate) fn numbers(&self) -> &Numbers {

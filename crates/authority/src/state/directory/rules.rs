@@ -317,7 +317,9 @@ impl Outlook {
             let to = self.membership(directory, ends[1], from.mission)?;
             let rule = self.rule(directory, from.mission)?;
             let may_talk = rule.lets_talk(from.leads || to.leads);
-            let issue = [rule.issue, from.issue, to.issue].into_iter().max_by_key(|issue| issue.at)?;
+            let issue = [rule.issue, from.issue, to.issue]
+                .into_iter()
+                .max_by_key(|issue| directory.dates.moment(issue.at))?;
             let is_suspended = |footing| self.is_suspended(directory, footing);
             let mut footings = ends
                 .into_iter()
@@ -410,7 +412,7 @@ impl Directory {
         let mut edge = RuledEdge { ends, known, due: None, next: NEVER };
         let limit = known.and_then(|known| self.recovered_limit(&self.grants[known]));
         let permits = Outlook::PRESENT.permits_between(self, ends.0, ends.1).map(|permit| {
-            let limit = limit.filter(|it| permit.issue.at <= it.since);
+            let limit = limit.filter(|it| self.dates.moment(permit.issue.at) <= self.dates.moment(it.since));
             Permit { until: limit.map_or(permit.until, |it| it.end.min(permit.until)), ..permit }
         });
         for permit in permits.filter(|it| now < it.until) {
@@ -418,7 +420,11 @@ impl Directory {
             match permit.renewal(not_after) {
                 Some(due) if due > now => edge.next = edge.next.min(due),
                 Some(_) => {
-                    edge.due = edge.due.into_iter().chain([offer]).max_by_key(|(end, issue)| (*end, issue.at))
+                    edge.due = edge
+                        .due
+                        .into_iter()
+                        .chain([offer])
+                        .max_by_key(|(end, issue)| (*end, self.dates.moment(issue.at)))
                 }
                 None => {}
             }

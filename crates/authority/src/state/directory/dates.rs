@@ -1,0 +1,98 @@
+//! The order of operators' acts, which their dates no longer give once the time has been set back.
+//!
+//! Dates are signed, and stay as they are. So each step notes the ones that it leaves in the future.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use postern_wire::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Directory, GrantIndex};
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Setback {
+    /// The latest that the time was thought to be.
+    pub from: Time,
+    /// The earliest that it was.
+    pub to: Time,
+}
+
+/// Compares as the acts have followed each other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    /// The act's date, or the time of the step that has left that in the future.
+    pub at: Time,
+    turn: usize,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Dates {
+    setbacks: Vec<Setback>,
+    overtaken: Arc<BTreeMap<Time, Moment>>,
+}
+
+impl Dates {
+    pub(crate) fn moment(&self, date: Time) -> Moment {
+        self.overtaken.get(&date).copied().unwrap_or(Moment { at: date, turn: u32::MAX as usize })
+    }
+
+    /// The date for a new act, which must not be taken for one from before a step.
+    pub(crate) fn fresh(&self, mut now: Time) -> Time {
+        while self.overtaken.contains_key(&now) {
+            now = now + Duration::from_millis(1);
+        }
+        now
+    }
+
+    /// The latest that the network's time has been since the act of that date.
+    pub(crate) fn peak_since(&self, date: Time, now: Time) -> Time {
+        let later = self.setbacks.iter().filter(|step| self.moment(date).at <= step.to);
+        later.map(|step| step.from).fold(now, Time::max)
+    }
+
+    fn set_back(&mut self, step: Setback, dates: impl Iterator<Item = Time>) {
+        let all = dates.chain(self.overtaken.keys().copied()).map(|date| (self.moment(date), date));
+        let ahead = BTreeSet::from_iter(all.filter(|(moment, _)| moment.at >= step.to));
+        let moments =
+            ahead.into_iter().enumerate().map(|(turn, (_, date))| (date, Moment { at: step.to, turn }));
+        Arc::make_mut(&mut self.overtaken).extend(moments);
+        self.setbacks.push(step);
+    }
+}
+
+impl Directory {
+    pub(crate) fn dates(&self) -> &Dates {
+        &self.dates
+    }
+
+    pub(in crate::state) fn set_back(&mut self, step: Setback, revocations: impl Iterator<Item = Time>) {
+        let of_grants = (0..self.grants.len() as GrantIndex).flat_map(|grant| self.issues(grant));
+        let of_devices = self.devices.indexed().flat_map(|(index, device)| {
+            self.missions.memberships(index).iter().map(|it| it.issue).chain([device.issue])
+        });
+        let of_rules = self.missions.in_use().filter_map(|it| Some(self.missions[it].rule?.issue));
+        let issues = of_grants.chain(of_devices).chain(of_rules);
+        let mut dates = self.dates.clone();
+        dates.set_back(step, issues.map(|it| it.at).chain(revocations));
+        self.dates = dates;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn acts_keep_their_order_across_two_steps() {
+        let (mut dates, acts) = (Dates::default(), [10, 900, 950, 510, 520, 110].map(Time));
+        dates.set_back(Setback { from: Time(1000), to: Time(500) }, acts[..3].iter().copied());
+        dates.set_back(Setback { from: Time(600), to: Time(100) }, acts[..5].iter().copied());
+        assert!(acts.is_sorted_by(|one, next| dates.moment(*one) < dates.moment(*next)));
+        assert!(dates.moment(dates.fresh(Time(900))) > dates.moment(Time(950)));
+        assert_eq!(dates.peak_since(Time(900), Time(120)), Time(1000));
+        assert_eq!(dates.peak_since(Time(110), Time(120)), Time(120));
+        assert_eq!(dates.peak_since(Time(900), Time(2000)), Time(2000));
+    }
+}
