@@ -10,9 +10,8 @@
 
 **Test.** `a_grant_from_before_the_time_was_set_back_delivers`, in the relay's logic tests.
 
-**What is left.** Such a grant ends at the time that it shows, which is later than its operator meant by the size of the step.
-`test_a_grant_from_before_the_time_was_set_back_lasts_no_longer_than_it_was_to` is expected to fail.
+**Its end.** Such a grant also ended late by the size of the step. `confirm-time` now shortens by the step each explicit grant that is dated in the future, in one revocation.
+A grant does not record whether it was made for a length or until a date, so one of the second kind ends early, which is the safe side.
+The test is `test_a_grant_from_before_the_time_was_set_back_lasts_no_longer_than_it_was_to`.
 
-**What was weighed, and not built.** `confirm-time` could shorten grants by its step. But nothing says since when the time was wrong: it may have come from the founding, a confirmation, a reboot or fast clocks.
-Shortening all grants would stop mail under those that were right. Only those that are dated in the future are surely wrong, and a grant does not record whether it was made for a length or until a date, which the step must not move.
-So an exact fix is not possible, and a partial one needs that bit in every stored grant.
+**What is left.** Nothing says since when the time was wrong, and shortening all grants would stop mail under those that were right. So a grant whose date has passed by the time of the correction still ends late. So does a rule's end.

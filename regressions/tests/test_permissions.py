@@ -272,6 +272,32 @@ def release_ana(net, must=True):
     return net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", must=must)
 
 
+@bug("permit-46")
+@pytest.mark.parametrize("action", ["revoke", "suspend"])
+@pytest.mark.parametrize(
+    "stop", [("revoke", "--device", "ana"), ("mission", "leave", "ridge", "ana")], ids=["lost", "left"]
+)
+def test_issued_by_takes_back_a_release(net, control, action, stop):
+    net.team("hq", "ana")
+    stolen = net.add_operator("laptop", "admin")
+    net.send("ana", "hq", "report")
+    time.sleep(3)
+    lost = utc(time.time())
+    time.sleep(2)
+    net.send("ana", "hq", "forged")
+    time.sleep(2)
+    net.op(*stop, "--yes")
+    release = ("quarantine", "release", "--device", "ana", "--yes", "--before")
+    net.op(*release, lost)
+    if not control:
+        net.op(*release, "now", key=stolen)
+    net.op("operator", "revoke", "laptop", "--yes")
+    net.op(action, "--issued-by", "laptop", "--yes", must=False)
+    assert net.recv("hq").texts == ["report"]
+    release_ana(net)
+    assert net.recv("hq").texts == ["forged"]
+
+
 @bug("permit-7")
 def test_a_release_does_not_reach_a_demoted_lead(net, control):
     net.enrol("device,mission,lead", "hq,ridge,yes", "max,ridge,yes", "ana,ridge,no")

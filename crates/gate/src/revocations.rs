@@ -129,6 +129,10 @@ impl RevocationList {
 impl Sets {
     fn apply(&mut self, measure: &pb::Measure, revocation: &pb::Revocation) {
         let (ids, at) = (subjects(measure), Time(revocation.issued_at));
+        let release = |before: &mut Time| {
+            let bound = if measure.is_withdrawal { Time::min } else { Time::max };
+            *before = bound(*before, Time(measure.before));
+        };
         match measure.kind() {
             MeasureKind::RevokeDevice => self.revoked_devices.extend(ids.map(DeviceId)),
             MeasureKind::RevokeGrant | MeasureKind::DiscardQuarantine => {
@@ -139,16 +143,12 @@ impl Sets {
             MeasureKind::ResumeDevice => ids.for_each(|id| _ = self.suspended_devices.remove(&DeviceId(id))),
             MeasureKind::ResumeGrant => ids.for_each(|id| _ = self.suspended_grants.remove(&GrantId(id))),
             MeasureKind::ReleaseQuarantine => {
-                for id in ids {
-                    let before = self.released_before.entry(GrantId(id)).or_default();
-                    *before = Time(measure.before).max(*before);
-                }
+                ids.for_each(|id| release(self.released_before.entry(GrantId(id)).or_default()))
             }
             MeasureKind::HoldGrant => self.held_grants.extend(ids.map(|id| (GrantId(id), Time(0)))),
             MeasureKind::ReopenGrant => ids.for_each(|id| _ = self.held_grants.remove(&GrantId(id))),
             MeasureKind::ReleaseHeld => {
                 for id in ids {
-                    let release = |before: &mut Time| *before = Time(measure.before).max(*before);
                     self.held_grants.entry(GrantId(id)).and_modify(release);
                 }
             }

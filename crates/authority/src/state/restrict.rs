@@ -26,8 +26,8 @@ pub(crate) fn closes(measure: &pb::Measure) -> bool {
         RevokeDevice | RevokeGrant | RevokeRelay | RevokeOperator => true,
         SuspendDevice | SuspendGrant => !measure.lifts_cause,
         DiscardQuarantine | LeaveMission | HoldGrant | LimitGrant | Unspecified => true,
-        ResumeDevice | ResumeGrant | ReleaseQuarantine | ReturnToMission | ReopenGrant | ReleaseHeld
-        | ReleaseUntagged => false,
+        ReleaseQuarantine | ReleaseHeld => measure.is_withdrawal,
+        ResumeDevice | ResumeGrant | ReturnToMission | ReopenGrant | ReleaseUntagged => false,
     }
 }
 
@@ -39,7 +39,9 @@ impl State {
         let mut order = order.clone();
         // A phone that is called broken may have been reported stolen a moment before.
         if order.measures.iter().any(|measure| self.revokes_restricted_device(&measure.0)) {
-            order.measures.retain(|measure| measure.0.kind() != MeasureKind::ReleaseQuarantine);
+            order
+                .measures
+                .retain(|measure| measure.0.kind() != MeasureKind::ReleaseQuarantine || closes(&measure.0));
         }
         for Proto(measure) in &mut order.measures {
             let ends_explicit_term = measure.kind() == MeasureKind::LimitGrant && measure.is_withdrawal;

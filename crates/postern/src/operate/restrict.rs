@@ -163,7 +163,7 @@ fn describe(hit: &Restricted) -> String {
     }
     if hit.undone > 0 {
         let (total, names) = (count(hit.undone, "change"), human::some_of(&hit.undone_names, hit.undone));
-        text += &format!("\nAlso {total} that the key made to missions:\n  {names}");
+        text += &format!("\nAlso {total} that the key made:\n  {names}");
     }
     if hit.held > 0 {
         text += &format!("\nThat holds {} besides, which nothing else permits.", count(hit.held, "edge"));

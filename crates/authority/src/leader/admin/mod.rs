@@ -35,6 +35,7 @@ mod quarantine;
 mod queue;
 mod rearrange;
 mod relays;
+mod releases;
 mod renew;
 mod reopening;
 mod replace;

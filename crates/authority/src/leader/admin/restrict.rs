@@ -8,6 +8,7 @@ use postern_wire::{Hash, RequestId, pb};
 
 use super::call::{Call, Outcome, done, when};
 use super::custodians::count_waiting;
+use super::releases::Releases;
 use super::revocations::{describe, describe_request};
 use super::selection::{
     Selected, Subject, cause_of_operator, check_as_shown, check_none_revoked, check_subject_count,
@@ -73,7 +74,8 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
     let undoing = Undoing::of(state, &selection, action);
-    let undone = undoing.describe(state);
+    let releases = Releases::of(state, &selection, action);
+    let undone = Vec::from_iter(undoing.describe(state).into_iter().chain(releases.describe(state)));
     let (name, kinds) = match action {
         Action::Revoke => ("revoke", [MeasureKind::RevokeDevice, MeasureKind::RevokeGrant]),
         Action::Suspend => ("suspend", [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant]),
@@ -90,6 +92,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if let Some(name) = &selection.issued_by {
         let suspension = measure(MeasureKind::SuspendGrant, suspended.iter().map(|(id, _)| *id));
         measures.push(pb::Measure { cause: cause_of_operator(state, name), ..suspension });
+        measures.extend(releases.withdrawals());
     }
     let mut still_closed =
         if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
@@ -127,7 +130,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         return answer(call, request, summary);
     }
 
-    let is_empty = devices.is_empty() && grants.is_empty() && suspended.is_empty() && undoing.is_empty();
+    let is_empty = devices.is_empty() && grants.is_empty() && suspended.is_empty() && undone.is_empty();
     // A suspension goes on without the revoked: they get nothing anyway, and the others must not wait.
     if action == Action::Resume || is_empty {
         check_none_revoked(state, &selection.targets)?;
@@ -146,6 +149,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     check_as_shown(shown, summary.fingerprint)?;
     let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
     if undoing.is_empty()
+        && releases.is_empty()
         && suspended.is_empty()
         && restrictions().all(|restriction| restriction.is_revoked())
     {

@@ -163,6 +163,13 @@ impl Grants {
         Arc::make_mut(&mut self.released_before).remove(&grant);
     }
 
+    /// Of what reached a relay from `before` on.
+    pub(super) fn withdraw_release(&mut self, grant: GrantId, before: Time) {
+        let released = Arc::make_mut(&mut self.released_before);
+        let left = released.remove(&grant).min(Some(before)).filter(|it| *it > Time(0));
+        released.extend(left.map(|it| (grant, it)));
+    }
+
     pub(super) fn release(&mut self, grant: GrantId, before: Time) {
         let released = Arc::make_mut(&mut self.released_before).entry(grant).or_default();
         *released = before.max(*released);

@@ -129,7 +129,12 @@ impl Holds {
             MeasureKind::ReleaseHeld => {
                 let before = Some(Time(measure.before));
                 for grant in grants {
-                    let release = |hold: &mut Hold| hold.released_before = hold.released_before.max(before);
+                    let release = |hold: &mut Hold| {
+                        hold.released_before = match measure.is_withdrawal {
+                            true => hold.released_before.min(before).filter(|it| *it > Time(0)),
+                            false => hold.released_before.max(before),
+                        }
+                    };
                     self.grants.entry(grant).and_modify(release);
                 }
             }

@@ -1,0 +1,76 @@
+//! The releases that `--issued-by` takes back. Left as they are, they would deliver what a stolen phone has sent.
+//!
+//! The bundles are kept, and what other keys have released stays so.
+
+use std::collections::BTreeMap;
+
+use postern_admin::{Action, Selection};
+use postern_wire::pb::MeasureKind::{self, HoldGrant, ReleaseHeld, ReleaseQuarantine};
+use postern_wire::{GrantId, Time, pb};
+
+use super::selection::was_issued;
+use crate::state::{State, measure, subjects};
+
+/// For each of the key's releases, how far others have released the same grant.
+#[derive(Default)]
+pub(super) struct Releases(BTreeMap<(MeasureKind, GrantId), Time>);
+
+impl Releases {
+    pub(super) fn of(state: &State, selection: &Selection, action: Action) -> Self {
+        if selection.issued_by.is_none() || action == Action::Resume {
+            return Self::default();
+        }
+        let (is_hit, mut trusted) = (was_issued(state, selection), BTreeMap::<_, Time>::new());
+        for revocation in (1..).map_while(|number| state.revocations.get(number)) {
+            for measure in revocation.measures().iter() {
+                let (kind, before) = (measure.kind(), Time(measure.before));
+                let grants = subjects(measure).map(GrantId);
+                if kind == HoldGrant {
+                    grants.for_each(|grant| _ = trusted.remove(&(ReleaseHeld, grant)));
+                } else if matches!(kind, ReleaseQuarantine | ReleaseHeld) {
+                    for grant in grants {
+                        let until = trusted.entry((kind, grant)).or_default();
+                        if measure.is_withdrawal {
+                            *until = before.min(*until);
+                        } else if !is_hit(&revocation.issue) {
+                            *until = before.max(*until);
+                        }
+                    }
+                }
+            }
+        }
+        let (grants, holds) = (state.directory.grants(), state.directory.holds());
+        trusted.retain(|&(kind, grant), until| {
+            let present = match kind {
+                ReleaseHeld => holds.on(grant).and_then(|hold| hold.released_before),
+                _ => grants.released_before(grant),
+            };
+            present > Some(*until) && !state.revocations.is_discarded(grant)
+        });
+        Self(trusted)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn describe(&self, state: &State) -> impl Iterator<Item = String> {
+        let (grants, devices) = (state.directory.grants(), state.directory.devices());
+        self.0.keys().filter_map(|(_, id)| grants.by_id(*id)).map(move |grant| {
+            let [from, to] = [grants[grant].sender, grants[grant].recipient].map(|end| &devices[end].name);
+            format!("the release of {from}:{to}")
+        })
+    }
+
+    pub(super) fn withdrawals(&self) -> impl Iterator<Item = pb::Measure> {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for (&(kind, grant), &until) in &self.0 {
+            alike.entry((kind, until)).or_default().push(grant.0);
+        }
+        alike.into_iter().map(|((kind, until), grants)| pb::Measure {
+            before: until.0,
+            is_withdrawal: true,
+            ..measure(kind, grants.into_iter())
+        })
+    }
+}
