@@ -765,3 +765,16 @@ def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
     net.nodes.start(*others, "north-0")
     net.settle()
     assert may_have_been_read(net.revoke_and_report("ana")) >= len(got)
+
+
+@open_bug("truth-43")
+def test_a_cancellation_is_answered_while_a_written_off_custodian_has_no_successor(net, control):
+    net.pair("hq", "ana")
+    bundle = net.send("hq", "ana", "order").last["id"]
+    net.nodes.kill("west-0")
+    time.sleep(6)
+    net.op("relay", "write-off", "west-0", "--yes")
+    if control:
+        net.add_relay("west-1")
+        net.settle()
+    assert net.dev("hq", "cancel", bundle, "--timeout", "15s", must=False).last["state"] in ("cancelled", "maybe")

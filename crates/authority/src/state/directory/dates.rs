@@ -48,7 +48,8 @@ impl Dates {
 
     /// The latest that the network's time has been since the act of that date.
     pub(crate) fn peak_since(&self, date: Time, now: Time) -> Time {
-        let later = self.setbacks.iter().filter(|step| self.moment(date).at <= step.to);
+        // A later step may have moved the acts from before an earlier one further back.
+        let later = self.setbacks.iter().rev().take_while(|step| self.moment(date).at <= step.to);
         later.map(|step| step.from).fold(now, Time::max)
     }
 
