@@ -45,7 +45,12 @@ impl Releases {
                 ReleaseHeld => holds.on(grant).and_then(|hold| hold.released_before),
                 _ => grants.released_before(grant),
             };
-            present > Some(*until) && !state.revocations.is_discarded(grant)
+            // A restore may have lost a grant that relays still have.
+            let is_dead = grants.by_id(grant).map(|it| &grants[it]).is_some_and(|it| {
+                state.directory.edges().is_closed(it)
+                    || state.directory.devices()[it.recipient].restriction.is_revoked()
+            });
+            present > Some(*until) && !is_dead && !state.revocations.is_discarded(grant)
         });
         Self(trusted)
     }

@@ -96,6 +96,15 @@ struct Bundle {
     released_until: u64,
 }
 
+/// Of one grant's quarantine, or of its hold from that day.
+#[derive(Clone, Copy)]
+struct Release {
+    of: (PhoneId, PhoneId),
+    from_hold_on: Option<u64>,
+    before: Step,
+    issue: Issue,
+}
+
 /// What becomes of an accepted bundle if its recipient asks now.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Fate {
@@ -119,6 +128,7 @@ pub(super) struct Model {
     pub(super) missions: Missions,
     edges: BTreeMap<Ends, Edge>,
     reopenings: Vec<(Ends, Issue)>,
+    releases: Vec<Release>,
     bundles: Vec<Bundle>,
     /// The day on which each name last left or returned.
     last_moves: BTreeMap<Name, u64>,
@@ -219,6 +229,7 @@ impl Model {
             missions: Missions::default(),
             edges: BTreeMap::new(),
             reopenings: Vec::new(),
+            releases: Vec::new(),
             bundles: Vec::new(),
             last_moves: BTreeMap::new(),
             today: 0,
@@ -425,6 +436,9 @@ impl Model {
                 own.for_each(|it| it.released_until = it.released_until.min(end));
             }
         }
+        self.releases.retain(|it| {
+            it.from_hold_on.is_none() || self.edges[&(it.of.0.0, it.of.1.0)].released_on.is_some()
+        });
         for Bundle { from, to, passes_hold, .. } in &mut self.bundles {
             *passes_hold &= self.edges[&(from.0, to.0)].released_on.is_some();
         }
@@ -498,6 +512,7 @@ impl Model {
             Command::ReplaceBroken(name) => {
                 let phone = self.phone_of(name)?;
                 require(self.status(phone) == Status::Good)?;
+                self.note_release(phone, issue.step, issue);
                 self.replace(phone, issue);
                 self.bundles.iter_mut().for_each(|bundle| bundle.is_released |= bundle.from == phone);
             }
@@ -512,7 +527,7 @@ impl Model {
             }
             Command::Grant { edges, until_day, regrant } => self.grant(edges, *until_day, *regrant, issue)?,
             Command::Restrict(action, selectors) => self.restrict(*action, selectors, issue.step)?,
-            Command::Release { name, before } => self.release(name, *before)?,
+            Command::Release { name, before } => self.release(name, *before, issue)?,
             Command::Discard(name) => self.discard(name)?,
             Command::SetRole(operator, role) => _ = self.roles.insert(operator, *role),
             Command::RotateKey { .. }
@@ -667,6 +682,7 @@ impl Model {
                     let is_invited =
                         |name| self.people[name].phones.last().is_some_and(|it| is_hit(it.issue));
                     has_undone |= missions.undo(action, is_hit, is_invited, step);
+                    has_undone |= action != Action::Resume && self.take_back_releases(is_hit);
                 }
             }
             while let Some(phone) = phones.pop_first() {
@@ -694,13 +710,14 @@ impl Model {
 
     fn restrict_edge(&mut self, ends: Ends, action: Action, causes: Causes, step: Step) {
         self.edges.get_mut(&ends).unwrap().status.take(action, causes, step);
+        self.releases.retain(|it| action != Action::Revoke || (it.of.0.0, it.of.1.0) != ends);
         for bundle in self.bundles.iter_mut().filter(|bundle| (bundle.from.0, bundle.to.0) == ends) {
             bundle.is_purged |= action == Action::Revoke;
         }
     }
 
     /// It vouches for one phone: the first that was still unrevoked at that moment, or else the present one.
-    fn release(&mut self, name: Name, before: Step) -> Result<(), Refusal> {
+    fn release(&mut self, name: Name, before: Step, issue: Issue) -> Result<(), Refusal> {
         let present = self.phone_of(name)?;
         let was_unrevoked =
             |phone: &PhoneId| matches!(self.status(*phone), Status::Revoked(step) if step > before);
@@ -722,6 +739,12 @@ impl Model {
             }
             edge.limit = if is_limited { Some(end) } else { edge.limit };
             edge.released_on = edge.released_on.max(Some(day));
+            self.releases.push(Release {
+                of: (phone, (ends.1, own.1)),
+                from_hold_on: Some(day),
+                before,
+                issue,
+            });
             for bundle in self.bundles.iter_mut().filter(|it| it.from == phone && it.to.0 == ends.1) {
                 (bundle.passes_hold, bundle.released_until) =
                     (bundle.passes_hold || bundle.sent < before, until_day);
@@ -730,11 +753,52 @@ impl Model {
         for bundle in self.bundles.iter_mut().filter(|it| it.from == phone && it.sent < before) {
             bundle.is_released |= is_revoked;
         }
+        if is_revoked {
+            self.note_release(phone, before, issue);
+        }
         Ok(())
+    }
+
+    fn note_release(&mut self, phone: PhoneId, before: Step, issue: Issue) {
+        for (ends, edge) in
+            self.edges.iter().filter(|(ends, it)| ends.0 == phone.0 && !it.status.is_revoked())
+        {
+            let grants =
+                edge.phones.iter().filter(|(from, _)| *from == phone.1).map(|(_, to)| (phone, (ends.1, *to)));
+            self.releases.extend(grants.map(|of| Release { of, from_hold_on: None, before, issue }));
+        }
+    }
+
+    /// What other releases have freed stays free. Returns whether that is less.
+    fn take_back_releases(&mut self, is_hit: impl Fn(Issue) -> bool) -> bool {
+        let live = self.releases.iter().copied().filter(|it| !self.status(it.of.1).is_revoked());
+        let (hit, trusted): (Vec<_>, Vec<_>) = live.partition(|it| is_hit(it.issue));
+        let mut has_undone = false;
+        for Release { of, from_hold_on, before, .. } in hit {
+            let is_alike = |it: &Release| it.of == of && it.from_hold_on.is_some() == from_hold_on.is_some();
+            let left = trusted.iter().filter(|it| is_alike(it)).max_by_key(|it| it.before);
+            if left.is_some_and(|it| it.before >= before) {
+                continue;
+            }
+            has_undone = true;
+            self.releases.retain(|it| !(is_alike(it) && is_hit(it.issue)));
+            for bundle in self.bundles.iter_mut().filter(|it| (it.from, it.to) == of) {
+                let is_free =
+                    if from_hold_on.is_some() { &mut bundle.passes_hold } else { &mut bundle.is_released };
+                *is_free &= left.is_some_and(|it| bundle.sent < it.before);
+            }
+            if from_hold_on.is_some() {
+                let ends = (of.0.0, of.1.0);
+                let own = self.releases.iter().filter(|it| (it.of.0.0, it.of.1.0) == ends);
+                self.edges.get_mut(&ends).unwrap().released_on = own.filter_map(|it| it.from_hold_on).max();
+            }
+        }
+        has_undone
     }
 
     /// A release that frees nothing new is refused, and then moves no end.
     pub(super) fn keep_ends_of(&mut self, before: &Self) {
+        self.releases.clone_from(&before.releases);
         for (edge, old) in self.edges.values_mut().zip(before.edges.values()) {
             (edge.until_day, edge.limit, edge.released_on) = (old.until_day, old.limit, old.released_on);
         }
@@ -760,6 +824,7 @@ impl Model {
         for bundle in self.bundles.iter_mut().filter(|bundle| bundle.from.0 == name) {
             bundle.is_purged |= bundle.from != present || is_present_revoked;
         }
+        self.releases.retain(|it| it.of.0.0 != name || (it.of.0 == present && !is_present_revoked));
         Ok(())
     }
 
