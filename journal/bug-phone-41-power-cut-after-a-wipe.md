@@ -6,4 +6,6 @@
 
 **Cause.** `wipe` synced the zeros, but not the folder after the removals.
 
-**Still open.** The scene `test_a_wiped_folder_can_join_after_a_power_cut` is expected to fail.
+**Fix.** It syncs the folder too.
+
+**Test.** The scene `test_a_wiped_folder_can_join_after_a_power_cut`.

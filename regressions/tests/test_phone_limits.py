@@ -154,7 +154,7 @@ def test_a_cancelled_order_does_not_stop_a_budgeted_phone(net, control, members,
 SHUT_DOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 
-@open_bug("phone-41")
+@bug("phone-41")
 def test_a_wiped_folder_can_join_after_a_power_cut(net, control):
     home, image = net.home("ana"), net.root / "disk"
     home.mkdir(parents=True)

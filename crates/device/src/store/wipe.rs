@@ -1,6 +1,6 @@
 //! Erases a store without reading it, so that neither a lost key nor damage stands in the way.
 
-use std::fs::{self, OpenOptions, Permissions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rusqlite::{Connection, OpenFlags};
 
-use super::disk::{OWNER_ONLY, followed_by, remove};
+use super::disk::{OWNER_ONLY, folder, followed_by, remove};
 use super::side_files;
 
 /// The files that can hold records, by what follows the store's name.
@@ -36,6 +36,10 @@ pub(crate) fn wipe(store: &Path) -> io::Result<bool> {
     let removed: Vec<_> = all.map(|path| remove(path)).collect();
     overwritten.into_iter().collect::<io::Result<()>>()?;
     removed.into_iter().collect::<io::Result<()>>()?;
+    if !with_records.is_empty() {
+        // A power cut would otherwise bring back the zeros, which pass for a damaged store.
+        [store, &real].into_iter().try_for_each(|path| File::open(folder(path))?.sync_all())?;
+    }
     Ok(!with_records.is_empty())
 }
 
