@@ -1,6 +1,6 @@
 # phone-32: a restart lost a wake token that was set during a suspension
 
-**Found by** a reading of the code, and then shown on the real programs.
+**Found by** a reading of the code, and then shown on the real programs. An independent tester of the clients found it too, as phone-44.
 
 **How it showed.** A suspended phone set its token. The relays were restarted one by one, the phone was resumed, and nobody called for its mail.
 

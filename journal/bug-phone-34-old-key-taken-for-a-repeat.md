@@ -1,6 +1,6 @@
 # phone-34: after 30 days, an order under a reused key was dropped and called delivered
 
-**Found by** a reading of the code. It was shown on the device's logic, and not on the real programs, since it takes 30 days.
+**Found by** a reading of the code. An independent tester of the clients showed it on the real programs, as phone-43.
 
 **How it showed.** With failover on, a sender used a key again that it had forgotten, with the same text. A recipient that had been offline dropped the order as a standby's repeat, and signed for it.
 
