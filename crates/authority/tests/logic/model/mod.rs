@@ -167,6 +167,13 @@ fn the_model_agrees_on_the_seeds_that_have_found_bugs() {
     }
 }
 
+/// Expected to fail: see `journal/bug-permit-35-issued-by-after-restores.md`.
+#[test]
+#[should_panic(expected = "found: Collected")]
+fn the_model_agrees_on_a_suspension_by_issuer_after_two_restores() {
+    play(Dice::eventful(321_918), 321_918, &mut String::new());
+}
+
 fn play_seeds(dice: fn(u64) -> Dice) {
     let failure = |seed| {
         let mut story = String::new();
