@@ -19,3 +19,7 @@
 - *A withdrawn hire,* whose last day is before her first, looked like a rehire. A gap of up to 90 days now stops the run.
 
 The tests are the three after `the_further_columns_of_wide_exports_make_no_difference`, and two scenes that failed before. The cost: such files stop until a flag settles them, and `--active NAME` is given for each person. Beside a status that is read, codes under an unknown heading still pass. An offer that was withdrawn over 90 days early is still a rehire, since the file is the same.
+
+**A second review** kept a leaver in four more ways: a `Last Login` that both rows repeat made them tie; she had moved before she left; her missions were listed in another order; and an empty `End Date` counted as a word on who has left.
+Days that all her rows repeat no longer count, a later day counts for any mission, cells are parted, and an empty column counts for nothing. So a second post that ends after the first began now takes `--active NAME`.
+`A` and `T` under `State` or `Employee Type` still pass, since `OH` and `IN` must.

@@ -56,19 +56,10 @@ pub struct DeviceRow {
     /// The file ends in this cell of the row, with no line break, so the cell may be cut short.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub last_cell: Option<LastCell>,
-    /// In a leaver's row, the best source that says so. In another, the best that has a word anywhere in the file.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub source: Option<Source>,
-}
-
-/// Whose word a column gives on who has left, the weaker first. The numbers are stored.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Source {
-    /// A directory's. An account is often closed long after its owner has left.
-    Account = 1,
-    /// A status of employment, or a last day.
-    Employer = 2,
+    /// Of the columns on who has left: in a leaver's row those that say so, and in another those that have a word
+    /// anywhere in the file. Each is a hash of its heading.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub columns: Vec<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -236,6 +236,8 @@ fn a_row_that_stays_outweighs_one_that_has_left_only_if_it_is_newer_or_about_ano
     for (rows, line) in [
         (["red,Active,", "red,Terminated,"], 3),
         (["red,Active,", ",Terminated,"], 3),
+        (["red;Red,Active,", "red,Terminated,"], 3),
+        (["red,Active,2025-01-31", "blue,Terminated,2027-02-01"], 3),
         (["red,Terminated,2027-02-01", "red,Active,2025-01-31"], 2),
     ] {
         stops(staying(&file(rows), &today()), line, "--left \"a\"");
@@ -264,15 +266,14 @@ fn an_address_of_several_lines_is_one_cell() {
 }
 
 #[test]
-fn a_file_tells_whose_word_it_has_on_leavers() {
-    use postern_admin::Source::{Account, Employer};
-    for (headings, a, b, sources) in [
-        ("End date", "", "2027-01-31", [Some(Employer); 2]),
-        ("End date", "", "", [None; 2]),
-        ("Status,accountEnabled", "Active,True", "Active,False", [Some(Employer), Some(Account)]),
-        ("Status,accountEnabled", ",True", ",True", [Some(Account); 2]),
+fn a_file_tells_which_columns_have_a_word_on_leavers() {
+    for (headings, a, b, counts) in [
+        ("End date", "", "2027-01-31", [1, 1]),
+        ("End date", "", "", [0, 0]),
+        ("Status,accountEnabled", "Active,True", "Active,False", [2, 1]),
+        ("Status,accountEnabled", ",True", ",True", [1, 1]),
     ] {
         let rows = read_roster(file(headings, a, b).as_bytes(), &today()).unwrap().rows;
-        assert_eq!(Vec::from_iter(rows.iter().map(|it| it.device.source)), sources, "{headings}: {b}");
+        assert_eq!(Vec::from_iter(rows.iter().map(|it| it.device.columns.len())), counts, "{headings}: {b}");
     }
 }

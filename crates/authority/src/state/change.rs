@@ -236,8 +236,8 @@ pub(crate) enum Change {
     },
     /// Gives a card to each commit that has none.
     WitnessCommits,
-    /// For each device's name, whose word says that its person has left.
-    NoteLeavers(Vec<(String, u32)>),
+    /// For each device's name, the columns that say that its person has left.
+    NoteLeavers(Vec<(String, Vec<u32>)>),
     Defer(DeferredRequest),
     /// The first of those has been carried out or refused.
     EndDeferred,

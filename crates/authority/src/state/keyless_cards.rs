@@ -80,7 +80,7 @@ impl State {
         }
     }
 
-    pub(super) fn note_leaver(&mut self, device: &str, left_by: u32) {
+    pub(super) fn note_leaver(&mut self, device: &str, left_by: Vec<u32>) {
         if let Some(person) = self.people.of(device).cloned() {
             self.identify(&pb::PersonDossier { left_by, ..person }, true);
         }

@@ -420,7 +420,9 @@ impl State {
                 directory.set_back(*step, (1..).map_while(|number| Some(revocations.get(number)?.issue.at)))
             }
             Change::NoteLag(lag) => self.lags.push(*lag),
-            Change::NoteLeavers(notes) => notes.iter().for_each(|(device, by)| self.note_leaver(device, *by)),
+            Change::NoteLeavers(notes) => {
+                notes.iter().for_each(|(device, by)| self.note_leaver(device, by.clone()))
+            }
             Change::Close => restore.close(),
             Change::Defer(request) => self.deferred.add(request),
             Change::EndDeferred => self.deferred.end_first(),

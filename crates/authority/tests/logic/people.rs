@@ -424,15 +424,16 @@ fn a_namesake_does_not_inherit_a_revoked_leads_place() {
 fn a_leaver_stays_out_while_the_column_that_said_so_is_silent() {
     let mut rig = Rig::new(1);
     let (all, gone) = (["hq/9/red", "ana/71/red"], ["hq/9/red", "ana/71/"]);
-    let mut joined =
-        |rows: &[&str], source| sync_with(&mut rig, rows, |row| row.source = source).unwrap().members.joined;
-    joined(&all, None);
-    joined(&gone, Some(Source::Employer));
-    joined(&all[..1], None);
-    assert_eq!([None, Some(Source::Account), Some(Source::Employer)].map(|it| joined(&all, it)), [0, 0, 1]);
+    let mut joined = |rows: &[&str], columns: &[u32]| {
+        sync_with(&mut rig, rows, |row| row.columns = columns.into()).unwrap().members.joined
+    };
+    joined(&all, &[]);
+    joined(&gone, &[1, 2]);
+    joined(&all[..1], &[]);
+    assert_eq!([&[][..], &[3], &[2, 3]].map(|it| joined(&all, it)), [0, 0, 1]);
     // This time she is only left out.
-    joined(&all[..1], None);
-    assert_eq!(joined(&all, None), 1);
+    joined(&all[..1], &[]);
+    assert_eq!(joined(&all, &[]), 1);
 }
 
 #[test]

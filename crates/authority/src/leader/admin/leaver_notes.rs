@@ -1,7 +1,7 @@
-//! Remembers whose word said that someone has left.
+//! Remembers which columns said that someone has left.
 //!
 //! An export that has lost that column, or its values, lists her like anyone else. Her row alone cannot be told from
-//! a rehire's, so she comes back only by a file in which that source, or a better one, still speaks.
+//! a rehire's, so she comes back only by a file in which one of those columns still has a word.
 
 use std::collections::BTreeMap;
 
@@ -11,28 +11,29 @@ use super::call::{Call, Outcome};
 use super::people::PEOPLE_AN_ENTRY;
 use crate::state::{Change, State};
 
+/// For one person. Any one that still has a word is enough.
+const COLUMNS_MAX: usize = 8;
+
 /// What is news, by the devices' names.
 #[derive(Default)]
-pub(super) struct LeaverNotes(BTreeMap<String, u32>);
+pub(super) struct LeaverNotes(BTreeMap<String, Vec<u32>>);
 
-pub(super) fn left_by(state: &State, device: &str) -> u32 {
-    state.people.of(device).map_or(0, |it| it.left_by)
-}
-
-fn source(row: &DeviceRow) -> u32 {
-    row.source.map_or(0, |it| it as u32)
+pub(super) fn left_by(state: &State, device: &str) -> Vec<u32> {
+    state.people.of(device).map(|it| it.left_by.clone()).unwrap_or_default()
 }
 
 pub(super) fn has_fallen_silent(state: &State, device: &str, row: &DeviceRow) -> bool {
-    left_by(state, device) > source(row)
+    let columns = left_by(state, device);
+    !columns.is_empty() && !columns.iter().any(|it| row.columns.contains(it))
 }
 
 impl LeaverNotes {
     /// For a row that has its device's name.
     pub(super) fn take(&mut self, state: &State, row: &DeviceRow) {
         let Some(person) = state.people.of(&row.name) else { return };
-        let left_by = if row.has_left { source(row).max(person.left_by) } else { 0 };
-        if left_by != person.left_by {
+        let left_by = Vec::from_iter(row.columns.iter().copied().filter(|_| row.has_left).take(COLUMNS_MAX));
+        // A row that is a leaver's by its name or its unit says nothing of columns.
+        if left_by != person.left_by && !(row.has_left && left_by.is_empty()) {
             self.0.insert(person.device.clone(), left_by);
         }
     }

@@ -11,16 +11,17 @@ mod status;
 mod unread;
 mod words;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::Timestamp;
-use postern_admin::{DeviceRow, LastCell, RosterRow, Source};
+use postern_admin::{DeviceRow, LastCell, RosterRow};
 use postern_names::{id_key, is_same_name, lowercase, name_key};
+use postern_wire::Hash;
 
 pub use self::columns::Field;
 use self::columns::{ADDRESS, COUNT, FIRST, LAST};
 use self::status::{Standing, Statuses};
-use self::unread::Unread;
+use self::unread::{Surroundings, Unread};
 use super::table::{Layout, Row, Text, letters};
 use super::{Problems, filled, without_repeats};
 use crate::{DateOrder, authority_time, normal_name, parse_date};
@@ -122,7 +123,10 @@ struct Listed {
     has_left: bool,
     /// The mission, if any, in a row that says that its person has left. One that only lacks a mission says no such thing.
     ended_post: Option<String>,
-    source: Option<Source>,
+    /// By its status, its last day or its name.
+    is_gone: bool,
+    /// As [`Statuses::speaking`].
+    speaking: Vec<usize>,
     has_namesake: bool,
     has_status: bool,
     hired: Option<Timestamp>,
@@ -143,13 +147,17 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
         .read_whole_rows(&sheet.layout, |line, cells, row| sheet.read_row(line, cells, row, &mut unread))?;
     let read =
         Vec::from_iter(sheet.statuses.places().map(|(field, it)| (field, sheet.layout.heading_at(it))));
-    unread.check(reading, &read, !sheet.names_devices())?;
+    let speaking = BTreeSet::from_iter(listed.iter().flat_map(|it| it.speaking.iter().copied()));
+    unread.check(
+        reading,
+        &read,
+        Surroundings { is_silent: speaking.is_empty(), lists_people: !sheet.names_devices() },
+    )?;
     sheet.check_titles(&text, &listed)?;
     let last_cell = sheet.last_cell(&text, &listed)?;
     let marks = sheet.personal_marks(&text, &listed)?;
     let may_count_rows = sheet.may_count_rows(&listed);
     let (last_line, has_ids) = (listed.last().map(|it| it.line), listed.iter().any(|it| !it.id.is_empty()));
-    let best_source = listed.iter().filter_map(|it| it.source).max();
     let listed = sheet.without_earlier_posts(&text, listed)?;
     let listed = people::tell_apart(listed, |one, other| sheet.doubt(&marks, one, other))?;
     let mut rows = without_repeats(
@@ -158,8 +166,11 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
         |row, first| (row.leads, &row.device.zone) == (first.leads, &first.device.zone),
         "the same device and mission with another zone or lead",
     )?;
+    let columns = sheet.hashes(&Vec::from_iter(speaking));
     for RosterRow { device: row, .. } in &mut rows {
-        row.source = if row.has_left { row.source } else { best_source };
+        if !row.has_left {
+            row.columns.clone_from(&columns);
+        }
         row.lacks_id = has_ids && row.person.is_empty();
         row.last_cell = match last_cell.filter(|_| Some(row.line) == last_line) {
             Some(Field::Device) => Some(LastCell::Name),
@@ -265,7 +276,8 @@ impl<'a> Sheet<'a> {
             leads: None,
             has_left,
             ended_post,
-            source: self.statuses.source(row, standing).filter(|_| !has_left || standing == Standing::Gone),
+            speaking: self.statuses.speaking(row, standing),
+            is_gone: standing == Standing::Gone,
             has_namesake: false,
             hired: self.statuses.calendar.latest_reading(hired),
             has_status: self.statuses.worded_places().next().is_some_and(|place| !row.cell(place).is_empty()),
@@ -368,7 +380,7 @@ impl<'a> Sheet<'a> {
                     has_left: *has_left,
                     has_namesake: *has_namesake,
                     names_a_device: self.names_devices(),
-                    source: row.source,
+                    columns: if row.is_gone { self.hashes(&row.speaking) } else { Vec::new() },
                     has_row_number: may_count_rows && row.number().is_some(),
                     is_vouched_for: self.reading.has_same_people,
                     lacks_status: needs_status && !row.has_status,
@@ -379,6 +391,15 @@ impl<'a> Sheet<'a> {
             }));
         }
         problems.into_result(rows)
+    }
+
+    /// What the authority knows these columns by, in any order of the file's.
+    fn hashes(&self, places: &[usize]) -> Vec<u32> {
+        let hash = |place: &usize| {
+            let [a, b, c, d, ..] = Hash::of(&[letters(self.layout.heading_at(*place)).as_bytes()]).0;
+            u32::from_le_bytes([a, b, c, d])
+        };
+        BTreeSet::from_iter(places.iter().map(hash)).into_iter().collect()
     }
 
     fn names_devices(&self) -> bool {

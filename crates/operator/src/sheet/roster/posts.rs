@@ -1,12 +1,12 @@
 //! One id in several rows, of which some say that the person has left.
 //!
-//! That is a rehire's history, or a leaver's. A row about another mission ends only that post. For one about the same,
-//! the rows' latest days tell which is the news, and without any their order does.
+//! That is a rehire's history, or a leaver's. The rows' latest days tell which is the news. Without any, a row about
+//! another mission ends only that post, and for one about the same their order tells.
 
 use std::collections::{HashMap, HashSet};
 
 use jiff::Timestamp;
-use postern_names::{id_key, is_same_name};
+use postern_names::{id_key, name_key};
 
 use super::{Listed, Sheet};
 use crate::sheet::Problems;
@@ -44,30 +44,18 @@ impl Sheet<'_> {
         rows: &[Listed],
         ids: &HashSet<String>,
     ) -> Result<HashSet<String>, Problems> {
-        let mut people = HashMap::<_, Vec<(&Listed, Option<Timestamp>)>>::new();
+        let mut people = HashMap::<_, Vec<(&Listed, Vec<Option<Timestamp>>)>>::new();
         let mut listed = rows.iter();
         text.read_whole_rows(&self.layout, |_, _, cells| {
             if let Some(row) = listed.next().filter(|it| ids.contains(&id_key(&it.id))) {
-                let latest = cells.cells().filter_map(|cell| self.statuses.calendar.begun_day(cell)).max();
-                people.entry(id_key(&row.id)).or_default().push((row, latest));
+                let days = cells.cells().map(|cell| self.statuses.calendar.begun_day(cell)).collect();
+                people.entry(id_key(&row.id)).or_default().push((row, days));
             }
             Ok(())
         })?;
         let (mut leavers, mut problems) = (HashSet::new(), Problems::default());
         for (id, own) in people {
-            let staying = || own.iter().filter(|(row, _)| !row.has_left);
-            let may_be_news = |(left, day): &&(&Listed, Option<Timestamp>)| {
-                let is_later = |(row, other): &(&Listed, Option<Timestamp>)| match day.zip(*other) {
-                    Some((day, other)) if day != other => other > day,
-                    _ => row.line > left.line,
-                };
-                left.ended_post.as_ref().is_some_and(|post| {
-                    post.is_empty() || staying().any(|(row, _)| is_same_name(post, &row.missions))
-                }) && !staying().any(is_later)
-            };
-            let Some(((left, _), (other, _))) = own.iter().find(may_be_news).zip(staying().next()) else {
-                continue;
-            };
+            let Some((left, other)) = possible_leaving(&own) else { continue };
             let (name, line) = (&other.name, other.line);
             match self.statuses.is_said_to_be_gone(name) {
                 Some(is_gone) => leavers.extend(is_gone.then_some(id)),
@@ -83,4 +71,34 @@ impl Sheet<'_> {
         problems.0.sort_by_key(|problem| problem.line);
         problems.into_result(leavers)
     }
+}
+
+/// Of one person's rows, each with the days in its cells: one that may be her leaving, and the last in which she stays.
+fn possible_leaving<'a>(own: &[(&'a Listed, Vec<Option<Timestamp>>)]) -> Option<(&'a Listed, &'a Listed)> {
+    // A day that all her rows repeat, such as her last login, dates none of them.
+    let first = &own.first()?.1;
+    let is_repeated: Vec<_> =
+        (0..first.len()).map(|at| own.iter().all(|(_, days)| days.get(at) == first.get(at))).collect();
+    let latest = |days: &[Option<Timestamp>]| {
+        days.iter()
+            .enumerate()
+            .filter(|(at, _)| is_repeated.get(*at) != Some(&true))
+            .filter_map(|(_, day)| *day)
+            .max()
+    };
+    let staying = || own.iter().filter(|(row, _)| !row.has_left);
+    let (last, stayed_at) = (staying().next_back()?.0, staying().filter_map(|(_, days)| latest(days)).max());
+    let missions = HashSet::<_>::from_iter(staying().flat_map(|(row, _)| parts(&row.missions)));
+    let is_news = |(row, days): &&(&Listed, Vec<_>)| {
+        row.ended_post.as_ref().is_some_and(|post| match latest(days).zip(stayed_at) {
+            Some((left_at, stayed_at)) if left_at != stayed_at => left_at > stayed_at,
+            _ => row.line > last.line && (post.is_empty() || parts(post).any(|it| missions.contains(&it))),
+        })
+    };
+    own.iter().find(is_news).map(|(left, _)| (*left, last))
+}
+
+/// A name that is parted by mistake can only stop a run.
+fn parts(missions: &str) -> impl Iterator<Item = String> {
+    missions.split([';', '|', ',', '\n']).map(|it| name_key(it.trim()).into_owned())
 }

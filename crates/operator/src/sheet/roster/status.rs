@@ -1,6 +1,5 @@
 //! Whether a row says that its person has left.
 
-use postern_admin::Source;
 use postern_names::is_same_name;
 
 use super::columns::{Field, HIRE_DATE, LAST_DAY, REHIRED};
@@ -158,18 +157,17 @@ impl<'a> Statuses<'a> {
         }
     }
 
-    /// The best source that has a word in the row or, in a leaver's, that says so.
-    pub(super) fn source(&self, row: &Row, standing: Standing) -> Option<Source> {
-        let speaks = |column: &&StatusColumn| match (standing, row.cell(column.place)) {
+    /// The places of the columns that have a word in the row or, in a leaver's, that say so.
+    pub(super) fn speaking(&self, row: &Row, standing: Standing) -> Vec<usize> {
+        let statuses = self.columns.iter().filter(|column| match (standing, row.cell(column.place)) {
             (Standing::Gone, cell) => self.read(column, cell) == Ok(Standing::Gone),
             (_, cell) => !cell.is_empty(),
-        };
-        let source = |it: &StatusColumn| if it.is_of_employment { Source::Employer } else { Source::Account };
-        let has_last_day = self.last_days.iter().map(|place| row.cell(*place)).any(|day| match standing {
-            Standing::Gone => self.calendar.may_be_past(day),
-            _ => !is_no_date(day),
         });
-        self.columns.iter().filter(speaks).map(source).chain(has_last_day.then_some(Source::Employer)).max()
+        let last_days = self.last_days.iter().copied().filter(|place| match standing {
+            Standing::Gone => self.calendar.may_be_past(row.cell(*place)),
+            _ => !is_no_date(row.cell(*place)),
+        });
+        statuses.map(|column| column.place).chain(last_days).collect()
     }
 
     /// By the operator's own words.

@@ -126,6 +126,14 @@ struct Column {
     past_day: Sign,
 }
 
+/// What the rest of the file is like.
+#[derive(Clone, Copy)]
+pub(super) struct Surroundings {
+    /// No column that is read has a word on who has left.
+    pub is_silent: bool,
+    pub lists_people: bool,
+}
+
 pub(super) struct Unread(Vec<Column>);
 
 impl Unread {
@@ -163,12 +171,12 @@ impl Unread {
         self,
         reading: &Reading,
         read: &[(Field, &str)],
-        lists_people: bool,
+        Surroundings { is_silent, lists_people }: Surroundings,
     ) -> Result<(), Problems> {
         let mut problems = Problems::default();
         for column in &self.0 {
             let is_wanted = |field| reading.chosen(field).is_none_or(|headings| !headings.is_empty());
-            let odd_class = (Field::Status, column.odd_class(lists_people).filter(|_| read.is_empty()));
+            let odd_class = (Field::Status, column.odd_class(lists_people).filter(|_| is_silent));
             let mut signs =
                 column.signs().into_iter().chain([odd_class]).filter(|(field, _)| is_wanted(*field));
             if let Some((field, (line, cell))) = signs.find_map(|(field, sign)| Some((field, sign?))) {
