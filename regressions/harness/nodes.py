@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import urllib.error
 import urllib.request
 from dataclasses import dataclass
@@ -60,6 +61,8 @@ def is_free(address: str) -> bool:
 class Nodes(dict[str, Node]):
     def __init__(self, root: Path, program: Path) -> None:
         self.root, self.program = root, program
+        # Where the relays keep their witness files.
+        self.memory = tempfile.mkdtemp(dir=os.environ.get("RUNTIME_DIRECTORY", root))
         # What a machine adds to the environment, by the name of its node or device, or "operator".
         self.environments: dict[str, dict[str, str]] = {}
 
@@ -87,7 +90,7 @@ class Nodes(dict[str, Node]):
                     stdout=log,
                     stderr=log,
                     start_new_session=True,
-                    env=os.environ | self.environments.get(name, {}),
+                    env=os.environ | {"RUNTIME_DIRECTORY": self.memory} | self.environments.get(name, {}),
                 )
 
     def signal(self, number: int, *names: str) -> None:

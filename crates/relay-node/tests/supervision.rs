@@ -122,6 +122,8 @@ impl Relay {
         };
         postern_relay_node::init(dir.path(), &invite.to_text(), Some(listen), Some(metrics)).unwrap();
         let mut command = Command::new(env::current_exe().unwrap());
+        // These relays all have one id, so they would share a witness file.
+        command.env("RUNTIME_DIRECTORY", dir.path());
         command.env(DIR_VARIABLE, dir.path()).process_group(0).stderr(Stdio::piped());
         Self { supervisor: command.spawn().unwrap(), listen, metrics, _dir: dir }
     }

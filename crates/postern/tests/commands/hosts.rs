@@ -71,12 +71,12 @@ fn a_relay_says_when_its_dials_keep_failing() {
 }
 
 #[test]
-fn the_units_have_users_of_their_own_and_the_authority_can_read_the_boot_id() {
+fn the_units_have_users_of_their_own_and_can_read_the_boot_id() {
     let relay = include_str!("../../../../packaging/systemd/postern-relay.service");
     let authority = include_str!("../../../../packaging/systemd/postern-authority.service");
     let setting = |unit: &'static str, name| unit.lines().find_map(|line| line.strip_prefix(name));
     assert_ne!(setting(relay, "User=").unwrap(), setting(authority, "User=").unwrap());
-    assert_eq!(setting(authority, "ProcSubset="), None);
+    assert_eq!([relay, authority].map(|unit| setting(unit, "ProcSubset=")), [None, None]);
 }
 
 #[test]

@@ -28,16 +28,20 @@ pub struct WitnessFile {
 impl WitnessFile {
     /// `folder` must be in memory, since writes to it block. Other users may share it.
     pub fn open(folder: &Path, owner: &str) -> io::Result<Self> {
-        remove_litter(folder)?;
+        let unreadable = |error| io::Error::other(format!("{BOOT_ID}, which ProcSubset=pid hides: {error}"));
+        let boot = fs::read(BOOT_ID).map_err(unreadable)?;
         let path = folder.join(format!("{PREFIX}{owner}"));
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
         let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&path)?;
+        // The lock says that it is no litter.
+        file.try_lock_shared()?;
         let found = file.metadata()?;
-        if !found.is_file() || found.nlink() > 1 || found.uid() != rustix::process::geteuid().as_raw() {
+        if !found.is_file() || found.nlink() != 1 || found.uid() != rustix::process::geteuid().as_raw() {
             return Err(io::Error::other(format!("{} is not this user's own file", path.display())));
         }
-        Ok(Self { path, file, boot: fs::read(BOOT_ID)? })
+        remove_litter(folder)?;
+        Ok(Self { path, file, boot })
     }
 
     pub(super) fn read(&self, now: BootTime) -> Option<Mark> {
@@ -62,15 +66,39 @@ impl WitnessFile {
     }
 }
 
-/// Nothing else removes the files of relays that have gone. To lose a live one's is safe.
+/// Nothing else removes the files of relays that have gone.
 fn remove_litter(folder: &Path) -> io::Result<()> {
+    // The kernel stamped the folder when the newest file came, and this process's clock may differ from the kernel's.
+    let lately = fs::metadata(folder)?.modified()?;
+    let remove_if_abandoned = |path: &Path| {
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+        let file = OpenOptions::new().read(true).custom_flags(flags.bits() as i32).open(path)?;
+        if lately.duration_since(file.metadata()?.modified()?).is_ok_and(|age| age > LITTER_AGE) {
+            file.try_lock()?;
+            fs::remove_file(path)?;
+        }
+        io::Result::Ok(())
+    };
     for entry in fs::read_dir(folder)?.flatten() {
-        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if entry.file_name().to_string_lossy().starts_with(PREFIX) && age() > Some(LITTER_AGE) {
-            _ = fs::remove_file(entry.path());
+        if entry.file_name().to_string_lossy().starts_with(PREFIX) {
+            _ = remove_if_abandoned(&entry.path());
         }
     }
     Ok(())
+}
+
+#[test]
+fn only_a_file_that_is_old_and_has_no_owner_is_litter() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = |owner| WitnessFile::open(folder.path(), owner).unwrap();
+    let [running, gone, restarting] = ["running", "gone", "restarting"].map(open);
+    for old in [&running, &gone] {
+        old.file.set_modified(std::time::SystemTime::now() - 2 * LITTER_AGE).unwrap();
+    }
+    let paths = [&running, &gone, &restarting].map(|witness| witness.path.clone());
+    drop((gone, restarting));
+    open("new");
+    assert_eq!(paths.map(|path| path.exists()), [true, false, true]);
 }
 
 #[test]
