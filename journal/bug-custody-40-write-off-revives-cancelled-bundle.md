@@ -12,4 +12,4 @@
 
 **Cost.** In that state the restarted relay releases nothing until the second is back.
 
-**Not tried.** The one that answers could be the written-off relay's successor, which is still empty.
+**What it missed.** The one that answers can be empty: [custody-43](bug-custody-43-empty-disk-vouched-for-cancellations.md).

@@ -775,8 +775,7 @@ def test_relays_reach_the_authority_while_each_look_up_takes_2_s(net, control):
     assert net.recv("ana").texts == ["order"]
 
 
-@bug("custody-40")
-def test_no_old_disk_brings_a_cancelled_bundle_back_after_a_write_off(deploy, control):
+def cancelled_since_norths_snapshot_and_west_dead(deploy):
     net = deploy(partitions=8)
     net.pair("hq", "ana")
     hq = load(net, "hq")
@@ -790,6 +789,12 @@ def test_no_old_disk_brings_a_cancelled_bundle_back_after_a_write_off(deploy, co
     hq.close()
     net.nodes.kill("west-0")
     time.sleep(11)
+    return net
+
+
+@bug("custody-40")
+def test_no_old_disk_brings_a_cancelled_bundle_back_after_a_write_off(deploy, control):
+    net = cancelled_since_norths_snapshot_and_west_dead(deploy)
     if not control:
         net.op("relay", "write-off", "west-0", "--yes")
     # south-0 is only down, and keeps its disk, with the block on it.
@@ -797,3 +802,19 @@ def test_no_old_disk_brings_a_cancelled_bundle_back_after_a_write_off(deploy, co
     net.nodes.put_back("north-0")
     net.nodes.start("north-0")
     assert net.recv("ana", "25s").texts == []
+
+
+@bug("custody-43")
+def test_an_empty_successor_does_not_vouch_for_an_old_disks_cancellations(deploy, control):
+    net = cancelled_since_norths_snapshot_and_west_dead(deploy)
+    net.op("relay", "write-off", "west-0", "--yes")
+    net.invite_relay("west-1")
+    net.nodes.kill("north-0", "south-0")
+    net.nodes.put_back("north-0")
+    net.nodes.start("north-0")
+    if not control:
+        net.nodes.start("west-1")
+    assert net.recv("ana", "30s").texts == []
+    net.nodes.start("south-0")
+    net.send("hq", "ana", "after", "--timeout", "60s")
+    assert net.recv("ana", "60s").texts == ["after"]

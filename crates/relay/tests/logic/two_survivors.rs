@@ -73,17 +73,44 @@ fn otherwise_they_give_what_is_surely_in_order_and_the_rest_after_a_write_off() 
     assert_eq!(ask(&mut rig, 0), (2, true));
 }
 
+/// The phone has begun a run, more of it has come since the restart, and relay 0 has rebooted once more.
+fn go_on_with_a_run(rig: &mut Rig) {
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, acknowledge(EDGE, place(1)));
+    store(rig, place(2));
+    rig.restart(0);
+    rig.run(200);
+}
+
 #[test]
-fn an_empty_disk_shows_nothing_to_be_in_order_but_a_run_that_the_phone_has_begun() {
+fn a_run_that_the_phone_has_begun_is_in_order() {
+    let mut rig = without_the_third();
+    restart_both(&mut rig);
+    go_on_with_a_run(&mut rig);
+    assert_eq!(ask(&mut rig, 0), (1, false));
+}
+
+#[test]
+fn an_empty_disk_shows_neither_that_mail_is_in_order_nor_that_the_other_has_every_cancellation() {
     let mut rig = without_the_third();
     rig.wipe(1);
     restart_both(&mut rig);
     assert_eq!(ask(&mut rig, 0), (0, false));
+    go_on_with_a_run(&mut rig);
+    assert_eq!(ask(&mut rig, 0), (0, false));
+    rig.authority.written_off = vec![2];
+    rig.run(100);
+    assert_eq!(ask(&mut rig, 0), (1, true));
+}
+
+#[test]
+fn beside_an_empty_disk_one_that_has_lost_nothing_gives_a_run_that_the_phone_has_begun() {
+    let mut rig = without_the_third();
+    rig.wipe(1);
+    restart_both_processes(&mut rig);
     let phone = rig.connect(0, EDGE);
     rig.send(phone, acknowledge(EDGE, place(1)));
     store(&mut rig, place(2));
-    rig.restart(0);
-    rig.run(200);
     assert_eq!(ask(&mut rig, 0), (1, false));
 }
 
