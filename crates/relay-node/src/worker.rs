@@ -24,7 +24,7 @@ use crate::{metrics, supervisor};
 const METRICS_INTERVAL: Duration = Duration::from_millis(500);
 const PORT_WAIT: Duration = Duration::from_secs(30);
 const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a relay that stops waits for the leader to take its lease back.
+/// How long a relay that stops waits for the leader to take its lease back, and for its disk.
 const HAND_BACK_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT.
@@ -129,7 +129,7 @@ fn serve(
     relay.stop(&mut reactor, BootTime::now());
     let give_up_at = BootTime::now() + HAND_BACK_TIME_MAX;
     while !relay.has_stopped() && BootTime::now() < give_up_at {
-        due = reactor.turn(relay, due)?;
+        due = reactor.turn(relay, due.min(give_up_at))?;
         check(relay)?;
     }
     Ok(())

@@ -9,7 +9,7 @@ mod report;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_store::{Config, Disk, Event, OpenError};
+use postern_store::{Config, Disk, Event, OpenError, SyncPoint};
 use postern_wire::pb::Reason;
 use postern_wire::{
     Admission, BootId, BootTime, Call, DeviceId, Entropy, Knock, LinkId, Network, Node, Precedence,
@@ -43,6 +43,8 @@ pub struct Relay {
     now: BootTime,
     next_tick: BootTime,
     failure: Option<String>,
+    /// All that had been kept when the relay was told to stop.
+    last_to_save: SyncPoint,
     /// The places that could not be read at the boot.
     damaged_at_boot: u64,
     sync_wait: SyncWait,
@@ -87,6 +89,7 @@ impl Relay {
             now,
             next_tick: now,
             failure: None,
+            last_to_save: SyncPoint::default(),
             damaged_at_boot: recovered.found.damaged,
             sync_wait: SyncWait::default(),
             damage: Damage::default(),
@@ -127,11 +130,14 @@ impl Relay {
         self.apply().fencing().void_lease(net);
         self.pass_on_effects(net);
         self.uplink.hand_back(net);
+        // Nobody waits for the chunks of an upload, but their sender would have to pay for them again.
+        self.last_to_save = self.custody.sync_point();
+        self.custody.commit();
     }
 
     /// After [`Self::stop`]: there is nothing more to wait for.
     pub fn has_stopped(&self) -> bool {
-        self.uplink.has_parted()
+        self.uplink.has_parted() && self.custody.store().durable() >= self.last_to_save
     }
 
     pub fn releasing(&self, now: BootTime) -> Result<(), Reason> {

@@ -364,6 +364,19 @@ fn a_body_waits_for_its_envelope_for_longer_than_a_link_lasts_and_through_a_rest
 }
 
 #[test]
+fn a_relay_that_is_stopped_first_saves_the_chunks_that_have_just_come() {
+    let mut rig = rig_with_disks(10 * DISK_BYTES);
+    let (sender, body) = (rig.connect(0, SENDER), body(EDGE, 1, CHUNK_BYTES + 1));
+    let envelope = envelope(EDGE, place(1), &body, NEXT_DAY);
+    rig.run(500);
+    upload(&mut rig, sender, envelope.header(), &body);
+    rig.restart_cleanly(0);
+    rig.run(500);
+    let sender = rig.connect(0, SENDER);
+    assert_eq!(answer(&mut rig, sender, envelope, &[]), Ok(()));
+}
+
+#[test]
 fn a_body_that_comes_after_its_receipt_does_not_stay_as_an_upload() {
     let mut rig = rig_with_disks(10 * DISK_BYTES);
     let (sender, recipient) = (rig.connect(0, SENDER), rig.connect(0, EDGE));

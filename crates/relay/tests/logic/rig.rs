@@ -267,6 +267,21 @@ impl Rig {
         member.relay.stop(&mut member.links, now);
     }
 
+    /// The leader takes the lease back at once, and the process ends as soon as the relay lets it.
+    pub(crate) fn restart_cleanly(&mut self, relay: usize) {
+        self.stop(relay);
+        let (now, member) = (self.now(), &mut self.members[relay]);
+        let (&link, _) = member.ends.iter().find(|(_, end)| matches!(end, End::Lease)).unwrap();
+        member.ends.remove(&link);
+        member.relay.closed(&mut member.links, now, link);
+        let stopped_at = self.steps;
+        while !self.members[relay].relay.has_stopped() {
+            assert!(self.steps < stopped_at + 100);
+            self.run(1);
+        }
+        self.restart_process(relay);
+    }
+
     pub(crate) fn restart_with_disk(&mut self, relay: usize, disk_bytes_max: u64) {
         self.boot_again(relay, Config { disk_bytes_max, ..self.store.clone() });
     }
