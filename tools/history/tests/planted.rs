@@ -830,3 +830,20 @@ fn a_report_goes_unvouched_only_after_a_fault() {
     reported().breaks(&["reports"]);
     reported().fault(299.0, "kill", "relay:north:0").fault(301.0, "start", "relay:north:0").passes();
 }
+
+#[test]
+fn only_a_backup_can_give_a_refused_bundle_its_position_behind_a_later_one() {
+    let refused = json!({"id": "x", "to": ["b"], "reason": "cancelled"});
+    let overtaken = || {
+        let story = Story::new().queued(5.0, "x", FAR).fault(5.5, "snapshot", "device:a");
+        let story = story.line("cancel_asked", 6.0, json!({"id": "x", "to": "b"}));
+        story.line("refused", 6.5, refused.clone()).sent(7.0, "y", FAR).got(8.0, "y")
+    };
+    let is_in_order = |story: Story| {
+        let story =
+            story.line("accepted", 12.0, json!({"id": "x", "to": ["b"]})).skipped(13.0, 1, "cancelled");
+        !check_events(&story.settled().0, &Options::default()).broken().any(|it| it.check.starts_with("P5"))
+    };
+    assert!(is_in_order(overtaken().fault(10.0, "rollback", "device:a")));
+    assert!(!is_in_order(overtaken()));
+}

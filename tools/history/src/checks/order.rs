@@ -138,7 +138,10 @@ fn parents(edge: &Edge) -> Vec<Option<usize>> {
 
 /// What was refused outright, or sealed under a grant since revoked, leaves no gap. A backup may place its header later.
 fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
-    let is_placed_later = parcel.refused_at < at && at < parcel.accepted_at;
+    let is_placed_later = parcel.refused_at < at
+        && at < parcel.accepted_at
+        && edge.sender.restored_with(parcel.sent.at, parcel.accepted_at)
+        && edge.sender.forgot(parcel.refused_at, parcel.accepted_at);
     (parcel.is_accepted() && !is_placed_later || parcel.refused_at == NEVER)
         && !edge.may_be_purged(parcel, at)
 }
