@@ -14,4 +14,4 @@ Traffic with one validity and one mission is as before.
 **Cost.** Mixed traffic has a run, and a receipt at the relays, for each 62 bundles at worst. Those that still await their ping when a run ends are sealed again.
 
 **What is left.** A run can still get over 64 skips that its sender could not foresee: from cancellations of every other bundle, or from a recipient that misses bundles on over 64 separate absences
-while the sender keeps one link and takes no receipt. The word for what was read between the oldest is then *unknown*, which is weak but true.
+while the sender keeps one link and takes no receipt. The word for what was read between the oldest is then *unknown*, which is weak but true. That is truth-52.

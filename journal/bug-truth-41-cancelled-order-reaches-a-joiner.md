@@ -10,4 +10,4 @@
 
 **Tests.** `a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled`, and the scene `test_a_cancelled_order_does_not_reach_a_joiner_from_a_standby`.
 
-**Cost.** The backup's earlier orders that had no recipients fixed reach no joiner either, and its application is told so. What is left of truth-8 is left here too.
+**Cost.** The backup's earlier orders that had no recipients fixed reach no joiner either, and its application is told so. What is left of truth-8 is left here too (truth-53), and the fix caused truth-51.

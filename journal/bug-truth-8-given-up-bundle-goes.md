@@ -18,4 +18,4 @@ It then gives up what it had queued before both that time and the recipient's gr
 **Cost.** One note for each such device at its custodians, for 30 days. A restored phone can give up as `in_doubt` a bundle that its original had sent, or would have.
 
 **What is left.** The application hears `no_grant` as the custodian does, and not after it. So the bundle can still go if the link breaks in that moment and the phone never connects again before its restore,
-or if the backup reaches a custodian that has missed the note and not merged yet, or runs 0.3.0. To close that, `no_grant` would have to wait for two zones' disks, and a restored phone for a whole custodian.
+or if the backup reaches a custodian that has missed the note and not merged yet, or runs 0.3.0. To close that, `no_grant` would have to wait for two zones' disks, and a restored phone for a whole custodian. That is truth-53.

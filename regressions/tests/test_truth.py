@@ -778,3 +778,135 @@ def test_a_cancellation_is_answered_while_a_written_off_custodian_has_no_success
         net.add_relay("west-1")
         net.settle()
     assert net.dev("hq", "cancel", bundle, "--timeout", "15s", must=False).last["state"] in ("cancelled", "maybe")
+
+
+def take_over(net, until):
+    """Backs hq up as a standby. Returns the options of a keyed order."""
+    net.pair("hq", "ana", zone="north")
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    net.copy("hq", "standby")
+    return "--idempotency-key", "order-17", "--valid-until", utc(time.time() + until)
+
+
+def standby_cancels(net, keyed):
+    repeat = net.send("standby", "ana", "attack", *keyed).last["id"]
+    return net.dev("standby", "cancel", repeat, "--timeout", "10s", must=False).last["state"]
+
+
+@bug("truth-50")
+def test_a_standby_does_not_hear_cancelled_of_an_order_that_a_busy_phone_has_read(net, control):
+    keyed = take_over(net, 3600)
+    net.send("hq", "ana", "attack", *keyed)
+    need(net.recv("ana").texts == ["attack"], "the order did not come")
+    hq, count = load(net, "hq"), 100 if control else 1200
+    accepted(hq, hq.send_all([Outgoing(to=["ana"], payload=b"x", valid_for=HOUR)] * count)[-1])
+    hq.close()
+    need(len(net.recv("ana", "60s").texts) == count, "the others did not come")
+    time.sleep(15)
+    net.recv("standby")
+    hello = net.send("standby", "ana", "standby here").last["id"]
+    need(net.recv("ana").texts == ["standby here"], "the standby's bundle did not come")
+    need("delivered" in net.outcomes("standby", hello, 20, until=["delivered"]), "its receipt did not come")
+    assert standby_cancels(net, keyed) != "cancelled"
+
+
+@bug("truth-50")
+def test_a_standby_does_not_hear_cancelled_of_an_order_that_a_replaced_phone_has_read(net, control):
+    keyed = take_over(net, 3600)
+    net.send("hq", "ana", "attack", *keyed)
+    need(net.recv("ana").texts == ["attack"], "the order did not come")
+    if not control:
+        net.replace_phone("ana", "ana2")
+        time.sleep(4)
+    net.recv("standby")
+    assert standby_cancels(net, keyed) != "cancelled"
+
+
+ORDERS = """
+device = postern.Device.load(sys.argv[1])
+device.send_to_mission("ridge", b"new", timedelta(hours=1))
+device.close()
+"""
+
+
+@open_bug("truth-51")
+def test_a_restored_phones_new_order_reaches_who_joined_since_the_backup(net, control):
+    net.team("hq", "ana")
+    net.recv("hq")
+    net.copy("hq", "restored")
+    time.sleep(3)
+    net.dev("hq", "cancel", net.order("hq", "ridge", "old").last["id"])
+    net.add("cy")
+    time.sleep(8)
+    machine = Machines(net, "restored")
+    machine.boot("another phone")
+    net.app("restored", ORDERS)
+    if not control:
+        machine.boot("again")
+    net.dev("restored", "recv", "--follow", "--timeout", "4s", must=False)
+    need("new" in net.recv("ana").texts, "the order did not go")
+    assert net.recv("cy").texts == ["new"]
+
+
+@open_bug("truth-52")
+def test_bundles_that_were_read_between_many_cancelled_ones_end_as_delivered(net, control):
+    net.pair("hq", "ana")
+    hq = load(net, "hq")
+    hq.follow()
+    time.sleep(2)
+    sent = hq.send_all([Outgoing(to=["ana"], payload=b"x", valid_for=HOUR)] * (100 if control else 300))
+    accepted(hq, sent[-1])
+
+    def states(bundles):
+        return {hq.deliveries(it.id)[0].state for it in bundles}
+
+    for it in sent[::2]:
+        hq.cancel(it.id, seconds(0))
+    need(wait_for(lambda: states(sent[::2]) == {State.CANCELLED}, 40), "they were not cancelled")
+    hq.go_offline()
+    need(len(net.recv("ana").texts) == len(sent) // 2, "the others did not come")
+    hq.follow()
+    wait_for(lambda: State.ACCEPTED not in states(sent[1::2]), 20)
+    assert states(sent[1::2]) == {State.DELIVERED}
+
+
+@open_bug("truth-53")
+def test_a_bundle_that_was_given_up_does_not_go_through_custodians_that_missed_it(net, control):
+    net.add("hq", "ana")
+    net.recv("hq")
+    sent = queue_offline(net)
+    others = [name for name in net.nodes.relays if name != "north-0"]
+    if not control:
+        net.nodes.stop(*others)
+    need("no_grant" in net.outcomes("hq", sent, 20, until=["no_grant"]), "it was not given up")
+    time.sleep(1)
+    net.nodes.stop("north-0")
+    if not control:
+        net.nodes.start(*others)
+    net.grant("hq", "ana")
+    net.copy("backup", "hq")
+    net.outcomes("hq", sent, 15, until=["in_doubt"])
+    net.nodes.start("north-0")
+    net.settle()
+    assert "1 advance" not in net.recv("ana").texts
+
+
+@open_bug("truth-53")
+def test_a_cancelled_order_does_not_reach_a_joiner_through_a_custodian_that_missed_it(net, control):
+    net.team("hq", "ana", zone="north")
+    order = queue_offline(net, mission="ridge")
+    net.nodes.snapshot("west-0")
+    need((answer := cancel(net, order, "30s")) in ("cancelled", "maybe"), answer)
+    net.add("cy")
+    others = [name for name in net.nodes.relays if name != "west-0"]
+    net.nodes.stop(*net.nodes.relays)
+    if not control:
+        net.nodes.put_back("west-0")
+    net.nodes.start("west-0")
+    net.copy("backup", "hq")
+    net.outcomes("hq", order, 15)
+    net.nodes.start(*others)
+    net.settle()
+    net.outcomes("hq", order, 4)
+    assert not net.recv("cy").texts

@@ -67,6 +67,7 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     tx.records.delete(&records::inherited().id(&bundle.0))?;
     tx.records.delete(&records::cancel_refusals().id(&bundle.0))?;
     tx.records.delete(&records::left_bare().id(&bundle.0))?;
+    tx.records.delete(&records::after_replacement().id(&bundle.0))?;
     tx.records.delete(&records::lapsed().id(&bundle.0))?;
     tx.records.delete(&records::deadlines().id(&bundle.0))?;
     tx.records.delete(&records::undated().id(&bundle.0))?;

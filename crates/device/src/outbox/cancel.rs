@@ -18,6 +18,7 @@ use super::bundles::sent_bundle;
 use super::dating::latest_expiry;
 use super::orders::{mission_of, take_no_joiners, takes_joiners};
 use super::overdue::{EXCHANGE_BYTES, answers, find_entry, is_open, question};
+use super::repeats::{first_attempt_after, may_have_reached_earlier_phone};
 use super::unplaced::waiting_list;
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, Entry, Key};
@@ -141,6 +142,13 @@ impl Outbox {
             let is_over_limit = answer.refusal == Reason::QuotaExceeded as i32;
             return Ok(!is_over_limit || tx.records.find(&request.copy.left_bare_key())?.is_none());
         }
+        // A rival's receipt may have come since the question was put.
+        if let Some(sent) = tx.records.find(&records::sent_bundles().id(&request.copy.bundle.0))?
+            && let Some(from) = first_attempt_after(tx, request.grant, &sent)?
+            && Some(from.0) < request.question.expired_and_queued_after
+        {
+            return Ok(false);
+        }
         let is_latest = |it: Addressee| self.grant_to(directory, &it.name) == Some(request.latest);
         Ok(!directory.lags() && tx.records.find(&request.copy.key())?.is_none_or(is_latest))
     }
@@ -162,7 +170,9 @@ impl Outbox {
             }
             _ if answer.refusal != 0 => return tx.records.put(&copy.refusal_key(), &Cancelled::Barred),
             _ if !is_open(state) && state != State::Unknown => return Ok(()),
-            _ if answer.never_handed && has_one_recipient => State::Cancelled,
+            _ if answer.never_handed && has_one_recipient && !may_have_reached_earlier_phone(tx, copy)? => {
+                State::Cancelled
+            }
             State::Queued => State::Unknown,
             // A receipt may still tell.
             _ => return Ok(()),

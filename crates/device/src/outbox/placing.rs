@@ -8,6 +8,7 @@ use super::dating::{dated, latest_expiry, signed_time};
 use super::given_up::may_be_given_up;
 use super::orders::{has_left, mission_of};
 use super::parked::Dates;
+use super::repeats::note_earlier_phone;
 use super::unplaced::waiting_key;
 use crate::directory::Directory;
 use crate::records::{CopyId, Edge, SentBundle, Waiting};
@@ -35,6 +36,9 @@ impl Outbox {
         name: &str,
     ) -> Result<()> {
         let meant_for = self.live_grant_to(directory, name);
+        if meant_for.is_some() {
+            note_earlier_phone(tx, directory, sent, (copy, name))?;
+        }
         let is_next = !self.unplaced.contains(name) && !self.awaits_members(sent.number);
         if let Some(grant) =
             meant_for.filter(|grant| is_next && tx.clock.can_date() && !directory.is_held(*grant))
@@ -194,7 +198,11 @@ impl Outbox {
         };
         let edge = directory.edge(grant);
         let mission = mission_of(tx, waiting.copy.bundle)?.filter(|_| state == State::Queued);
-        Ok(match self.bar(directory, sent, waiting, edge) {
+        let bar = self.bar(directory, sent, waiting, edge);
+        if bar.is_none() {
+            note_earlier_phone(tx, directory, sent, (waiting.copy, &waiting.name))?;
+        }
+        Ok(match bar {
             Some(state) => Decision::GiveUp(state),
             None if may_be_given_up(tx, sent, waiting, edge)? => Decision::GiveUp(State::InDoubt),
             None if directory.lags() && has_left(tx, grant, mission)? => Decision::AwaitCheckpoint,

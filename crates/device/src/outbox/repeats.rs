@@ -10,7 +10,8 @@ use postern_wire::limits::{CHUNK_TAG_BYTES, PAYLOAD_BYTES_MAX, VALIDITY_MAX};
 use postern_wire::{BundleId, GrantId, Hash, Receipt, Time, chunk_count};
 
 use super::bundles::{deliveries, sent_bundle};
-use crate::records::{self, Intent, SentBundle};
+use crate::directory::Directory;
+use crate::records::{self, CopyId, Intent, Key, SentBundle};
 use crate::transaction::Transaction;
 use crate::{Error, Outgoing, Reason, Result, Sent};
 
@@ -86,7 +87,8 @@ pub(super) fn note_signed_for(tx: &mut Transaction, grant: GrantId, bundle: Bund
 }
 
 /// From when the custodians must vouch for an order that another copy of this device may have queued first. What it
-/// queued before that has expired earlier, or has earned a [rival's receipt](note_rival).
+/// queued before that has expired earlier, or has earned a [rival's receipt](note_rival). Such a receipt does not say
+/// which orders it covers, so they must then vouch for all.
 pub(super) fn first_attempt_after(
     tx: &mut Transaction,
     grant: GrantId,
@@ -96,7 +98,44 @@ pub(super) fn first_attempt_after(
         return Ok(None);
     }
     let signed_for_before = tx.records.find(&records::signed_for_before().id(&grant.0))?;
-    Ok(Some(sent.expires_at.before(VALIDITY_MAX + BRANCH_SLACK).max(signed_for_before.unwrap_or_default())))
+    let signed_for_before = if may_be_a_repeat(tx, sent)? { None } else { signed_for_before };
+    Ok(Some(earliest_attempt(sent).max(signed_for_before.unwrap_or_default())))
+}
+
+fn earliest_attempt(sent: &SentBundle) -> Time {
+    sent.expires_at.before(VALIDITY_MAX + BRANCH_SLACK)
+}
+
+fn after_replacement_key(copy: CopyId) -> Key<()> {
+    records::after_replacement().id(&copy.bundle.0).number(copy.index)
+}
+
+/// For a copy that is bound for the name's present phone, whose custodians know nothing of what an earlier one has read.
+pub(super) fn note_earlier_phone(
+    tx: &mut Transaction,
+    directory: &Directory,
+    sent: &SentBundle,
+    (copy, name): (CopyId, &str),
+) -> Result<()> {
+    let follows_another_phone = |grant: &GrantId| {
+        let edge = directory.edge(*grant);
+        edge.follows.is_some_and(|(last, revoked_by)| {
+            revoked_by > earliest_attempt(sent)
+                && directory.find_edge(last).is_some_and(|last| last.recipient != edge.recipient)
+        })
+    };
+    if sent.idempotency.is_some()
+        && tx.settings.failover
+        && directory.grants_to(name).iter().any(follows_another_phone)
+        && !may_have_reached_earlier_phone(tx, copy)?
+    {
+        tx.records.put(&after_replacement_key(copy), &())?;
+    }
+    Ok(())
+}
+
+pub(super) fn may_have_reached_earlier_phone(tx: &mut Transaction, copy: CopyId) -> Result<bool> {
+    Ok(tx.records.find(&after_replacement_key(copy))?.is_some())
 }
 
 /// Whether another copy is known to have sent something that may be the same order, under another id or long ago.

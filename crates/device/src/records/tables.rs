@@ -123,6 +123,8 @@ tables! {
     rivalled_until = b"^": Time;
     /// By grant, with failover: the recipient has signed for all that any copy of this device queued before this.
     signed_for_before = b"%": Time;
+    /// By bundle and recipient, with failover: copies whose first attempt may have gone to an earlier phone of that name.
+    after_replacement = b"*": ();
     /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
     counted_times = b"q": Time;
     /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up

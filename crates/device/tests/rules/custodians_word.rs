@@ -467,3 +467,47 @@ fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled() {
     let states = alice.device.deliveries(sent.id).unwrap().into_iter().map(|it| it.state);
     assert_eq!(Vec::from_iter(states), [State::Accepted, State::InDoubt]);
 }
+
+#[test]
+fn a_standby_that_has_seen_the_primarys_receipt_has_all_the_time_vouched_for_when_it_cancels() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.device.set_failover(true).unwrap();
+    let (standby, first_queued_at) = (alice.store.snapshot(), alice.time());
+    keyed(&mut alice, HOUR);
+    let mut parcels = alice.post(&authority);
+    alice.wait(MINUTE);
+    alice.restore(standby);
+    alice.send("taking over");
+    parcels.extend(alice.post(&authority));
+    bob.connect(&authority, Mode::Collect);
+    let mut receipts = pb::Receipts::default();
+    for parcel in parcels {
+        bob.hear(parcel);
+        receipts.receipts.extend(bob.receipts().receipts);
+    }
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(receipts));
+    let repeat = keyed(&mut alice, HOUR);
+    cancel(&mut alice, repeat);
+    let [asked] = &answer(&mut alice, vouched(true))[..] else { panic!("one bundle is cancelled") };
+    assert!(asked.expired_and_queued_after <= Some(first_queued_at.0));
+    assert_eq!(answer_of(&mut alice, repeat), Cancelled::Yes);
+}
+
+#[test]
+fn a_new_phones_custodians_do_not_vouch_for_an_order_that_the_old_phone_may_have_read() {
+    for (age, word) in [(MINUTE, State::Unknown), (31 * 24 * HOUR, State::Expired)] {
+        let (mut authority, mut alice, _, old) = pair();
+        alice.device.set_failover(true).unwrap();
+        let new_bob = Phone::join(&mut authority, "bob");
+        authority.replace(old, new_bob.device.id(), alice.time());
+        alice.wait(age);
+        alice.post(&authority);
+        let (repeat, plain) = (keyed(&mut alice, age + HOUR), alice.send_for(&["bob"], b"", HOUR));
+        alice.post(&authority);
+        alice.wait(2 * HOUR);
+        alice.connect(&authority, Mode::SendOnly);
+        answer(&mut alice, vouched(true));
+        assert_eq!([alice.state(repeat), alice.state(plain)], [word, State::Expired]);
+    }
+}

@@ -111,6 +111,14 @@ impl Authority {
         id
     }
 
+    /// Moves a grant to the phone that has taken its recipient's place.
+    pub(crate) fn replace(&mut self, old: GrantId, phone: DeviceId, at: Time) {
+        let replaced = DeviceId::parse(&self.grants[&old].recipient).unwrap();
+        self.change_card(replaced, |card| card.set_standing(pb::Standing::Replaced));
+        let id = self.regrant(old, at, at);
+        self.grants.get_mut(&id).unwrap().recipient = phone.to_bytes();
+    }
+
     /// The recipient's, whose orders the edge then takes.
     pub(crate) fn name_missions(&mut self, id: GrantId, missions: &[&str]) {
         self.number += 1;
