@@ -39,6 +39,14 @@ fn one_bad_relay_costs_the_phones_no_more_than_each_scene_allows() {
     );
 }
 
+#[test]
+fn a_new_link_to_a_dead_custodian_in_the_same_zone_is_soon_suspected() {
+    // These took that way when custody-45 was mended. A change to the random stream gives them other courses.
+    [60, 396, 988].into_par_iter().for_each(|seed| {
+        assert_eq!(postern_sim::run_scene(Scene::SilentDeath, seed, false).failures, [""; 0], "seed {seed}");
+    });
+}
+
 fn play_twelve(scene: Scene) -> Vec<String> {
     (0..12).into_par_iter().flat_map(|seed| postern_sim::run_scene(scene, seed, false).failures).collect()
 }

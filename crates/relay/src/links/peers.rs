@@ -21,6 +21,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(300);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(5);
 const ROUND_TRIP_GUESS: Duration = Duration::from_millis(150);
+/// Mail goes first to a custodian in the relay's own zone, often on a new link, and must not wait long for a dead one.
+const ROUND_TRIP_GUESS_IN_ZONE: Duration = Duration::from_millis(10);
 /// A round trip that exceeds the one before by this much is measured again at once.
 const SURPRISE: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -252,6 +254,7 @@ impl Peers {
             let socket = net.dial_peer(&member.address, member.key, knock);
             self.dialled.insert(socket.id(), relay);
             peer.silent_since.get_or_insert(view.now);
+            let is_in_zone = view.layout.members.get(&view.own).is_some_and(|own| own.zone == member.zone);
             let link = peer.link.insert(Outbound {
                 socket,
                 is_ready: false,
@@ -259,7 +262,7 @@ impl Peers {
                 pinged_at: view.now,
                 awaits_pong: false,
                 is_in_use: false,
-                round_trip: ROUND_TRIP_GUESS,
+                round_trip: if is_in_zone { ROUND_TRIP_GUESS_IN_ZONE } else { ROUND_TRIP_GUESS },
                 pings: [ROUND_TRIP_GUESS; 2],
                 placement_epoch: 0,
                 is_refusing: false,
@@ -407,8 +410,8 @@ impl Peers {
         let Some(link) = self.link(relay) else { return };
         link.pings = [now - link.pinged_at, link.pings[0]];
         // Queueing and freezes only ever add, so a long sample says little about the distance.
-        link.round_trip =
-            (now - link.pinged_at).min(link.round_trip + link.round_trip / 4 + Duration::from_millis(1));
+        let known = if link.is_ready { link.round_trip } else { ROUND_TRIP_GUESS };
+        link.round_trip = (now - link.pinged_at).min(known + known / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
