@@ -27,3 +27,4 @@ and `with_failover_a_lost_bundle_is_fetched_again…`. The scenes marked phone-2
 **Cost.** A row of up to 512 bytes takes twice the room, and a long one a sixteenth more. Opening reads every key twice. The first start after an upgrade writes every row once, as far as the disk has room.
 
 **What is left.** Damage to SQLite's own structure, such as a lost page, fails the calls that need it with `damaged`. A key that changes while the store is open hides its record until the next start.
+The scene `test_a_lost_page_of_the_store_stops_nothing_else` is expected to fail.

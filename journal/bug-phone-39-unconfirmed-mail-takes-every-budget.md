@@ -12,4 +12,5 @@ Naming every run was dropped on paper: a sender that uses the command starts a r
 
 **Tests.** `test_with_failover_unconfirmed_mail_does_not_use_up_every_budget`, and `held_receipts::a_request_for_mail_names_what_is_stored_and_not_signed_for`.
 
-**Cost.** About 10 bytes a link for each sender with unconfirmed mail, whatever the budget. An edge with branches, and a relay of an earlier release, still send it all again.
+**Cost.** About 10 bytes a link for each sender with unconfirmed mail, whatever the budget. An edge with branches, and a relay of an earlier release, still send it all again, which can use up every budget.
+The scene `test_with_failover_a_restored_senders_mail_does_not_use_up_every_budget` is expected to fail.

@@ -173,7 +173,7 @@ def test_a_wiped_folder_can_join_after_a_power_cut(net, control):
     assert joined.code == 0, joined
 
 
-@open_bug("phone-42")
+@bug("phone-42")
 def test_a_sync_that_has_spent_its_budget_hangs_up(net, control):
     names = [f"p{n}" for n in range(20)]
     net.add("lead")

@@ -92,6 +92,28 @@ def test_a_flipped_bit_in_the_inbox_is_not_given_out(net, control):
     assert heard.texts in ([], [text])
 
 
+@open_bug("phone-2")
+def test_a_lost_page_of_the_store_stops_nothing_else(net, control):
+    net.team("hq", "ana")
+    hq, ana = load(net, "hq"), load(net, "ana")
+    texts = [f"order {number:03} ".encode() * 10 for number in range(100)]
+    hq.send_all([Outgoing(to=["ana"], payload=text, valid_for=HOUR) for text in texts])
+    need(hq.sync(seconds(20)).is_done() and ana.sync(seconds(20)).is_done(), "not collected")
+    hq.close()
+    ana.close()
+    store = net.home("ana") / "device.db"
+    data = bytearray(store.read_bytes())
+    page_bytes, at = int.from_bytes(data[16:18], "big"), data.find(texts[50])
+    need(at >= page_bytes, "the order is not in the store")
+    if not control:
+        start = at - at % page_bytes
+        data[start : start + page_bytes] = bytes(page_bytes)
+        store.write_bytes(data)
+    net.send("hq", "ana", "later")
+    heard = net.recv("ana")
+    assert heard.code == 0 and "later" in heard.texts, heard
+
+
 @heavy
 @bug("phone-5")
 @pytest.mark.parametrize("kind", ["expired", "cancelled", "unsent-expired"])

@@ -299,7 +299,8 @@ impl Link {
             }
             // Asking for receipts can use up any budget, and leave nothing done.
             if !has_budget || self.submitter.is_done(outbox) {
-                due = earliest(due, self.watcher.pump(tx, directory, outbox, &mut self.uplink, self.serving));
+                due =
+                    earliest(due, self.watcher.pump(tx, directory, outbox, &mut self.uplink, self.serving)?);
             }
             if self.has_to_confirm.is_none() {
                 self.has_to_confirm = Some(outbox.has_unconfirmed(tx)?);
@@ -318,8 +319,9 @@ impl Link {
         if !self.is_stale() && !self.is_doubted() {
             due = earliest(due, self.overdue.pump(tx, directory, outbox, &mut self.uplink)?);
         }
-        let is_spent = self.synced && self.uplink.is_spent() && !self.submitter.goes_first(outbox)
-            || self.synced && budget_bytes == 0;
+        // Questions about a body can use up the budget before the outbox has had its turn.
+        let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.is_over_budget();
+        let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);
         self.submitter.save_ration(tx, outbox, is_spent)?;
         self.has_spent = is_spent
             && self.uplink.is_settled()

@@ -54,9 +54,15 @@ pub(super) fn new_questions(tx: &mut Transaction, grant: GrantId) -> Result<Vec<
     claims.iter().filter(|it| !it.was_asked).map(|it| question_about(tx, it)).collect()
 }
 
-pub(super) fn unanswered_questions(tx: &mut Transaction) -> Result<Vec<pb::Cancel>> {
-    let claims = tx.records.between(&records::claims(), &records::claims(), ASKED_AGAIN_MAX)?;
-    claims.iter().filter(|it| it.was_asked).map(|it| question_about(tx, it)).collect()
+/// At most `count`. If that leaves some out, they are taken from a random start, so that many links cover them all.
+pub(super) fn unanswered_questions(tx: &mut Transaction, count: usize) -> Result<Vec<pb::Cancel>> {
+    let mut claims = tx.records.between(&records::claims(), &records::claims(), ASKED_AGAIN_MAX)?;
+    claims.retain(|it| it.was_asked);
+    if claims.len() > count {
+        let start = tx.entropy.below(claims.len() as u64);
+        claims.rotate_left(start as usize);
+    }
+    claims.iter().take(count).map(|it| question_about(tx, it)).collect()
 }
 
 fn or_unknown(before: State) -> State {

@@ -201,8 +201,10 @@ impl OverdueWatcher {
         outbox: &mut Outbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
-        if !std::mem::replace(&mut self.has_asked_about_old_claims, true) {
-            unanswered_questions(tx)?.into_iter().for_each(|asked| uplink.send(Kind::Cancel(asked)));
+        if !uplink.is_over_budget() && !std::mem::replace(&mut self.has_asked_about_old_claims, true) {
+            // Half of a budget is left for other work, in case these get no answer again.
+            let count = uplink.budget_left().div_ceil(2 * EXCHANGE_BYTES).try_into().unwrap_or(usize::MAX);
+            unanswered_questions(tx, count)?.into_iter().for_each(|asked| uplink.send(Kind::Cancel(asked)));
         }
         if self.asked.is_empty() && self.unasked.is_empty() && !outbox.unvouched.is_empty() {
             self.unasked = outbox.find_unvouched(tx, directory)?.into();

@@ -11,7 +11,7 @@ use super::inquiries::{Inquiries, RATION};
 use super::{Fetches, Outbox};
 use crate::Result;
 use crate::directory::Directory;
-use crate::records::Sending;
+use crate::records::{self, Sending};
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::{RECEIPT_BYTES, Uplink};
@@ -34,11 +34,43 @@ pub(crate) struct ReceiptWatcher {
     due: Option<BootTime>,
     /// The application's request for outcomes that this round is to meet, if any.
     fetching: Option<u64>,
+    /// How far budgets have got, if one has begun that round.
+    lap: Option<Lap>,
     inquiries: Inquiries,
     /// How many edges the last request of that round has named.
     asked: usize,
     /// Receipts that came ahead of the answers that accept their positions.
     early: BTreeMap<GrantId, Vec<(Receipt, Bytes)>>,
+}
+
+/// One pass over the edges that are owed receipts. It can take several budgets, as none may pay for a whole round.
+struct Lap {
+    /// How many edges earlier budgets have asked about. They come last in this round, if it gets that far.
+    passed: usize,
+    /// How many edges were left of the round at the last look.
+    left: usize,
+}
+
+impl Lap {
+    /// Puts the edges, which are taken from the end, in the order that goes on where the last budget ended.
+    fn resume(tx: &mut Transaction, unwatched: &mut [GrantId]) -> Result<Self> {
+        let (next, left) = (tx.records.find(&records::next_watched())?, unwatched.len());
+        unwatched.sort();
+        let ahead = next.map_or(0, |next| unwatched.partition_point(|grant| *grant <= next));
+        unwatched.rotate_left(ahead);
+        Ok(Self { passed: if ahead == 0 { 0 } else { left - ahead }, left })
+    }
+
+    /// For when all but these have been answered for. Returns whether the lap has ended.
+    fn advance(&mut self, tx: &mut Transaction, unwatched: &[GrantId]) -> Result<bool> {
+        let next = unwatched.last().filter(|_| unwatched.len() > self.passed);
+        if std::mem::replace(&mut self.left, unwatched.len()) != unwatched.len()
+            && let Some(next) = next
+        {
+            tx.records.put(&records::next_watched(), next)?;
+        }
+        Ok(next.is_none())
+    }
 }
 
 impl ReceiptWatcher {
@@ -50,18 +82,18 @@ impl ReceiptWatcher {
         outbox: &mut Outbox,
         uplink: &mut Uplink,
         is_serving: bool,
-    ) -> Option<BootTime> {
+    ) -> Result<Option<BootTime>> {
         if self.inquiries.lost_at().is_some_and(|at| at <= tx.now) {
             self.start_over(tx.now);
         }
         let due = self
-            .fetch(tx, outbox, uplink, is_serving)
+            .fetch(tx, outbox, uplink, is_serving)?
             .then(|| self.repeat(tx, outbox, uplink, is_serving))
             .flatten();
         if is_serving {
             self.inquiries.ask_about_endings(tx.now, directory, outbox, uplink);
         }
-        earliest(due, self.inquiries.lost_at())
+        Ok(earliest(due, self.inquiries.lost_at()))
     }
 
     /// Goes through a round without pauses, if the application waits for its outcomes. Returns whether it waits no more.
@@ -71,15 +103,20 @@ impl ReceiptWatcher {
         outbox: &mut Outbox,
         uplink: &mut Uplink,
         is_serving: bool,
-    ) -> bool {
+    ) -> Result<bool> {
         let Fetches { wanted, done } = outbox.fetches;
         if wanted == done {
-            return true;
+            return Ok(true);
         }
         let is_first = self.rounds == 0;
         if self.fetching.replace(wanted) != Some(wanted) {
             self.start_round(tx, outbox);
+            self.lap = uplink.has_budget().then(|| Lap::resume(tx, &mut self.unwatched)).transpose()?;
         }
+        let has_lapped = match &mut self.lap {
+            Some(lap) if self.inquiries.is_idle() => lap.advance(tx, &self.unwatched)?,
+            _ => false,
+        };
         let mut ration = if is_serving {
             RATION
         } else if is_first {
@@ -99,11 +136,15 @@ impl ReceiptWatcher {
             uplink.send(Kind::Watch(pb::Watch { request, ..outbox.watch(&grants) }));
             ration *= usize::from(is_serving);
         }
-        let is_done = self.unwatched.is_empty() && self.inquiries.is_idle();
+        let is_done =
+            (self.unwatched.is_empty() || has_lapped && uplink.is_over_budget()) && self.inquiries.is_idle();
         if is_done {
             (outbox.fetches.done, self.due) = (wanted, None);
+            if tx.records.find(&records::next_watched())?.is_some() {
+                tx.records.delete(&records::next_watched())?;
+            }
         }
-        is_done
+        Ok(is_done)
     }
 
     /// What the answers that are on their way can take of a budget.

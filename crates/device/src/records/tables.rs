@@ -167,6 +167,8 @@ tables! {
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
     rationing = b"G": Rationing;
+    /// The edge whose receipts were next to be asked for when a budget ended.
+    next_watched = b"+": GrantId;
     /// By the number of the inbox that must be confirmed first, grant and run.
     held_receipts = b"7": HeldReceipt;
     /// By grant and bundle.

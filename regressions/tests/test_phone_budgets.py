@@ -1,0 +1,88 @@
+"""Byte budgets, at a phone that has many questions for its relay."""
+
+import os
+import time
+
+import pytest
+from postern import Outgoing
+
+from harness.command import need
+from harness.library import HOUR, bundles, load, seconds
+
+bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+
+
+def metered_sync(device, budget):
+    before = device.status().traffic_bytes
+    synced = device.sync(seconds(20), budget)
+    return synced, device.status().traffic_bytes - before
+
+
+@bug("phone-46")
+@pytest.mark.parametrize("budget", [1, 3_000])
+def test_small_budgets_get_done_though_many_receipts_are_owed(net, control, budget):
+    names = [f"p{n}" for n in range(150)]
+    net.add("lead")
+    net.join(net.import_devices(*(f"{name},ridge" for name in names)))
+    net.grant_all([("lead", name) for name in names])
+    time.sleep(1)
+    net.dev("lead", "contacts")
+    lead = load(net, "lead")
+    order = lead.send(names, b"move at dawn", HOUR)
+    need(lead.sync(seconds(30)).is_done(), "the order was not accepted")
+    lead.close()
+    readers = names[::15]
+    need(all(net.recv(name).texts for name in readers), "the order was not collected")
+    for _ in range(160):
+        # A phone's process seldom outlives its sync.
+        lead = load(net, "lead")
+        if lead.sync(seconds(20), None if control else budget).is_done():
+            break
+        lead.close()
+    else:
+        pytest.fail("never done")
+    assert sum(it.state.name == "DELIVERED" for it in lead.deliveries(order.id)) == len(readers)
+
+
+@bug("phone-47")
+def test_questions_that_had_no_answer_keep_to_a_budget(net, control):
+    net.team("hq", "ana")
+    ana = load(net, "ana")
+    sent = ana.send_all([Outgoing(to=["hq"], payload=b"position", valid_for=seconds(10))] * 250)
+    need(ana.sync(seconds(20)).is_done(), "not accepted")
+    time.sleep(12)
+    need(net.recv("hq", "20s").code == 0, "the expiry was not signed for")
+    time.sleep(2)
+    away = [] if control else list(net.nodes.relays)[:2]
+    net.nodes.kill(*away)
+
+    def states():
+        return {ana.deliveries(each.id)[0].state.name for each in sent}
+
+    need(any(ana.sync(seconds(20)) and states() <= {"UNKNOWN", "EXPIRED"} for _ in range(5)), "no outcome")
+    costs = [metered_sync(ana, 3_000)[1] for _ in range(3)]
+    print(costs, states())
+    assert max(costs) < 3_000 + 3_000
+    net.nodes.start(*away)
+    net.settle()
+    for _ in range(300):
+        if states() == {"EXPIRED"}:
+            break
+        ana.sync(seconds(20), 20_000)
+    assert states() == {"EXPIRED"}
+
+
+@open_bug("phone-39")
+def test_with_failover_a_restored_senders_mail_does_not_use_up_every_budget(net, control):
+    net.team("hq", "ana")
+    net.send("ana", "hq", "first")
+    net.copy("ana", "backup")
+    for folder in ("ana", "ana" if control else "backup"):
+        ana = load(net, folder)
+        ana.send_all([Outgoing(to=["hq"], payload=os.urandom(2000), valid_for=HOUR) for _ in range(50)])
+        need(ana.sync(seconds(30)).is_done(), "not accepted")
+        ana.close()
+    hq = load(net, "hq")
+    hq.set_failover(True)
+    assert any(hq.sync(seconds(20), byte_budget=50_000).is_done() for _ in range(40))
+    assert len(bundles(hq)) == 101
