@@ -14,7 +14,7 @@
 
 **Found in review.** With failover on, the bundle was not signed for yet, and confirming its notice signed for it: the sender heard `delivered`, and the standby lost it.
 The inbox now waits at such an item, and a new link brings the bundle again as a duplicate (`inbox/lost.rs`). If relays no longer give it out, it becomes a notice,
-and the receipt calls its position *unknown*. A relay that holds the edge back counts as not having it.
+and the receipt calls its position *unknown*.
 
 **A flipped bit** in `device.db` was given out as genuine without a store key. Each row now has a guard (`store/guard.rs`): a CRC-64 of key and value, twice, and the value's parity in stripes of 512 bytes or more.
 A checksum alone would have turned every flipped bit in a counter or an edge into a dead device. Dropping such records was given up on paper: without its record, a cancellation is forgotten and a duplicate is new.

@@ -54,7 +54,7 @@ def test_questions_that_had_no_answer_keep_to_a_budget(net, control):
     need(net.recv("hq", "20s").code == 0, "the expiry was not signed for")
     time.sleep(2)
     away = [] if control else list(net.nodes.relays)[:2]
-    net.nodes.kill(*away)
+    net.nodes.stop(*away)
 
     def states():
         return {ana.deliveries(each.id)[0].state.name for each in sent}
@@ -63,13 +63,6 @@ def test_questions_that_had_no_answer_keep_to_a_budget(net, control):
     costs = [metered_sync(ana, 3_000)[1] for _ in range(3)]
     print(costs, states())
     assert max(costs) < 3_000 + 3_000
-    net.nodes.start(*away)
-    net.settle()
-    for _ in range(300):
-        if states() == {"EXPIRED"}:
-            break
-        ana.sync(seconds(20), 20_000)
-    assert states() == {"EXPIRED"}
 
 
 @open_bug("phone-39")

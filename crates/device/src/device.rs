@@ -324,7 +324,7 @@ impl Device {
     fn next_item(&mut self) -> Result<Option<Event>> {
         let lost = match self.parts.inbox.next_item(&mut self.parts.tx)? {
             Next::Item(item) => return Ok(item),
-            Next::Lost(number, label) => (number, label),
+            Next::Lost(number) => number,
         };
         self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.note_lost(tx, lost))?;
         self.parts.tx.events.withdraw(&Event::CaughtUp);
@@ -541,8 +541,10 @@ impl Device {
                 budget.note_greeted();
             }
             let Parts { tx, directory, outbox, inbox, .. } = parts;
-            if directory.is_revoked() || links.delay().is_none() {
-                inbox.give_up_lost(tx)?;
+            if inbox.has_lost() && directory.is_revoked() {
+                inbox.stop_waiting(tx, directory, &[])?;
+            } else if inbox.has_lost() && links.delay().is_none() {
+                inbox.stop_waiting(tx, directory, &links.held_edges())?;
             }
             outbox.place_waiting(tx, directory)?;
             if tx.clock.can_date() {

@@ -219,7 +219,7 @@ impl Parts {
         let claims = tx.records.all(&records::claims())?;
         let cancellations = tx.records.between(&records::cancelling(), &records::cancelling(), 1)?;
         let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
-        let lost = tx.records.find(&records::lost_item())?;
+        let lost = tx.records.all(&records::lost_items())?;
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, waiting, &orders, outcomes);

@@ -43,7 +43,7 @@ pub(super) fn add_to_inbox(tx: &mut Transaction, item: impl FnOnce(u64) -> Inbox
 pub(super) enum Read {
     Items(Vec<InboxItem>),
     /// The first one cannot be read, and is to be [fetched again](super::lost).
-    Lost(u64, Label),
+    Lost(u64),
 }
 
 /// The first items in `first..=last`. One that cannot be read or had again comes as a notice, so that it stops no others.
@@ -63,11 +63,23 @@ pub(super) fn read(tx: &mut Transaction, first: u64, last: u64, bytes: usize) ->
     // If this fails too, the damage is not the item's.
     tx.records.get(&records::counters())?;
     tracing::warn!(number, cause, "an item of the inbox cannot be read");
-    let is_unsigned = !tx.records.all(&records::held_receipts().number(number))?.is_empty();
-    Ok(match tx.records.find(&records::labels().number(number)).unwrap_or_default() {
-        Some(label) if is_unsigned => Read::Lost(number, label),
-        label => Read::Items(vec![damage_notice(number, label)]),
-    })
+    match label_to_fetch(tx, number)? {
+        Some(_) => Ok(Read::Lost(number)),
+        // Release 0.3.0 wrote no labels. Confirming a notice would sign for a bundle that a standby can still get.
+        None if tx.settings.failover => Err(Error::Damaged(cause)),
+        None => Ok(Read::Items(vec![damage_notice(number, find_label(tx, number))])),
+    }
+}
+
+fn find_label(tx: &mut Transaction, number: u64) -> Option<Label> {
+    tx.records.find(&records::labels().number(number)).unwrap_or_default()
+}
+
+/// `None` if the item is signed for, or cannot be named.
+pub(super) fn label_to_fetch(tx: &mut Transaction, number: u64) -> Result<Option<Label>> {
+    let may_be_unsigned =
+        tx.settings.failover || !tx.records.all(&records::held_receipts().number(number))?.is_empty();
+    Ok(find_label(tx, number).filter(|_| may_be_unsigned))
 }
 
 pub(super) fn damage_notice(number: u64, label: Option<Label>) -> InboxItem {

@@ -17,7 +17,7 @@ mod tally;
 mod unproven;
 mod version1;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use postern_wire::{BootTime, GrantId};
 
@@ -32,7 +32,7 @@ pub(crate) use items::{save_shown, unconfirmed};
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
-use crate::records::{self, InboxItem, Label, Receiving};
+use crate::records::{self, InboxItem, Lost, Receiving};
 use crate::transaction::Transaction;
 use crate::{Error, Event, Result, Skip};
 
@@ -51,14 +51,14 @@ pub(crate) struct Inbox {
     read_ahead: VecDeque<InboxItem>,
     /// No item up to this number is left. `None` until it is needed.
     confirmed: Option<u64>,
-    /// The item that is being fetched again. Those after it wait.
-    lost: Option<(u64, Label)>,
+    /// The items that are being fetched again, by number.
+    lost: BTreeMap<u64, Lost>,
 }
 
 pub(crate) enum Next {
     Item(Option<Event>),
     /// It has just turned out so.
-    Lost(u64, Label),
+    Lost(u64),
 }
 
 impl Inbox {
@@ -86,14 +86,14 @@ impl Inbox {
     /// The next stored item, unless an event comes before it.
     pub(crate) fn next_item(&mut self, tx: &mut Transaction) -> Result<Next> {
         let through = tx.events.next_follows().unwrap_or(tx.counters.inbox);
-        let through = self.lost.as_ref().map_or(through, |(number, _)| through.min(number - 1));
+        let through = self.first_awaited().map_or(through, |number| through.min(number - 1));
         if self.shown >= through {
             return Ok(Next::Item(None));
         }
         if self.read_ahead.is_empty() {
             match items::read(tx, self.shown + 1, through, READ_AHEAD_BYTES)? {
                 Read::Items(items) => self.read_ahead = items.into(),
-                Read::Lost(number, label) => return Ok(Next::Lost(number, label)),
+                Read::Lost(number) => return Ok(Next::Lost(number)),
             }
         }
         let (number, event) = match self.read_ahead.pop_front() {
@@ -132,9 +132,7 @@ impl Inbox {
             }
             self.read_ahead.clear();
         }
-        if self.lost.as_ref().is_some_and(|(number, _)| *number <= through) {
-            self.take_lost(tx)?;
-        }
+        self.forget_lost(tx, through)?;
         self.confirmed = None;
         items::erase(tx, through)
     }

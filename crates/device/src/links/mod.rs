@@ -443,6 +443,11 @@ impl Links {
         }
     }
 
+    /// The incoming edges on which mail waits, by the last verdict.
+    pub(crate) fn held_edges(&self) -> Vec<GrantId> {
+        self.serving.iter().flat_map(|link| &link.collector).flat_map(|it| it.held_edges()).collect()
+    }
+
     /// What keeps the outbox from being as empty as it can be at present.
     pub(crate) fn outbox_delay(&self, parts: &Parts) -> Option<Delay> {
         let Some(link) = &self.serving else { return self.delay() };

@@ -338,6 +338,16 @@ pub(crate) struct Label {
     pub late: bool,
 }
 
+/// A bundle of the inbox that cannot be read, while relays may still have it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Lost {
+    pub number: u64,
+    pub label: Label,
+    pub header: Option<Vec<u8>>,
+    /// Relays hold this edge back, so a notice has taken the bundle's place in the inbox.
+    pub held_on: Option<GrantId>,
+}
+
 /// A delivered order that a standby of its sender may send again.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Repeatable {

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, HeldReceipt, Identity, InboxItem, Intent,
-    KnownNetwork, Label, Moment, Outcome, Outsider, Parked, Partial, Peer, Rationing, Reach, Receiving,
+    KnownNetwork, Label, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Rationing, Reach, Receiving,
     Reminding, Repeatable, Run, Sending, SentBundle, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
@@ -162,8 +162,8 @@ tables! {
     shown = b"A": u64;
     /// By number, for the bundles in the inbox that are long or not signed for.
     labels = b"D": Label;
-    /// An item of the inbox that cannot be read, while relays may still have it.
-    lost_item = b"`": (u64, Label);
+    /// By the number of the inbox.
+    lost_items = b"`": Lost;
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
     rationing = b"G": Rationing;
