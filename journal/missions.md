@@ -164,6 +164,6 @@ The logic alone in 0.3.0 (`scale::rosters_of_40_000_devices`, 40,000 devices, ab
 
 The last was near the 7 s after which relays pause for want of a checkpoint, and led to the parts. With them its longest turn was 0.67 s in one run and 2.4 s in another, at a load average
 of 70 to 120. That is wall time: in the same two runs the longest turn of the 1% move, whose work is the same, took 116 and 767 ms. Moving 400,000 devices with no rules had a longest turn of 1.1 s, in one run.
-Some passes over all movers or all open edges (the guards, the sets of devices) still take one turn each, and `mission set` is one entry however many rules it sets.
+Some passes over all movers or all open edges (the guards, the sets of devices) still take one turn each, and one mission's rule is one entry however many edges it has.
 
 Ended grants stay in the state, as revoked ones do. With 1% of such a roster changing each day, that is 17,000 a day.

@@ -818,3 +818,23 @@ def test_an_empty_successor_does_not_vouch_for_an_old_disks_cancellations(deploy
     net.nodes.start("south-0")
     net.send("hq", "ana", "after", "--timeout", "60s")
     assert net.recv("ana", "60s").texts == ["after"]
+
+
+def ends_half_a_million_edges_in_stride(net, devices, missions):
+    net.import_devices(*(f"d{at},m{at % missions}" for at in range(devices)))
+    names = [f"m{at}" for at in range(missions)]
+    net.op("mission", "set", *names, "--talk", "all", "--timeout", "150s")
+    code = net.op("mission", "set", *names, "--talk", "none", "--timeout", "70s", must=False).code
+    assert (code, [net.nodes.log(relay).read_text().count("is stale") for relay in RELAYS]) == (0, [0, 0, 0])
+
+
+@heavy
+@bug("custody-46")
+def test_ending_the_rules_of_3000_missions_pauses_no_relay(net):
+    ends_half_a_million_edges_in_stride(net, 40_000, 3_000)
+
+
+@heavy
+@open_bug("custody-47")
+def test_ending_the_rule_of_one_mission_of_700_pauses_no_relay(net):
+    ends_half_a_million_edges_in_stride(net, 700, 1)

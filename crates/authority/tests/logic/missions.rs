@@ -171,6 +171,45 @@ fn a_huge_roster_goes_in_parts_that_let_a_revocation_pass_and_add_up_to_its_prev
     assert_eq!(rig.authority.metrics(rig.now).grants, 60 * 40 * 39 + preview.ended);
 }
 
+#[test]
+fn rules_of_many_missions_go_in_parts_that_let_a_revocation_pass_and_add_up_to_their_preview() {
+    let mut rig = Rig::new(1);
+    let mut missions = Vec::from_iter((0..40).map(|at| format!("m{at}")));
+    for mission in &missions {
+        rig.add_devices(mission, &Vec::from_iter((0..40).map(|at| format!("{mission}-{at}"))));
+    }
+    rig.add_devices("apart", &["stolen"]);
+    ask!(rig, Request::SetMissions(SetMissions { missions: missions.clone(), ..rule("", Talk::All) }) => MissionsSet);
+    // The last mission by name takes two edges over from the first.
+    for (name, leads) in [("m0-0", true), ("m0-1", false)] {
+        let (names, join) = (strings(&[name]), Some("zone".into()));
+        let change = ChangeMembers { names, join, leads: Some(leads), ..Default::default() };
+        ask!(rig, Request::ChangeMembers(change) => MembersChanged);
+    }
+    missions.push("zone".into());
+    let narrow = |dry_run| {
+        Request::SetMissions(SetMissions { missions: missions.clone(), dry_run, ..rule("", Talk::Leads) })
+    };
+    let preview = ask!(rig, narrow(true) => MissionsSet).edges;
+    let narrowing = rig.send(rig.operator, narrow(false));
+    while rig.authority.metrics(rig.now).revocation == 0 {
+        rig.step();
+    }
+    let theft = rig.revoke(device("stolen"));
+    let Some(Step::Finished(Ok(Response::MissionsSet(done)))) = rig.answer(narrowing, seconds(120)) else {
+        panic!()
+    };
+    assert!(Some(theft) < done.revocation, "the revocation waited for all the rules");
+    assert_eq!([preview.ended, done.edges.ended], [40 * 40 * 39 - 2; 2]);
+
+    rig.await_commit(done.revocation.unwrap());
+    let numbers = 1..=rig.authority.metrics(rig.now).revocation as usize;
+    let all = Vec::from_iter(numbers.flat_map(|it| rig.relays[0].revocation(it).measures));
+    let count =
+        |kind| all.iter().filter(|it| it.kind() == kind).map(|it| it.subjects.len() / 16).sum::<usize>();
+    assert_eq!([count(MeasureKind::HoldGrant), count(MeasureKind::ReopenGrant)], [preview.ended, 0]);
+}
+
 /// Eight missions of sixty. If they `split`, each half goes to another, the first and last devices leave, and one joins.
 fn eight_missions(split: bool) -> Request {
     let (devices, step) = if split { (1..479, 1) } else { (0..480, 0) };

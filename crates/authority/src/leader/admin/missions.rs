@@ -10,6 +10,7 @@ use postern_admin::{
 use super::call::{Call, Outcome, done};
 use super::listing::device_state;
 use super::newcomers::NewMissions;
+use super::rule_parts::RuleParts;
 use super::search::{Search, plain};
 use super::spelling::is_slip;
 use super::{check, rearrange, rules};
@@ -33,7 +34,7 @@ pub(super) fn show(call: &Call, name: &str) -> Outcome {
     done(Response::Mission(MissionInfo { rule_suspended, ..describe(call, &mission.name, mission.rule) }))
 }
 
-fn members<'a>(state: &'a State, name: &str) -> impl Iterator<Item = DeviceIndex> + use<'a> {
+pub(super) fn members<'a>(state: &'a State, name: &str) -> impl Iterator<Item = DeviceIndex> + use<'a> {
     let mission = state.directory.missions().by_name(name);
     mission.into_iter().flat_map(|mission| &state.directory.missions().members(mission).all).copied()
 }
@@ -126,8 +127,7 @@ fn set_rules(call: &mut Call, set: SetMissions) -> Outcome {
             return done(Response::MissionsSet(answer));
         }
         let devices = forecast.change.devices(&call.state().directory).into_iter().collect();
-        let deeds = forecast.change.rules.iter().map(|(name, rule)| deed(name, rule)).collect();
-        rearrange::log(call, forecast.change, ("mission set", deeds, &reason), move |call, revocation| {
+        RuleParts::new(call.state(), forecast.change, reason).log(call, None, move |call, revocation| {
             answer.revocation = revocation;
             rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
         })
@@ -153,10 +153,4 @@ fn check_may_make(state: &State, name: &str, talk: Option<Talk>, has_end: bool) 
 
 fn outlasts(new: &Rule, old: &Rule) -> bool {
     old.until.is_some_and(|old| new.until.is_none_or(|new| new > old))
-}
-
-fn deed(mission: &str, rule: &Rule) -> String {
-    let until = rule.until.map_or_else(String::new, |until| format!(" until {}", check::date(until)));
-    let talk = format!("{:?}", rule.talk).to_lowercase();
-    format!("{mission}: talk {talk}{until}, in grants of {} minutes", rule.term.as_secs() / 60)
 }

@@ -43,6 +43,7 @@ mod report;
 mod restrict;
 mod revocations;
 mod roster_sync;
+mod rule_parts;
 mod rules;
 mod scope;
 mod search;

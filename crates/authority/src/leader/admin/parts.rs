@@ -19,7 +19,7 @@ use super::rearrange;
 use crate::state::{DeviceIndex, Outlook, Rearrangement, State};
 
 /// Edges and memberships, beside those of the part's largest device. An ordinary day of 40,000 devices has fewer.
-const COST_A_PART: usize = 32_768;
+pub(super) const COST_A_PART: usize = 32_768;
 
 pub(super) struct Parts {
     left: VecDeque<Regrouping>,
