@@ -1,6 +1,6 @@
 # custody-45: an accept waited for a dead relay in the forwarder's own zone
 
-**Found by** the simulator: the scene `silent-death` passed its bound of 1.5 s on 7 of 1,500 seeds.
+**Found by** the simulator: the scene `silent-death` passed its bound of 1.5 s on 7 of 1,500 seeds, and on 6 at the commit before the fix.
 
 **How it showed.** In the four seeds that we traced, a custodian died just after a move. The phone was refused after 0.5 s and went to the dead one's neighbour, which forwarded to the dead one and needed 0.8 s to give up.
 
