@@ -13,3 +13,5 @@ A key that proves revoked achieves nothing. A backup brings none back, since its
 
 **Cost.** Two kinds of log entry and a field in snapshots, in format 4. Each operator may have 1,024 requests or 8 MiB kept. Nobody is told if one then names no device, so the command must still be repeated.
 A preview cannot be given meanwhile, so without `--yes` the command says that nothing is logged. Leavings and rosters are not kept: suspend the phone.
+
+**Afterwards.** The fix caused [restore-40](bug-restore-40-kept-revocation-deadlock.md) and [restore-41](bug-restore-41-kept-revocation-after-rollback.md), and missed [restore-43](bug-restore-43-newer-key-not-kept.md).

@@ -717,6 +717,103 @@ def test_a_revocation_is_taken_while_half_of_the_relays_are_unheard(small, contr
     assert not net.recv("ben").texts
 
 
+def keep_through_a_hearing(net, *commands):
+    """Leaves two relays of three down."""
+    net.nodes.kill(*net.nodes)
+    net.nodes.start(*net.nodes.authorities, RELAYS[0])
+    time.sleep(10)
+    for command in commands:
+        need(net.op(*command, "--yes", "--timeout", "6s", must=False).code == 3, "it is not pending")
+
+
+@bug("restore-40")
+def test_a_kept_revocation_with_nothing_to_do_does_not_stop_the_authority(small, control):
+    net, by_name, by_issuer = small, ("revoke", "--device", "lost"), ("revoke", "--issued-by", "kim")
+    net.add("lost")
+    net.add("rogue", key=net.add_operator("kim", "issuer"))
+    net.send("ana", "ben", "orders")
+    keep_through_a_hearing(net, by_issuer, by_name, *([] if control else [by_issuer]))
+    net.nodes.start(*RELAYS[1:])
+    assert net.becomes_well(90)
+    assert net.recv("ben").texts == ["orders"]
+
+
+@bug("restore-41")
+def test_a_rollback_does_not_turn_a_kept_revocation_against_the_new_phone(small, control):
+    net = small
+    keep_through_a_hearing(net, *[("revoke", "--device", "ben")] * (1 if control else 2))
+    net.nodes.snapshot(*net.nodes.authorities)
+    net.nodes.start(*RELAYS[1:])
+    net.settle()
+    net.replace_phone("ben", "ben2")
+    net.send("ana", "ben", "orders")
+    net.nodes.kill(*net.nodes.authorities)
+    net.nodes.put_back(*net.nodes.authorities)
+    net.nodes.start(*net.nodes.authorities)
+    net.settle()
+    assert net.recv("ben2").texts == ["orders"]
+
+
+@contextlib.contextmanager
+def revocation_that_the_nodes_forget(net, relay_in_snapshot=()):
+    """The first relay misses it, and the second is left dead. The third has it, and is unheard until the block ends."""
+    lagging, late = route_to_authority(net, RELAYS[0]), route_to_authority(net, RELAYS[2])
+    net.send("ana", "ben", "last night's orders")
+    for path in lagging:
+        path.cut()
+    time.sleep(2)
+    net.nodes.snapshot(*relay_in_snapshot)
+    net.nodes.snapshot(*net.nodes.authorities)
+    net.op("revoke", "--device", "ben", "--yes")
+    net.nodes.kill(*net.nodes.authorities, RELAYS[1])
+    net.nodes.put_back(*net.nodes.authorities, *relay_in_snapshot)
+    for path in late:
+        path.cut()
+    for path in lagging:
+        path.mend()
+    net.nodes.start(*net.nodes.authorities)
+    time.sleep(10)
+    yield
+    for path in late:
+        path.mend()
+
+
+@bug("restore-42")
+def test_a_write_off_does_not_spare_hearing_the_last_relay_with_a_revocation(small, control):
+    net = small
+    write_off = ("relay", "write-off", RELAYS[1], "--root-key", net.root_key, "--yes", "--timeout", "10s")
+    with revocation_that_the_nodes_forget(net):
+        if not control:
+            net.op(*write_off, must=False)
+        assert not net.recv("ben", "30s").texts
+    assert wait_for(lambda: net.op(*write_off, must=False).code == 0, 90)
+    assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
+
+
+@open_bug("restore-43")
+def test_a_key_that_is_newer_than_the_backup_can_revoke_in_the_hearing(small, control):
+    net, early = small, small.backup("early")
+    kim = net.add_operator("kim", "admin")
+    late = net.backup("late")
+    net.send("ana", "ben", "last night's orders")
+    net.nodes.kill(*net.nodes)
+    net.load_backup(late if control else early)
+    net.nodes.start(*net.nodes.authorities, RELAYS[0])
+    time.sleep(10)
+    need(net.op("revoke", "--device", "ben", "--yes", "--timeout", "8s", key=kim, must=False).code == 3, "not pending")
+    net.nodes.start(*RELAYS[1:])
+    net.settle()
+    assert not net.recv("ben").texts
+
+
+@open_bug("restore-44")
+def test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it(small, control):
+    net = small
+    with revocation_that_the_nodes_forget(net, relay_in_snapshot=[] if control else [RELAYS[1]]):
+        net.nodes.start(RELAYS[1])
+        assert not net.recv("ben", "30s").texts
+
+
 @bug("restore-31")
 def test_confirm_time_does_not_say_refused_of_a_time_that_it_has_set(small, control):
     net, backup = small, small.backup()

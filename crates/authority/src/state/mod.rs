@@ -129,6 +129,7 @@ pub(crate) struct Version4 {
     deferred: Deferred,
     lags: Vec<Lag>,
     dates: Dates,
+    newly_dropped_witnesses: usize,
 }
 
 impl Image {
@@ -160,6 +161,7 @@ impl State {
         image.directory.check(&image.directory_additions)?;
         image.operators.limits = image.operator_limits;
         image.operators.reinstate_root();
+        image.roster.newly_dropped = image.version_4.newly_dropped_witnesses;
         let audit = Audit { entries: image.audit, order: image.audit_order };
         audit.is_sound().then_some(()).ok_or(FormatError::Dangling)?;
         let mut keys = Keys::open(image.keys, image.invite_epoch, image.next_key)?;
@@ -237,6 +239,7 @@ impl State {
                 deferred: self.deferred.clone(),
                 lags: self.lags.clone(),
                 dates: self.directory.dates.clone(),
+                newly_dropped_witnesses: self.roster.newly_dropped,
             },
         }
     }
@@ -300,6 +303,7 @@ impl State {
                 lead.checkpoint += 1;
                 (lead.time, lead.nonce_root) = (*time, *nonce_root);
                 lead.has_leased |= has_holders;
+                roster.newly_dropped = 0;
             }
             Change::Commit { revocation, epoch, at } => {
                 roster.take_effect(*epoch);
@@ -353,6 +357,7 @@ impl State {
                 self.witness_relay(*id);
             }
             Change::DropWitnesses(relays) => {
+                roster.newly_dropped += relays.iter().filter(|relay| roster.is_witness(**relay)).count();
                 roster.drop_witnesses(relays);
                 relays.iter().for_each(|relay| self.witness_relay(*relay));
             }

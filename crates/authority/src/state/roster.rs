@@ -69,6 +69,10 @@ pub(crate) struct Roster {
     no_witnesses: BTreeSet<RelayId>,
     /// Revocations of relays that the log has lost, in case a placement brings them back.
     unmatched: BTreeMap<RelayId, u64>,
+    /// How many witnesses were written off since the log's last checkpoint. They may have helped to commit what the
+    /// log has lost. Version 3 had no such count, so it is stored apart.
+    #[serde(skip)]
+    pub(super) newly_dropped: usize,
 }
 
 /// The id in a card that the authority itself made.
@@ -182,11 +186,12 @@ impl Roster {
 
     /// How many more witnesses a new leader must hear. Half of a set is enough to meet any majority.
     /// If all of a set's relays have spoken there is no more to learn, even if too many lost their disks.
+    /// A write-off does not make that half smaller until a leader has been through a hearing.
     pub(crate) fn short_of_hearing(&self, heard: &BTreeMap<RelayId, bool>) -> usize {
         let short = self.witnesses.iter().map(|set| {
             let unheard = set.relays.iter().filter(|relay| !heard.contains_key(relay)).count();
             let witnesses = set.relays.iter().filter(|relay| heard.get(relay) == Some(&true)).count();
-            set.relays.len().div_ceil(2).saturating_sub(witnesses).min(unheard)
+            (set.relays.len() + self.newly_dropped).div_ceil(2).saturating_sub(witnesses).min(unheard)
         });
         short.max().unwrap_or(0)
     }

@@ -359,3 +359,48 @@ fn a_confirmation_is_done_though_a_restore_still_waits_for_a_relay() {
     assert_asks_first_for_a_confirmation(&mut rig);
     assert_eq!(confirm(&mut rig), Ok(Response::Done));
 }
+
+/// Two relays of three are down, and the leader has kept these requests.
+fn keep_through_a_hearing(rig: &mut Rig, requests: Vec<Restrict>) {
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    rig.relays[1..].iter_mut().for_each(|relay| relay.silent = true);
+    rig.take_over(Some(&rig.backup()));
+    rig.run(seconds(4));
+    for restrict in requests {
+        rig.send(rig.operator, Request::Restrict(restrict));
+        rig.run(seconds(1));
+    }
+}
+
+#[test]
+fn a_kept_request_that_waits_only_for_a_commit_holds_up_no_lease() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["ben"]);
+    add_operator(&mut rig, "kim", Role::Admin, DAY_MS);
+    let selection = Selection { issued_by: Some("kim".into()), ..Default::default() };
+    let by_name = rig.restriction(Action::Revoke, vec![device("ben")]);
+    let by_issuer = Restrict { selection, ..rig.restriction(Action::Revoke, Vec::new()) };
+    keep_through_a_hearing(&mut rig, vec![by_name, by_issuer]);
+    rig.relays.iter_mut().for_each(|relay| relay.silent = false);
+    await_first_lease(&mut rig);
+    rig.await_commit(1);
+}
+
+#[test]
+fn a_rollback_does_not_turn_a_kept_request_against_a_later_phone() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["ben"]);
+    // The first is carried out, the second has nothing left to do, and the third is refused.
+    let requests = ["ben", "ben", "cy"].map(|name| rig.restriction(Action::Revoke, vec![device(name)]));
+    keep_through_a_hearing(&mut rig, requests.into());
+    let log = rig.backup();
+    rig.relays.iter_mut().for_each(|relay| relay.silent = false);
+    rig.await_ready();
+    let (request, name, reason) = (postern_wire::RequestId([1; 16]), "ben".into(), String::new());
+    rig.ask(Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false }).unwrap();
+    rig.add_devices("m", &["cy"]);
+
+    rig.take_over(Some(&log));
+    rig.await_ready();
+    assert_eq!(["ben", "cy"].map(|name| rig.show(name).device.state), [DeviceState::Invited; 2]);
+}

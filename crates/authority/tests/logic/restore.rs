@@ -351,3 +351,41 @@ fn a_root_write_off_also_drops_the_witnesses_that_went_before() {
     let number = rig.revoke(device("b"));
     rig.await_commit(number);
 }
+
+#[test]
+fn a_write_off_spares_no_hearing_of_a_relay_that_may_be_the_last_to_have_a_revocation() {
+    // The relays that save the revocation are a bare majority, and all but the last of them are written off.
+    for (relays_a_zone, lagging, changes_leader) in [(1, 1, false), (1, 1, true), (2, 2, false), (3, 4, true)]
+    {
+        let mut rig = Rig::new(relays_a_zone);
+        rig.add_devices("m", &["a"]);
+        confirmed::silence(&mut rig, &Vec::from_iter(0..lagging));
+        let (log, last) = (rig.backup(), rig.relays.len() - 1);
+        let number = rig.revoke(device("a"));
+        rig.await_commit(number);
+
+        // Or they would read what was sent to them during their silence.
+        rig.relays[..lagging].iter_mut().for_each(|relay| relay.restart());
+        confirmed::silence(&mut rig, &Vec::from_iter(lagging..=last));
+        rig.take_over(Some(&log));
+        rig.run(seconds(5));
+        let write_off =
+            WriteOff { relays: (lagging..last).map(|at| format!("r{at}")).collect(), ..Default::default() };
+        let preview =
+            ask!(rig, Request::WriteOff(WriteOff { preview: true, ..write_off.clone() }) => WrittenOff);
+        let root_order = Some(Attested::by_root(&preview.order, &rig.root));
+        rig.send(rig.operator, Request::WriteOff(WriteOff { root_order, ..write_off }));
+        rig.run(seconds(5));
+        if changes_leader {
+            rig.take_over(Some(&rig.backup()));
+        }
+        rig.run(seconds(15));
+        assert_eq!(rig.relays[0].leased_at, None);
+        assert!(rig.has_problem("witnesses_missing"));
+
+        rig.relays[last].silent = false;
+        rig.run(seconds(30));
+        assert!(rig.relays[0].leased_at.is_some());
+        assert_eq!(rig.show("a").device.state, DeviceState::Revoked);
+    }
+}

@@ -111,7 +111,22 @@ pub(super) struct SoFar {
     pub is_proven: bool,
     /// Whether it has made or repeated a change, whose answer must wait for [`Call::confirm`].
     pub is_unconfirmed: bool,
+    /// Whether it has found nothing to log, and only waits for what earlier requests have logged.
+    pub has_nothing_to_log: bool,
     pub lane: Option<Place>,
+}
+
+impl SoFar {
+    pub(super) fn nothing(role: Role) -> Self {
+        Self {
+            role,
+            staging: None,
+            is_proven: false,
+            is_unconfirmed: false,
+            has_nothing_to_log: false,
+            lane: None,
+        }
+    }
 }
 
 pub(super) struct Call<'a, 't> {

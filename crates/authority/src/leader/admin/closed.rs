@@ -15,6 +15,8 @@ use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
 
 const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
     deliveries at once, so first cut off any phone that must not collect";
+const NOT_KEPT: &str =
+    "NOTHING of this is logged, and deliveries may start once they are, so cut a phone off with an older key";
 const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
 
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
@@ -60,7 +62,7 @@ pub(super) fn is_held_up(turn: &Turn, reign: &Reign) -> bool {
         && turn.now >= opening.wait(turn.state).expects_relays_until()
 }
 
-fn needs_no_hearing(request: &Request) -> bool {
+pub(super) fn needs_no_hearing(request: &Request) -> bool {
     matches!(
         request,
         Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) | Request::Found
@@ -166,8 +168,10 @@ pub(super) fn qualify_refusal(
     {
         return error;
     }
-    let message =
-        format!("{}, unless the relays know better, who are yet to be heard; {ROOT_HINT}", error.message);
+    let message = format!(
+        "{}, unless the relays know better, who are yet to be heard; {NOT_KEPT}; {ROOT_HINT}",
+        error.message
+    );
     Error::new(ErrorKind::Unavailable, message)
 }
 

@@ -1,8 +1,9 @@
 //! Keeps a revocation or a suspension that the hearing holds up, and carries it out before the first lease.
 
 use postern_admin::{Action, Request};
-use postern_wire::{Approach, LinkId, Network, PublicKey, Service};
+use postern_wire::{Approach, Hash, LinkId, Network, PublicKey, RequestId, Service};
 
+use super::call::Call;
 use super::{Phase, Session, authorize, closed};
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
@@ -10,6 +11,7 @@ use crate::leader::turn::Turn;
 use crate::state::{Change, DeferredRequest};
 
 const NO_LINK: LinkId = LinkId(u64::MAX);
+const NOTHING_DONE: &str = "a request that was kept through a hearing was refused, or had nothing left to do";
 
 /// Takes the answers to a request whose caller is gone.
 struct Nowhere;
@@ -74,6 +76,9 @@ impl Replay {
         if !reign.log.is_applied(self.ended) {
             return true;
         }
+        if turn.state.revocations.number_of(trace_of(first)).is_some() {
+            return self.end(turn, reign, None);
+        }
         let session = self.session.get_or_insert_with(|| {
             let mut session = Session::of(Some(first.operator));
             session.frames.push(first.frame.clone());
@@ -81,16 +86,35 @@ impl Replay {
         });
         if session.vet(turn, reign).is_some() {
             let mut unheard = Turn { net: &mut Nowhere, entropy: turn.entropy, ended: Vec::new(), ..*turn };
-            session.work(&mut unheard, reign, NO_LINK);
+            session.work(&mut unheard, reign, NO_LINK, false);
             turn.due = unheard.due;
         }
-        let is_logged = session.so_far.is_proven;
-        if is_logged || !matches!(session.phase, Phase::Parked(_) | Phase::Working(..)) {
-            if !is_logged {
-                tracing::warn!(request = %first.id, "a deferred request was refused, or had nothing left to do");
-            }
-            (self.session, self.ended) = (None, reign.log.propose(turn.now, vec![Change::EndDeferred]));
+        if session.so_far.is_proven || turn.state.revocations.number_of(first.id).is_some() {
+            return self.end(turn, reign, None);
         }
+        // Nothing commits until the last request has ended, so none may wait for a commit.
+        if matches!(session.phase, Phase::Parked(_) | Phase::Working(..))
+            && !session.so_far.has_nothing_to_log
+        {
+            return true;
+        }
+        tracing::warn!(request = %first.id, "{NOTHING_DONE}");
+        let may_act_later = turn.state.operators.all[first.operator].revoked.is_none();
+        let call = Call { turn, reign, link: NO_LINK, operator: first.operator, so_far: &mut session.so_far };
+        let trace = may_act_later.then(|| call.bare_order(trace_of(first), Vec::new(), NOTHING_DONE));
+        self.end(turn, reign, trace.map(Change::Restrict))
+    }
+
+    fn end(&mut self, turn: &Turn, reign: &mut Reign, trace: Option<Change>) -> bool {
+        let changes = trace.into_iter().chain([Change::EndDeferred]).collect();
+        (self.session, self.ended) = (None, reign.log.propose(turn.now, changes));
         true
     }
+}
+
+/// The id of the empty revocation that stands for a request that did nothing. Relays give it back to a log that is
+/// rolled back to before the request's end, which would otherwise try it on whoever has the names by then.
+/// It is not the request's own id, since a repeat of that must not pass for done.
+fn trace_of(request: &DeferredRequest) -> RequestId {
+    RequestId(Hash::of(&[b"deferred", &request.id.0]).first_half())
 }

@@ -157,10 +157,7 @@ impl Sessions {
                 continue;
             }
             session.vet(turn, reign);
-            if is_replaying && matches!(session.phase, Phase::Idle | Phase::Parked(_)) {
-                continue;
-            }
-            session.work(turn, reign, link);
+            session.work(turn, reign, link, is_replaying);
             deferral::defer(session, turn, reign);
             if !matches!(session.phase, Phase::Working(..)) && session.so_far.lane.take().is_some() {
                 turn.wake_at(turn.now);
@@ -184,13 +181,7 @@ impl Session {
             operator,
             frames: Queue::default(),
             phase: Phase::Idle,
-            so_far: SoFar {
-                role: Role::Admin,
-                staging: None,
-                is_proven: false,
-                is_unconfirmed: false,
-                lane: None,
-            },
+            so_far: SoFar::nothing(Role::Admin),
             for_node: None,
             rows: Ok(RowsAhead::default()),
             deferred: None,
@@ -222,8 +213,8 @@ impl Session {
         !self.frames.is_empty() && turn.net.backlog(link) <= BACKLOG_MAX
     }
 
-    /// Takes one step.
-    fn work(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId) {
+    /// Takes one step. While deferred requests come first, it starts only what needs no hearing, such as a status.
+    fn work(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, is_behind_deferred: bool) {
         let request = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
@@ -248,7 +239,9 @@ impl Session {
             }
             waiting @ (Phase::Proving(..) | Phase::Refusing(..)) => return self.phase = waiting,
         };
-        if closed::must_wait(&request, turn, reign) {
+        if (is_behind_deferred && !closed::needs_no_hearing(&request))
+            || closed::must_wait(&request, turn, reign)
+        {
             return self.phase = Phase::Parked(request);
         }
         match Lane::of(&request).map(|lane| reign.lanes.enter(lane, turn.state, &reign.log)) {
@@ -268,7 +261,7 @@ impl Session {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven =
             !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
-        self.so_far = SoFar { role: request.role(), staging: None, is_proven, is_unconfirmed: false, lane };
+        self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
