@@ -11,3 +11,4 @@ The leader hears two relays that agree with its log, and opens. The revoked phon
 While the third relay runs and reaches its peers, they could show the leader its later checkpoint. **That has not been built.**
 
 **Test.** The scene `test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it` is expected to fail.
+The simulator keeps the two rollbacks apart. When it did not, one seed of 440 that drew both behind a revocation opened the authority in this way.

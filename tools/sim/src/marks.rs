@@ -63,7 +63,6 @@ const LONG: &[&str] = &[
     "sim: call that was held back served at once",
     "sim: handover from a paused relay's kernel",
     "sim: loss after a repair",
-    "sim: loss after a restore",
     "sim: order addressed to a late joiner",
     "sim: restored authority resumed without a relay",
     "sim: restored authority was given a new key",

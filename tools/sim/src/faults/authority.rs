@@ -6,8 +6,8 @@ use postern_history::Event;
 use postern_wire::SigningKey;
 
 use super::{
-    Loss, any_relay, disks, fault_span, links, may_lose, permissions, processes, strike_after, undo_after,
-    undo_later,
+    Rollback, any_relay, disks, fault_span, links, may_roll_back, permissions, processes, strike_after,
+    undo_after, undo_later,
 };
 use crate::clock::{MS, SECOND, unix};
 use crate::trace;
@@ -132,7 +132,7 @@ fn restore_behind_grant(world: &mut World) -> bool {
 
 /// Any order may be at any stage.
 fn restore_to(world: &mut World, entries: usize) -> bool {
-    if !may_lose(world, Loss::Authority) {
+    if !may_roll_back(world, Rollback::Authority) {
         return false;
     }
     world.consensus.noted_retirement = 0;

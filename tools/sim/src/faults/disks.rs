@@ -1,7 +1,8 @@
 use postern_store::MemoryDisk;
 
 use super::{
-    Loss, any_nodes, any_relay, fault_span, links, may_lose, processes, strike_after, undo_after, undo_later,
+    Rollback, any_nodes, any_relay, fault_span, links, may_lose, may_roll_back, processes, strike_after,
+    undo_after, undo_later,
 };
 use crate::clock::{MS, Micros, SECOND};
 use crate::world::World;
@@ -56,7 +57,9 @@ pub(super) fn roll_back(world: &mut World) -> bool {
     let copy = world.dice.index(copies);
     strike_after(world, delay, move |world| {
         let old = world.relay(host).old_disks[copy].clone();
-        lose(world, host, "ROLL BACK", |disk| disk.roll_back(&old));
+        if may_roll_back(world, Rollback::Relay) {
+            lose(world, host, "ROLL BACK", |disk| disk.roll_back(&old));
+        }
     });
     true
 }
@@ -76,7 +79,7 @@ pub(super) fn damage(world: &mut World) -> bool {
 /// Only a read or the scrub can find it.
 pub(super) fn rot(world: &mut World) -> bool {
     let relay = any_relay(world);
-    let struck = may_lose(world, Loss::Zone(world.hosts[relay].zone));
+    let struck = may_lose(world, world.hosts[relay].zone);
     if struck {
         tracing::info!("ROT on the disk of {}", world.name(relay));
         world.trouble.loss_is_lasting = true;
@@ -104,7 +107,7 @@ pub(super) fn lose_one_of_two(world: &mut World) -> bool {
 }
 
 fn lose(world: &mut World, relay: HostId, how: &str, harm: impl FnOnce(&MemoryDisk)) -> bool {
-    if world.relay(relay).retired || !may_lose(world, Loss::Zone(world.hosts[relay].zone)) {
+    if world.relay(relay).retired || !may_lose(world, world.hosts[relay].zone) {
         return false;
     }
     lose_anyway(world, relay, how, harm);

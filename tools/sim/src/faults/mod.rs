@@ -22,7 +22,7 @@ use crate::clock::{MS, Micros, NEVER, SECOND};
 use crate::trace;
 use crate::world::World;
 use crate::world::hosts::{HostId, ZONES};
-use crate::world::trouble::{Fault, Loss};
+use crate::world::trouble::{Fault, Rollback};
 
 pub(crate) const ALL: &[Fault] = &[
     Fault("kill", processes::kill),
@@ -177,20 +177,29 @@ fn any_nodes(world: &mut World) -> Vec<HostId> {
     }
 }
 
-/// Whether the promises still hold if that copy is lost now. If so, counts it as lost.
-fn may_lose(world: &mut World, loss: Loss) -> bool {
+/// Whether the promises still hold if that zone's copy is lost now. If so, counts it as lost.
+fn may_lose(world: &mut World, zone: usize) -> bool {
     let now = world.now();
-    if let Some((earlier, at)) = world.trouble.loss.filter(|(earlier, _)| *earlier != loss) {
+    if let Some((_, at)) = world.trouble.loss.filter(|(earlier, _)| *earlier != zone) {
         if world.trouble.loss_is_lasting || !is_repaired_since(world, at) {
             return false;
         }
-        trace::count(if earlier == Loss::Authority { "loss after a restore" } else { "loss after a repair" });
+        trace::count("loss after a repair");
     }
-    world.trouble.loss = Some((loss, now));
-    if let Loss::Zone(zone) = loss {
-        world.trouble.lost_at[zone] = Some(now);
-    }
+    world.trouble.loss = Some((zone, now));
+    world.trouble.lost_at[zone] = Some(now);
     true
+}
+
+/// P2 ends where a relay that saved a revocation is rolled back along with the authority. One is enough: see
+/// `journal/bug-restore-44-one-saver-rolled-back.md`. If it may be done now, counts it as done.
+fn may_roll_back(world: &mut World, what: Rollback) -> bool {
+    let other = world.trouble.rollback.filter(|(earlier, _)| *earlier != what);
+    let is_allowed = other.is_none_or(|(_, at)| is_repaired_since(world, at));
+    if is_allowed {
+        world.trouble.rollback = Some((what, world.now()));
+    }
+    is_allowed
 }
 
 /// Every relay has a checkpoint from after that time, and every partition three whole custodians.

@@ -1,6 +1,6 @@
 use postern_admin::{AddRelay, Attested, RelayChange, RelayState, Request, Response, WriteOff};
 
-use super::{Loss, any_relay, fault_span, may_lose, processes, strike_after, undo_after};
+use super::{any_relay, fault_span, may_lose, processes, strike_after, undo_after};
 use crate::clock::{MS, SECOND};
 use crate::trace;
 use crate::world::World;
@@ -72,7 +72,7 @@ fn remove_when_drained(world: &mut World, relay: HostId) {
 pub(super) fn destroy(world: &mut World) -> bool {
     let relay = any_relay(world);
     let zone = world.hosts[relay].zone;
-    if !claim(world, relay) || !may_lose(world, Loss::Zone(zone)) {
+    if !claim(world, relay) || !may_lose(world, zone) {
         return false;
     }
     retire(world, relay);

@@ -20,13 +20,6 @@ impl Fault {
     }
 }
 
-/// Whose copy is lost and not yet repaired. The promises allow for one at a time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Loss {
-    Zone(usize),
-    Authority,
-}
-
 #[derive(Default)]
 pub(crate) struct Trouble {
     pub(crate) has_restored_authority: bool,
@@ -34,15 +27,24 @@ pub(crate) struct Trouble {
     pub(crate) is_resuming: bool,
     pub(crate) over: bool,
     pub(crate) undos: Vec<Option<Call>>,
-    pub(crate) loss: Option<(Loss, Micros)>,
+    /// The zone that last lost a copy, and when. The promises allow for one at a time.
+    pub(crate) loss: Option<(usize, Micros)>,
     /// Nothing outside a relay shows when all damage has been found.
     pub(crate) loss_is_lasting: bool,
+    /// The latest, and its time.
+    pub(crate) rollback: Option<(Rollback, Micros)>,
     /// When each zone last lost a copy.
     pub(crate) lost_at: [Option<Micros>; ZONES.len()],
     /// The one authority node whose wall clock may be behind, or only a little ahead.
     pub(crate) skewed_authority: Option<HostId>,
     pub(crate) relays_named: usize,
     pub(crate) grows_branches: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rollback {
+    Relay,
+    Authority,
 }
 
 impl Trouble {
@@ -52,6 +54,6 @@ impl Trouble {
 
     pub(crate) fn may_have_lost(&self, zone: usize, since: Micros) -> bool {
         self.lost_at[zone].is_some_and(|at| at >= since)
-            || (self.loss_is_lasting && self.loss.is_some_and(|(loss, _)| loss == Loss::Zone(zone)))
+            || (self.loss_is_lasting && self.loss.is_some_and(|(lost, _)| lost == zone))
     }
 }
