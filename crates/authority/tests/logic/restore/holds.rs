@@ -305,3 +305,45 @@ fn a_leaving_comes_back_with_its_card_under_an_outgoing_key() {
     }
     assert!(is_closed(&mut rig));
 }
+
+/// Under an outgoing key a leaving is believed, and the return after it is not.
+#[test]
+fn a_return_outlasts_a_restore_and_a_retirement_if_it_was_done_or_is_repeated() {
+    for is_done in [true, false] {
+        let mut rig = pair();
+        rig.run(seconds(1));
+        let backup = rig.backup();
+        rig.add_devices("blue", &["late"]);
+        rig.run(seconds(1));
+        silence(&mut rig, if is_done { &[0] } else { &[0, 1] });
+        let b = ChangeMembers { names: vec!["b".into()], ..Default::default() };
+        let leaving = ChangeMembers { leave: Some("red".into()), ..b.clone() };
+        for change in [leaving, ChangeMembers { join: Some("red".into()), ..b }] {
+            rig.send(rig.operator, Request::ChangeMembers(change));
+            rig.run(seconds(if is_done { 15 } else { 2 }));
+        }
+        assert_eq!(rig.relays[2].revocations.len(), 2);
+        rig.take_over(Some(&backup));
+        rig.wires.frames.clear();
+        silence(&mut rig, &[2]);
+        rig.run(seconds(12));
+        let rotation = rig.rotation(true);
+        rig.send(rig.operator, rotation);
+        rig.run(seconds(3));
+        silence(&mut rig, &[]);
+        rig.await_ready();
+
+        if !is_done {
+            join(&mut rig, "red", "b", false);
+        }
+        assert!(!is_closed(&mut rig), "is_done: {is_done}");
+        let measures =
+            rig.relays[0].revocations.iter().flat_map(|it| pb::Revocation::unverified(it).unwrap().measures);
+        let kinds = [pb::MeasureKind::LeaveMission, pb::MeasureKind::ReturnToMission];
+        assert_eq!(
+            measures.map(|it| it.kind()).rfind(|kind| kinds.contains(kind)),
+            Some(kinds[1]),
+            "is_done: {is_done}"
+        );
+    }
+}
