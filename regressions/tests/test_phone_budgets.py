@@ -60,9 +60,10 @@ def test_questions_that_had_no_answer_keep_to_a_budget(net, control):
         return {ana.deliveries(each.id)[0].state.name for each in sent}
 
     need(any(ana.sync(seconds(20)) and states() <= {"UNKNOWN", "EXPIRED"} for _ in range(5)), "no outcome")
+    net.nodes.start(*away)
+    net.settle()
     costs = [metered_sync(ana, 3_000)[1] for _ in range(3)]
-    print(costs, states())
-    assert max(costs) < 3_000 + 3_000
+    assert max(costs) < 3_000 + 3_000, costs
 
 
 @open_bug("phone-39")
