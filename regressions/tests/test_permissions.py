@@ -781,3 +781,52 @@ def test_the_command_lets_0_3_0_resume_no_missing_phone_with_its_mission(deploy,
     for words in (("suspend", "--device", "ben"), ("suspend", "--mission", "ridge"), ("resume", "--mission", "ridge")):
         net.call("operator", ["--admin", net.admin, *words, "--yes"], control, CURRENT)
     assert not net.recv("ben", "5s").texts
+
+
+@bug("permit-50")
+@pytest.mark.parametrize("then", ["nothing", "renewal", "new_phone", "leaving"])
+def test_a_stolen_keys_grant_on_a_rules_edge_keeps_no_leaver_in(net, control, then):
+    net.team("hq", "ana", "ben")
+    net.op("mission", "join", "depot", "ana")
+    kim, phone = net.add_operator("kim", "issuer"), "ana"
+    net.op("grant", "add", "hq", "ben" if control else "ana", "--for", "1d", key=kim)
+    if then == "renewal":
+        net.op("grant", "renew", "--expiring")
+    elif then == "new_phone":
+        net.replace_phone("ana", phone := "ana2")
+    elif then == "leaving":
+        net.op("mission", "leave", "ridge", "ana", "--yes")
+    for action in ("revoke", "resume"):
+        net.op(action, "--issued-by", "kim", "--yes")
+    if then != "leaving":
+        net.send("hq", "ana", "orders")
+        assert net.recv(phone).texts == ["orders"]
+        net.op("mission", "leave", "ridge", "ana", "--yes")
+    net.send("hq", "ana", "secret", "--timeout", "3s", must=False)
+    assert not net.recv(phone).texts
+
+
+@bug("permit-51")
+@pytest.mark.parametrize("how", ["new_phone", "regrant"])
+def test_an_order_from_0_2_0_does_not_reach_a_leaver_on_a_newer_grant(net, control, how):
+    program, phone = released("0.2.0"), "ana"
+    net.dev("hq", "join", net.invite("hq"), program=program)
+    net.add("ana")
+    net.op("mission", "join", "canteen", "hq", "ana")
+    net.op("mission", "set", "ridge", "canteen", "--talk", "all")
+    net.dev("hq", "recv", program=program)
+    net.op("mission", "leave", "ridge", "ana", "--yes")
+    if not control and how == "new_phone":
+        net.replace_phone("ana", phone := "ana2")
+    elif not control:
+        net.op("revoke", "--edge", "hq:ana", "--yes")
+        net.op("grant", "add", "hq", "ana", "--regrant")
+    time.sleep(20)
+    net.nodes.freeze(*net.nodes.relays)
+    net.dev("hq", "send", "--mission", "ridge", "--timeout", "1s", "ridge's orders", program=program, must=False)
+    net.nodes.thaw(*net.nodes.relays)
+    net.settle()
+    net.dev("hq", "outbox", "--sync", program=program, must=False)
+    assert not net.recv(phone).texts
+    net.op("quarantine", "release", "--device", "hq", "--untagged-to", "ana", "--before", "now", "--yes")
+    assert net.recv(phone).texts == ["ridge's orders"]

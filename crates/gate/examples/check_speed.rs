@@ -5,7 +5,7 @@ use std::error::Error;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use postern_gate::{Gate, Renewal, Stamp, Terms, Verdict};
+use postern_gate::{Acquaintance, Gate, Renewal, Stamp, Terms, Verdict};
 use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{
     BootId, BootTime, DeviceId, Entropy, GrantId, Hash, IdMap, KeyRing, Signable, SigningKey, Time, merkle,
@@ -37,7 +37,7 @@ fn random_terms(devices: &[DeviceId], entropy: &mut Entropy) -> Terms {
         grant: GrantId(entropy.bytes()),
         sender,
         recipient,
-        made_at: Time(0),
+        acquaintance: Acquaintance { since: Time(0), phone: recipient },
         not_after: Time(u64::MAX),
         after_revocation: 0,
     }

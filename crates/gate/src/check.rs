@@ -9,7 +9,7 @@ use postern_wire::{
     BootTime, BundleId, DeviceId, Envelope, GrantId, MissionTag, Time, TimeBounds, chunk_count,
 };
 
-use crate::{Lease, LeaseError, RevocationList};
+use crate::{Acquaintance, Lease, LeaseError, RevocationList};
 
 /// Releases stop this long before an expiry, which leaves the fence half a second before the dead-man timer.
 pub const EXPIRY_MARGIN: Duration = EXIT_TIME_MAX.saturating_add(Duration::from_millis(500));
@@ -23,8 +23,7 @@ pub struct Terms {
     pub grant: GrantId,
     pub sender: DeviceId,
     pub recipient: DeviceId,
-    /// Its `not_before`.
-    pub made_at: Time,
+    pub acquaintance: Acquaintance,
     /// As this edition has it. [`Gate::end`] has the end that counts.
     pub not_after: Time,
     /// As in [`pb::Grant`].

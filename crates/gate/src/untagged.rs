@@ -4,9 +4,27 @@
 //! however late a bundle to a leaver was queued, it may be for the mission that she has left.
 
 use postern_wire::limits::HEARING_TIME;
-use postern_wire::{DeviceId, GrantId, IdMap, MissionTag, Time, pb};
+use postern_wire::{DeviceId, GrantId, IdMap, MissionTag, Time, WireError, pb};
 
 use crate::{Stamp, Terms};
+
+/// A sender's first grant to the recipient's name. That release queues by name, and uses whichever grant it then finds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Acquaintance {
+    pub since: Time,
+    /// The phone that had the name then. Each later leaving names it, whereas a new phone is in no earlier one.
+    pub phone: DeviceId,
+}
+
+impl Acquaintance {
+    pub fn of(grant: &pb::Grant) -> Result<Self, WireError> {
+        let (since, phone) = match &grant.first {
+            Some(first) => (first.not_before, &first.recipient),
+            None => (grant.not_before, &grant.recipient),
+        };
+        Ok(Self { since: Time(since), phone: DeviceId::parse(phone)? })
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Leaving {
@@ -76,10 +94,10 @@ impl UntaggedHolds {
         };
         let stops = |it: &Leaving| it.is_suspension || queued_at < it.at + HEARING_TIME;
         let may_be_unheard = |it: &Leaving| {
-            terms.made_at <= it.grants_made_by
+            terms.acquaintance.since <= it.grants_made_by
                 && !(it.number < queued_since.number && queued_since.time <= queued_at)
         };
-        of(terms.recipient).any(|it| stops(it) || may_be_unheard(it))
+        of(terms.recipient).chain(of(terms.acquaintance.phone)).any(|it| stops(it) || may_be_unheard(it))
             || (!passes_senders_leaving && of(terms.sender).any(stops))
     }
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use postern_gate::{Gate, Lease, LeaseError, Renewal, Stamp, Terms, Verdict};
+use postern_gate::{Acquaintance, Gate, Lease, LeaseError, Renewal, Stamp, Terms, Verdict};
 use postern_wire::pb::{self, MeasureKind, Reason};
 use postern_wire::{
     BootId, BootTime, DeviceId, Entropy, Envelope, GrantId, Hash, Header, KeyRing, MissionTag, Place,
@@ -12,7 +12,7 @@ const EDGE: Terms = Terms {
     grant: GrantId([3; 16]),
     sender: DeviceId([4; 16]),
     recipient: DeviceId([5; 16]),
-    made_at: Time(0),
+    acquaintance: Acquaintance { since: Time(0), phone: DeviceId([5; 16]) },
     not_after: Time(2_000_000),
     after_revocation: 0,
 };

@@ -200,8 +200,14 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let dormant_until = latest.flatten().map(|it| state.directory.grants()[it].not_after.0);
     let issue = |it: &Issue| pb::Issue { issuer: state.operators.id(it.by).to_bytes(), at: it.at.0 };
     let earlier_issues = Vec::from_iter(state.directory.earlier_issues(index).iter().map(issue));
+    let explicit_origin = state.directory.later_explicit_origin(index).as_ref().map(issue);
+    let first = state.directory.edges().first_grant(index).map(|it| pb::FirstGrant {
+        recipient: devices[it.recipient].id.to_bytes(),
+        not_before: it.not_before.0,
+    });
+    let past = (explicit_origin.as_ref().map(|it| it.at), first.as_ref().map(|it| it.not_before));
     let rest = (term, earlier_issues.len(), &outside_of, is_from_outsider, joined.len(), dormant_until);
-    let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, rest));
+    let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, rest, past));
     let version = (grant.number, revocation, digest);
     let message = pb::Grant {
         explicit_until: state
@@ -232,6 +238,8 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         is_from_outsider,
         joined,
         earlier_issues,
+        explicit_origin,
+        first,
         dormant_until,
         restored_at: if is_live { state.restore.opened_at.0 } else { 0 },
         left_to_rules_by: state.directory.holds().left_to_rules_by(grant.id),

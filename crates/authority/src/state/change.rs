@@ -123,7 +123,7 @@ pub(crate) enum Change {
     AdoptEffectiveEpoch(u64),
     AdoptRevocation(Proto<pb::Signed>),
     AdoptCard(Proto<pb::DeviceCard>),
-    AdoptGrant(Proto<pb::Grant>),
+    AdoptGrant(Box<Proto<pb::Grant>>),
 
     /// Opens every reign. The first brings the state of release 0.1.0 up to date.
     Upgrade,

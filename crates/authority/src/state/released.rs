@@ -134,15 +134,16 @@ pub(super) fn change_of_version_1(state: &mut State, change: &Change) {
             }
             None => {}
         },
-        Change::AdoptGrant(Proto(grant)) => {
+        Change::AdoptGrant(grant) => {
+            let grant = &grant.0;
             // It kept no place for an issuer whom a restore had lost.
             let is_known = state.operators.by_id(&grant.issuer) != UNKNOWN_OPERATOR;
             let issuer = if is_known { grant.issuer.clone() } else { Default::default() };
-            state.change(&Change::AdoptGrant(Proto(pb::Grant {
+            state.change(&Change::AdoptGrant(Box::new(Proto(pb::Grant {
                 issuer,
                 issued_at: grant.not_before,
                 ..grant.clone()
-            })));
+            }))));
         }
         Change::RotateSigner { signer, retire_older } => rotate(state, signer, *retire_older, false),
         Change::AdoptBulletin(_) => state.change(change),

@@ -158,6 +158,7 @@ fn describe(hit: &Restricted) -> String {
         let (total, names) = (count(hit.suspended, "edge"), human::some_of(&edges, hit.suspended));
         text += &format!(
             "\nIt only suspends {total} that the key has not issued alone, and whose mail may be good. \
+             An explicit grant that the key has begun on one of them ends. \
              Revoke or withdraw the bad ones, and then `postern resume --issued-by` the rest:\n  {names}"
         );
     }

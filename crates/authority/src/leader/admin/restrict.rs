@@ -15,7 +15,7 @@ use super::selection::{
 };
 use super::undo::Undoing;
 use super::{check, rearrange, rules};
-use crate::state::{GrantIndex, State, measure};
+use crate::state::{Change, GrantIndex, State, measure};
 
 /// Counting more could hold the preview of a revocation up for over a second.
 const COUNTED_EDGES_MAX: usize = 75_000;
@@ -177,7 +177,18 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         partitions.extend(selected.held_partitions(state));
         regranted = selected.senders(state);
     }
-    let mut changes = Vec::new();
+    let (mut changes, now) = (Vec::new(), call.time().early);
+    let cuts = shared.cuts(state, &selection, now);
+    if !cuts.is_empty() {
+        // It comes first, so that the undoing finds these terms gone, and its commit speaks for both.
+        let (request, reason) = (RequestId(call.turn.entropy.bytes()), "granted by a key that is undone");
+        let audit = call.audit_of_revocation(request, "shorten", check::count(cuts.len(), "edge"), reason);
+        changes.extend([
+            Change::SyncGrants { cuts, order: call.bare_order(request, Vec::new(), reason), now },
+            audit,
+        ]);
+    }
+    let state = call.state();
     if !undoing.is_empty() {
         let change = undoing.rearrangement(state, call.issue());
         regranted.extend(change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume));

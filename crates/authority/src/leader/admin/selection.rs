@@ -6,12 +6,12 @@ use bytes::Bytes;
 use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
 use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
 use postern_wire::pb::MeasureKind;
-use postern_wire::{GrantId, Partition, pb};
+use postern_wire::{GrantId, Partition, Time, pb};
 
 use super::check::{self, Faults};
 use super::lost;
 use crate::state::{
-    Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, subjects,
+    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, subjects,
 };
 
 /// A device's or a grant's id, and what holds for it now.
@@ -69,6 +69,16 @@ impl Selected {
         let mut shared = Self::of_grants(&std::mem::take(&mut self.shared) - &self.edges);
         shared.leave_out_revoked(state);
         shared
+    }
+
+    /// Ends the explicit terms that the key has begun on these edges, as a sync would that left them out.
+    pub(super) fn cuts(&self, state: &State, selection: &Selection, now: Time) -> Vec<Cut> {
+        let (directory, is_hit) = (&state.directory, was_issued(state, selection));
+        let begun =
+            self.edges.iter().filter(|it| directory.explicit_origin(**it).is_some_and(|it| is_hit(&it)));
+        let begun = begun.filter(|it| directory.grants().has_explicit_term(**it, now));
+        let cuts = begun.map(|grant| Cut { grant: *grant, until: None, only_if_withdrawn: false });
+        cuts.filter(|cut| directory.loss(*cut, now).is_some()).collect()
     }
 
     /// The devices and grants that each part of the selection means, with the cause that it gives their suspension.

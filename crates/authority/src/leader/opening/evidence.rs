@@ -221,7 +221,7 @@ pub(super) fn audit_directory(turn: &Turn, changes: &[Change]) -> Change {
         _ => None,
     };
     let grant = |change: &Change| match change {
-        Change::AdoptGrant(Proto(grant)) => Some(grant.grant.clone()),
+        Change::AdoptGrant(grant) => Some(grant.0.grant.clone()),
         _ => None,
     };
     // Each custodian brings its own copy.

@@ -111,9 +111,10 @@ impl Papers {
         }
         for signed in &grants {
             let Ok(grant) = pb::Grant::unverified(signed) else { continue };
-            if directory.lacks_grant(&grant) {
+            if directory.lacks_grant(&grant, &state.operators) {
                 lacked.extend(
-                    ring.open(signed).map(|it| (signed.signer, Change::AdoptGrant(Proto(dated(turn, it))))),
+                    ring.open(signed)
+                        .map(|it| (signed.signer, Change::AdoptGrant(Box::new(Proto(dated(turn, it)))))),
                 );
             } else {
                 outnumbered.extend(directory.outnumbered(&grant.grant, grant.number));

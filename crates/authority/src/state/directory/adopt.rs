@@ -55,12 +55,15 @@ impl Directory {
         }
     }
 
-    pub(crate) fn lacks_grant(&self, grant: &pb::Grant) -> bool {
+    pub(crate) fn lacks_grant(&self, grant: &pb::Grant, operators: &Operators) -> bool {
         let known = GrantId::parse(&grant.grant).ok().and_then(|id| self.grants().by_id(id));
         let said = self.term_in(grant);
-        known
-            .map(|known| self.grants.term(known))
-            .is_none_or(|term| term.not_after < said.not_after || term.explicit_until < said.explicit_until)
+        known.is_none_or(|known| {
+            let term = self.grants.term(known);
+            term.not_after < said.not_after
+                || term.explicit_until < said.explicit_until
+                || self.lacks_issues(known, grant, operators)
+        })
     }
 
     /// For a card that the log lacks.

@@ -188,6 +188,14 @@ impl<'a> Edges<'a> {
         ended.filter(|(number, _)| *number < end).max()
     }
 
+    /// The same sender's first grant to the same name, unless that is this one.
+    pub(crate) fn first_grant(self, index: GrantIndex) -> Option<&'a Grant> {
+        let Grant { sender, recipient, .. } = self.grants[index];
+        let own = self.with_dormant(sender, recipient).filter(|it| self.grants[*it].sender == sender);
+        let first = own.min_by_key(|it| (self.lasted_until(*it), self.grants[*it].not_before));
+        first.filter(|it| *it != index).map(|it| &self.grants[it])
+    }
+
     /// The latest grant to the same recipient from a phone that had the sender's name before.
     pub(crate) fn earlier_phones_grant(self, index: GrantIndex) -> Option<GrantId> {
         let Grant { sender, recipient, .. } = self.grants[index];

@@ -62,6 +62,8 @@ impl Directory {
         }
         // Either name may have had a new phone since the row was checked.
         let ends = (self.devices.holder(named.0), self.devices.holder(named.1));
+        let has_none = |grant: &GrantIndex| self.grants.explicit_until(*grant) <= not_before;
+        let without_term = self.edges().latest_grant(ends.0, ends.1).filter(has_none);
         match self.edges().edge(ends.0, ends.1) {
             // What a revoked sender has in quarantine needs it.
             Edge::Granted(own)
@@ -72,6 +74,9 @@ impl Directory {
                 self.renew(own, term, issue)
             }
             _ => self.grant(ends, term, new.overrules, issue, not_before),
+        }
+        if let Some(grant) = without_term.filter(|it| self.grants.explicit_until(*it) > not_before) {
+            self.note_explicit_origin(grant, issue);
         }
     }
 
@@ -278,7 +283,7 @@ impl Directory {
         if !restriction.is_suspended() {
             self.grant((sender, recipient), self.grants.term(latest), 0, issue, not_before);
             if let Edge::Granted(own) = self.edges().edge(sender, recipient) {
-                self.add_earlier_issues(own, self.earlier_issues(latest).to_vec());
+                self.inherit_issues(own, latest);
             }
         } else if !self.is_replaying_release
             && edges.is_holding(grant)

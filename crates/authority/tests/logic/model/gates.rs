@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_gate::{Gate, Stamp, Terms, Verdict};
+use postern_gate::{Acquaintance, Gate, Stamp, Terms, Verdict};
 use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
 
 use super::command::{MISSIONS, Step};
@@ -163,7 +163,7 @@ pub(crate) fn terms(id: GrantId, grant: &pb::Grant) -> Terms {
         grant: id,
         sender: DeviceId::parse(&grant.sender).unwrap(),
         recipient: DeviceId::parse(&grant.recipient).unwrap(),
-        made_at: Time(grant.not_before),
+        acquaintance: Acquaintance::of(grant).unwrap(),
         not_after: Time(grant.not_after),
         after_revocation: grant.after_revocation,
     }

@@ -167,9 +167,7 @@ fn the_model_agrees_on_the_seeds_that_have_found_bugs() {
     }
 }
 
-/// Expected to fail: see `journal/bug-permit-35-issued-by-after-restores.md`.
 #[test]
-#[should_panic(expected = "found: Collected")]
 fn the_model_agrees_on_a_suspension_by_issuer_after_two_restores() {
     play(Dice::eventful(321_918), 321_918, &mut String::new());
 }

@@ -80,6 +80,8 @@ struct Edge {
     issue: Issue,
     /// All that it has had, as of the last command.
     issues: Vec<Issue>,
+    /// The one that gave it an explicit term when it had none.
+    explicit_origin: Issue,
 }
 
 #[derive(Clone)]
@@ -174,6 +176,7 @@ impl Edge {
             released_on: None,
             limit: None,
             issues: vec![issue],
+            explicit_origin: issue,
             issue,
         }
     }
@@ -214,6 +217,19 @@ impl Edge {
             false => missions.have_parted_since(ends, self.issue.step),
         };
         has_parted || missions.of(from).is_empty() || missions.of(to).is_empty()
+    }
+
+    /// As a sync does that has no row for it.
+    fn leave_out(&mut self, ends: Ends, missions: &Missions, today: u64) {
+        let ruled = missions.permit(ends).map(|(until_day, _)| until_day);
+        if !self.has_explicit_term(today) && (self.is_closed() || ruled.is_some()) {
+            return;
+        }
+        if !self.is_closed() && ruled.is_none_or(|until_day| until_day <= today) {
+            self.is_withdrawn = true;
+        } else if !self.is_withdrawn {
+            self.was_explicit |= std::mem::take(&mut self.explicit_day) > self.held_on;
+        }
     }
 
     fn is_closed(&self) -> bool {
@@ -627,7 +643,15 @@ impl Model {
             let edge = match known.filter(|edge| !edge.status.is_revoked()).cloned() {
                 Some(edge) if edge.explicit_day >= until_day => edge,
                 Some(edge) => {
-                    Edge { until_day: edge.until_day.max(until_day), explicit_day: until_day, issue, ..edge }
+                    let explicit_origin =
+                        if edge.explicit_day <= self.today { issue } else { edge.explicit_origin };
+                    Edge {
+                        until_day: edge.until_day.max(until_day),
+                        explicit_day: until_day,
+                        issue,
+                        explicit_origin,
+                        ..edge
+                    }
                 }
                 None => Edge::new(until_day, until_day, issue),
             };
@@ -635,15 +659,10 @@ impl Model {
             self.edges.insert(ends, Edge { is_withdrawn: false, explicit_day, ..edge });
         }
         for (ends, edge) in self.edges.iter_mut().filter(|(_, edge)| is_sync && !edge.status.is_revoked()) {
-            let ruled = self.missions.permit(*ends).map(|(until_day, _)| until_day);
             if listed.contains(ends) {
                 edge.explicit_day = edge.explicit_day.min(until_day);
-            } else if !edge.has_explicit_term(self.today) && (edge.is_closed() || ruled.is_some()) {
-                continue;
-            } else if !edge.is_closed() && ruled.is_none_or(|until_day| until_day <= self.today) {
-                edge.is_withdrawn = true;
-            } else if !edge.is_withdrawn {
-                edge.was_explicit |= std::mem::take(&mut edge.explicit_day) > edge.held_on;
+            } else {
+                edge.leave_out(*ends, &self.missions, self.today);
             }
         }
         Ok(())
@@ -652,7 +671,7 @@ impl Model {
     fn restrict(&mut self, action: Action, selectors: &[Selector], step: Step) -> Result<(), Refusal> {
         let (mut phones, mut edges, mut has_undone) = (BTreeSet::new(), BTreeSet::new(), false);
         let (mut phone_causes, mut edge_causes) = (BTreeMap::new(), BTreeMap::new());
-        let (mut missions, mut shared) = (self.missions.clone(), Vec::new());
+        let (mut missions, mut shared, mut cuts) = (self.missions.clone(), Vec::new(), Vec::new());
         for selector in selectors {
             match *selector {
                 Selector::Device(name) => {
@@ -676,6 +695,8 @@ impl Model {
                             edges.insert(*ends);
                         } else if !edge.status.is_revoked() {
                             shared.push((*ends, cause(*selector)));
+                            let is_begun = is_hit(edge.explicit_origin) && edge.has_explicit_term(self.today);
+                            cuts.extend(is_begun.then_some(*ends));
                         }
                     }
                     edges.extend(self.reopenings.iter().filter(|it| is_hit(it.1)).map(|it| it.0));
@@ -699,6 +720,9 @@ impl Model {
                 || !shared.is_empty()
                 || statuses.any(|status| action == Action::Revoke || !status.is_revoked()),
         )?;
+        for ends in cuts {
+            self.edges.get_mut(&ends).unwrap().leave_out(ends, &self.missions, self.today);
+        }
         self.missions = missions;
         shared.into_iter().for_each(|(ends, causes)| self.restrict_edge(ends, Action::Suspend, causes, step));
         phone_causes

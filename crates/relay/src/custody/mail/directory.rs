@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Index;
 
-use postern_gate::{Missions, Terms};
+use postern_gate::{Acquaintance, Missions, Terms};
 use postern_store::Store;
 use postern_wire::{
     DeviceId, GrantId, IdMap, IdSet, KeyRing, Partition, PublicKey, Signable, Time, WireError, pb,
@@ -255,7 +255,7 @@ impl Directory {
             grant: GrantId::parse(&grant.grant)?,
             sender: DeviceId::parse(&grant.sender)?,
             recipient: DeviceId::parse(&grant.recipient)?,
-            made_at: Time(grant.not_before),
+            acquaintance: Acquaintance::of(&grant)?,
             not_after: Time(if self.is_in_force(signed) { grant.not_after } else { 0 }),
             after_revocation: grant.after_revocation,
         };
