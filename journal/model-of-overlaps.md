@@ -35,7 +35,9 @@ Of the seeds 200,000 to 209,999, eight disagreed, and of 300,000 to 319,999, fou
 | 201983, 202974, 311023 | The model: it did not hold a withdrawn edge that had lapsed, and changed a revoked one |
 | 205130, 206181, 206607 | Not traced. They agreed after the mending of the others |
 
-Of 320,000 to 324,999, [one disagrees still](bug-permit-35-issued-by-after-restores.md). No run of 20,000 seeds has yet ended without a disagreement.
+Of 320,000 to 324,999, one disagreed, and is [mended](bug-permit-35-issued-by-after-restores.md). Of 330,000 to 349,999, four did. [Two are mended](bug-permit-52-issued-by-missed-a-renewal-under-way.md), and [338624](bug-permit-53-release-outlives-repeated-leaving.md) and [343128](bug-permit-54-joining-amid-a-roster.md) disagree still.
+
+No run of 20,000 seeds has yet ended without a disagreement.
 
 ## It finds the old bugs
 

@@ -61,10 +61,7 @@ impl Place {
 
 impl Lanes {
     pub(super) fn enter(&mut self, lane: Lane, state: &State, log: &Proposer) -> Option<Place> {
-        let is_clear = |lane: Lane| {
-            let (token, proposal) = &self.0[lane as usize];
-            token.strong_count() == 0 && log.is_applied(*proposal)
-        };
+        let is_clear = |lane| self.is_clear(lane, log);
         // An import goes on being issued after its request, or its leader, is gone.
         let (issued, activated) = state.directory.imports.progress();
         // A file's rows are first judged against leavings when they are read. So grants wait for the changes to missions
@@ -89,6 +86,16 @@ impl Lanes {
             }
             _ => self.take(lane),
         })
+    }
+
+    /// Once that is so, it stays so for as long as [`Lane::Missions`] is held.
+    pub(super) fn are_grants_settled(&self, log: &Proposer) -> bool {
+        self.is_clear(Lane::Grants, log) && self.is_clear(Lane::GrantSync, log)
+    }
+
+    fn is_clear(&self, lane: Lane, log: &Proposer) -> bool {
+        let (token, proposal) = &self.0[lane as usize];
+        token.strong_count() == 0 && log.is_applied(*proposal)
     }
 
     fn take(&mut self, lane: Lane) -> Place {

@@ -50,8 +50,13 @@ pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
     } else if selection.issued_by.is_some() || by_mission {
         // An import that is activated but not fully issued may add to what these select.
         let (_, last) = call.state().directory.imports.progress();
+        // So may the key's grants that are under way. This holds a lane, so no later ones keep it waiting.
+        let awaits_grants = selection.issued_by.is_some() && !restrict.preview;
         when(
-            move |call| call.state().directory.imports.progress().0 >= last,
+            move |call| {
+                call.state().directory.imports.progress().0 >= last
+                    && (!awaits_grants || call.reign.lanes.are_grants_settled(&call.reign.log))
+            },
             |call| select_and_log(call, restrict),
         )
     } else if selection.targets.is_empty() {

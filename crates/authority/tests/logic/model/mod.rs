@@ -172,6 +172,27 @@ fn the_model_agrees_on_a_suspension_by_issuer_after_two_restores() {
     play(Dice::eventful(321_918), 321_918, &mut String::new());
 }
 
+#[test]
+fn a_revocation_by_issuer_misses_no_renewal_that_is_under_way() {
+    for seed in [343_942, 348_614] {
+        play(Dice::eventful(seed), seed, &mut String::new());
+    }
+}
+
+/// Expected to fail: see `journal/bug-permit-53-release-outlives-repeated-leaving.md`.
+#[test]
+#[should_panic(expected = "found: Collected")]
+fn the_model_agrees_on_a_release_after_both_ends_leave_a_mission_twice() {
+    play(Dice::eventful(338_624), 338_624, &mut String::new());
+}
+
+/// Expected to fail: see `journal/bug-permit-54-joining-amid-a-roster.md`.
+#[test]
+#[should_panic(expected = "takes bundles")]
+fn the_model_agrees_on_a_joining_that_overlaps_a_roster() {
+    play(Dice::eventful(343_128), 343_128, &mut String::new());
+}
+
 fn play_seeds(dice: fn(u64) -> Dice) {
     let failure = |seed| {
         let mut story = String::new();
