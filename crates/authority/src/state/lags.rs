@@ -20,6 +20,11 @@ impl Lag {
         (old.late < new.early).then(|| Self { until: new.early, at_most: new.late - old.early })
     }
 
+    /// If the time is set back behind a lag's end, that end was by a wrong time, and would cover what is yet to come.
+    pub(crate) fn end_by(&mut self, now: Time) {
+        self.until = self.until.min(now);
+    }
+
     /// The earliest that the network's time may have been at a true time. Nobody knows when a lag began.
     pub(crate) fn earliest_stamp(lags: &[Self], time: Time) -> Time {
         let undo = |time: Time, lag: &Self| match time < lag.until {

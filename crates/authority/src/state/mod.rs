@@ -422,6 +422,7 @@ impl State {
             }
             Change::WitnessCommits => self.witness_commits(),
             Change::SetBack(step) => {
+                self.lags.iter_mut().for_each(|lag| lag.end_by(step.to));
                 directory.set_back(*step, (1..).map_while(|number| Some(revocations.get(number)?.issue.at)))
             }
             Change::NoteLag(lag) => self.lags.push(*lag),

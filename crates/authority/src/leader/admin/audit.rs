@@ -10,7 +10,7 @@ use super::check;
 use super::finder::{self, Finder};
 use super::names::{self, NAMES_IN_A_ROW};
 use super::search::Search;
-use crate::state::{DeviceIndex, Issued, State};
+use crate::state::{DeviceIndex, Issued, Lag, State};
 
 /// In a subject, a device's name comes first, or after one of these.
 const BEFORE_NAMES: [&str; 3] = [", ", ": ", " to "];
@@ -18,6 +18,7 @@ const BEFORE_NAMES: [&str; 3] = [", ", ": ", " to "];
 pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
     let AuditQuery { operator, since, paging, .. } = query;
+    let since = since.map(|since| Lag::earliest_stamp(&call.state().lags, since));
     let is_own = |entry: &AuditEntry| operator.as_ref().is_none_or(|it| is_same_name(&entry.operator, it));
     if let Some(name) = &operator
         && state.operators.named(name).is_empty()

@@ -1,8 +1,8 @@
 //! The releases that `--issued-by` takes back. Left as they are, they would deliver what a stolen phone has sent.
 //!
-//! The bundles are kept, and what other keys have released stays so.
+//! The bundles are kept, and what other keys have released stays so, unless those are revoked too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Selection};
 use postern_wire::pb::MeasureKind::{self, HoldGrant, ReleaseHeld, ReleaseQuarantine};
@@ -21,6 +21,11 @@ impl Releases {
             return Self::default();
         }
         let (is_hit, mut trusted) = (was_issued(state, selection), BTreeMap::<_, Time>::new());
+        let own_keys =
+            selection.issued_by.iter().flat_map(|name| state.operators.named(name)).collect::<Vec<_>>();
+        // Two stolen keys would each keep the other's release in force.
+        let is_doubted = |by| !own_keys.contains(&by) && state.operators.all[by].revoked.is_some();
+        let mut hit = BTreeSet::new();
         for revocation in (1..).map_while(|number| state.revocations.get(number)) {
             for measure in revocation.measures().iter() {
                 let (kind, before) = (measure.kind(), Time(measure.before));
@@ -32,7 +37,9 @@ impl Releases {
                         let until = trusted.entry((kind, grant)).or_default();
                         if measure.is_withdrawal {
                             *until = before.min(*until);
-                        } else if !is_hit(&revocation.issue) {
+                        } else if is_hit(&revocation.issue) {
+                            hit.insert((kind, grant));
+                        } else if !is_doubted(revocation.issue.by) {
                             *until = before.max(*until);
                         }
                     }
@@ -50,7 +57,10 @@ impl Releases {
                 state.directory.edges().is_closed(it)
                     || state.directory.devices()[it.recipient].restriction.is_revoked()
             });
-            present > Some(*until) && !is_dead && !state.revocations.is_discarded(grant)
+            hit.contains(&(kind, grant))
+                && present > Some(*until)
+                && !is_dead
+                && !state.revocations.is_discarded(grant)
         });
         Self(trusted)
     }

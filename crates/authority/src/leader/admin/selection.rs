@@ -11,7 +11,7 @@ use postern_wire::{GrantId, Partition, Time, pb};
 use super::check::{self, Faults};
 use super::lost;
 use crate::state::{
-    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, subjects,
+    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, Lag, MissionIndex, Restriction, State, subjects,
 };
 
 /// A device's or a grant's id, and what holds for it now.
@@ -314,7 +314,8 @@ pub(super) fn cause_of_operator(state: &State, name: &str) -> Bytes {
 /// Tells the acts that `issued_by` and `since` mean.
 pub(super) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
     let keys = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
-    let since = selection.since.map(|since| state.audit.earliest_date_since(since));
+    let since =
+        selection.since.map(|since| state.audit.earliest_date_since(Lag::earliest_stamp(&state.lags, since)));
     move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
 }
 

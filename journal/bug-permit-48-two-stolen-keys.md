@@ -1,0 +1,11 @@
+# Two stolen keys kept each other's release in force
+
+**Found by** an independent tester of the fix for permit-46.
+
+**Cause.** `--issued-by` took a release back only as far as no other key had made it too, and trusted every other key. A stolen admin key can make a second one.
+
+**Fix.** For the edges that the selected key has released, a revoked key's release counts for nothing. Distrusting revoked keys on all edges would have undone the releases of every operator who has ever left.
+
+**Test.** `test_two_stolen_keys_do_not_keep_each_others_release`. The model of commands revokes no keys, and does not cover this.
+
+**Cost.** A former operator's honest release of such an edge must be made again.

@@ -1,0 +1,102 @@
+"""Releases and `--since` across a step in the network's time, and with two stolen keys."""
+
+import time
+
+import pytest
+
+from harness.command import need, utc, wait_for
+from harness.machines import Machines
+
+bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+
+RELAYS = ["north-0", "south-0", "west-0"]
+
+
+def founded(deploy, shift, *more):
+    net = deploy(partitions=8, start=False)
+    machines = Machines(net, *net.nodes, *RELAYS, *more)
+    machines.shift_clocks(shift)
+    net.found()
+    net.first_relays(RELAYS)
+    return net, machines
+
+
+def correct(net, machines, shift=0):
+    machines.shift_clocks(shift)
+    time.sleep(7)
+    net.op("authority", "confirm-time")
+    time.sleep(12)
+    net.settle()
+
+
+@open_bug("permit-47")
+@pytest.mark.heavy
+@pytest.mark.parametrize("how", ["late", "reboot"])
+def test_a_lag_that_is_confirmed_while_the_time_is_unknown_frees_no_forgery(deploy, control, how):
+    net, machines = founded(deploy, -7200)
+    net.pair("ana", "hq")
+    time.sleep(3)
+    lost = time.time()
+    time.sleep(3)
+    net.send("ana", "hq", "forged")
+    net.op("revoke", "--device", "ana", "--yes")
+    if control:
+        correct(net, machines)
+    else:
+        if how == "reboot":
+            net.nodes.stop(*net.nodes)
+            machines.boot("later")
+            machines.shift_clocks(0)
+            net.nodes.start(*net.nodes)
+        machines.shift_clocks(0)
+        need(wait_for(lambda: "time_unknown" in net.problems(), 150), "time stays known")
+        correct(net, machines)
+    net.op("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes", must=False)
+    assert not net.recv("hq").texts
+
+
+@bug("permit-48")
+def test_two_stolen_keys_do_not_keep_each_others_release(net, control):
+    net.team("hq", "ana")
+    keys = {name: net.add_operator(name, "admin") for name in ("one", "two")}
+    net.send("ana", "hq", "forged")
+    time.sleep(3)
+    net.op("revoke", "--device", "ana", "--yes")
+    for key in list(keys.values())[: 1 if control else 2]:
+        net.op("quarantine", "release", "--device", "ana", "--yes", "--before", "now", key=key)
+        time.sleep(2)
+    for name in keys:
+        net.op("operator", "revoke", name, "--yes")
+    for name in ("one", "two", "one", "two"):
+        net.op("revoke", "--issued-by", name, "--yes", must=False, plain=True)
+    assert not net.recv("hq").texts
+
+
+@bug("permit-49")
+def test_since_allows_for_a_time_that_was_behind(deploy, control):
+    net, machines = founded(deploy, 0 if control else -7200)
+    net.add("ana", "hq")
+    key = net.add_operator("laptop", "admin")
+    lost = time.time()
+    time.sleep(3)
+    net.add("thief", key=key)
+    net.op("grant", "add", "thief", "hq", "--for", "5d", key=key)
+    net.op("operator", "revoke", "laptop", "--yes")
+    correct(net, machines)
+    net.op("revoke", "--issued-by", "laptop", "--since", utc(lost), "--yes", must=False, plain=True)
+    net.send("thief", "hq", "forged", must=False)
+    assert not net.recv("hq").texts
+
+
+@bug("restore-34")
+def test_a_step_forward_that_is_undone_stops_no_release(deploy, control):
+    net, machines = founded(deploy, 0, "operator")
+    net.pair("ana", "hq")
+    correct(net, machines, 0 if control else 5 * 3600)
+    correct(net, machines)
+    net.recv("ana")
+    net.send("ana", "hq", "report")
+    time.sleep(3)
+    net.op("revoke", "--device", "ana", "--yes")
+    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", plain=True, must=False)
+    assert net.recv("hq").texts == ["report"]
