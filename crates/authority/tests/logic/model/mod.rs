@@ -193,6 +193,13 @@ fn the_model_agrees_on_a_joining_that_overlaps_a_roster() {
     play(Dice::eventful(343_128), 343_128, &mut String::new());
 }
 
+/// Expected to fail: see `journal/bug-permit-55-issued-by-finds-too-much.md`.
+#[test]
+#[should_panic(expected = "the authority answered Ok(())")]
+fn the_model_agrees_that_a_key_has_issued_nothing_after_a_restore() {
+    play(Dice::eventful(353_824), 353_824, &mut String::new());
+}
+
 fn play_seeds(dice: fn(u64) -> Dice) {
     let failure = |seed| {
         let mut story = String::new();
