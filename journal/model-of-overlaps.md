@@ -37,7 +37,7 @@ Of the seeds 200,000 to 209,999, eight disagreed, and of 300,000 to 319,999, fou
 
 Of 320,000 to 324,999, one disagreed, and is [mended](bug-permit-35-issued-by-after-restores.md). Of 330,000 to 349,999, four did. [Two are mended](bug-permit-52-issued-by-missed-a-renewal-under-way.md), and [338624](bug-permit-53-release-outlives-repeated-leaving.md) and [343128](bug-permit-54-joining-amid-a-roster.md) disagree still.
 
-Of 350,000 to 369,999, four disagree still: [353824 and 356512](bug-permit-55-issued-by-finds-too-much.md), 356668, where the model itself panics on an index, and 368253, which has not been traced.
+Of 350,000 to 369,999, four disagree still: [353824 and 356512](bug-permit-55-issued-by-finds-too-much.md), 356668, where the model itself panics on an index, and [368253](bug-permit-56-repeated-release-says-done.md).
 
 No run of 20,000 seeds has yet ended without a disagreement.
 

@@ -200,6 +200,13 @@ fn the_model_agrees_that_a_key_has_issued_nothing_after_a_restore() {
     play(Dice::eventful(353_824), 353_824, &mut String::new());
 }
 
+/// Expected to fail: see `journal/bug-permit-56-repeated-release-says-done.md`.
+#[test]
+#[should_panic(expected = "it says done while")]
+fn a_repeated_release_waits_for_all_that_is_pending() {
+    play(Dice::eventful(368_253), 368_253, &mut String::new());
+}
+
 fn play_seeds(dice: fn(u64) -> Dice) {
     let failure = |seed| {
         let mut story = String::new();
