@@ -9,7 +9,7 @@ use postern_wire::pb::MeasureKind::{self, HoldGrant, ReleaseHeld, ReleaseQuarant
 use postern_wire::{GrantId, Time, pb};
 
 use super::selection::was_issued;
-use crate::state::{State, measure, subjects};
+use crate::state::{State, UNKNOWN_OPERATOR, measure, subjects};
 
 /// For each of the key's releases, how far others have released the same grant.
 #[derive(Default)]
@@ -24,7 +24,9 @@ impl Releases {
         let own_keys =
             selection.issued_by.iter().flat_map(|name| state.operators.named(name)).collect::<Vec<_>>();
         // Two stolen keys would each keep the other's release in force.
-        let is_doubted = |by| !own_keys.contains(&by) && state.operators.all[by].revoked.is_some();
+        let is_doubted = |by| {
+            by != UNKNOWN_OPERATOR && !own_keys.contains(&by) && state.operators.all[by].revoked.is_some()
+        };
         let mut hit = BTreeSet::new();
         for revocation in (1..).map_while(|number| state.revocations.get(number)) {
             for measure in revocation.measures().iter() {

@@ -277,10 +277,11 @@ impl Selected {
             return Err(check::not_found("operator", name));
         }
         let is_hit = was_issued(state, selection);
+        let since = selection.since.map(|since| Lag::earliest_stamp(&state.lags, since));
         let had_open_invite = |device: &Device| {
             let was_open =
                 |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
-            selection.open_invites && keys.contains(&device.issue.by) && selection.since.is_some_and(was_open)
+            selection.open_invites && keys.contains(&device.issue.by) && since.is_some_and(was_open)
         };
         let (devices, grants) = (directory.devices().indexed(), directory.grants().indexed());
         let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
