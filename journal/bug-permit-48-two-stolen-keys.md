@@ -9,3 +9,6 @@
 **Test.** `test_two_stolen_keys_do_not_keep_each_others_release`. The model of commands revokes no keys, and does not cover this.
 
 **Cost.** A former operator's honest release of such an edge must be made again.
+
+**What the fix broke.** It looked every releaser up in the table of keys, and a release whose key a restore had lost is in none. A reviewer crashed two leaders in turn with one `--issued-by`, on a network from 0.1.0.
+Such a release is trusted, as before. The scene is `test_issued_by_after_an_old_restore_lost_the_releaser`.

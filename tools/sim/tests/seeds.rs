@@ -82,3 +82,15 @@ fn a_seed_replays_exactly() {
         assert!(first.history.len() > 10, "seed {seed} did next to nothing");
     });
 }
+
+#[test]
+#[should_panic(expected = "its sender was told that it was withheld")]
+fn a_sender_hears_no_withheld_of_what_was_handed_over_in_the_open_bug_truth_54() {
+    assert_eq!(postern_sim::run(53_010_628, false).failures, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "was sent under a grant, and withheld")]
+fn nothing_is_withheld_after_a_regrant_in_the_open_bug_truth_55() {
+    assert_eq!(postern_sim::run(53_018_968, false).failures, [""; 0]);
+}

@@ -108,6 +108,7 @@ fn beside_an_empty_disk_one_that_has_lost_nothing_gives_a_run_that_the_phone_has
     let mut rig = without_the_third();
     rig.wipe(1);
     restart_both_processes(&mut rig);
+    assert_eq!(ask(&mut rig, 0), (0, false));
     let phone = rig.connect(0, EDGE);
     rig.send(phone, acknowledge(EDGE, place(1)));
     store(&mut rig, place(2));
