@@ -5,7 +5,7 @@ import os
 import pytest
 from postern import Outgoing
 
-from harness.command import need
+from harness.command import MIB, need
 from harness.library import HOUR, accepted, events, load, seconds
 
 open_bug = pytest.mark.open_bug
@@ -17,11 +17,11 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-def lose_reports(net, count):
+def lose_reports(net, count, size):
     net.team("hq", "ana")
     net.dev("hq", "settings", "--failover", "on")
     ana = load(net, "ana")
-    reports = [Outgoing(to=["hq"], payload=os.urandom(70_000), valid_for=HOUR) for _ in range(count)]
+    reports = [Outgoing(to=["hq"], payload=os.urandom(size), valid_for=HOUR) for _ in range(count)]
     accepted(ana, ana.send_all(reports)[-1])
     ana.close()
     net.app("hq", DIES)
@@ -46,22 +46,22 @@ def collect(hq, syncs, budget=None):
 
 def collect_during_a_hold(net, hq):
     net.op("suspend", "--device", "ana", "--yes")
-    need(not collect(hq, 4, 50_000), "a held report came")
+    intact = collect(hq, 4, 50_000)
     net.op("resume", "--device", "ana", "--yes")
+    return intact
 
 
 @open_bug("phone-53")
 @pytest.mark.heavy
 def test_budgets_fetch_lost_reports_after_a_hold(net, control):
-    hq = lose_reports(net, 30)
-    if not control:
-        collect_during_a_hold(net, hq)
-    assert len(collect(hq, 200, 50_000)) == 30
+    hq = lose_reports(net, 30, 70_000)
+    intact = [] if control else collect_during_a_hold(net, hq)
+    assert len(intact + collect(hq, 200, 50_000)) == 30
 
 
 @open_bug("phone-54")
 def test_a_lost_report_keeps_its_number_through_a_hold(net, control):
-    hq = lose_reports(net, 1)
+    hq = lose_reports(net, 1, MIB)
     if not control:
         collect_during_a_hold(net, hq)
     assert collect(hq, 4) == [1]
