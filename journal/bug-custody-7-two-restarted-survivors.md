@@ -21,11 +21,18 @@ If the next start finds just those records, the disk has lost nothing since its 
 
 The mark makes no relay whole, and phones are still told *delayed*. It knows only one host, so it lapses after a minute: the relay may have run elsewhere meanwhile. One that does so within the minute, and comes back on its first host's
 stale disk, passes. If the third custodian is dead too and the second missed a bundle, a restored sender's old branch can then come behind its new one, marked `late`. It costs one write to memory for each commit.
-The tests are the last two of `two_survivors::`, and the scene `test_a_new_run_is_delivered_by_survivors_that_crashed_with_the_third`.
+The tests are in `two_survivors::`, and the scene `test_a_new_run_is_delivered_by_survivors_that_crashed_with_the_third`.
 
-**What cannot be mended.** If a survivor's host reboots before the two have merged, a *new* run still waits for the dead relay or its write-off. From what the running relays can see, this cannot be told from the case in which one has an old disk, and
-a restored sender's earlier branch is only at the dead one. We thought of releasing it anyway. That trades a promise of order for one of time, and a write-off lets the operator make that trade.
-A counter at a peer or the authority trails the last commit, so it cannot tell them apart either. Only a third durable write before each accept could, and then one dead relay would stop accepts. The scene with a power cut is expected to fail.
+**A reboot.** No rule can keep both the order and the mail here. Take two histories, each with west dead and north just rebooted. In the first, nothing else has happened. In the second, north and west had accepted a bundle,
+north is back on a disk from before it, and its sender was restored from before it too. Every running relay, the authority and both phones are then in the same state in both. A counter at a peer or the authority trails the last commit,
+and a third durable write before each accept would let one dead relay stop accepts. The sender's next bundle must go before it expires in the first history, and must wait in the second.
+
+We first chose the order, and so lost mail after every such power cut. Now mail goes once two custodians answer whose disks seem intact, and the third has been silent for 10 s. Neither becomes whole by that, and phones are still told *delayed*.
+In the second history the old bundle comes when west returns, and the recipient marks it `late`. That mark did not cover a name's earlier phone, and now does, so it is also on mail from quarantine that follows the next phone's.
+
+A disk that the witness has shown to be old does not seem intact, and the note on it now says so for later starts. Beside such a disk, or an empty one, new runs still wait for the third or its write-off: a bundle is then likely to be out of reach.
+
+The tests are the scenes `…_from_a_power_cut_of_all_three`, `…_one_that_reboots_as_the_third_dies` and `…_comes_marked_as_late`, two more in `two_survivors::`, and `an_earlier_phones_mail_is_late_once_the_next_ones_has_come`.
 
 **Cost.** One more placement in each vacancy. A record of 30 bytes a second on a busy relay, of a kind that 0.3.0 does not know, so a relay cannot go back to 0.3.0 with its disk.
 

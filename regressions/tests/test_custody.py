@@ -171,7 +171,7 @@ def test_a_new_run_is_delivered_by_survivors_that_crashed_with_the_third(net, co
     assert net.recv("ana").texts == ["after"]
 
 
-@open_bug("custody-7")
+@bug("custody-7")
 def test_a_new_run_is_delivered_by_two_that_return_from_a_power_cut_of_all_three(net, control):
     net.pair("hq", "ana")
     net.nodes.kill(*(["west-0"] if control else RELAYS))
@@ -181,6 +181,45 @@ def test_a_new_run_is_delivered_by_two_that_return_from_a_power_cut_of_all_three
     time.sleep(5)
     net.send("hq", "ana", "after", "--timeout", "30s")
     assert net.recv("ana").texts == ["after"]
+
+
+@bug("custody-7")
+def test_and_by_one_that_stays_up_and_one_that_reboots_as_the_third_dies(net, control):
+    net.pair("hq", "ana")
+    net.nodes.kill("west-0", *([] if control else ["north-0"]))
+    if not control:
+        Machines(net, "north-0").boot("later")
+        net.nodes.start("north-0")
+    net.send("hq", "ana", "after", "--timeout", "60s")
+    got = net.recv("ana", "30s")
+    assert (got.texts, got.code == 0) == (["after"], control)
+
+
+@bug("custody-7")
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["restored", "replaced"])
+def test_what_an_old_disk_lacked_after_a_reboot_comes_marked_as_late(net, control, is_replaced):
+    net.team("hq", "ana")
+    net.copy("hq", "backup")
+    net.nodes.snapshot("north-0")
+    net.settle()
+    net.nodes.kill("south-0")
+    net.send("hq", "ana", "attack", "--timeout", "60s")
+    net.nodes.kill("north-0", "west-0")
+    if not control:
+        net.nodes.put_back("north-0")
+    Machines(net, *RELAYS).boot("later")
+    net.nodes.start("north-0", "south-0")
+    time.sleep(3)
+    if is_replaced:
+        net.replace_phone("hq", "hq2", "--broken")
+    net.send("hq2" if is_replaced else "backup", "ana", "retreat", "--timeout", "60s")
+    first = net.recv("ana", "30s")
+    net.nodes.start("west-0")
+    net.settle()
+    both = Answer(0, first.text + net.recv("ana").text)
+    got = [(text, bundle.get("late", False)) for text, bundle in zip(both.texts, both.bundles, strict=True)]
+    assert first.code != 0
+    assert got == ([("attack", False), ("retreat", False)] if control else [("retreat", False), ("attack", True)])
 
 
 @bug("custody-7")

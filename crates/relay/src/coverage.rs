@@ -24,17 +24,30 @@ pub(crate) struct Coverage {
     /// Its disk shows that it was whole at this time. An old disk shows an earlier one, and an empty disk none.
     /// It is the end of time if a witness shows that the disk has lost nothing since.
     pub(crate) whole_at: Time,
+    /// A witness has shown that the disk is an old one.
+    pub(crate) is_old: bool,
 }
 
 impl Coverage {
     pub(crate) fn read(end: &pb::MergeEnd) -> Self {
-        let pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at, .. } = *end;
-        Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at) }
+        let pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at, is_old, .. } =
+            *end;
+        Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at), is_old }
     }
 
     pub(crate) fn write(self) -> pb::MergeEnd {
-        let Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at) } = self;
-        pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at, ..Default::default() }
+        let Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at), is_old } =
+            self;
+        pb::MergeEnd {
+            whole,
+            unbroken_from,
+            vacancy,
+            paired_in,
+            left_whole,
+            whole_at,
+            is_old,
+            ..Default::default()
+        }
     }
 }
 
@@ -80,6 +93,16 @@ impl Heard<'_> {
             || times.contains(&Time(u64::MAX));
         let has_cancellations = heard >= ZONES_NEEDED && has_no_old_disk_alone && self.unheard().count() <= 1;
         times.into_iter().nth_back(ZONES_NEEDED - 1).filter(|_| has_cancellations)
+    }
+
+    /// Whether two custodians have answered of which neither is known to have lost anything. They have every accepted
+    /// bundle, unless one was rebooted on an old disk.
+    pub(crate) fn has_two_that_seem_intact(&self) -> bool {
+        let seems_intact = |custodian: &&Custodian| {
+            self.covered().any(|covered| covered == *custodian)
+                || self.coverage(custodian.relay).is_some_and(|it| it.whole_at > Time(0) && !it.is_old)
+        };
+        self.layout.custodians(self.partition).iter().filter(seems_intact).count() >= ZONES_NEEDED
     }
 
     /// Two survivors that had merged each had all that was accepted until the vacancy ended. If one has lost its disk

@@ -29,6 +29,8 @@ pub struct Recovery {
     /// A witness shows that nothing durable has been lost since [`crate::Store::start_marking`] was called, in the
     /// last opening or in an earlier one.
     pub is_unbroken: bool,
+    /// A witness shows that this is an old copy of the disk. It says so at one opening only.
+    pub is_old: bool,
 }
 
 /// The folder's files, with their lengths.
@@ -100,6 +102,7 @@ pub(crate) fn recover(
             && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
     };
     recovery.is_unbroken = recovery.damaged == 0 && witnessed.is_some_and(is_reached);
+    recovery.is_old = witnessed.is_some() && !recovery.is_unbroken;
     let mark = segments.values().rfind(|segment| segment.records > 0).map(|last| Mark {
         segment: last.stem.id,
         salt: last.stem.salt,

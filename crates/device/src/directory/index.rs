@@ -1,9 +1,9 @@
 //! Finds edges by their other end and by its name, and notes those that a new card or grant concerns.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_names::NameIndex;
-use postern_wire::{DeviceId, GrantId};
+use postern_wire::{DeviceId, GrantId, Time};
 use smallvec::SmallVec;
 
 use super::Directory;
@@ -14,6 +14,8 @@ pub(super) struct EdgeIndex {
     by_peer: BTreeSet<(DeviceId, GrantId)>,
     /// The outgoing ones, whether or not they are in force.
     by_name: NameIndex<SmallVec<[GrantId; 1]>>,
+    /// The incoming ones whose sender has been replaced or revoked, by its name.
+    from_former_phones: BTreeMap<String, BTreeSet<GrantId>>,
 }
 
 impl Directory {
@@ -31,6 +33,22 @@ impl Directory {
     pub(crate) fn recipient_of(&self, grant: GrantId) -> Option<&str> {
         let edge = self.find_edge(grant).filter(|edge| edge.sender == self.own_id)?;
         Some(&self.find_peer(edge.recipient)?.name)
+    }
+
+    /// An edge runs between two names. These are from the phones that this one's sender had before.
+    pub(crate) fn from_earlier_phones(&self, grant: GrantId) -> impl Iterator<Item = GrantId> {
+        let former = self.sender_of(grant).and_then(|name| self.index.from_former_phones.get(name));
+        former.into_iter().flatten().copied().filter(move |other| {
+            self.edge(*other).sender != self.edge(grant).sender
+                && self.seniority(*other) < self.seniority(grant)
+        })
+    }
+
+    /// Sorts the edges from one name's phones, the earliest phone first.
+    pub(crate) fn seniority(&self, grant: GrantId) -> Option<(bool, Time)> {
+        let edge = self.find_edge(grant)?;
+        let is_present = !self.find_peer(edge.sender)?.revoked;
+        Some((is_present, if is_present { Time(0) } else { edge.not_before }))
     }
 
     /// The edges whose grant, or whose other end's card, has changed since the last call.
@@ -75,6 +93,9 @@ impl Directory {
         let &Edge { sender, recipient, .. } = self.edge(grant);
         let is_outgoing = sender == self.own_id;
         self.index.by_peer.insert((if is_outgoing { recipient } else { sender }, grant));
+        if let Some(former) = self.peers.get(&sender).filter(|peer| peer.revoked && !is_outgoing) {
+            self.index.from_former_phones.entry(former.name.clone()).or_default().insert(grant);
+        }
         let Some(peer) = is_outgoing.then(|| self.peers.get(&recipient)).flatten() else { return };
         let mut grants = self.index.by_name.spelled(&peer.name).cloned().unwrap_or_default();
         if !grants.contains(&grant) {

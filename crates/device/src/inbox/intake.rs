@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::{self, from_device::Kind};
-use postern_wire::{BootTime, Envelope, GrantId, Header, Signable, Time, chunk_count};
+use postern_wire::{BootTime, Envelope, GrantId, Header, Signable, chunk_count};
 
 use super::Inbox;
 use super::download::Downloads;
@@ -79,10 +79,7 @@ impl Intake {
 
     /// An edge runs between two names, so what a name's earlier phone has sent is not passed by its next phone's mail.
     fn waits_for_earlier_phone(&self, directory: &Directory, grant: GrantId) -> bool {
-        self.refused.keys().any(|other| {
-            directory.sender_of(*other) == directory.sender_of(grant)
-                && seniority(directory, *other) < seniority(directory, grant)
-        })
+        directory.from_earlier_phones(grant).any(|earlier| self.refused.contains_key(&earlier))
     }
 
     /// The part that has come is kept for as long as confirming or emptying the log may make room for the rest.
@@ -122,7 +119,7 @@ impl Intake {
     ) -> Result<bool> {
         let before = self.refused.len();
         let mut refused = Vec::from_iter(std::mem::take(&mut self.refused));
-        refused.sort_by_key(|(grant, _)| seniority(directory, *grant));
+        refused.sort_by_key(|(grant, _)| directory.seniority(*grant));
         for (grant, header) in refused {
             if self.waits_for_earlier_phone(directory, grant) {
                 self.refused.insert(grant, header);
@@ -194,11 +191,4 @@ impl Intake {
         self.measured = fits.then(|| (tx.now, room - bytes));
         Ok(fits)
     }
-}
-
-/// Sorts the edges from one name's phones, the earliest phone first.
-fn seniority(directory: &Directory, grant: GrantId) -> Option<(bool, Time)> {
-    let edge = directory.find_edge(grant)?;
-    let is_present = !directory.find_peer(edge.sender)?.revoked;
-    Some((is_present, if is_present { Time(0) } else { edge.not_before }))
 }

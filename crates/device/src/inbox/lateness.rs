@@ -3,11 +3,14 @@
 //! That takes a restored sender. Its backup may hold an order that the lost phone has since overruled, and nothing can
 //! put that order back in its place once the later one is delivered. To drop it would lose an accepted bundle. So it is
 //! delivered, and marked. A line holds its bundles in order, so only other branches count.
+//!
+//! A name's earlier phone is such a branch too. Its mail comes behind its successor's if it was in quarantine, or out of reach.
 
 use postern_wire::{GrantId, Header, Time};
 
 use super::Inbox;
 use super::tally::leaves_line;
+use crate::directory::Directory;
 use crate::records::{Lateness, Receiving};
 use crate::transaction::Transaction;
 
@@ -22,6 +25,17 @@ impl Inbox {
         let elsewhere = elsewhere(receiving, header);
         let newest = receiving.lateness.newest.max(header.queued_after);
         receiving.lateness = Lateness { newest, elsewhere, ..receiving.lateness };
+    }
+
+    /// For a bundle that is delivered. Whatever its sender's earlier phones have sent is late from now on.
+    pub(super) fn overtake_earlier_phones(&mut self, directory: &Directory, grant: GrantId) {
+        const LAST: Time = Time(u64::MAX);
+        for earlier in directory.from_earlier_phones(grant) {
+            if self.receiving.get(earlier).lateness.elsewhere < LAST {
+                let lateness = &mut self.receiving.get_mut(earlier).lateness;
+                (lateness.newest, lateness.elsewhere) = (LAST, LAST);
+            }
+        }
     }
 
     /// For the records of an earlier release, which have only the tally's bound, or no time at all.

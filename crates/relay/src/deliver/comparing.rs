@@ -7,12 +7,14 @@ use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, RelayId, Time
 
 use super::Delivering;
 use super::stream::Stream;
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, Heard};
 use crate::custody::Queue;
 use crate::effect::{Effect, MailboxCheck};
 
 /// How long a lone survivor waits for its next lease before it tells the device of a delay.
 const LEASE_PATIENCE: Duration = Duration::from_millis(1_500);
+/// How long new mail waits for a silent custodian, on the chance that one of the other two has an old disk.
+const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 /// As many as it can look through for branches in one step.
 const EDGES_ALONE_MAX: usize = 1 << 14;
 
@@ -90,7 +92,7 @@ impl Delivering<'_> {
         let heard = self.replicas.get(partition).map(|it| it.hearing(self.view, partition, &round.answers));
         let mut is_conclusive = heard.as_ref().is_some_and(|heard| heard.is_conclusive());
         let complete_before =
-            heard.and_then(|heard| heard.complete_before()).map(|time| time.min(round.began_after));
+            heard.and_then(|heard| self.releasable_before(&heard)).map(|time| time.min(round.began_after));
         let mut has_hope = round.awaited.iter().any(|peer| self.peers.is_healthy(*peer, self.view.now));
         if !is_conclusive && !has_hope && !round.is_outdated && self.replicas.is_paired(self.view, partition)
         {
@@ -122,6 +124,15 @@ impl Delivering<'_> {
         } else {
             Finding::Stalled(self.why_inconclusive(round))
         }
+    }
+
+    /// After a reboot, nothing tells an intact disk from an old one. To wait for the third custodian until mail expires
+    /// would lose that mail for certain. To go on can only bring a restored sender's earlier branch behind it, which
+    /// the recipient then marks as late. No verdict rests on this.
+    fn releasable_before(&self, heard: &Heard) -> Option<Time> {
+        let is_given_up = |peer| self.peers.silence(peer, self.view.now) >= ORDER_PATIENCE;
+        let goes_on = heard.has_two_that_seem_intact() && heard.unheard().all(is_given_up);
+        heard.complete_before().map(|time| if goes_on { Time(u64::MAX) } else { time })
     }
 
     /// For a survivor that has paired, hears no peer, and has a lease that it asked for after the round began.

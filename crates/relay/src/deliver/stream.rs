@@ -111,7 +111,8 @@ pub(super) struct Stream {
     pub(super) partials: BTreeMap<BundleId, u32>,
     /// A custodian that is not whole may lack what is due first, and so waits for a conclusive comparison.
     pub(super) is_paused: bool,
-    /// Set by a comparison that fell short of that: this relay has all that was accepted before this time.
+    /// Set by a comparison that fell short of that: this relay takes itself to have all that was accepted before
+    /// this time.
     pub(super) complete_before: Option<Time>,
     /// A new run waits, and no peer has vouched for it.
     pub(super) wants_comparison: bool,

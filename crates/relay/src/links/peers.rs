@@ -43,6 +43,12 @@ struct Peer {
     dial_at: BootTime,
 }
 
+impl Peer {
+    fn silence(&self, now: BootTime) -> Duration {
+        self.silent_since.map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
 pub(crate) struct Outbound {
     socket: ServerLink,
     /// It has answered a ping.
@@ -173,6 +179,11 @@ impl Peers {
         link.is_some_and(|link| link.is_ready && link.overdue(now) < patience)
     }
 
+    /// For how long it has been asked, and has not answered.
+    pub(crate) fn silence(&self, relay: RelayId, now: BootTime) -> Duration {
+        self.all.get(&relay).map_or(Duration::ZERO, |peer| peer.silence(now))
+    }
+
     pub(crate) fn is_healthy(&self, relay: RelayId, now: BootTime) -> bool {
         self.answers_within(relay, now, SUSPECT_AFTER)
     }
@@ -220,10 +231,9 @@ impl Peers {
 
     /// The authority moves custody on this word, so a link that is merely new, as after a restart, is no cause.
     pub(crate) fn unreachable_co_custodians(&self, now: BootTime) -> impl Iterator<Item = RelayId> {
-        let is_missed = move |peer: &Peer| peer.silent_since.is_some_and(|since| now - since >= DEAD_AFTER);
         self.all
             .iter()
-            .filter(move |(_, peer)| peer.is_co_custodian && is_missed(peer))
+            .filter(move |(_, peer)| peer.is_co_custodian && peer.silence(now) >= DEAD_AFTER)
             .map(|(relay, _)| *relay)
     }
 

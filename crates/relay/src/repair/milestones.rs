@@ -2,7 +2,8 @@
 //! an old one. But even an old disk has all that came before its note, and mail from before then can be put in order.
 //!
 //! If only the process was restarted, the store's witness shows that the disk has lost nothing since the note. All mail
-//! can then be put in order. The witness knows only this host, so it makes no relay whole either.
+//! can then be put in order. The witness knows only this host, so it makes no relay whole either. If it shows
+//! that the disk is an old one, the note is written again to say so, since the witness will not.
 
 use std::time::Duration;
 
@@ -36,8 +37,16 @@ impl Repairing<'_> {
         let Some(note) = self.custody.signed_records().newest(SignedKind::Whole) else { return };
         let mut fields = note.payload.get(size_of::<u64>()..).unwrap_or_default();
         match (fields.try_get_u64(), fields.try_get_u64()) {
-            (Ok(epoch), Ok(_)) if found.is_unbroken => self.replicas.recall_whole(epoch, Time(u64::MAX)),
-            (Ok(epoch), Ok(time)) if found.damaged == 0 => self.replicas.recall_whole(epoch, Time(time)),
+            (Ok(epoch), Ok(_)) if found.is_unbroken => {
+                self.replicas.recall_whole(epoch, Time(u64::MAX), false)
+            }
+            (Ok(epoch), Ok(time)) if found.damaged == 0 => {
+                let is_old = found.is_old || fields.try_get_u64().is_ok_and(|is_old| is_old != 0);
+                self.replicas.recall_whole(epoch, Time(time), is_old);
+                if found.is_old {
+                    self.write_milestone(epoch, Time(time), true);
+                }
+            }
             _ => self.void_milestone(),
         }
     }
@@ -54,7 +63,7 @@ impl Repairing<'_> {
             && self.replicas.iter().all(|(_, replica)| replica.is_whole())
         {
             (*noted_at, *epoch) = (Some(now), self.view.layout.epoch);
-            self.write_milestone(self.view.layout.epoch, time.early);
+            self.write_milestone(self.view.layout.epoch, time.early, false);
             self.custody.set_marking(true);
         }
     }
@@ -63,13 +72,13 @@ impl Repairing<'_> {
     pub(super) fn void_milestone(&mut self) {
         self.merges.milestones.noted_at = None;
         self.custody.set_marking(false);
-        self.write_milestone(0, Time(0));
+        self.write_milestone(0, Time(0), false);
     }
 
-    fn write_milestone(&mut self, epoch: u64, time: Time) {
+    fn write_milestone(&mut self, epoch: u64, time: Time, is_old: bool) {
         let serial =
             self.custody.signed_records().newest(SignedKind::Whole).map_or(0, |it| number_in(&it) + 1);
-        let payload = [serial, epoch, time.0].map(u64::to_be_bytes).concat().into();
+        let payload = [serial, epoch, time.0, is_old.into()].map(u64::to_be_bytes).concat().into();
         self.custody.save_signed(SignedKind::Whole, 0, &pb::Signed { payload, ..Default::default() });
     }
 }

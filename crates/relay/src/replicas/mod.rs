@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     damaged_at: Option<BootTime>,
     /// See [`Coverage::whole_at`]. It is read at the boot.
     whole_at: Time,
+    /// See [`Coverage::is_old`].
+    is_old: bool,
     /// The vacancy in which it has merged from the other survivor.
     paired_in: Option<u64>,
     /// Until whole: whom it has merged from.
@@ -97,9 +99,9 @@ impl Replica {
     }
 
     fn coverage(&self, view: View, partition: Partition) -> Coverage {
-        let Self { whole, unbroken_from, paired_in, whole_at, .. } = *self;
+        let Self { whole, unbroken_from, paired_in, whole_at, is_old, .. } = *self;
         let vacancy = view.layout.vacancy(partition).map(|vacancy| vacancy.from);
-        Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None, whole_at }
+        Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None, whole_at, is_old }
     }
 
     fn note_lease(&mut self, view: View) {
@@ -273,11 +275,11 @@ impl Replicas {
     }
 
     /// At the boot: every partition that it had in that epoch was whole at that time.
-    pub(crate) fn recall_whole(&mut self, epoch: u64, at: Time) {
+    pub(crate) fn recall_whole(&mut self, epoch: u64, at: Time, is_old: bool) {
         self.own
             .values_mut()
             .filter(|replica| replica.since <= epoch)
-            .for_each(|replica| replica.whole_at = at);
+            .for_each(|replica| (replica.whole_at, replica.is_old) = (at, is_old));
     }
 
     /// Returns whether an epoch has taken effect.

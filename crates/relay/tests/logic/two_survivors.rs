@@ -73,6 +73,31 @@ fn otherwise_they_give_what_is_surely_in_order_and_the_rest_after_a_write_off() 
     assert_eq!(ask(&mut rig, 0), (2, true));
 }
 
+#[test]
+fn once_the_third_has_been_silent_for_long_they_give_new_runs_but_neither_is_whole() {
+    let mut rig = without_the_third();
+    restart_both(&mut rig);
+    store(&mut rig, run_of(2));
+    rig.run(1_000);
+    assert_eq!([0, 1].map(|relay| ask(&mut rig, relay)), [(2, false); 2]);
+    assert!(!rig.is_whole(0) && !rig.is_whole(1));
+}
+
+#[test]
+fn but_not_beside_a_disk_that_has_been_seen_to_be_old_even_after_a_reboot() {
+    let mut rig = without_the_third();
+    let old = rig.disk(1).snapshot();
+    store(&mut rig, Place { seq: 2, ..run_of(1) });
+    rig.disk(1).roll_back(&old);
+    restart_both_processes(&mut rig);
+    store(&mut rig, run_of(2));
+    for _ in 0..2 {
+        rig.run(1_500);
+        assert_eq!([0, 1].map(|relay| ask(&mut rig, relay)), [(1, false); 2]);
+        restart_both(&mut rig);
+    }
+}
+
 /// The phone has begun a run, more of it has come since the restart, and relay 0 has rebooted once more.
 fn go_on_with_a_run(rig: &mut Rig) {
     let phone = rig.connect(0, EDGE);
