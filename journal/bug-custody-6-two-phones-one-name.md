@@ -12,7 +12,7 @@ holds nothing up. A whole relay may still lack a third copy, so a new phone's fi
 **Tests.** `replaced::` in the relay, and `a_replacements_grant_names_that_of_the_phone_before` in the authority.
 
 **What the first fix missed.** A reviewer's recipient had no room for the old phone's bundle, and let the other edges' parcels pass it, the new phone's among them. The library now refuses those too, and
-rewinds the earlier phone's edge first (`bad_days::but_also_the_mail_of_its_senders_next_phone`). Phones before 0.4.0 still let them pass. Other reasons for a phone to drop a parcel, such as a gap, were not played.
+rewinds the earlier phone's edge first (`bad_days::but_also_the_mail_of_its_senders_next_phone`). Phones before 0.4.0 still let them pass. Other reasons to drop a parcel are [custody-48](bug-custody-48-dropped-parcel-passed-by-next-phone.md).
 
 **Dropped on paper.** Leaving it to the recipient, which does know names. It would have dropped the new phone's parcels until it was caught up. A phone that syncs on a byte budget would then have fetched the same parcels
 again and again, and never reached a verdict. Old phones would not have been mended either.

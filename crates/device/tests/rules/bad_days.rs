@@ -283,17 +283,23 @@ fn what_does_not_fit_holds_up_only_its_own_edge() {
     assert_eq!(bob.story(), [&long, "behind it", "CaughtUp"]);
 }
 
+/// Gives alice a new phone, with an edge to bob.
+fn replace(authority: &mut Authority, alice: &Phone, bob: &Phone) -> Phone {
+    authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Replaced));
+    let mut next = Phone::join(authority, "alice's next");
+    let name = postern_seal::NamesKey::from_bytes([9; 32]).seal(next.device.id(), "alice");
+    authority.change_card(next.device.id(), |card| card.sealed_name = name);
+    authority.grant(next.device.id(), bob.device.id(), EPOCH);
+    next
+}
+
 #[test]
 fn but_also_the_mail_of_its_senders_next_phone() {
     let (mut authority, mut alice, mut bob, _) = pair();
     let long = "x".repeat(15_000);
     alice.send(&long);
     let mut parcels = alice.post(&authority);
-    authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Replaced));
-    let mut next = Phone::join(&mut authority, "alice's next");
-    let name = postern_seal::NamesKey::from_bytes([9; 32]).seal(next.device.id(), "alice");
-    authority.change_card(next.device.id(), |card| card.sealed_name = name);
-    authority.grant(next.device.id(), bob.device.id(), EPOCH);
+    let mut next = replace(&mut authority, &alice, &bob);
     next.send("later");
     parcels.extend(next.post(&authority));
     bob.store.leave_free(Some(20_000));
@@ -317,6 +323,50 @@ fn but_also_the_mail_of_its_senders_next_phone() {
     bob.hear_all(parcels);
     bob.verdict(CAUGHT_UP);
     assert_eq!(bob.story(), [&long, "later", "CaughtUp"]);
+}
+
+#[test]
+fn a_next_phones_mail_waits_while_the_earlier_ones_waits_for_the_clock() {
+    let (mut authority, mut alice, mut bob, _) = pair();
+    for text in ["1", "2"] {
+        alice.send_for(&["bob"], text.as_bytes(), millis(1000));
+    }
+    alice.send("advance");
+    let mut parcels = alice.post(&authority);
+    let mut next = replace(&mut authority, &alice, &bob);
+    next.send("do not advance");
+    parcels.extend(next.post(&authority));
+    let stream = [shrunk(&parcels[1]), parcels[2].clone(), parcels[3].clone()];
+    bob.connect(&authority, Mode::Collect);
+    for _ in 0..2 {
+        bob.hear_all(stream.clone());
+        bob.verdict(CAUGHT_UP);
+    }
+    assert_eq!(bob.story(), ["0 quarantined", "time_uncertain"]);
+    bob.wait(millis(2000));
+    bob.drain();
+    bob.hear_all(stream);
+    bob.verdict(CAUGHT_UP);
+    assert_eq!(bob.story(), ["2 expired", "advance", "do not advance", "CaughtUp"]);
+}
+
+#[test]
+fn an_earlier_phones_mail_is_late_once_the_next_ones_has_come() {
+    let (mut authority, mut alice, mut bob, _) = pair();
+    alice.send("1");
+    alice.send("2");
+    let earlier = alice.post(&authority);
+    let mut next = replace(&mut authority, &alice, &bob);
+    next.send("3");
+    next.send("4");
+    let later = next.post(&authority);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all([earlier[0].clone(), later[0].clone()]);
+    bob.restart();
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all([earlier[1].clone(), later[1].clone()]);
+    let expected = [("1", false), ("3", false), ("2", true), ("4", false)];
+    assert_eq!(crate::branches::marks(&mut bob), expected.map(|(text, late)| (text.to_owned(), late)));
 }
 
 #[test]
