@@ -36,7 +36,7 @@ impl Directory {
     }
 
     /// An edge runs between two names. These are from the phones that this one's sender had before.
-    pub(crate) fn from_earlier_phones(&self, grant: GrantId) -> impl Iterator<Item = GrantId> {
+    pub(crate) fn edges_of_earlier_phones(&self, grant: GrantId) -> impl Iterator<Item = GrantId> {
         let former = self.sender_of(grant).and_then(|name| self.index.from_former_phones.get(name));
         former.into_iter().flatten().copied().filter(move |other| {
             self.edge(*other).sender != self.edge(grant).sender

@@ -79,7 +79,7 @@ impl Intake {
 
     /// An edge runs between two names, so what a name's earlier phone has sent is not passed by its next phone's mail.
     fn waits_for_earlier_phone(&self, directory: &Directory, grant: GrantId) -> bool {
-        directory.from_earlier_phones(grant).any(|earlier| self.refused.contains_key(&earlier))
+        directory.edges_of_earlier_phones(grant).any(|earlier| self.refused.contains_key(&earlier))
     }
 
     /// The part that has come is kept for as long as confirming or emptying the log may make room for the rest.

@@ -30,7 +30,7 @@ impl Inbox {
     /// For a bundle that is delivered. Whatever its sender's earlier phones have sent is late from now on.
     pub(super) fn overtake_earlier_phones(&mut self, directory: &Directory, grant: GrantId) {
         const LAST: Time = Time(u64::MAX);
-        for earlier in directory.from_earlier_phones(grant) {
+        for earlier in directory.edges_of_earlier_phones(grant) {
             if self.receiving.get(earlier).lateness.elsewhere < LAST {
                 let lateness = &mut self.receiving.get_mut(earlier).lateness;
                 (lateness.newest, lateness.elsewhere) = (LAST, LAST);

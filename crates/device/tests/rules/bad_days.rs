@@ -286,7 +286,7 @@ fn what_does_not_fit_holds_up_only_its_own_edge() {
 /// Gives alice a new phone, with an edge to bob.
 fn replace(authority: &mut Authority, alice: &Phone, bob: &Phone) -> Phone {
     authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Replaced));
-    let mut next = Phone::join(authority, "alice's next");
+    let next = Phone::join(authority, "alice's next");
     let name = postern_seal::NamesKey::from_bytes([9; 32]).seal(next.device.id(), "alice");
     authority.change_card(next.device.id(), |card| card.sealed_name = name);
     authority.grant(next.device.id(), bob.device.id(), EPOCH);
