@@ -39,6 +39,8 @@ pub(crate) struct Directory {
     news: BTreeSet<GrantId>,
     /// The newest checkpoint's time and directory number.
     checkpoint: (Time, u64),
+    /// The link that brought the last Welcome had opened by then.
+    linked_by: Time,
     /// How far a relay has brought this process. The saved number may be a lost log's, and ahead.
     told_through: u64,
 }
@@ -61,6 +63,7 @@ impl Directory {
             outsiders: None,
             news: BTreeSet::new(),
             checkpoint: (Time(0), 0),
+            linked_by: Time(0),
             told_through: 0,
         }
     }
@@ -180,6 +183,12 @@ impl Directory {
 
     pub(crate) fn checkpoint_time(&self) -> Time {
         self.checkpoint.0
+    }
+
+    /// Whether the newest checkpoint names every grant that a backup's original can have seen. Even a process that is
+    /// rolled back with its memory needs a new link, so its original has stopped before that opened.
+    pub(crate) fn has_checkpoint_since_link(&self) -> bool {
+        self.checkpoint.0 >= self.linked_by
     }
 
     /// Every card and grant up to this number has been taken. It goes back if their source is distrusted.

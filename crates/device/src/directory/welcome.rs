@@ -50,7 +50,7 @@ impl Directory {
         tx: &mut Transaction,
         welcome: &pb::Welcome,
         relay: PublicKey,
-        asked_at: BootTime,
+        (opened_at, asked_at): (BootTime, BootTime),
         challenge: Option<(Nonce, BootTime)>,
     ) -> Option<ShownLease> {
         let lease = welcome.lease.as_ref()?;
@@ -61,6 +61,7 @@ impl Directory {
             late: Time(welcome.time_late).max(signed.late),
         };
         let stale = present.late.max(present.early) - signed.late > LEASE_FENCE_AGE;
+        self.linked_by = present.late.before(asked_at - opened_at).max(tx.clock.passed(opened_at));
         let answered = challenge.zip(welcome.proof.as_ref());
         let (asked_at, time) = match answered
             .filter(|((nonce, _), proof)| merkle::answers(lease, *nonce, proof))

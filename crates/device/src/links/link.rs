@@ -170,7 +170,8 @@ impl Link {
         }
         self.marks_ends = welcome.marks_ends;
         self.gave_up_at = self.gave_up_at.max(Time(welcome.gave_up_at));
-        let shown = parts.directory.take_welcome(&mut parts.tx, welcome, peer, asked_at, self.challenge);
+        let shown =
+            parts.directory.take_welcome(&mut parts.tx, welcome, peer, (opened_at, asked_at), self.challenge);
         // A Welcome that came unasked takes nothing from what an earlier one has shown.
         let fresh_at = self.lease.filter(|lease| lease.is_fresh()).map(|lease| lease.asked_at);
         self.lease =

@@ -188,7 +188,11 @@ impl Outbox {
         state: State,
     ) -> Result<Decision> {
         let Some(grant) = self.live_grant_to(directory, &waiting.name) else {
-            let is_current = directory.checkpoint_time() > sent.queued_by && !directory.lags();
+            // A backup's original may have sent it under a grant that came after an older checkpoint.
+            let is_current = directory.checkpoint_time() > sent.queued_by
+                && !directory.lags()
+                && (directory.has_checkpoint_since_link()
+                    || directory.checkpoint_time() >= latest_expiry(tx, sent)?);
             let dead = waiting.meant_for.or_else(|| self.grant_to(directory, &waiting.name));
             return Ok(match dead {
                 _ if !is_current && !directory.is_revoked() => Decision::AwaitCheckpoint,

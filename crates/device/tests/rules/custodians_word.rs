@@ -412,6 +412,29 @@ fn a_backup_does_not_send_what_its_original_has_given_up() {
 }
 
 #[test]
+fn a_backup_gives_nothing_up_under_a_checkpoint_that_its_original_may_have_outlived() {
+    for is_granted in [true, false] {
+        let (mut authority, mut alice, _, _) = pair();
+        let carol = Phone::join(&mut authority, "carol");
+        let sent = alice.send_for(&["carol"], b"go", HOUR);
+        alice.wait(MINUTE);
+        alice.restart();
+        alice.set_mode(Mode::SendOnly);
+        let address = alice.wires.dialled[alice.link.0 as usize].clone();
+        let (signed_at, now) = (alice.time().before(millis(5_000)), alice.time());
+        alice.answer(Down::Welcome(authority.stale_welcome(&address, signed_at, now)));
+        alice.hear(authority.directory());
+        assert_eq!(alice.state(sent), State::Queued);
+        if is_granted {
+            authority.grant(alice.device.id(), carol.device.id(), signed_at);
+        }
+        alice.set_mode(Mode::Offline);
+        alice.post(&authority);
+        assert_eq!(alice.state(sent), if is_granted { State::Accepted } else { State::NoGrant });
+    }
+}
+
+#[test]
 fn a_cancellation_is_asked_again_on_a_grant_that_has_come_meanwhile() {
     let (mut authority, mut alice, _, old) = pair();
     alice.wait(MINUTE);
