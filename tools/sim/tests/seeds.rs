@@ -84,13 +84,12 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-#[should_panic(expected = "its sender was told that it was withheld")]
-fn a_sender_hears_no_withheld_of_what_was_handed_over_in_the_open_bug_truth_54() {
-    assert_eq!(postern_sim::run(53_010_628, false).failures, [""; 0]);
-}
-
-#[test]
-#[should_panic(expected = "was sent under a grant, and withheld")]
-fn nothing_is_withheld_after_a_regrant_in_the_open_bug_truth_55() {
-    assert_eq!(postern_sim::run(53_018_968, false).failures, [""; 0]);
+fn the_operator_repeats_a_grant_that_a_leaving_has_overtaken() {
+    let outcomes =
+        Vec::from_iter((0..4).map(|seed| postern_sim::run_scene(Scene::OvertakenGrant, seed, false)));
+    assert!(
+        outcomes.iter().all(|it| it.failures.is_empty()),
+        "{:?}",
+        Vec::from_iter(outcomes.iter().map(|it| &it.failures))
+    );
 }

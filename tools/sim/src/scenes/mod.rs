@@ -5,11 +5,13 @@ mod incident;
 mod storm;
 
 use clap::ValueEnum;
+use postern_admin::Action;
 use postern_history::Event;
 
 use crate::clock::{MS, SECOND, unix};
 use crate::world::World;
 use crate::world::mix::Mix;
+use crate::world::orders::{Edge, LONG, Subject};
 use crate::{faults, script};
 
 #[derive(Debug, Clone, Copy, ValueEnum)]
@@ -38,6 +40,8 @@ pub enum Scene {
     BusySlowMiddleDisk,
     /// The slow link, under that load
     BusySlowMiddleLink,
+    /// A phone leaves its mission while a new grant for its revoked edge is under way
+    OvertakenGrant,
 }
 
 impl Scene {
@@ -55,6 +59,7 @@ impl Scene {
             Self::BusySlowMiddleDisk => failover::slow_middle_disk(world, failover::Load::Busy),
             Self::SlowMiddleLink => failover::slow_middle_link(world, failover::Load::Quiet),
             Self::BusySlowMiddleLink => failover::slow_middle_link(world, failover::Load::Busy),
+            Self::OvertakenGrant => overtaken_grant(world),
         }?;
         world.observer.record(Event::Settled { at: unix(world.now()), timed_out: false });
         Some(())
@@ -70,6 +75,21 @@ fn slow_disks(world: &mut World) -> Option<()> {
     faults::restart_in_turn(world)?;
     world.nodes().into_iter().for_each(|host| world.start(host));
     world.record_trouble("heal");
+    world.phones().into_iter().for_each(|host| world.set_mode(host, postern_device::Mode::Collect));
+    world.run_for(15 * SECOND).then_some(())
+}
+
+fn overtaken_grant(world: &mut World) -> Option<()> {
+    script::begin(world)?;
+    let Edge { from, to, .. } = world.roster.edges[0];
+    world.move_phone(from, move |world| world.move_phone(to, |_| {}));
+    script::wait(world, "orders", 100 * MS, script::open_order)?;
+    world.restrict(Action::Revoke, Subject::Edge(0), move |world| {
+        world.grant(0, LONG);
+        world.after(100 * MS, move |world| world.move_phone(to, |_| {}));
+    });
+    script::wait(world, "orders", 100 * MS, script::open_order)?;
+    world.send(from, &[to], LONG);
     world.phones().into_iter().for_each(|host| world.set_mode(host, postern_device::Mode::Collect));
     world.run_for(15 * SECOND).then_some(())
 }

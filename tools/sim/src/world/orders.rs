@@ -125,27 +125,31 @@ impl World {
     }
 
     /// The authority passes over a file's row that would undo a leaving, and asks for the grant by hand. So does one that
-    /// is restored, and does not know why an edge is held.
+    /// is restored, and does not know why an edge is held. It also passes over a row that a leaving has overtaken.
     fn see_granted(
         &mut self,
         ends: [HostId; 2],
         order: AddGrants,
         then: impl FnOnce(&mut Self, GrantsAdded) + 'static,
     ) {
-        let granted = |response| match response {
-            Response::GrantsAdded(added) => added,
-            other => unreachable!("{other:?} answered a grant"),
-        };
         self.demand(Request::AddGrants(order.clone()), move |world, response| {
-            let added = granted(response);
-            let is_advised = added.skipped.iter().any(|row| row.message.contains("grant add"));
+            let Response::GrantsAdded(added) = response else {
+                unreachable!("{response:?} answered a grant")
+            };
+            if added.skipped.iter().any(|row| row.message.contains("has just closed"))
+                && (world.trouble.has_restored_authority || world.mission.may_have_parted(ends))
+            {
+                trace::count("grant repeated, since a leaving had overtaken it");
+                return world.see_granted(ends, order, then);
+            }
+            let is_advised =
+                !order.is_by_hand && added.skipped.iter().any(|row| row.message.contains("grant add"));
             if !(is_advised && (world.trouble.has_restored_authority || world.mission.may_have_parted(ends)))
             {
                 return then(world, added);
             }
             trace::count("edge granted by hand after a leaving or a restore");
-            let by_hand = Request::AddGrants(AddGrants { is_by_hand: true, ..order });
-            world.demand(by_hand, move |world, response| then(world, granted(response)));
+            world.see_granted(ends, AddGrants { is_by_hand: true, ..order }, then);
         });
     }
 
