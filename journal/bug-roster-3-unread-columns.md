@@ -18,8 +18,10 @@
 - *An active and a terminated row under one id.* Any row that stayed won, as in a rehire's history. It now wins only if it is about another mission, has the later day, or comes later where there are no days (`roster/posts.rs`). Letting the terminated row win would have cut off everyone who has changed posts.
 - *A withdrawn hire,* whose last day is before her first, looked like a rehire. A gap of up to 90 days now stops the run.
 
-The tests are the three after `the_further_columns_of_wide_exports_make_no_difference`, and two scenes that failed before. The cost: such files stop until a flag settles them, and `--active NAME` is given for each person. Beside a status that is read, codes under an unknown heading still pass. An offer that was withdrawn over 90 days early is still a rehire, since the file is the same.
+The tests are the three after `the_further_columns_of_wide_exports_make_no_difference`, and two scenes that failed before. The cost: such files stop until a flag settles them, and `--active NAME` is given for each person. An offer that was withdrawn over 90 days early is [roster-18](bug-roster-18-offer-withdrawn-long-before.md).
 
 **A second review** kept a leaver in four more ways: a `Last Login` that both rows repeat made them tie; she had moved before she left; her missions were listed in another order; and an empty `End Date` counted as a word on who has left.
 Days that all her rows repeat no longer count, a later day counts for any mission, cells are parted, and an empty column counts for nothing. So a second post that ends after the first began now takes `--active NAME`.
-`A` and `T` under `State` or `Employee Type` still pass, since `OH` and `IN` must.
+
+**The last codes.** `A` and `T` still passed under `State` or `Employee Type`, and under any heading beside an enabled account. We had thought that they must, since `OH` and `IN` must. That was the wrong way round: the harmless codes can be listed, and all others stop the run.
+Codes are now passed over only in a row that HR's own status calls active, where a wide export is full of them. The cost is that other countries' states stop a run until `--column unread=State` is passed. The test is `a_few_codes_or_words_that_most_rows_share_may_be_a_status`, which failed before.

@@ -366,6 +366,12 @@ def test_grants_that_are_cut_in_their_last_name_open_no_other_edge(net, control)
     assert not net.op("grant", "list", "--to", "unit-1").records
 
 
+@open_bug("roster-18")
+def test_a_hire_who_withdrew_long_before_her_first_day_is_kept_out(net, control):
+    hired, gone = (utc(time.time() - days * 86400, "%Y-%m-%d") for days in (5, 30 if control else 200))
+    assert not cells_that_keep_a_leaver(net, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
+
+
 @open_bug("roster-9")
 def test_a_file_cut_just_before_a_new_leavers_last_day_keeps_her_out(net, control):
     staff = ["Employee ID,Name,Department,Termination Date", *(f"{row}," for row in STAYERS), "E200,Ana Silva,ridge,"]

@@ -208,12 +208,25 @@ fn a_few_codes_or_words_that_most_rows_share_may_be_a_status() {
         ("name,team,Situation", "en poste", "sorti"),
         ("name,team,Kennung", "", "AUS"),
         ("device,mission,K", "3", "0"),
+        ("name,team,State", "A", "T"),
+        ("name,team,State", "ACT", "TRM"),
+        ("name,team,Employee Type", "FT", "TE"),
+        ("name,team,Class", "3", "2"),
+        ("name,team,accountEnabled,Lage", "True,A", "True,T"),
+        ("name,team,status,Lage", "Full-Time,A", "Full-Time,T"),
+        ("name,team,End date,Type", "2030-01-31,A", ",T"),
     ] {
         stops(staying(&file(head, most, odd), &today()), 3, "--column unread=");
     }
     for (head, most, odd) in [
         ("name,team,Employee Type", "Regular", "Fixed Term"),
         ("name,team,State", "OH", "IN"),
+        ("name,team,State", "NSW", "Vic"),
+        ("name,team,Employee Type", "FT", "PT"),
+        ("name,team,Zone Group", "1", "2"),
+        ("name,team,Size", "M", "XL"),
+        ("name,team,accountEnabled,Suffix", "True,", "True,Jr"),
+        ("name,team,accountEnabled,Hobby", "True,chess", "True,rowing"),
         ("device,mission,Handset", "Pixel", "Galaxy"),
         ("name,team,status,Lage", "Active,A", "Active,T"),
     ] {

@@ -1,9 +1,9 @@
 //! Notices a column that is not read, and may yet say who has left.
 //!
 //! No list has every heading under which that can be said. So a column is judged by what it holds: statuses, marks
-//! that set some rows apart, past days in some rows and not in others, or, where nothing else says who has left, a few
-//! codes or words that most rows share. The headings that are listed here are mainly those that are known to be about
-//! something else, so that a gap in the list stops a run and keeps no leaver.
+//! that set some rows apart, past days in some rows and not in others, a few codes that most rows share, or, where nothing
+//! else says who has left, a few such words. The headings that are listed here are mainly those that are known to be
+//! about something else, so that a gap in the list stops a run and keeps no leaver.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -35,14 +35,20 @@ const OF_OTHER_THINGS: &str = "\
     manager supervisor supervisory reports lead admin administrator mfa 2sv 2fa password protection verified consent \
     gemini usage eligible dependents children contact invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
     name title job role grade level floor room desk building office site location address street city province country \
-    language languages speaks diet vegetarian department division company cost id number";
+    language languages speaks diet vegetarian department division company cost id number prefix suffix initial";
 /// An everyday word is not enough to make a status harmless: `Pay Status` says who has left.
 const OF_OTHER_STATUSES: &str = "marital civil visa tax flsa exempt veteran citizen citizenship disability union leave \
                                  training vaccination 2sv 2fa mfa gemini";
 /// Headings that sort people by something else, unless their words are those of statuses.
-const OF_KINDS: &str = "type kind category class group team unit branch region area district zone sector state base \
+const OF_KINDS: &str = "group team unit branch region area district zone sector base \
                         station position function rank skill skills sex size colour color model platform os carrier \
                         vendor priority tier band project organization organisation nationality timezone currency";
+/// The same, but a code under them may as well be a status.
+const OF_CLASSES: &str = "type kind category class state";
+/// Kinds of contract, and the states of the United States, Canada and Australia.
+const HARMLESS_CODES: &str = "ft pt fte reg w2 \
+    al ak az ar ca co ct dc de fl ga hi id il in ia ks ky la me md ma mi mn ms mo mt ne nv nh nj nm ny nc nd oh ok or pa \
+    pr ri sc sd tn tx ut vt va wa wv wi wy ab bc mb nb nl ns nt nu on pe qc sk yt act nsw qld sa tas vic";
 /// A status has no more values than this.
 const CLASSES_MAX: usize = 6;
 const CODE_LETTERS_MAX: usize = 3;
@@ -58,6 +64,7 @@ enum Topic {
     Leaving,
     Status,
     Unknown,
+    Class,
     Kind,
     Notes,
     Other,
@@ -93,6 +100,8 @@ impl Topic {
             Self::Notes
         } else if has_any(&words, OF_KINDS) {
             Self::Kind
+        } else if has_any(&words, OF_CLASSES) {
+            Self::Class
         } else {
             Self::Unknown
         }
@@ -171,12 +180,12 @@ impl Unread {
         self,
         reading: &Reading,
         read: &[(Field, &str)],
-        Surroundings { is_silent, lists_people }: Surroundings,
+        surroundings: Surroundings,
     ) -> Result<(), Problems> {
         let mut problems = Problems::default();
         for column in &self.0 {
             let is_wanted = |field| reading.chosen(field).is_none_or(|headings| !headings.is_empty());
-            let odd_class = (Field::Status, column.odd_class(lists_people).filter(|_| is_silent));
+            let odd_class = (Field::Status, column.odd_class(surroundings));
             let mut signs =
                 column.signs().into_iter().chain([odd_class]).filter(|(field, _)| is_wanted(*field));
             if let Some((field, (line, cell))) = signs.find_map(|(field, sign)| Some((field, sign?))) {
@@ -211,7 +220,8 @@ impl Column {
         }
         let (is_blank, is_past) = (is_no_date(cell) && cell != "0", statuses.calendar.may_be_past(cell));
         self.is_always_past &= is_past;
-        if self.topic == Topic::Unknown && self.classes.len() <= CLASSES_MAX {
+        let may_be_a_status = matches!(self.topic, Topic::Unknown | Topic::Class);
+        if may_be_a_status && standing != Standing::Employed && self.classes.len() <= CLASSES_MAX {
             let key = if is_blank { String::new() } else { name_key(cell).into_owned() };
             self.classes.entry(key).or_insert_with(|| (0, (line, cell.to_owned()))).0 += 1;
         }
@@ -249,7 +259,7 @@ impl Column {
             }
             Topic::Status => note(&mut self.sure_status, is_gone != Some(false)),
             // Where HR says in so many words that she is employed, a mere mark or date is about something else.
-            Topic::Unknown | Topic::Kind | Topic::Notes
+            Topic::Unknown | Topic::Class | Topic::Kind | Topic::Notes
                 if self.is_of_employment || standing != Standing::Employed =>
             {
                 note(&mut self.mark, is_mark);
@@ -259,17 +269,21 @@ impl Column {
         }
         note(
             &mut self.unknown_word,
-            matches!(self.topic, Topic::Unknown | Topic::Kind) && is_gone != Some(false),
+            matches!(self.topic, Topic::Unknown | Topic::Class | Topic::Kind) && is_gone != Some(false),
         );
     }
 
     /// The rarest value of a column that has the shape of a status. Words beside devices' names describe the devices.
-    fn odd_class(&self, lists_people: bool) -> Option<&(u64, String)> {
+    fn odd_class(&self, Surroundings { is_silent, lists_people }: Surroundings) -> Option<&(u64, String)> {
         let counts = || self.classes.values().map(|(count, _)| *count);
         let is_shared = counts().max().is_some_and(|most| most > 1 && 2 * most >= counts().sum());
-        let has_codes = self.classes.keys().all(|it| it.chars().count() <= CODE_LETTERS_MAX);
+        let values = || self.classes.keys().filter(|it| !it.is_empty());
+        let are_harmless = self.topic == Topic::Class
+            && values().all(|it| HARMLESS_CODES.split_whitespace().any(|code| code == it));
+        let has_codes = !are_harmless && values().all(|it| it.chars().count() <= CODE_LETTERS_MAX);
+        let do_words_count = self.topic == Topic::Unknown && is_silent && lists_people;
         let is_status =
-            (2..=CLASSES_MAX).contains(&self.classes.len()) && is_shared && (lists_people || has_codes);
+            (2..=CLASSES_MAX).contains(&self.classes.len()) && is_shared && (do_words_count || has_codes);
         let filled = self.classes.iter().filter(|(key, _)| is_status && !key.is_empty());
         filled.map(|(_, class)| class).min().map(|(_, first)| first)
     }
