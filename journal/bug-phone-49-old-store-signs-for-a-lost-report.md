@@ -6,8 +6,8 @@
 
 **Cause.** Only an item with a label is fetched again, and 0.3.0 wrote none. The others became notices.
 
-**Fix.** With failover on, an unreadable item without a label fails the read with `damaged`, so nothing from there on is confirmed.
+**Fix.** With failover on, an unreadable item without a label stops the inbox, so nothing from there on is confirmed.
 
 **Test.** `test_a_lost_report_that_an_earlier_release_stored_is_not_signed_for`.
 
-**Cost.** That copy's inbox stops, as it did in 0.3.0: [phone-51](bug-phone-51-unlabelled-item-stops-the-inbox.md).
+**Cost.** That copy's inbox stopped for good, until the fix of [phone-51](bug-phone-51-unlabelled-item-stops-the-inbox.md).

@@ -9,7 +9,7 @@ from postern import Outgoing
 from harness.command import MIB, need, released, wait_for
 from harness.library import HOUR, accepted, bundles, load, seconds
 
-bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+bug = pytest.mark.bug
 
 COLLECTS_AND_DIES = """
 device = postern.Device.load(sys.argv[1])
@@ -87,7 +87,7 @@ def test_a_lost_report_that_an_earlier_release_stored_is_not_signed_for(net, con
     assert sent in ids(net.recv("hq"), net.recv("hq"), net.recv("standby"))
 
 
-@open_bug("phone-51")
+@bug("phone-51")
 def test_a_lost_report_that_an_earlier_release_stored_is_fetched_again(net, control):
     sent = old_store_loses_a_report(net, control)
     assert sent in ids(net.recv("hq"), net.recv("hq"))

@@ -9,7 +9,7 @@ from postern import Outgoing
 from harness.command import need
 from harness.library import HOUR, bundles, load, seconds
 
-bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+bug = pytest.mark.bug
 
 
 def metered_sync(device, budget):
@@ -66,7 +66,7 @@ def test_questions_that_had_no_answer_keep_to_a_budget(net, control):
     assert max(costs) < 3_000 + 3_000, costs
 
 
-@open_bug("phone-39")
+@bug("phone-39")
 def test_with_failover_a_restored_senders_mail_does_not_use_up_every_budget(net, control):
     net.team("hq", "ana")
     net.send("ana", "hq", "first")

@@ -458,7 +458,7 @@ impl Device {
             revoked: directory.is_revoked(),
             relay: self.links.relay().filter(|_| !self.must_hang_up).map(str::to_owned),
             synced: self.links.is_synced() && !self.must_hang_up,
-            delay: self.delay_or(self.links.delay()),
+            delay: self.delay_or(self.inbox_delay()),
             queued: self.has_queued(),
             traffic_bytes: self.traffic_bytes(),
         }
@@ -489,7 +489,7 @@ impl Device {
         if self.busy_since.is_some() {
             return Some(Delay::Store);
         }
-        let inbox = self.links.delay().filter(|_| mode == Mode::Collect);
+        let inbox = self.inbox_delay().filter(|_| mode == Mode::Collect);
         let outbox = || self.links.outbox_delay(&self.parts);
         // Only the application can end a full disk, so that is the last reason to give.
         self.delay_or(if inbox == Some(Delay::DiskFull) { outbox().or(inbox) } else { inbox.or_else(outbox) })
@@ -515,6 +515,10 @@ impl Device {
         self.links.is_flushed()
     }
 
+    fn inbox_delay(&self) -> Option<Delay> {
+        self.links.delay().or_else(|| self.parts.inbox.holds_items_up(&self.parts.tx).then_some(Delay::Store))
+    }
+
     fn delay_or(&self, delay: Option<Delay>) -> Option<Delay> {
         match self.store_failure {
             Some((Error::DiskFull, _)) => Some(Delay::DiskFull),
@@ -525,7 +529,7 @@ impl Device {
     }
 
     fn work(&mut self, net: &mut dyn Network, now: BootTime) -> Result<Option<BootTime>> {
-        let Self { parts, links, inputs, mode, sweep_at, budget, .. } = self;
+        let Self { parts, links, inputs, mode, sweep_at, budget, must_hang_up, .. } = self;
         parts.transact(now, |parts| {
             let parcels = inputs.iter_mut().filter_map(|(_, _, input)| match input {
                 Input::Parcels(parcels, _) => Some(parcels),
@@ -543,8 +547,8 @@ impl Device {
             let Parts { tx, directory, outbox, inbox, .. } = parts;
             if inbox.has_lost() && directory.is_revoked() {
                 inbox.stop_waiting(tx, directory, &[])?;
-            } else if inbox.has_lost() && links.delay().is_none() {
-                inbox.stop_waiting(tx, directory, &links.held_edges())?;
+            } else if inbox.has_lost() && links.has_heard_all() {
+                *must_hang_up |= inbox.stop_waiting(tx, directory, &links.held_edges())?;
             }
             outbox.place_waiting(tx, directory)?;
             if tx.clock.can_date() {
@@ -570,7 +574,7 @@ impl Device {
     }
 
     fn report(&mut self) {
-        let delay = self.delay_or(self.links.delay());
+        let delay = self.delay_or(self.inbox_delay());
         if self.mode != Mode::Collect || self.reported == Some(delay) {
             return;
         }
@@ -665,6 +669,7 @@ impl Node for Device {
             self.scrub();
             self.scrub_at = now + SCRUB_INTERVAL;
         }
+        let due = earliest(due, self.must_hang_up.then_some(now + BUSY_RETRY));
         earliest(due, self.parts.tx.needs_scrub.then_some(self.scrub_at)).unwrap_or(now + NOTHING_DUE)
     }
 }

@@ -49,7 +49,10 @@ impl Intake {
         let header @ Header { grant, .. } = Header { body_bytes, ..*envelope.header() };
         self.coming.remove(&grant);
         self.promised(tx)?.remove(&grant);
-        if let Some(refused) = self.refused.get_mut(&grant) {
+        // A lost bundle takes its own room back, and would be given up if it were dropped.
+        if inbox.has_lost() && inbox.fit(tx, envelope.header())? == Fit::Duplicate {
+            return Ok(true);
+        } else if let Some(refused) = self.refused.get_mut(&grant) {
             // It may have shrunk, as when its sender has cancelled it.
             if refused.place == header.place {
                 *refused = header;
@@ -135,7 +138,7 @@ impl Intake {
             }
         }
         // If confirming can make no room, the other edges' parcels must get past.
-        self.paused = self.is_short() && !is_inbox_empty(tx)?;
+        self.paused = self.is_short() && inbox.first_awaited().is_none() && !is_inbox_empty(tx)?;
         Ok(self.refused.len() < before)
     }
 

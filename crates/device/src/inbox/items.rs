@@ -8,9 +8,6 @@ use crate::records::{self, InboxItem, Label};
 use crate::transaction::Transaction;
 use crate::{Error, Result, Skip, Skipped};
 
-/// A shorter item is kept in its row.
-const LABELLED_BYTES_MIN: usize = 2 << 10;
-
 pub(super) fn notice(
     tx: &mut Transaction,
     directory: &Directory,
@@ -28,16 +25,12 @@ pub(super) fn notice(
 
 pub(super) fn add_to_inbox(tx: &mut Transaction, item: impl FnOnce(u64) -> InboxItem) -> Result<()> {
     tx.counters.inbox += 1;
-    let (number, item) = (tx.counters.inbox, item(tx.counters.inbox));
-    if let InboxItem::Bundle(bundle) = &item
-        && (bundle.payload.len() >= LABELLED_BYTES_MIN || tx.settings.failover)
-    {
-        tx.records.put(
-            &records::labels().number(number),
-            &Label { from: bundle.from.clone(), id: bundle.id, late: bundle.late },
-        )?;
-    }
-    tx.records.put(&records::inbox().number(number), &item)
+    let number = tx.counters.inbox;
+    tx.records.put(&records::inbox().number(number), &item(number))
+}
+
+pub(super) fn put_label(tx: &mut Transaction, number: u64, label: &Label) -> Result<()> {
+    tx.records.put(&records::labels().number(number), label)
 }
 
 pub(super) enum Read {
@@ -63,23 +56,24 @@ pub(super) fn read(tx: &mut Transaction, first: u64, last: u64, bytes: usize) ->
     // If this fails too, the damage is not the item's.
     tx.records.get(&records::counters())?;
     tracing::warn!(number, cause, "an item of the inbox cannot be read");
-    match label_to_fetch(tx, number)? {
-        Some(_) => Ok(Read::Lost(number)),
-        // Release 0.3.0 wrote no labels. Confirming a notice would sign for a bundle that a standby can still get.
-        None if tx.settings.failover => Err(Error::Damaged(cause)),
-        None => Ok(Read::Items(vec![damage_notice(number, find_label(tx, number))])),
+    if may_be_unsigned(tx, number)?.is_some() {
+        return Ok(Read::Lost(number));
+    }
+    Ok(Read::Items(vec![damage_notice(number, find_label(tx, number)?)]))
+}
+
+pub(super) fn find_label(tx: &mut Transaction, number: u64) -> Result<Option<Label>> {
+    match tx.records.find(&records::labels().number(number)) {
+        Err(Error::Damaged(_)) => Ok(None),
+        label => label,
     }
 }
 
-fn find_label(tx: &mut Transaction, number: u64) -> Option<Label> {
-    tx.records.find(&records::labels().number(number)).unwrap_or_default()
-}
-
-/// `None` if the item is signed for, or cannot be named.
-pub(super) fn label_to_fetch(tx: &mut Transaction, number: u64) -> Result<Option<Label>> {
-    let may_be_unsigned =
-        tx.settings.failover || !tx.records.all(&records::held_receipts().number(number))?.is_empty();
-    Ok(find_label(tx, number).filter(|_| may_be_unsigned))
+/// `None` if the item is signed for. Otherwise its label, if it has one.
+pub(super) fn may_be_unsigned(tx: &mut Transaction, number: u64) -> Result<Option<Option<Label>>> {
+    let label = find_label(tx, number)?;
+    let is_unsigned = label.as_ref().map_or(tx.settings.failover, |label| label.unsigned.is_some());
+    Ok(is_unsigned.then_some(label))
 }
 
 pub(super) fn damage_notice(number: u64, label: Option<Label>) -> InboxItem {

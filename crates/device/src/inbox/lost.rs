@@ -1,22 +1,24 @@
 //! Fetches bundles again that the store has lost before they were signed for, as can happen with failover on.
 //!
-//! A notice in the place of one would be confirmed, and the receipt would free a whole copy. So the inbox waits there, and
-//! a new link brings the bundle as a duplicate. Only if relays no longer give it out does it become a notice.
+//! One record for each such bundle, kept until the application has confirmed it, decides everything:
 //!
-//! A hold on its edge can last for days, and other senders must not wait for that. The notice then comes at once, nothing
-//! is signed for on that edge, and the bundle comes late if the hold ends in time.
+//! - No receipt goes out on its edge from its position on, since that would free the relays' copies.
+//! - A request for mail names all that is stored but for it and its descendants, so each link begins with what is missing.
+//! - The inbox waits at its number, so the application meets it under no other.
+//!
+//! A hold on its edge can last for days. If other items wait behind a number that was never shown, a notice takes that
+//! number, and the bundle comes late. One that was shown may have been handled, so the inbox waits even then.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_wire::{GrantId, Header};
+use postern_wire::{GrantId, Header, Place};
 
 use super::Inbox;
-use super::acknowledge::{drop_held, held_under};
-use super::items::{add_to_inbox, damage_notice, label_to_fetch};
+use super::items::{add_to_inbox, damage_notice, may_be_unsigned, put_label, stored_shown};
 use super::order::bundle_item;
 use crate::directory::Directory;
-use crate::records::{self, InboxItem, Lost};
+use crate::records::{self, InboxItem, Label, Lost, Recovery};
 use crate::transaction::Transaction;
 use crate::{Error, Result};
 
@@ -26,27 +28,39 @@ impl Inbox {
     }
 
     pub(crate) fn has_lost(&self) -> bool {
-        !self.lost.is_empty()
+        self.missing().next().is_some()
+    }
+
+    fn missing(&self) -> impl Iterator<Item = &Lost> {
+        self.lost.values().filter(|it| it.recovery != Recovery::Back)
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = u64> {
+        self.lost.values().filter(|it| it.recovery == Recovery::Awaited).map(|it| it.number)
     }
 
     /// The item at which the inbox waits.
     pub(super) fn first_awaited(&self) -> Option<u64> {
-        self.lost.values().find(|it| it.held_on.is_none()).map(|it| it.number)
+        self.awaited().next()
     }
 
-    /// Whether a receipt on this edge could free a bundle whose notice has been given.
-    pub(super) fn withholds_receipts(&self, grant: GrantId) -> bool {
-        self.lost.values().any(|it| it.held_on == Some(grant))
+    /// Whether an item that can be read waits behind one that cannot.
+    pub(crate) fn holds_items_up(&self, tx: &Transaction) -> bool {
+        self.first_awaited().is_some_and(|first| first + self.awaited().count() as u64 <= tx.counters.inbox)
     }
 
-    /// Gives the first position of an edge that may be lost.
-    pub(super) fn first_lost(&self, directory: &Directory) -> Result<impl Fn(GrantId) -> u64> {
-        let mut by_sender = BTreeMap::new();
-        for lost in self.lost.values() {
-            let first = by_sender.entry(lost.label.from.clone()).or_insert(u64::MAX);
-            *first = lost.header()?.map_or(0, |it| it.place.seq).min(*first);
-        }
-        Ok(move |grant| *directory.sender_of(grant).and_then(|it| by_sender.get(it)).unwrap_or(&u64::MAX))
+    /// By edge, the sequence number from which on nothing may be signed for.
+    pub(super) fn receipt_limits(&self) -> BTreeMap<GrantId, u64> {
+        least(self.lost.values().filter_map(Lost::header).map(|it| (it.grant, it.place.seq)))
+    }
+
+    /// By edge and run, the first sequence number that is to come again.
+    pub(super) fn first_missing(&self) -> BTreeMap<(GrantId, u64), u64> {
+        least(self.missing().filter_map(Lost::header).map(|it| ((it.grant, it.place.run), it.place.seq)))
+    }
+
+    pub(super) fn misses(&self, grant: GrantId, place: Place) -> bool {
+        self.missing().filter_map(Lost::header).any(|it| (it.grant, it.place) == (grant, place))
     }
 
     /// Looks at all items from `first` on, so that one link fetches all that a side file has taken with it.
@@ -59,87 +73,91 @@ impl Inbox {
                     continue;
                 }
             }
-            if let Some(label) = label_to_fetch(tx, number)? {
-                let header =
-                    held_under(tx, number)?.iter().find(|it| it.bundle() == label.id).map(Header::encode);
-                self.keep_lost(tx, Lost { number, label, header, held_on: None })?;
+            if let Some(label) = may_be_unsigned(tx, number)? {
+                self.keep_lost(tx, Lost { number, label, recovery: Recovery::Awaited })?;
             }
         }
         Ok(())
     }
 
     /// The number of the lost item that this header is of.
-    pub(super) fn find_lost(&self, directory: &Directory, header: &Header) -> Option<u64> {
-        let id = header.bundle();
-        self.lost
-            .values()
-            .find(|it| it.label.id == id && it.is_from(directory, header.grant))
-            .map(|it| it.number)
+    pub(super) fn find_lost(&self, header: &Header) -> Option<u64> {
+        let is_same = |it: Header| it.grant == header.grant && it.bundle() == header.bundle();
+        self.missing().find(|it| it.header().is_some_and(is_same)).map(|it| it.number)
     }
 
     pub(super) fn regain(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
-        number: u64,
+        mut number: u64,
         header: &Header,
         payload: Bytes,
     ) -> Result<()> {
-        let Some(Lost { label, held_on, .. }) = self.take_lost(tx, number)? else { return Ok(()) };
-        let bundle = bundle_item(tx, directory, header, payload, label.late || held_on.is_some())?;
-        if held_on.is_none() {
-            return replace(tx, bundle(number));
+        let Some(Lost { label: Some(mut label), recovery, .. }) = self.take_lost(tx, number)? else {
+            return Ok(());
+        };
+        label.late |= recovery == Recovery::Passed;
+        let bundle = bundle_item(tx, directory, header, payload, label.late)?;
+        if recovery == Recovery::Passed {
+            add_to_inbox(tx, bundle)?;
+            number = tx.counters.inbox;
+        } else {
+            replace(tx, bundle(number))?;
         }
-        // They would sign for it before it is confirmed. Their bundles follow it, and are noted anew.
-        drop_held(tx, header)?;
-        add_to_inbox(tx, bundle)
+        put_label(tx, number, &label)?;
+        self.keep_lost(tx, Lost { number, label: Some(label), recovery: Recovery::Back })
     }
 
     /// For when relays have sent all that they will, but for what waits on the `held` edges.
+    /// Returns whether a new link has to fetch something.
     pub(crate) fn stop_waiting(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         held: &[GrantId],
-    ) -> Result<()> {
-        for lost in Vec::from_iter(self.lost.values().cloned()) {
-            let header = lost.header()?;
-            let is_its = |grant: &GrantId| {
-                header.map_or_else(|| lost.is_from(directory, *grant), |it| it.grant == *grant)
-            };
-            match held.iter().copied().find(is_its) {
-                None => self.give_up_lost(tx, lost.number, header.as_ref())?,
-                Some(_) if lost.held_on.is_some() => {}
-                held_on => {
-                    replace(tx, damage_notice(lost.number, Some(lost.label.clone())))?;
-                    self.keep_lost(tx, Lost { held_on, ..lost })?;
+    ) -> Result<bool> {
+        let may_pass = self.holds_items_up(tx).then(|| stored_shown(tx)).transpose()?;
+        let mut is_next = true;
+        for lost in Vec::from_iter(self.missing().cloned()) {
+            let Some(header) = lost.header() else { continue };
+            let may_come = held.contains(&header.grant)
+                && !directory.edge(header.grant).revoked
+                && !tx.clock.has_expired(tx.now, header.expires_at);
+            if !may_come {
+                self.give_up_lost(tx, lost.number)?;
+            } else if lost.recovery == Recovery::Awaited {
+                is_next &= may_pass.is_some_and(|shown| shown < lost.number);
+                if is_next {
+                    replace(tx, damage_notice(lost.number, lost.label.clone()))?;
+                    self.keep_lost(tx, Lost { recovery: Recovery::Passed, ..lost })?;
                 }
             }
         }
-        Ok(())
+        Ok(held.is_empty() && self.name_lost(tx, directory)?)
     }
 
     /// The receipt then does not call it delivered.
-    pub(super) fn give_up_lost(
-        &mut self,
-        tx: &mut Transaction,
-        number: u64,
-        header: Option<&Header>,
-    ) -> Result<()> {
-        let Some(Lost { label, held_on, .. }) = self.take_lost(tx, number)? else { return Ok(()) };
-        header.map_or(Ok(()), |header| self.disown(tx, header))?;
-        if held_on.is_some() { Ok(()) } else { replace(tx, damage_notice(number, Some(label))) }
+    pub(super) fn give_up_lost(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        let Some(lost) = self.take_lost(tx, number)? else { return Ok(()) };
+        lost.header().map_or(Ok(()), |header| self.disown(tx, &header))?;
+        if lost.recovery == Recovery::Passed {
+            Ok(())
+        } else {
+            replace(tx, damage_notice(number, lost.label))
+        }
     }
 
-    /// The application has had these items before they were lost.
+    /// The application has had these items, before they were lost or since.
     pub(super) fn forget_lost(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
-        while let Some(number) = self.first_awaited().filter(|number| *number <= through) {
+        let had = self.lost.range(..=through).filter(|(_, it)| it.recovery != Recovery::Passed);
+        for number in Vec::from_iter(had.map(|(number, _)| *number)) {
             self.take_lost(tx, number)?;
         }
         Ok(())
     }
 
-    fn keep_lost(&mut self, tx: &mut Transaction, lost: Lost) -> Result<()> {
+    pub(super) fn keep_lost(&mut self, tx: &mut Transaction, lost: Lost) -> Result<()> {
         tx.records.put(&records::lost_items().number(lost.number), &lost)?;
         self.lost.insert(lost.number, lost);
         Ok(())
@@ -147,18 +165,33 @@ impl Inbox {
 
     fn take_lost(&mut self, tx: &mut Transaction, number: u64) -> Result<Option<Lost>> {
         tx.records.delete(&records::lost_items().number(number))?;
-        Ok(self.lost.remove(&number))
+        let lost = self.lost.remove(&number);
+        if lost.as_ref().is_some_and(|it| it.label.is_none()) && !self.lacks_names() {
+            tx.records.delete(&records::roll_call())?;
+        }
+        Ok(lost)
     }
 }
 
 impl Lost {
-    fn header(&self) -> Result<Option<Header>> {
-        self.header.as_deref().map(Header::parse).transpose().map_err(Error::damaged)
+    fn header(&self) -> Option<Header> {
+        self.label.as_ref()?.unsigned
     }
+}
 
-    fn is_from(&self, directory: &Directory, grant: GrantId) -> bool {
-        directory.sender_of(grant) == Some(&self.label.from)
+impl Label {
+    pub(super) fn of(directory: &Directory, header: &Header, late: bool, is_unsigned: bool) -> Self {
+        let from = directory.sender_of(header.grant).unwrap_or_default().to_owned();
+        Self { from, id: header.bundle(), late, unsigned: is_unsigned.then_some(*header) }
     }
+}
+
+fn least<K: Ord>(numbers: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u64> {
+    let mut least = BTreeMap::new();
+    for (key, number) in numbers {
+        least.entry(key).and_modify(|it| *it = number.min(*it)).or_insert(number);
+    }
+    least
 }
 
 fn replace(tx: &mut Transaction, item: InboxItem) -> Result<()> {

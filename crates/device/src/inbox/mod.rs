@@ -6,11 +6,13 @@ mod download;
 mod gaps;
 mod intake;
 mod items;
+mod kept;
 mod lateness;
 mod lost;
 mod open;
 mod order;
 mod repeats;
+mod roll_call;
 mod runs;
 mod seen;
 mod tally;
@@ -51,7 +53,7 @@ pub(crate) struct Inbox {
     read_ahead: VecDeque<InboxItem>,
     /// No item up to this number is left. `None` until it is needed.
     confirmed: Option<u64>,
-    /// The items that are being fetched again, by number.
+    /// The items that have been lost and are not confirmed, by number.
     lost: BTreeMap<u64, Lost>,
 }
 

@@ -588,6 +588,12 @@ impl Link {
             .or(self.needs_lease_for_verdict().then_some(Delay::Collecting))
     }
 
+    pub(super) fn has_heard_all(&self) -> bool {
+        matches!(self.delay(), None | Some(Delay::DiskFull))
+            && self.collector.as_ref().is_some_and(|it| it.delay().is_none())
+            && !(self.is_stale() || self.needs_lease_for_verdict())
+    }
+
     /// What the relay has said that another custodian might not.
     pub(super) fn trouble(&self, parts: &Parts) -> Option<Reason> {
         let lacks_checkpoint = self.is_stale()

@@ -443,6 +443,11 @@ impl Links {
         }
     }
 
+    /// Whether relays have sent all that they will, though some may have found no room.
+    pub(crate) fn has_heard_all(&self) -> bool {
+        self.serving.as_ref().is_some_and(|link| link.has_heard_all())
+    }
+
     /// The incoming edges on which mail waits, by the last verdict.
     pub(crate) fn held_edges(&self) -> Vec<GrantId> {
         self.serving.iter().flat_map(|link| &link.collector).flat_map(|it| it.held_edges()).collect()

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::{
-    self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Lineage, MissionTag, Place, PublicKey, Time,
+    self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Header, Lineage, MissionTag, Place, PublicKey,
+    Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -336,16 +337,27 @@ pub(crate) struct Label {
     pub from: String,
     pub id: BundleId,
     pub late: bool,
+    /// Its header, if it is signed for only once it is confirmed.
+    #[serde(with = "header_layout")]
+    pub unsigned: Option<Header>,
 }
 
-/// A bundle of the inbox that cannot be read, while relays may still have it.
+/// A bundle of the inbox that could not be read, while relays may still have it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Lost {
     pub number: u64,
-    pub label: Label,
-    pub header: Option<Vec<u8>>,
-    /// Relays hold this edge back, so a notice has taken the bundle's place in the inbox.
-    pub held_on: Option<GrantId>,
+    pub label: Option<Label>,
+    pub recovery: Recovery,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Recovery {
+    /// The inbox waits at its number.
+    Awaited,
+    /// Relays hold its edge back, so a notice has taken its number.
+    Passed,
+    /// It is stored again, under this number.
+    Back,
 }
 
 /// A delivered order that a standby of its sender may send again.
@@ -401,6 +413,22 @@ impl SentBundle {
 
     pub(crate) fn summary(&self) -> Sent {
         Sent { id: BundleId(self.body_hash.first_half()), number: self.number, expires_at: self.expires_at }
+    }
+}
+
+mod header_layout {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Header;
+
+    pub(super) fn serialize<S: Serializer>(header: &Option<Header>, to: S) -> Result<S::Ok, S::Error> {
+        header.as_ref().map(Header::encode).serialize(to)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Header>, D::Error> {
+        let encoded = Option::<Vec<u8>>::deserialize(from)?;
+        encoded.as_deref().map(Header::parse).transpose().map_err(D::Error::custom)
     }
 }
 

@@ -164,6 +164,8 @@ tables! {
     labels = b"D": Label;
     /// By the number of the inbox.
     lost_items = b"`": Lost;
+    /// By grant and position: the headers that have come while a lost item had no label.
+    roll_call = b"{": Vec<u8>;
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
     rationing = b"G": Rationing;

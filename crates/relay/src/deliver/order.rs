@@ -39,6 +39,8 @@ pub(super) struct Tree {
     /// By run and sequence number: the earliest time among the descendants of that bundle that lie in later spans.
     /// Within a run the times rise, so the first key from a bundle on is the one that counts.
     caps: BTreeMap<(u64, u64), Time>,
+    /// By run, how far the device has its bundles already. They are left out until the tree is built again.
+    kept: BTreeMap<u64, u64>,
     /// The first rank from `cursor` on in each span.
     heads: BTreeSet<Rank>,
     /// `None` until the heads have been found.
@@ -48,6 +50,20 @@ pub(super) struct Tree {
 impl Order {
     pub(super) fn of(queue: &Queue) -> Self {
         if queue.may_have_branches() { Self::Tree(None) } else { Self::Line }
+    }
+
+    /// For an edge with branches. `named` gives how far the device says it has a run, which goes for the ancestors too.
+    pub(super) fn without_kept(queue: &Queue, named: impl Fn(u64) -> Option<u64>) -> Self {
+        let mut kept = BTreeMap::new();
+        for (start, _) in queue.span_ends().rev() {
+            let through = named(start.run).max(kept.get(&start.run).copied());
+            if let Some(through) = through.filter(|through| *through >= start.first) {
+                kept.insert(start.run, through);
+                let parent = kept.entry(start.parent).or_default();
+                *parent = (start.first - 1).max(*parent);
+            }
+        }
+        Self::Tree(Some(Box::new(Tree { kept, ..Tree::of(queue) })))
     }
 
     /// Takes in a bundle that has just been queued. Returns the rank from which the edge has to be streamed for its
@@ -62,7 +78,8 @@ impl Order {
         let rank = Rank { time: queue.get(&place)?.sent_at(), place };
         if queue.merely_extends(&place) {
             let predecessor = tree.rank(queue, Place { seq: place.seq - 1, ..place });
-            tree.heads.extend((Some(predecessor) < tree.cursor).then_some(rank));
+            let is_head = Some(predecessor) < tree.cursor || place.seq == tree.first_wanted(place.run);
+            tree.heads.extend(is_head.then_some(rank));
             return Some(rank);
         }
         // The bundle may have brought its ancestors forward, but to no earlier time than its own.
@@ -91,7 +108,8 @@ impl Order {
 
 impl Tree {
     fn of(queue: &Queue) -> Self {
-        let mut tree = Self { caps: BTreeMap::new(), heads: BTreeSet::new(), cursor: None };
+        let mut tree =
+            Self { caps: BTreeMap::new(), kept: BTreeMap::new(), heads: BTreeSet::new(), cursor: None };
         // Descendants come first this way round.
         for (start, _) in queue.span_ends().rev() {
             tree.lower_cap(start.run, start.seq - 1, queue.earliest_from(&start));
@@ -139,10 +157,14 @@ impl Tree {
         }
     }
 
+    fn first_wanted(&self, run: u64) -> u64 {
+        self.kept.get(&run).map_or(0, |through| through.saturating_add(1))
+    }
+
     /// Ranks rise along a span.
     fn first_in_span(&self, queue: &Queue, (start, last): (Place, Place), from: Rank) -> Option<Rank> {
         let rank = |seq| self.rank(queue, Place { seq, ..start });
-        let (mut low, mut high) = (start.seq, last.seq + 1);
+        let (mut low, mut high) = (start.seq.max(self.first_wanted(start.run)), last.seq + 1);
         while low < high {
             let middle = low.midpoint(high);
             if rank(middle) < from { low = middle + 1 } else { high = middle }

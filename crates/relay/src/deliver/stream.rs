@@ -191,7 +191,12 @@ impl Stream {
         for (grant, queue) in waiting {
             self.flows.entry(grant).or_default().prompt_reads = prompt_reads;
             self.start(grant);
-            if let Some(place) = self.last_kept(grant, queue) {
+            if self.kept.is_empty() {
+                continue;
+            } else if queue.may_have_branches() {
+                let named = |run| self.kept.get(&pb::Collect::run_name(grant, run)).copied();
+                self.flows.entry(grant).or_default().order = Some(Order::without_kept(queue, named));
+            } else if let Some(place) = self.last_kept(grant, queue) {
                 let (flow, rank) =
                     (self.flows.entry(grant).or_default(), Rank { time: Time(0), place }.next());
                 // With its order known, an arrival that makes a branch starts the edge again.
@@ -202,9 +207,6 @@ impl Stream {
 
     /// The device has this bundle and, as the edge has no branches, all that wait before it.
     fn last_kept(&self, grant: GrantId, queue: &Queue) -> Option<Place> {
-        if self.kept.is_empty() || queue.may_have_branches() {
-            return None;
-        }
         queue.span_ends().rev().find_map(|(start, last)| {
             let seq = *self.kept.get(&pb::Collect::run_name(grant, start.run))?;
             (start.seq <= seq).then_some(Place { seq: seq.min(last.seq), ..start })
