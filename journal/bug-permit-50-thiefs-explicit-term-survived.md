@@ -14,4 +14,4 @@
 
 **Cost.** One more revocation number where a term ends, and about 30 bytes on such a grant. If a good key has since granted the same edge, it must do so again.
 
-**Not changed.** What a thief has added to a good explicit term that still ran is taken back only by `grant sync`.
+**Not changed then.** What a thief had added to a good explicit term: see [permit-57](bug-permit-57-renewed-lapsed-edge.md).

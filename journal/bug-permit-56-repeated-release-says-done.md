@@ -1,9 +1,13 @@
-# permit-56: a repeated release may say done while a revocation is pending (open)
+# permit-56: the authority undid a release of an earlier phone's last reports
 
-**Found by** [the model](model-of-overlaps.md), in seed 368253. It has not been shown on real processes.
+**Found by** [the model](model-of-overlaps.md), in seed 368253, as a release that said done while a revocation was pending. It has not been shown on real processes.
 
-**How it shows.** After several restores, `quarantine release` is repeated while a relay is silent. It says done while a revocation has not yet committed.
+**How it showed.** `ana` left a mission, got a new phone, and her explicit grant then ran out. A release of her old phone's reports said done. The leader at once reopened the edge and held it again, which ended the release, so nothing was delivered.
 
-**Tried.** Nothing yet. It is not known what that revocation does.
+**Cause.** A new phone's grant knows that its end is final by the limit on the grant before it. The release put another limit on that one, and the edge then looked as if it had merely lapsed.
 
-**Test.** `a_repeated_release_waits_for_all_that_is_pending` is expected to fail.
+**Fix.** A limit on released mail no longer hides the edge's own from the other grants. The model had the same mistake, and was mended likewise.
+
+**Wrong guess.** That the repeat waited for the wrong number.
+
+**Test.** `a_release_of_an_earlier_phones_reports_is_not_undone_by_the_authority`, and the seed.

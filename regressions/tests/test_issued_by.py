@@ -7,7 +7,7 @@ import pytest
 from harness.command import released, utc
 from harness.machines import Machines
 
-bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
+bug, heavy = pytest.mark.bug, pytest.mark.heavy
 
 RELAYS = ["north-0", "south-0", "west-0"]
 
@@ -58,7 +58,7 @@ def test_open_invites_allow_for_a_lag(deploy, control):
     assert not net.recv("thief").texts
 
 
-@open_bug("permit-57")
+@bug("permit-57")
 def test_a_renewal_of_a_lapsed_edge_is_taken_back(net, control):
     net.add("hq", "ana")
     kim = net.add_operator("kim", "issuer")
@@ -77,7 +77,7 @@ def test_a_renewal_of_a_lapsed_edge_is_taken_back(net, control):
     assert not net.recv("ana").texts
 
 
-@open_bug("permit-58")
+@bug("permit-58")
 @pytest.mark.parametrize("lost_phone", ["sender", "recipient"])
 def test_a_listed_edge_works_after_the_runbook(net, control, lost_phone):
     """kim's daily job added a good row after the time of the loss, and the admin's sync has renewed it."""
@@ -114,7 +114,7 @@ def test_a_listed_edge_works_after_the_runbook(net, control, lost_phone):
     assert got == ["report", "next"][name == "hq" :]
 
 
-@open_bug("permit-59")
+@bug("permit-59")
 @heavy
 def test_issued_by_does_not_wait_for_the_rules_renewals(net, control):
     net.pair("ana", "hq")

@@ -77,6 +77,10 @@ impl UntaggedHolds {
     }
 
     pub(crate) fn release(&mut self, grant: GrantId, measure: &pb::Measure, revocation: &pb::Revocation) {
+        if measure.is_withdrawal {
+            self.releases.remove(&grant);
+            return;
+        }
         let (release, number) = (self.releases.entry(grant).or_default(), revocation.number);
         release.received_before = Exemption { number, time: Time(measure.before) };
         if measure.has_heard {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use postern_admin::Request;
 
 use super::proposer::{Proposer, Ticket};
-use crate::state::State;
+use crate::state::{DeviceIndex, State};
 
 #[derive(Clone, Copy)]
 pub(super) enum Lane {
@@ -31,9 +31,13 @@ pub(super) struct Place {
     second: Option<Box<Place>>,
 }
 
-/// For each lane: who is in it, and what they last proposed. That outlives a request whose link ends.
 #[derive(Default)]
-pub(super) struct Lanes([(Weak<()>, Ticket); 4]);
+pub(super) struct Lanes {
+    /// For each lane: who is in it, and what they last proposed. That outlives a request whose link ends.
+    all: [(Weak<()>, Ticket); 4],
+    /// The first index of the devices that the last request in [`Lane::Roster`] may have added.
+    first_joiner: DeviceIndex,
+}
 
 impl Lane {
     pub(super) fn of(request: &Request) -> Option<Self> {
@@ -80,7 +84,10 @@ impl Lanes {
             }
         };
         may_enter.then(|| match lane {
-            Lane::Roster => Place { second: Some(Box::new(self.take(lane))), ..self.take(Lane::Missions) },
+            Lane::Roster => {
+                self.first_joiner = state.directory.devices().len() as DeviceIndex;
+                Place { second: Some(Box::new(self.take(lane))), ..self.take(Lane::Missions) }
+            }
             Lane::MissionGrants => {
                 Place { second: Some(Box::new(self.take(Lane::Grants))), ..self.take(Lane::Missions) }
             }
@@ -93,20 +100,30 @@ impl Lanes {
         self.is_clear(Lane::Grants, log) && self.is_clear(Lane::GrantSync, log)
     }
 
+    /// Grows with each sync of grants that logs anything.
+    pub(super) fn last_sync(&self) -> Ticket {
+        self.all[Lane::GrantSync as usize].1
+    }
+
+    /// Whether a roster that has added this name may yet give it further missions, or make it a lead.
+    pub(super) fn is_being_added(&self, line: DeviceIndex, log: &Proposer) -> bool {
+        line >= self.first_joiner && !self.is_clear(Lane::Roster, log)
+    }
+
     fn is_clear(&self, lane: Lane, log: &Proposer) -> bool {
-        let (token, proposal) = &self.0[lane as usize];
+        let (token, proposal) = &self.all[lane as usize];
         token.strong_count() == 0 && log.is_applied(*proposal)
     }
 
     fn take(&mut self, lane: Lane) -> Place {
-        let shared = &mut self.0[lane as usize].0;
+        let shared = &mut self.all[lane as usize].0;
         let token = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&token);
         Place { lane, _token: token, second: None }
     }
 
     pub(super) fn note_proposal(&mut self, place: &Place, proposal: Ticket) {
-        self.0[place.lane as usize].1 = proposal;
+        self.all[place.lane as usize].1 = proposal;
         place.second.iter().for_each(|second| self.note_proposal(second, proposal));
     }
 }

@@ -201,11 +201,20 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let issue = |it: &Issue| pb::Issue { issuer: state.operators.id(it.by).to_bytes(), at: it.at.0 };
     let earlier_issues = Vec::from_iter(state.directory.earlier_issues(index).iter().map(issue));
     let explicit_origin = state.directory.later_explicit_origin(index).as_ref().map(issue);
+    let extensions = Vec::from_iter(state.directory.extensions(index).iter().map(|it| pb::Extension {
+        issuer: state.operators.id(it.issue.by).to_bytes(),
+        at: it.issue.at.0,
+        earlier_end: it.earlier_end.0,
+    }));
     let first = state.directory.edges().first_grant(index).map(|it| pb::FirstGrant {
         recipient: devices[it.recipient].id.to_bytes(),
         not_before: it.not_before.0,
     });
-    let past = (explicit_origin.as_ref().map(|it| it.at), first.as_ref().map(|it| it.not_before));
+    let past = (
+        explicit_origin.as_ref().map(|it| it.at),
+        extensions.last().map(|it| it.at),
+        first.as_ref().map(|it| it.not_before),
+    );
     let rest = (term, earlier_issues.len(), &outside_of, is_from_outsider, joined.len(), dormant_until);
     let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, rest, past));
     let version = (grant.number, revocation, digest);
@@ -239,6 +248,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         joined,
         earlier_issues,
         explicit_origin,
+        extensions,
         first,
         dormant_until,
         restored_at: if is_live { state.restore.opened_at.0 } else { 0 },

@@ -26,8 +26,8 @@ pub(crate) fn closes(measure: &pb::Measure) -> bool {
         RevokeDevice | RevokeGrant | RevokeRelay | RevokeOperator => true,
         SuspendDevice | SuspendGrant => !measure.lifts_cause,
         DiscardQuarantine | LeaveMission | HoldGrant | LimitGrant | Unspecified => true,
-        ReleaseQuarantine | ReleaseHeld => measure.is_withdrawal,
-        ResumeDevice | ResumeGrant | ReturnToMission | ReopenGrant | ReleaseUntagged => false,
+        ReleaseQuarantine | ReleaseHeld | ReleaseUntagged => measure.is_withdrawal,
+        ResumeDevice | ResumeGrant | ReturnToMission | ReopenGrant => false,
     }
 }
 

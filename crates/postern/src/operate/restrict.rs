@@ -50,7 +50,7 @@ struct Selectors {
     /// A list of NAME and FROM:TO, or a spreadsheet with a column device, or from and to
     #[arg(long)]
     file: Option<PathBuf>,
-    /// Every device that this operator invited, and every edge that they were the last to grant or renew
+    /// Every device that this operator invited, every edge that they granted or renewed, and their changes to missions and releases
     #[arg(long, value_name = "OPERATOR")]
     issued_by: Option<String>,
 }
@@ -158,7 +158,7 @@ fn describe(hit: &Restricted) -> String {
         let (total, names) = (count(hit.suspended, "edge"), human::some_of(&edges, hit.suspended));
         text += &format!(
             "\nIt only suspends {total} that the key has not issued alone, and whose mail may be good. \
-             An explicit grant that the key has begun on one of them ends. \
+             What the key has added to their explicit grants ends, so some may lapse. \
              Revoke or withdraw the bad ones, and then `postern resume --issued-by` the rest:\n  {names}"
         );
     }

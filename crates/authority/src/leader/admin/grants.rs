@@ -234,19 +234,18 @@ impl Plan {
         }
         let not_after = expiry(row.validity, self.added.at)?;
         if let Some(revoked) = [from, to].into_iter().find(|device| device.restriction.is_revoked()) {
-            // A sync lists such an edge to keep it for the next phone.
-            let latest = directory.edges().latest_grant(row.sender, row.recipient).filter(|grant| {
-                self.sync.is_some() && !directory.edges().is_closed(&directory.grants()[*grant])
-            });
-            let latest =
-                latest.ok_or_else(|| check::refused(format!("device {:?} is revoked", revoked.name)))?;
-            if !needs_renewals(state, latest) || !directory.edges().is_open(latest) {
+            // A sync lists such an edge to keep it for the next phone, or to bring it back for that.
+            let latest = directory.edges().waiting_for_phone(row.sender, row.recipient);
+            let latest = latest
+                .filter(|_| self.sync.is_some())
+                .ok_or_else(|| check::refused(format!("device {:?} is revoked", revoked.name)))?;
+            if !needs_renewals(state, latest) && !directory.edges().has_stopped(latest, self.added.at) {
                 self.list(state, row, true);
                 self.added.unchanged += 1;
                 return Ok(());
             }
         }
-        let edge = directory.edges().edge(row.sender, row.recipient);
+        let edge = directory.edges().edge_of_names(row.sender, row.recipient);
         let (change, overrules, expires_at) = match edge {
             Edge::Ungranted => (ChangeKind::Granted, 0, not_after),
             Edge::Granted(known) | Edge::Held(known)

@@ -18,6 +18,7 @@ use super::rearrange::{self, Forecast};
 use super::rules;
 use super::scope::Scope;
 use super::selection::check_as_shown;
+use crate::leader::lanes::Lane;
 use crate::state::{DeviceIndex, GrantIndex, Move, Part, Rearrangement, State};
 
 /// A few milliseconds of work.
@@ -136,6 +137,18 @@ pub(super) fn check_memberships(name: &str, missions: usize) -> Result<(), Error
 }
 
 pub(super) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
+    let devices = call.state().directory.devices();
+    let mut named = change.names.iter().filter_map(|name| check::device(call.state(), name).ok());
+    let is_being_added = |device| call.reign.lanes.is_being_added(devices[device].line, &call.reign.log);
+    // A leaving waits for no roster: that passes over the missions which its joiners have left meanwhile.
+    if change.dry_run || change.join.is_none() || !named.any(is_being_added) {
+        return change_members(call, change);
+    }
+    call.leave_lane();
+    Call::enter_lane(Lane::Roster, |call| change_members(call, change))
+}
+
+fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
     let ChangeMembers { names, join, leads, leave, reason, dry_run, shown } = change;
     check::reason(&reason)?;
     let (state, mut wanted) = (call.state(), Vec::new());

@@ -18,7 +18,7 @@ pub(super) fn take_out(state: &State, (added, reopening): &mut (GrantsAdded, Reo
     let (directory, devices) = (&state.directory, state.directory.devices());
     for Planned { new, line, counted_as } in rows {
         let [from, to] = [new.sender, new.recipient].map(|end| devices.holder(end));
-        let count = match (directory.edges().edge(from, to), counted_as) {
+        let count = match (directory.edges().edge_of_names(from, to), counted_as) {
             (Edge::Granted(known) | Edge::Held(known), _)
                 if directory.grants().explicit_until(known) >= new.not_after =>
             {

@@ -1,11 +1,12 @@
 //! The releases that `--issued-by` takes back. Left as they are, they would deliver what a stolen phone has sent.
 //!
-//! The bundles are kept, and what other keys have released stays so, unless those are revoked too.
+//! The bundles are kept, and what other keys have released stays so, unless those are revoked too. Relays keep
+//! only an edge's last release of untagged mail, so that is taken back whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Selection};
-use postern_wire::pb::MeasureKind::{self, HoldGrant, ReleaseHeld, ReleaseQuarantine};
+use postern_wire::pb::MeasureKind::{self, HoldGrant, ReleaseHeld, ReleaseQuarantine, ReleaseUntagged};
 use postern_wire::{GrantId, Time, pb};
 
 use super::selection::was_issued;
@@ -34,6 +35,13 @@ impl Releases {
                 let grants = subjects(measure).map(GrantId);
                 if kind == HoldGrant {
                     grants.for_each(|grant| _ = trusted.remove(&(ReleaseHeld, grant)));
+                } else if kind == ReleaseUntagged && measure.is_withdrawal {
+                    grants.for_each(|grant| _ = trusted.remove(&(kind, grant)));
+                } else if kind == ReleaseUntagged && is_hit(&revocation.issue) {
+                    for grant in grants {
+                        hit.insert((kind, grant));
+                        trusted.insert((kind, grant), Time(0));
+                    }
                 } else if matches!(kind, ReleaseQuarantine | ReleaseHeld) {
                     for grant in grants {
                         let until = trusted.entry((kind, grant)).or_default();
@@ -50,19 +58,18 @@ impl Releases {
         }
         let (grants, holds) = (state.directory.grants(), state.directory.holds());
         trusted.retain(|&(kind, grant), until| {
-            let present = match kind {
-                ReleaseHeld => holds.on(grant).and_then(|hold| hold.released_before),
-                _ => grants.released_before(grant),
+            let frees_more = match kind {
+                ReleaseHeld => holds.on(grant).and_then(|hold| hold.released_before) > Some(*until),
+                ReleaseQuarantine => grants.released_before(grant) > Some(*until),
+                _ => true,
             };
             // A restore may have lost a grant that relays still have.
             let is_dead = grants.by_id(grant).map(|it| &grants[it]).is_some_and(|it| {
                 state.directory.edges().is_closed(it)
+                    || it.is_dormant()
                     || state.directory.devices()[it.recipient].restriction.is_revoked()
             });
-            hit.contains(&(kind, grant))
-                && present > Some(*until)
-                && !is_dead
-                && !state.revocations.is_discarded(grant)
+            hit.contains(&(kind, grant)) && frees_more && !is_dead && !state.revocations.is_discarded(grant)
         });
         Self(trusted)
     }

@@ -9,6 +9,8 @@ use super::check;
 use super::grants::expiry;
 use super::quarantine::needs_renewals;
 use super::scope::Scope;
+use crate::leader::lanes::Lane;
+use crate::leader::proposer::Ticket;
 use crate::leader::tending::RENEWALS_AN_ENTRY;
 use crate::state::{Change, GrantIndex, Issue, Part};
 
@@ -63,36 +65,50 @@ pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
         }
         let subject = format!("{} until {}", check::count(chosen.len(), "edge"), check::date(expires_at));
         let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit("grant renew", subject)));
-        go_on(call, std::mem::take(&mut chosen), audit, call.issue(), answer)
+        let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
+        Renewal { left, issue: call.issue(), last_sync, answer }.log(call, audit)
     })
 }
 
-fn go_on(
-    call: &mut Call,
-    mut left: Vec<GrantIndex>,
-    mut changes: Vec<Change>,
+/// It may take minutes, and no withdrawal is to wait for that. So it has its lane only for one entry at a time, and
+/// never while it waits for its turn.
+struct Renewal {
+    left: Vec<GrantIndex>,
     issue: Issue,
+    /// When the grants were chosen.
+    last_sync: Ticket,
     answer: GrantsRenewed,
-) -> Outcome {
-    if left.is_empty() {
-        return call
-            .spread(0..call.state().directory.partitions(), 0, |_| done(Response::GrantsRenewed(answer)));
+}
+
+impl Renewal {
+    fn log(mut self, call: &mut Call, mut changes: Vec<Change>) -> Outcome {
+        if self.left.is_empty() {
+            return self.finish(call);
+        }
+        let (done, total) = (self.answer.renewed - self.left.len(), self.answer.renewed);
+        if call.reign.lanes.last_sync() != self.last_sync {
+            return Err(check::refused(format!(
+                "a `grant sync` has set the terms anew, so this has stopped after {done} of {}; repeat it if the rest are to last longer",
+                check::count(total, "edge")
+            )));
+        }
+        call.send(&Reply::Progress { done: done as u64, total: total as u64 });
+        let grants = self.left.split_off(self.left.len().saturating_sub(RENEWALS_AN_ENTRY));
+        call.reign.tending.pace.spend(grants.len(), call.turn.now);
+        changes.push(Change::Renew { grants, not_after: self.answer.expires_at, issue: self.issue });
+        call.log(changes, move |call| {
+            call.leave_lane();
+            if self.left.is_empty() {
+                return self.finish(call);
+            }
+            when(
+                |call| call.has_reached(call.reign.tending.pace.next()),
+                |_| Call::enter_lane(Lane::Grants, |call| self.log(call, Vec::new())),
+            )
+        })
     }
-    when(
-        |call| call.has_reached(call.reign.tending.pace.next()),
-        move |call| {
-            call.send(&Reply::Progress {
-                done: (answer.renewed - left.len()) as u64,
-                total: answer.renewed as u64,
-            });
-            let grants = left.split_off(left.len().saturating_sub(RENEWALS_AN_ENTRY));
-            call.reign.tending.pace.spend(grants.len(), call.turn.now);
-            changes.push(Change::Renew { grants, not_after: answer.expires_at, issue });
-            call.log(changes, move |call| {
-                // The rest may take minutes, and no withdrawal is to wait for that.
-                call.leave_lane();
-                go_on(call, left, Vec::new(), issue, answer)
-            })
-        },
-    )
+
+    fn finish(self, call: &mut Call) -> Outcome {
+        call.spread(0..call.state().directory.partitions(), 0, |_| done(Response::GrantsRenewed(self.answer)))
+    }
 }

@@ -71,14 +71,19 @@ impl Selected {
         shared
     }
 
-    /// Ends the explicit terms that the key has begun on these edges, as a sync would that left them out.
+    /// Takes from these edges' explicit terms what the key has given: all of one that it has begun, as a sync would
+    /// that left the edge out, and else what it has added.
     pub(super) fn cuts(&self, state: &State, selection: &Selection, now: Time) -> Vec<Cut> {
         let (directory, is_hit) = (&state.directory, was_issued(state, selection));
-        let begun =
-            self.edges.iter().filter(|it| directory.explicit_origin(**it).is_some_and(|it| is_hit(&it)));
-        let begun = begun.filter(|it| directory.grants().has_explicit_term(**it, now));
-        let cuts = begun.map(|grant| Cut { grant: *grant, until: None, only_if_withdrawn: false });
-        cuts.filter(|cut| directory.loss(*cut, now).is_some()).collect()
+        let cut = |grant: GrantIndex| {
+            let until = match directory.explicit_origin(grant).is_some_and(|it| is_hit(&it)) {
+                true => None,
+                false => Some(directory.extensions(grant).iter().find(|it| is_hit(&it.issue))?.earlier_end),
+            };
+            Some(Cut { grant, until, only_if_withdrawn: false })
+        };
+        let explicit = self.edges.iter().copied().filter(|it| directory.grants().has_explicit_term(*it, now));
+        explicit.filter_map(cut).filter(|cut| directory.loss(*cut, now).is_some()).collect()
     }
 
     /// The devices and grants that each part of the selection means, with the cause that it gives their suspension.

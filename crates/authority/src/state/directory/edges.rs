@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use postern_wire::{GrantId, pb};
+use postern_wire::{GrantId, Time, pb};
 
 use super::dates::Dates;
 use super::devices::Devices;
@@ -58,6 +58,22 @@ impl<'a> Edges<'a> {
             _ if self.is_held(grant) => Edge::Held(latest),
             _ => Edge::Ungranted,
         }
+    }
+
+    /// The latest grant of an edge that a revoked phone's successor would take over.
+    pub(crate) fn waiting_for_phone(self, sender: DeviceIndex, recipient: DeviceIndex) -> Option<GrantIndex> {
+        let is_lost = [sender, recipient].iter().any(|end| self.devices[*end].restriction.is_revoked());
+        is_lost.then(|| self.latest_grant(sender, recipient))?.filter(|it| !self.is_closed(&self.grants[*it]))
+    }
+
+    /// As [`Self::edge`], but an edge that waits for a phone is held.
+    pub(crate) fn edge_of_names(self, sender: DeviceIndex, recipient: DeviceIndex) -> Edge {
+        self.waiting_for_phone(sender, recipient).map_or_else(|| self.edge(sender, recipient), Edge::Held)
+    }
+
+    /// Whether the grant is held or has lapsed.
+    pub(crate) fn has_stopped(self, index: GrantIndex, now: Time) -> bool {
+        self.is_held(&self.grants[index]) || self.grants[index].not_after <= now
     }
 
     /// The same for all the grants of an edge, and for no others.

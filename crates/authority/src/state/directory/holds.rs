@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
 
-use super::limits::Limits;
+use super::limits::{Limit, Limits};
 use super::suspensions::Suspensions;
 use crate::state::measures::subjects;
 
@@ -160,7 +160,12 @@ impl Holds {
                     }
                 }
             }
-            MeasureKind::LimitGrant => self.limits.take(measure, number, at, is_recovered),
+            MeasureKind::LimitGrant => {
+                let limit = Limit { end: Time(measure.before), number, since: at, is_recovered };
+                let is_released =
+                    |grant| self.grants.get(&grant).is_some_and(|it| it.released_before.is_some());
+                self.limits.take(measure, limit, is_released)
+            }
             MeasureKind::SuspendDevice
             | MeasureKind::SuspendGrant
             | MeasureKind::ResumeDevice

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use postern_wire::{DeviceId, GrantId, Hash, Time};
 
+use super::extensions::Extension;
 use super::missions::LONG_LIST;
 use super::*;
 use crate::state::operators::Issue;
@@ -62,21 +63,27 @@ impl Directory {
         }
         // Either name may have had a new phone since the row was checked.
         let ends = (self.devices.holder(named.0), self.devices.holder(named.1));
-        let has_none = |grant: &GrantIndex| self.grants.explicit_until(*grant) <= not_before;
-        let without_term = self.edges().latest_grant(ends.0, ends.1).filter(has_none);
-        match self.edges().edge(ends.0, ends.1) {
-            // What a revoked sender has in quarantine needs it.
-            Edge::Granted(own)
-                if self.devices[ends.0].restriction.is_revoked()
-                    && !self.devices[ends.1].restriction.is_revoked()
-                    && !self.edges().is_held(&self.grants[own]) =>
-            {
-                self.renew(own, term, issue)
+        let known = self.edges().latest_grant(ends.0, ends.1).map(|it| (it, self.grants.explicit_until(it)));
+        match self.edges().waiting_for_phone(ends.0, ends.1) {
+            Some(latest) => {
+                let Grant { sender, recipient, .. } = self.grants[latest];
+                // What a revoked sender has in quarantine needs it.
+                let may_have_mail = (sender, recipient) == ends
+                    && !self.devices[recipient].restriction.is_revoked()
+                    && self.edges().is_open(latest);
+                let has_leaver = self.leavings().is_leaver(sender) || self.leavings().is_leaver(recipient);
+                if may_have_mail || (self.edges().has_stopped(latest, not_before) && !has_leaver) {
+                    self.renew(latest, term, issue);
+                }
             }
-            _ => self.grant(ends, term, new.overrules, issue, not_before),
+            None => self.grant(ends, term, new.overrules, issue, not_before),
         }
-        if let Some(grant) = without_term.filter(|it| self.grants.explicit_until(*it) > not_before) {
+        let Some((grant, earlier_end)) = known else { return };
+        if earlier_end > not_before {
+            self.note_extension(grant, Extension { issue, earlier_end });
+        } else if self.grants.explicit_until(grant) > not_before {
             self.note_explicit_origin(grant, issue);
+            self.set_extensions(grant, Vec::new());
         }
     }
 
@@ -239,16 +246,22 @@ impl Directory {
         let is_left_to_run_out = || {
             self.grants.explicit_until(chosen) == Time(0) || self.departed_end(sender, recipient).is_some()
         };
-        if !self.is_replaying_release && self.last_reports_need_renewal(chosen, issue.at) {
-            self.renew(chosen, Term::explicit(not_after), issue);
+        let renewed = if !self.is_replaying_release && self.last_reports_need_renewal(chosen, issue.at) {
+            chosen
         } else if (self.is_replaying_release || !is_left_to_run_out())
             && !self.edges().is_closed(&self.grants()[chosen])
             && !self.edges().is_held(&self.grants[chosen])
             && let Edge::Granted(index) | Edge::Held(index) =
                 self.edges().edge(self.devices().holder(sender), self.devices().holder(recipient))
         {
-            self.renew(index, Term::explicit(not_after), issue);
-        }
+            index
+        } else {
+            return;
+        };
+        // It begins no term even where that had lapsed, or a routine renewal would hide who had begun it.
+        let earlier_end = self.grants.explicit_until(renewed);
+        self.renew(renewed, Term::explicit(not_after), issue);
+        self.note_extension(renewed, Extension { issue, earlier_end });
     }
 
     pub(super) fn renew(&mut self, index: GrantIndex, term: Term, issue: Issue) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use postern_wire::{Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::extensions::Extension;
 use super::{Directory, GrantIndex};
 use crate::state::operators::{Issue, Operators};
 use crate::state::table::Table;
@@ -16,9 +17,10 @@ pub(crate) struct EarlierIssues {
     /// From the oldest: its first issue, and each operator's last one.
     kept: Table<Arc<[Issue]>>,
     explicit_origins: Table<Option<Issue>>,
+    pub(super) extensions: Table<Arc<[Extension]>>,
 }
 
-fn row<T: Clone + Default>(table: &mut Table<T>, grant: GrantIndex) -> &mut T {
+pub(super) fn row<T: Clone + Default>(table: &mut Table<T>, grant: GrantIndex) -> &mut T {
     while table.len() <= grant as usize {
         table.push(T::default());
     }
@@ -69,6 +71,7 @@ impl Directory {
     /// For a new phone's grant.
     pub(super) fn inherit_issues(&mut self, heir: GrantIndex, from: GrantIndex) {
         self.add_earlier_issues(heir, self.earlier_issues(from).to_vec());
+        self.set_extensions(heir, self.extensions(from).to_vec());
         if let Some(origin) = self.later_explicit_origin(from) {
             self.note_explicit_origin(heir, origin);
         }
@@ -93,6 +96,7 @@ impl Directory {
             self.set_issue(grant, last);
         }
         self.add_earlier_issues(grant, issues);
+        self.adopt_extensions(grant, copy, operators);
         if let Some(origin) = &copy.explicit_origin {
             self.note_explicit_origin(
                 grant,

@@ -27,6 +27,8 @@ pub(crate) struct Limit {
 pub(crate) struct Limits {
     whole: BTreeMap<GrantId, Limit>,
     explicit: BTreeMap<GrantId, Limit>,
+    /// For the grants whose last limit is only for their released mail: the one before, which is the edge's.
+    before_release: BTreeMap<GrantId, Option<Limit>>,
 }
 
 impl Limits {
@@ -54,10 +56,23 @@ impl Limits {
         }
     }
 
-    pub(super) fn take(&mut self, measure: &pb::Measure, number: u64, since: Time, is_recovered: bool) {
-        let limit = Limit { end: Time(measure.before), number, since, is_recovered };
-        let limits = if measure.is_withdrawal { &mut self.explicit } else { &mut self.whole };
-        limits.extend(subjects(measure).map(|grant| (GrantId(grant), limit)));
+    pub(super) fn take(
+        &mut self,
+        measure: &pb::Measure,
+        limit: Limit,
+        is_released: impl Fn(GrantId) -> bool,
+    ) {
+        for grant in subjects(measure).map(GrantId) {
+            if measure.is_withdrawal {
+                self.explicit.insert(grant, limit);
+                continue;
+            }
+            let earlier = self.whole.insert(grant, limit);
+            match is_released(grant) {
+                true => _ = self.before_release.entry(grant).or_insert(earlier),
+                false => _ = self.before_release.remove(&grant),
+            }
+        }
     }
 }
 
@@ -66,7 +81,12 @@ impl Directory {
     pub(super) fn present_limit(&self, grant: &Grant) -> Option<Limit> {
         let limits = Some(&self.holds().limits).filter(|it| !it.whole.is_empty())?;
         let all = || self.edges().grants_between(grant.sender, grant.recipient).map(|it| &self.grants()[it]);
-        let last = all().filter_map(|it| limits.on(it.id)).max_by_key(|it| it.number);
+        // A release of an earlier phone's mail says nothing of the edge's own end.
+        let limit_of = |other: &Grant| match (limits.on(other.id)?, limits.before_release.get(&other.id)) {
+            (last, Some(earlier)) if other.id != grant.id && last.end != grant.not_after => *earlier,
+            (last, _) => Some(last),
+        };
+        let last = all().filter_map(limit_of).max_by_key(|it| it.number);
         last.filter(|it| {
             it.end == grant.not_after && all().all(|other| other.restriction.revoked < it.number)
         })

@@ -11,6 +11,7 @@ mod devices;
 mod difference;
 mod dossier;
 mod edges;
+mod extensions;
 mod first_release;
 mod grants;
 mod history;

@@ -145,6 +145,13 @@ impl Mailboxes {
     }
 }
 
+/// The phones of every grant that has had a term.
+pub(super) fn granted_phones(network: &Network) -> BTreeSet<(PhoneId, PhoneId)> {
+    let grants = network.rig().relays.iter().flat_map(|relay| &relay.grants);
+    let all = grants.map(|(id, (_, grant))| terms(*id, grant)).filter(|it| it.not_after > Time(0));
+    all.map(|it| (network.phone(it.sender), network.phone(it.recipient))).collect()
+}
+
 fn custodians(network: &Network) -> Vec<Custodian> {
     let custodians = network.rig().relays.iter().map(|relay| {
         let partitions = relay.partitions();

@@ -14,10 +14,10 @@ use std::fmt::Debug;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use postern_admin::{EdgesChanged, Error, ErrorKind};
+use postern_admin::{Action, EdgesChanged, Error, ErrorKind};
 use rayon::prelude::*;
 
-use command::{Command, Dice, FIRST, LIMITED, Name, Step, Turn};
+use command::{Command, Dice, FIRST, LIMITED, Name, Selector, Step, Turn};
 use gates::Mailboxes;
 pub(crate) use gates::terms;
 use network::Network;
@@ -55,6 +55,11 @@ impl History {
             agree(model.beyond_limit(), before.beyond_limit(), || {
                 "a limited key has reached too far".into()
             })?;
+        }
+        if let (Command::Restrict(Action::Revoke, selectors), Ok(())) = (command, &expected)
+            && let Selector::IssuedBy { operator, since } = selectors[0]
+        {
+            agree(model.left_in_force(operator, since), Vec::new(), || "the key is not undone".into())?;
         }
         if let Some(preview) = preview.filter(|_| answer.is_ok()) {
             let (before, after) = (before.held_edges(), model.held_edges());
@@ -126,6 +131,11 @@ fn play(mut dice: Dice, seed: u64, story: &mut String) {
         step += turn.steps();
         let outcome = |(mut history, order): (History, &Vec<(Act, Step)>)| {
             order.iter().try_for_each(|(act, step)| history.follow(*act, *step, network.preview.as_ref()))?;
+            if let Turn::Overlapping(_) = turn {
+                for (from, to) in gates::granted_phones(&network) {
+                    history.model.note_unused_grant(from, to, step - turn.steps());
+                }
+            }
             history.mailboxes.judge(&network, &mut history.model, step - 1).map(|()| history)
         };
         let tried = histories.iter().flat_map(|history| orders.iter().map(|order| (history.clone(), order)));
@@ -179,32 +189,12 @@ fn a_revocation_by_issuer_misses_no_renewal_that_is_under_way() {
     }
 }
 
-/// Expected to fail: see `journal/bug-permit-53-release-outlives-repeated-leaving.md`.
+/// See the journal's files on permit-53 to permit-56.
 #[test]
-#[should_panic(expected = "found: Collected")]
-fn the_model_agrees_on_a_release_after_both_ends_leave_a_mission_twice() {
-    play(Dice::eventful(338_624), 338_624, &mut String::new());
-}
-
-/// Expected to fail: see `journal/bug-permit-54-joining-amid-a-roster.md`.
-#[test]
-#[should_panic(expected = "takes bundles")]
-fn the_model_agrees_on_a_joining_that_overlaps_a_roster() {
-    play(Dice::eventful(343_128), 343_128, &mut String::new());
-}
-
-/// Expected to fail: see `journal/bug-permit-55-issued-by-finds-too-much.md`.
-#[test]
-#[should_panic(expected = "the authority answered Ok(())")]
-fn the_model_agrees_that_a_key_has_issued_nothing_after_a_restore() {
-    play(Dice::eventful(353_824), 353_824, &mut String::new());
-}
-
-/// Expected to fail: see `journal/bug-permit-56-repeated-release-says-done.md`.
-#[test]
-#[should_panic(expected = "it says done while")]
-fn a_repeated_release_waits_for_all_that_is_pending() {
-    play(Dice::eventful(368_253), 368_253, &mut String::new());
+fn the_model_agrees_on_the_seeds_of_rare_overlaps_and_repeats() {
+    for seed in [338_624, 343_128, 353_824, 356_512, 356_668, 368_253] {
+        play(Dice::eventful(seed), seed, &mut String::new());
+    }
 }
 
 fn play_seeds(dice: fn(u64) -> Dice) {

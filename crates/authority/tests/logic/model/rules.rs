@@ -82,6 +82,10 @@ struct Edge {
     issues: Vec<Issue>,
     /// The one that gave it an explicit term when it had none.
     explicit_origin: Issue,
+    /// The last two issues that made that term longer, each with its end before. The older stands for all before it.
+    extensions: Vec<(Issue, u64)>,
+    /// Every explicit term that it was given. No command's outcome depends on these.
+    terms: Vec<(Issue, u64)>,
 }
 
 #[derive(Clone)]
@@ -140,6 +144,12 @@ pub(super) struct Model {
     days: BTreeMap<Step, u64>,
 }
 
+impl Issue {
+    fn is_by(self, operator: Name, since: Option<Step>) -> bool {
+        self.by == operator && Some(self.step) > since
+    }
+}
+
 impl Status {
     fn is_revoked(self) -> bool {
         matches!(self, Self::Revoked(_))
@@ -177,7 +187,21 @@ impl Edge {
             limit: None,
             issues: vec![issue],
             explicit_origin: issue,
+            extensions: Vec::new(),
+            terms: vec![(issue, explicit_day)],
             issue,
+        }
+    }
+
+    fn extend(&mut self, until_day: u64, issue: Issue) {
+        let earlier = std::mem::replace(&mut self.explicit_day, until_day);
+        (self.until_day, self.issue) = (self.until_day.max(until_day), issue);
+        self.terms.push((issue, until_day));
+        self.extensions.retain(|(_, day)| *day < earlier);
+        self.extensions.push((issue, earlier));
+        if self.extensions.len() > 2 {
+            self.extensions[1].1 = self.extensions[0].1;
+            self.extensions.remove(0);
         }
     }
 
@@ -232,6 +256,15 @@ impl Edge {
         }
     }
 
+    /// If that day has passed, the edge has only lapsed.
+    fn shorten(&mut self, day: u64, ends: Ends, missions: &Missions) {
+        let end = missions.permit(ends).map_or(day, |(ruled, _)| ruled.max(day));
+        if day < self.explicit_day && !self.is_closed() && end < self.until_day {
+            (self.until_day, self.limit) = (end, Some(end));
+        }
+        self.explicit_day = self.explicit_day.min(day);
+    }
+
     fn is_closed(&self) -> bool {
         self.held_since.is_some() || self.status.is_revoked()
     }
@@ -261,6 +294,9 @@ impl Model {
         mission: Option<Name>,
         sent: Step,
     ) -> Result<usize, String> {
+        agree([from, to].map(|it| self.has_phone(it)), [true; 2], || {
+            format!("{from:?} or {to:?} is no phone")
+        })?;
         let is_open = self.edges.get(&(from.0, to.0)).is_some_and(|edge| !edge.is_closed());
         agree(is_open, true, || format!("the closed edge from {from:?} to {to:?} takes bundles"))?;
         self.bundles.push(Bundle {
@@ -274,6 +310,20 @@ impl Model {
             released_until: 0,
         });
         Ok(self.bundles.len() - 1)
+    }
+
+    /// A new phone gets grants from a sender whose revocation is just behind it in the log. Nothing was sent on those,
+    /// but they can be released.
+    pub(super) fn note_unused_grant(&mut self, from: PhoneId, to: PhoneId, since: Step) {
+        let is_just_revoked =
+            self.has_phone(from) && matches!(self.status(from), Status::Revoked(at) if at >= since);
+        if is_just_revoked && self.has_phone(to) && self.people[to.0].phones[to.1].issue.step >= since {
+            self.edges.entry((from.0, to.0)).and_modify(|edge| _ = edge.phones.insert((from.1, to.1)));
+        }
+    }
+
+    fn has_phone(&self, (name, turn): PhoneId) -> bool {
+        self.people.get(name).is_some_and(|it| turn < it.phones.len())
     }
 
     /// On an edge that takes bundles.
@@ -334,6 +384,32 @@ impl Model {
             .map(|it| self.fate(it))
             .collect();
         (other, phones, edges, fates)
+    }
+
+    /// What `revoke --issued-by` has left open that only the key had opened, though all its edges were resumed.
+    pub(super) fn left_in_force(&self, operator: Name, since: Option<Step>) -> Vec<String> {
+        let is_hit = |issue: Issue| issue.is_by(operator, since);
+        let phones = self.phones().filter(|(_, it)| is_hit(it.issue) && !it.status.is_revoked());
+        let edges = self.edges.iter().filter(|&(&ends, edge)| {
+            let ruled = self.missions.permit(ends).filter(|it| !is_hit(it.1) || self.has_revoked_phone(ends));
+            let given = edge.terms.iter().filter(|it| !is_hit(it.0)).map(|it| it.1).max().unwrap_or(0);
+            let given = given.max(self.today);
+            let lasts_longer = edge.explicit_day > given
+                || (!edge.is_closed() && edge.until_day > given.max(ruled.map_or(0, |it| it.0)));
+            lasts_longer && !edge.is_withdrawn && !edge.status.is_revoked()
+        });
+        let is_released = |bundle: &Bundle, is_held| {
+            let own =
+                self.releases.iter().filter(|it| it.of == (bundle.from, bundle.to) && !is_hit(it.issue));
+            own.filter(|it| it.from_hold_on.is_some() == is_held).any(|it| bundle.sent < it.before)
+        };
+        let bundles = self.bundles.iter().enumerate().filter(|(number, it)| {
+            self.fate(*number) != Fate::Destroyed
+                && ((it.is_released && !is_released(it, false)) || (it.passes_hold && !is_released(it, true)))
+        });
+        let bundles = bundles.map(|(_, it)| format!("the release of {:?}", (it.from, it.to, it.sent)));
+        let edges = edges.map(|(ends, _)| format!("the term of {ends:?}"));
+        phones.map(|(id, _)| format!("{id:?}")).chain(edges).chain(bundles).collect()
     }
 
     /// The edges on which what is sent now must arrive, each with its last day.
@@ -437,8 +513,10 @@ impl Model {
             }
         }
         for (&ends @ (from, to), edge) in self.edges.iter_mut().filter(|(_, it)| it.released_on.is_some()) {
-            let follows_sender =
-                missions.left_at(to, step).any(|it| Missions::is_roster(it) || before.has_left(from, it));
+            // A repeat has its first attempt's step, and is no second leaving.
+            let mut left =
+                missions.left_at(to, step).filter(|it| before.left_at(to, step).all(|old| old != *it));
+            let follows_sender = left.any(|it| Missions::is_roster(it) || before.has_left(from, it));
             let end = edge.last_reports_until(ends, &missions.with_leavings_of(from, before));
             let is_taken_back =
                 if edge.last_reports_until(ends, before).is_some() { end.is_none() } else { follows_sender };
@@ -518,10 +596,9 @@ impl Model {
                     let is_own = both.iter().all(|end| self.missions.of(end).contains(&MISSIONS[0]))
                         && both.iter().any(|end| !self.missions.of(end).contains(&MISSIONS[1]));
                     if is_due && is_in_use && (is_own || issue.by != LIMITED) {
-                        let (explicit_day, until_day) = (*until_day, edge.until_day.max(*until_day));
-                        self.edges.insert(ends, Edge { explicit_day, until_day, issue, ..edge });
+                        self.edges.get_mut(&ends).unwrap().extend(*until_day, issue);
                         let own = self.bundles.iter_mut().filter(|it| (it.from.0, it.to.0) == ends);
-                        own.for_each(|it| it.released_until = it.released_until.max(explicit_day));
+                        own.for_each(|it| it.released_until = it.released_until.max(*until_day));
                     }
                 }
             }
@@ -630,9 +707,12 @@ impl Model {
                 require(!is_by_hand)?;
                 continue;
             } else if phones.iter().any(|phone| self.status(*phone).is_revoked()) {
-                // A sync passes over such an edge, and keeps it for the next phone.
+                // A sync keeps such an edge for the next phone, and changes it only if it has stopped.
                 require(is_sync)?;
-                continue;
+                let has_stopped = |it: &Edge| it.held_since.is_some() || it.until_day <= self.today;
+                if !known.is_some_and(|it| !it.status.is_revoked() && has_stopped(it)) {
+                    continue;
+                }
             }
             if known.is_some_and(|edge| edge.status.is_revoked() || (edge.is_withdrawn && !is_sync)) {
                 if is_sync && !regrant {
@@ -642,16 +722,13 @@ impl Model {
             }
             let edge = match known.filter(|edge| !edge.status.is_revoked()).cloned() {
                 Some(edge) if edge.explicit_day >= until_day => edge,
-                Some(edge) => {
-                    let explicit_origin =
-                        if edge.explicit_day <= self.today { issue } else { edge.explicit_origin };
-                    Edge {
-                        until_day: edge.until_day.max(until_day),
-                        explicit_day: until_day,
-                        issue,
-                        explicit_origin,
-                        ..edge
+                Some(mut edge) => {
+                    let has_none = edge.explicit_day <= self.today;
+                    edge.extend(until_day, issue);
+                    if has_none {
+                        (edge.explicit_origin, edge.extensions) = (issue, Vec::new());
                     }
+                    edge
                 }
                 None => Edge::new(until_day, until_day, issue),
             };
@@ -686,7 +763,7 @@ impl Model {
                 }
                 Selector::Mission(mission) => phones.extend(self.members(mission)?),
                 Selector::IssuedBy { operator, since } => {
-                    let is_hit = |issue: Issue| issue.by == operator && Some(issue.step) > since;
+                    let is_hit = |issue: Issue| issue.is_by(operator, since);
                     phones.extend(self.phones().filter(|(_, phone)| is_hit(phone.issue)).map(|(id, _)| id));
                     for (ends, edge) in
                         self.edges.iter().filter(|(_, it)| it.issues.iter().copied().any(is_hit))
@@ -695,8 +772,12 @@ impl Model {
                             edges.insert(*ends);
                         } else if !edge.status.is_revoked() {
                             shared.push((*ends, cause(*selector)));
-                            let is_begun = is_hit(edge.explicit_origin) && edge.has_explicit_term(self.today);
-                            cuts.extend(is_begun.then_some(*ends));
+                            let extended =
+                                edge.extensions.iter().find(|it| is_hit(it.0)).map(|it| Some(it.1));
+                            let cut = if is_hit(edge.explicit_origin) { Some(None) } else { extended };
+                            cuts.extend(
+                                cut.filter(|_| edge.has_explicit_term(self.today)).map(|it| (*ends, it)),
+                            );
                         }
                     }
                     edges.extend(self.reopenings.iter().filter(|it| is_hit(it.1)).map(|it| it.0));
@@ -720,8 +801,12 @@ impl Model {
                 || !shared.is_empty()
                 || statuses.any(|status| action == Action::Revoke || !status.is_revoked()),
         )?;
-        for ends in cuts {
-            self.edges.get_mut(&ends).unwrap().leave_out(ends, &self.missions, self.today);
+        for (ends, earlier_day) in cuts {
+            let edge = self.edges.get_mut(&ends).unwrap();
+            match earlier_day {
+                Some(day) => edge.shorten(day, ends, &self.missions),
+                None => edge.leave_out(ends, &self.missions, self.today),
+            }
         }
         self.missions = missions;
         shared.into_iter().for_each(|(ends, causes)| self.restrict_edge(ends, Action::Suspend, causes, step));
@@ -759,9 +844,8 @@ impl Model {
             let is_limited = end < day + RELEASE_DAYS;
             let until_day = if is_limited { end } else { edge.until_day.max(day + RELEASE_DAYS) };
             if Some(own) == edge.phones.last() {
-                edge.until_day = until_day;
+                (edge.until_day, edge.limit) = (until_day, if is_limited { Some(end) } else { edge.limit });
             }
-            edge.limit = if is_limited { Some(end) } else { edge.limit };
             edge.released_on = edge.released_on.max(Some(day));
             self.releases.push(Release {
                 of: (phone, (ends.1, own.1)),

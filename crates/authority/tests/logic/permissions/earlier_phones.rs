@@ -90,3 +90,20 @@ fn a_new_phone_on_a_suspended_edge_is_known_to_its_sender_and_gets_nothing_until
     rig.obey(Request::Restrict(resume));
     assert!(rig.hands_over(mail));
 }
+
+#[test]
+fn a_release_of_an_earlier_phones_reports_is_not_undone_by_the_authority() {
+    let mut rig = ridge();
+    rig.obey(Request::AddGrants(rows_for(&[("ana", "hq")], 60_000)));
+    rig.set(SetMissions { until: Some(rig.true_time() + seconds(86_400)), ..rule("ridge", Talk::All) });
+    let report = rig.mail("ana", "hq");
+    let before = rig.true_time();
+    rig.obey(regroup("ana", Some("ridge"), None));
+    let replacement = rig.replacement("ana", false);
+    rig.obey(replacement);
+    rig.run(seconds(70));
+    let (release, last) = (rig.release_of(&["ana"], before), rig.status().revocation);
+    rig.obey(Request::ReleaseQuarantine(release));
+    assert!(rig.hands_over(report));
+    assert_eq!(rig.status().revocation, last + 1);
+}

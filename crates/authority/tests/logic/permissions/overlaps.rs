@@ -138,3 +138,36 @@ fn an_import_opens_an_edge_that_is_held_after_its_plan() {
     overlap(&mut rig, [import, Request::SetMissions(rule("ridge", Talk::None))]);
     assert!(rig.is_open("ana", "hq"));
 }
+
+#[test]
+fn a_roster_undoes_no_demotion_of_its_own_joiner() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::Leads));
+    let rows = ["hq", "ana", "ben", "cem"].map(|name| (name, "ridge", name == "cem"));
+    overlap(&mut rig, [roster(&rows), regroup("cem", None, Some(("ridge", false)))]);
+    assert!(!rig.show("cem").device.missions[0].leads);
+    assert!(!rig.is_open("ana", "cem"));
+}
+
+#[test]
+fn a_long_renewal_passes_no_sync_that_comes_in_its_middle() {
+    let mut rig = ridge();
+    let names = Vec::from_iter((0..200).map(|it| format!("d{it}")));
+    rig.add_devices("ridge", &names);
+    let edges = Vec::from_iter(names.iter().map(|name| ("hq", name.as_str())));
+    rig.grant(&edges);
+    let (sync, end) = (rig.sync_of(rows_for(&edges, 10 * DAY_MS)), rig.true_time() + seconds(11 * 86_400));
+    rig.stuck = true;
+    let links = [renewal(), sync].map(|request| {
+        let link = rig.send(rig.operator, request);
+        rig.run(seconds(1) / 2);
+        link
+    });
+    rig.stuck = false;
+    let [renewed, synced] = links.map(|link| rig.answer(link, seconds(30)));
+    assert!(matches!(synced, Some(Step::Finished(Ok(_)))), "{synced:?}");
+    assert!(names.iter().all(|name| rig.explain("hq", name).grant.unwrap().expires_at < end));
+    let Some(Step::Finished(Err(refusal))) = renewed else { panic!("{renewed:?}") };
+    assert!(refusal.message.contains("stopped after 32 of 200 edges"), "{refusal}");
+    assert!(matches!(rig.obey(renewal()), Response::GrantsRenewed(it) if it.renewed == 0));
+}

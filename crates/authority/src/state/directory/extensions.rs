@@ -1,0 +1,69 @@
+//! Where an explicit term ended before operators made it longer, so that what a stolen key has added can be taken back.
+//!
+//! A grant keeps only two extensions. The older stands for all before it too, so one who extends a term again and
+//! again gains nothing: it is then taken back further than he has moved it.
+
+use postern_wire::{Time, pb};
+use serde::{Deserialize, Serialize};
+
+use super::issuers::row;
+use super::{Directory, GrantIndex};
+use crate::state::operators::{Issue, Operators};
+
+const EXTENSIONS_MAX: usize = 2;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Extension {
+    pub issue: Issue,
+    pub earlier_end: Time,
+}
+
+impl Directory {
+    /// Of the present explicit term, from the oldest.
+    pub(crate) fn extensions(&self, grant: GrantIndex) -> &[Extension] {
+        let all = &self.earlier_issues.extensions;
+        if (grant as usize) < all.len() { &all[grant] } else { &[] }
+    }
+
+    pub(super) fn set_extensions(&mut self, grant: GrantIndex, extensions: Vec<Extension>) {
+        if !(extensions.is_empty() && self.extensions(grant).is_empty()) {
+            *row(&mut self.earlier_issues.extensions, grant) = extensions.into();
+        }
+    }
+
+    /// Call it after the issue, which may have left the term as it was.
+    pub(super) fn note_extension(&mut self, grant: GrantIndex, new: Extension) {
+        if self.is_replaying_release || self.grants.explicit_until(grant) <= new.earlier_end {
+            return;
+        }
+        let is_in_force = |it: &Extension| it.earlier_end < new.earlier_end;
+        let mut all = Vec::from_iter(self.extensions(grant).iter().copied().filter(is_in_force).chain([new]));
+        if all.len() > EXTENSIONS_MAX {
+            all[1].earlier_end = all[0].earlier_end;
+            all.remove(0);
+        }
+        self.set_extensions(grant, all);
+    }
+
+    /// Call it before the copy's origin is adopted.
+    pub(super) fn adopt_extensions(
+        &mut self,
+        grant: GrantIndex,
+        copy: &pb::Grant,
+        operators: &mut Operators,
+    ) {
+        let adopt = |it: &pb::Extension| Extension {
+            issue: Issue { by: operators.reserve(&it.issuer), at: Time(it.at) },
+            earlier_end: Time(it.earlier_end),
+        };
+        let said = Vec::from_iter(copy.extensions.iter().map(adopt));
+        let last_change = |extensions: &[Extension], origin: Option<Time>| {
+            extensions.last().map(|it| it.issue.at).or(origin).map(|at| self.dates.moment(at))
+        };
+        if last_change(&said, copy.explicit_origin.as_ref().map(|it| Time(it.at)))
+            > last_change(self.extensions(grant), self.later_explicit_origin(grant).map(|it| it.at))
+        {
+            self.set_extensions(grant, said);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! After the runbook for a lost key, nothing is open that only that key had opened.
+
+use postern_wire::PublicKey;
+
+use super::*;
+use crate::requests::{device, edge};
+
+impl Rig {
+    fn lose_key(&mut self) -> PublicKey {
+        self.operator_of("kim", Vec::new())
+    }
+
+    fn obey_thief(&mut self, key: PublicKey, request: Request) {
+        self.ask_as(key, request).unwrap();
+        self.run(seconds(2));
+    }
+
+    fn select_key(&mut self, action: Action) -> Result<Response, Error> {
+        let mut restrict = self.restriction(action, Vec::new());
+        restrict.selection.issued_by = Some("kim".into());
+        let answer = self.ask(Request::Restrict(restrict));
+        self.run(seconds(2));
+        answer
+    }
+
+    fn undo_key(&mut self) {
+        self.select_key(Action::Revoke).unwrap();
+        self.select_key(Action::Resume).unwrap();
+    }
+
+    fn end_of(&mut self, from: &str, to: &str) -> Time {
+        self.explain(from, to).grant.unwrap().expires_at
+    }
+}
+
+fn grant_for(millis: u64) -> Request {
+    Request::AddGrants(rows_for(&[("hq", "ana")], millis))
+}
+
+#[test]
+fn what_a_key_has_added_to_a_good_term_is_taken_back() {
+    for (times, mishap) in (1..5).flat_map(|times| ["none", "restore", "new phone"].map(|it| (times, it))) {
+        let mut rig = ridge();
+        let (key, backup) = (rig.lose_key(), rig.backup());
+        rig.obey(grant_for(DAY_MS));
+        let (end, mail) = (rig.end_of("hq", "ana"), rig.mail("hq", "ana"));
+        (0..times).for_each(|turn| rig.obey_thief(key, grant_for((90 + turn) * DAY_MS)));
+        if mishap == "restore" {
+            rig.take_over(Some(&backup));
+            rig.ask(Request::WhoAmI).unwrap();
+            rig.follow_advice();
+            rig.await_ready();
+        } else if mishap == "new phone" {
+            let replacement = rig.replacement("hq", true);
+            rig.obey(replacement);
+        }
+        rig.undo_key();
+        assert_eq!(rig.end_of("hq", "ana"), end, "{times} times, {mishap}");
+        assert!(rig.hands_over(mail));
+    }
+}
+
+#[test]
+fn an_edge_that_a_key_has_revived_lapses_again_until_a_good_renewal() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.obey(grant_for(1_000));
+    rig.obey_thief(key, renewal());
+    rig.undo_key();
+    assert!(!rig.is_open("hq", "ana"));
+    rig.obey(renewal());
+    rig.undo_key();
+    assert!(rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn routine_renewals_do_not_hide_who_began_a_term_that_has_lapsed() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.obey_thief(key, grant_for(1_000));
+    rig.obey(renewal());
+    rig.undo_key();
+    rig.obey(renewal());
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_sync_brings_a_lost_phones_edge_back_for_the_next_phone() {
+    for (lost, is_begun) in ["hq", "ana"].into_iter().flat_map(|name| [(name, true), (name, false)]) {
+        let mut rig = ridge();
+        let key = rig.lose_key();
+        if !is_begun {
+            rig.obey(grant_for(1_000));
+            rig.obey_thief(key, renewal());
+        }
+        rig.obey_thief(key, grant_for(40 * DAY_MS));
+        rig.obey(grant_for(50 * DAY_MS));
+        rig.revoke(device(lost));
+        rig.select_key(Action::Revoke).unwrap();
+        rig.sync_grants(grant_rows(&[("hq", "ana")]));
+        rig.select_key(Action::Resume).unwrap();
+        let replacement = rig.replacement(lost, false);
+        rig.obey(replacement);
+        assert!(rig.is_open("hq", "ana"), "{lost} is lost, and the key began the term: {is_begun}");
+    }
+}
+
+#[test]
+fn a_keys_release_of_what_names_no_mission_is_taken_back() {
+    for action in [Action::Suspend, Action::Revoke] {
+        let mut rig = ridge();
+        let key = rig.lose_key();
+        rig.grant(&[("hq", "ana")]);
+        let order = Mail { untagged_at: Some(rig.true_time()), ..rig.mail("hq", "ana") };
+        rig.obey(regroup("ana", Some("ridge"), Some(("harbour", false))));
+        let release = |rig: &mut Rig| {
+            let all = rig.release_of(&["hq"], rig.true_time());
+            Request::ReleaseQuarantine(ReleaseQuarantine { untagged_to: vec!["ana".into()], ..all })
+        };
+        let forged = release(&mut rig);
+        rig.obey_thief(key, forged);
+        assert!(rig.hands_over(order));
+        rig.select_key(action).unwrap();
+        assert!(!rig.hands_over(order));
+        let good = release(&mut rig);
+        rig.obey(good);
+        assert_eq!(rig.select_key(action).unwrap_err().kind, ErrorKind::Refused);
+        assert!(rig.hands_over(order));
+    }
+}
+
+#[test]
+fn a_release_of_a_grant_that_never_had_a_term_is_not_said_to_be_taken_back() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.grant(&[("ana", "hq")]);
+    let suspension = rig.restriction(Action::Suspend, vec![edge("ana", "hq")]);
+    rig.obey(Request::Restrict(suspension));
+    let [first, second] =
+        [("hq", false), ("ana", true)].map(|(name, is_broken)| rig.replacement(name, is_broken));
+    rig.obey(first);
+    rig.obey_thief(key, second);
+    let Ok(Response::Restricted(hit)) = rig.select_key(Action::Suspend) else { panic!() };
+    assert_eq!(hit.undone_names, [""; 0]);
+}
+
+#[test]
+fn what_a_key_has_closed_stays_closed_until_the_roster_and_the_rule_are_given_again() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.set(rule("ridge", Talk::All));
+    let mail = ["ana", "ben"].map(|name| rig.mail("hq", name));
+    rig.obey_thief(key, regroup("ana", Some("ridge"), None));
+    rig.obey_thief(key, Request::SetMissions(rule("ridge", Talk::Leads)));
+    rig.select_key(Action::Revoke).unwrap();
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [false; 2]);
+    rig.obey(roster(&["hq", "ana", "ben"].map(|name| (name, "ridge", false))));
+    rig.set(rule("ridge", Talk::All));
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
+}
