@@ -166,11 +166,12 @@ class Deployment:
             and not status["problems"]
             and not status["copies"]["moving"]
             and status["placement_epoch"] == status["effective_epoch"]
-            and all(is_heard(relay) for relay in status["relays"] if self._runs(relay["name"]))
+            and all(is_heard(relay) for relay in status["relays"] if self._runs(relay))
         )
 
-    def _runs(self, name: str) -> bool:
-        return name in self.nodes and self.nodes[name].process is not None
+    def _runs(self, relay: Record) -> bool:
+        name = relay["name"]
+        return relay["state"] != "written_off" and name in self.nodes and self.nodes[name].process is not None
 
     def becomes_well(self, seconds: float) -> bool:
         return wait_for(self.is_well, seconds)

@@ -877,3 +877,26 @@ def test_ending_the_rules_of_3000_missions_pauses_no_relay(net):
 @open_bug("custody-47")
 def test_ending_the_rule_of_one_mission_of_700_pauses_no_relay(net):
     ends_half_a_million_edges_in_stride(net, 700, 1)
+
+
+@bug("custody-59")
+def test_a_revoked_relay_can_be_written_off_once_another_has_its_name(net, control):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "order")
+    time.sleep(3)
+    net.nodes.kill("north-0")
+    net.nodes.wipe("south-0")
+    net.nodes.start("south-0")
+    net.op("relay", "revoke", "north-0", "--yes")
+    (net.root / "north-0").rename(net.root / "seized")
+    net.add_relay("north-1" if control else "north-0")
+
+    def advice():
+        return [it["mend"] for it in net.status()["problems"] if it["code"] == "relay_awaited"]
+
+    need(wait_for(advice, 60), "the revoked relay is not awaited")
+    time.sleep(5)
+    assert control or "two relays" in net.op("relay", "write-off", "north-0", "--yes", must=False).errors
+    assert net.op(*advice()[0].split()[1:], "--yes", must=False).code == 0
+    net.settle(60)
+    assert net.recv("ana").texts == ["order"]

@@ -127,8 +127,35 @@ impl Roster {
             .map(|(id, _)| *id)
     }
 
+    /// A name that [`Self::find`] takes for this relay, also if its own has gone to another.
     pub(crate) fn name(&self, id: RelayId) -> String {
-        self.relays.get(&id).map_or_else(|| id.to_string(), |relay| relay.name.clone())
+        match self.relays.get(&id) {
+            Some(relay) if relay.is_gone() && self.by_name(&relay.name) != Some(id) => self.name_with_id(id),
+            Some(relay) => relay.name.clone(),
+            None => id.to_string(),
+        }
+    }
+
+    pub(crate) fn name_with_id(&self, id: RelayId) -> String {
+        format!("{}@{id:?}", self.relays.get(&id).map_or("", |relay| &relay.name))
+    }
+
+    /// By its name, or by its name with its id.
+    pub(crate) fn find(&self, name: &str) -> Option<RelayId> {
+        let is_meant = |id: &RelayId| is_same_name(&self.name_with_id(*id), name);
+        self.by_name(name).or_else(|| self.relays.keys().copied().find(is_meant))
+    }
+
+    /// Another relay that once had the name, and whose copies may still be needed.
+    pub(crate) fn awaited_namesake(&self, name: &str) -> Option<RelayId> {
+        let holder = self.by_name(name)?;
+        let is_awaited = |id: &RelayId| {
+            let is_namesake = |it: &Relay| it.duty != Duty::WrittenOff && is_same_name(&it.name, name);
+            *id != holder && self.relays.get(id).is_some_and(is_namesake)
+        };
+        let partitions = 0..self.placement()?.partitions.len() as Partition;
+        let keepers: BTreeSet<_> = partitions.flat_map(|it| self.keepers(it)).map(relay_id).collect();
+        keepers.into_iter().find(is_awaited)
     }
 
     /// Why the relay is no longer served. A removed one is, for as long as it is needed as a witness.

@@ -22,7 +22,7 @@ const ADDRESS_BYTES_MAX: usize = 260;
 const MAINTENANCE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub(super) fn find(state: &State, name: &str) -> Result<RelayId, Error> {
-    state.roster.by_name(name).ok_or_else(|| check::not_found("relay", name))
+    state.roster.find(name).ok_or_else(|| check::not_found("relay", name))
 }
 
 fn check_address(address: &str) -> Result<(), Error> {

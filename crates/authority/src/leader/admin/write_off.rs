@@ -10,12 +10,13 @@ use super::check;
 use super::relays::find;
 use crate::leader::diagnosis::survey::copies;
 use crate::leader::wording::argument;
-use crate::state::{Change, Duty, relay_id};
+use crate::state::{Change, Duty, State, relay_id};
 
 pub(super) fn write_off(call: &mut Call, write_off: WriteOff) -> Outcome {
     check::reason(&write_off.reason)?;
     let (state, now) = (call.state(), call.turn.now);
-    let ids = write_off.relays.iter().map(|name| find(state, name)).collect::<Result<BTreeSet<_>, _>>()?;
+    let ids =
+        write_off.relays.iter().map(|name| find_only_one(state, name)).collect::<Result<BTreeSet<_>, _>>()?;
     if ids.is_empty() {
         return Err(check::bad_input("no relay is named"));
     }
@@ -58,6 +59,14 @@ pub(super) fn write_off(call: &mut Call, write_off: WriteOff) -> Outcome {
     }
     changes.push(call.audit_with_reason("relay write-off", write_off.relays.join(", "), &write_off.reason));
     call.log(changes, |_| done(Response::WrittenOff(outcome)))
+}
+
+/// A write-off is final, so it does not guess which of two relays is meant.
+fn find_only_one(state: &State, name: &str) -> Result<RelayId, Error> {
+    let id = find(state, name)?;
+    let Some(earlier) = state.roster.awaited_namesake(name) else { return Ok(id) };
+    let [earlier, later] = [earlier, id].map(|id| argument(&state.roster.name_with_id(id)));
+    Err(check::refused(format!("two relays have had that name: pass {earlier} for the earlier, or {later}")))
 }
 
 fn assess(call: &Call, ids: &BTreeSet<RelayId>) -> WrittenOff {

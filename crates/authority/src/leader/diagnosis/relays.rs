@@ -77,7 +77,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
     }
     let awaited = awaited_by(view, relays.keys().copied());
     let holding_up = |(id, relay)| {
-        gone(survey, id, relay, awaited.contains(id) && conditions.of(*id) == Condition::Silent)
+        gone(view, survey, id, relay, awaited.contains(id) && conditions.of(*id) == Condition::Silent)
     };
     problems.extend(relays.iter().filter_map(holding_up));
     problems
@@ -187,8 +187,12 @@ fn short_of_space(view: View, id: RelayId) -> Option<Problem> {
 }
 
 /// A write-off is offered only for a relay that has been replaced, and that others still wait for.
-fn gone(survey: &Survey, id: &RelayId, relay: &Relay, is_missed: bool) -> Option<Problem> {
-    let (share, name) = (survey.share(*id), argument(&relay.name));
+fn gone(view: View, survey: &Survey, id: &RelayId, relay: &Relay, is_missed: bool) -> Option<Problem> {
+    let share = survey.share(*id);
+    if share.partitions + share.former == 0 {
+        return None;
+    }
+    let name = argument(&view.state.roster.name(*id));
     if relay.is_gone() && share.partitions > 0 {
         let message = format!(
             "relay {name} is gone, and {} need another relay in its zone",

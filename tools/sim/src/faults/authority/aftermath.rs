@@ -28,8 +28,13 @@ pub(super) fn keep_watch(world: &mut World) {
             for host in 0..world.hosts.len() {
                 let Role::Relay(relay) = &world.hosts[host].role else { continue };
                 let listed = status.relays.iter().find(|it| it.id.0[..] == relay.invite.subject);
+                if relay.retired && world.trouble.is_over() {
+                    // An invite that crossed a restore has given the host a second id under its name.
+                    let name = world.name(host);
+                    status.relays.iter().filter(|it| it.name == name).for_each(|it| write_off(world, it));
+                    continue;
+                }
                 match listed {
-                    Some(listed) if relay.retired && world.trouble.is_over() => write_off(world, listed),
                     _ if relay.retired => {}
                     Some(listed) if listed.state != RelayState::Invited => {}
                     _ => invite_again(world, host, status.placement_epoch),
@@ -87,11 +92,12 @@ fn invite_again(world: &mut World, host: HostId, epoch: u64) {
 }
 
 fn write_off(world: &mut World, relay: &RelayInfo) {
-    if world.open_requests().any(|it| matches!(it, Request::WriteOff(it) if it.relays[0] == relay.name)) {
+    let name = format!("{}@{:?}", relay.name, relay.id);
+    if world.open_requests().any(|it| matches!(it, Request::WriteOff(it) if it.relays[0] == name)) {
         return;
     }
     let is_gone = matches!(relay.state, RelayState::Removed | RelayState::WrittenOff);
-    let order = WriteOff { relays: vec![relay.name.clone()], preview: true, ..WriteOff::default() };
+    let order = WriteOff { relays: vec![name], preview: true, ..WriteOff::default() };
     world.ask(Request::WriteOff(order.clone()), move |world, answer| {
         let Ok(Response::WrittenOff(preview)) = answer else { return };
         let root_order = preview.needs_root.then(|| Attested::by_root(&preview.order, &world.roster.root));
