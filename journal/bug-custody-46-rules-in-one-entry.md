@@ -11,4 +11,4 @@ With 20,000 missions of two devices it took 6.7 s and paused nothing.
 
 **Tests.** `missions::rules_of_many_missions_go_in_parts…`, and the heavy scene `test_ending_the_rules_of_3000_missions_pauses_no_relay`.
 
-**Cost.** So large a command has several numbers, and one that is interrupted leaves some rules unset until it is repeated. One mission is never split: see [custody-47](bug-custody-47-one-huge-rule.md).
+**Cost.** So large a command has several numbers, and one that is interrupted leaves some rules unset until it is repeated. One mission was never split: see [custody-47](bug-custody-47-one-huge-rule.md).

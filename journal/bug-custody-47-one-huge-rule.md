@@ -1,12 +1,17 @@
-# custody-47: ending the rule of one huge mission stalls the authority (open)
+# custody-47: ending the rule of one huge mission stalled the authority
 
-**Found by** trying what custody-46's fix leaves out.
+**Found by** trying what custody-46's fix left out.
 
-**How it shows.** `mission set M --talk none` for a mission of 700, with 489,300 edges, exits with 3. Relays apply its revocation, but leaders come and go for as long as the command waits, and relays pause for about a second each time.
-In one run, a `revoke` after the command had given up was committed in 9.6 s, and all was well. These were test builds on a loaded machine.
+**How it showed.** `mission set M --talk none` for a mission of 700, with 489,300 edges, exited with 3. Leaders came and went for as long as the command waited, and relays paused for about a second each time.
 
-**Cause.** Each node looks at all the mission's edges in the one turn that applies the entry. The stalls probably recur because the client repeats the command to each new leader; we did not trace that.
+**Cause.** Each node looked at all the mission's edges in the one turn that applied the entry.
 
-**Not tried.** The first entry could set the rule and leave the members undecided, and later ones hold their edges. The rule's end would then commit before its edges are held, which needs thought.
+**Fix.** Such a rule goes in parts. Each sets the whole rule, and decides the edges of some members. The command is done when the last is committed.
+If it dies half way, the leader makes the other edges fit the rule by itself, and a repeat goes through all members again.
+The first part also looks at every release of held mail, since only that part sees the rule before and after.
 
-**Test.** The heavy scene `test_ending_the_rule_of_one_mission_of_700_pauses_no_relay` is expected to fail.
+**Tests.** `permissions::huge_rule`, and the heavy scene `test_ending_the_rule_of_one_mission_of_700_pauses_no_relay`.
+
+**Cost.** The command has a number and a line in the audit for each part: about 30 for that mission.
+
+**What is left.** `--issued-by` still takes a key's rules back in one entry, however large. After a restore has brought back a huge mission's holds, a later `--until` reopens only the first part's, and `--talk` all of them.

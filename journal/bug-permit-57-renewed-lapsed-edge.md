@@ -12,4 +12,4 @@
 
 **Wrong turns, on paper.** If a renewal counted as beginning the term, a routine one would hide a thief's lapsed grant. Keeping every extension would grow a grant with each daily sync. So the older of the two stands for all before it.
 
-**Cost.** Up to 80 bytes on a renewed grant. Good edges that the key has extended can lapse, until the runbook's `grant sync` or `grant renew`.
+**Cost.** Up to 80 bytes on a renewed grant. Good edges that the key has extended can lapse, until the runbook's `grant sync` or `grant add`.

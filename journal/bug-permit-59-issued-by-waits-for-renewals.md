@@ -8,6 +8,6 @@
 
 **Fix.** A renewal has its lane only for one entry at a time. The first goes at once, and the others wait for their turn outside it.
 
-**Test.** `test_issued_by_does_not_wait_for_the_rules_renewals`.
+**Tests.** The heavy scene `test_issued_by_does_not_wait_for_the_rules_renewals`, and `a_renewal_does_not_make_it_wait_for_the_rules_renewals`.
 
 **Cost.** Each `grant renew` renews 32 edges ahead of the pace.

@@ -874,7 +874,7 @@ def test_ending_the_rules_of_3000_missions_pauses_no_relay(net):
 
 
 @heavy
-@open_bug("custody-47")
+@bug("custody-47")
 def test_ending_the_rule_of_one_mission_of_700_pauses_no_relay(net):
     ends_half_a_million_edges_in_stride(net, 700, 1)
 

@@ -101,6 +101,7 @@ impl Tending {
             Change::Retime { rules, .. } => {
                 self.unseen.extend(Rearrangement::retiming(rules).devices(directory))
             }
+            Change::SetRuleInPart { part, .. } => self.unseen.extend(part.rearrangement().devices(directory)),
             Change::SyncGrants { cuts, .. } => {
                 self.unseen.extend(cuts.iter().map(|cut| directory.grants()[cut.grant].sender))
             }

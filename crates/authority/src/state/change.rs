@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::clearances::Clearance;
 use super::deferred::DeferredRequest;
 use super::directory::{
-    Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule, Setback,
+    Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule, RulePart, Setback,
 };
 use super::keys::NextKey;
 use super::lags::Lag;
@@ -243,4 +243,10 @@ pub(crate) enum Change {
     EndDeferred,
     NoteLag(Lag),
     SetBack(Setback),
+    /// As [`Change::Rearrange`] or [`Change::Retime`], for the edges of some members.
+    SetRuleInPart {
+        part: RulePart,
+        order: Order,
+        now: Time,
+    },
 }

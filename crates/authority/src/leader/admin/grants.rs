@@ -76,7 +76,7 @@ struct Listed {
     until: Time,
     /// A grant that ends no later than this agrees with them. A length counts from a time that has two bounds.
     at_most: Time,
-    is_counted_unchanged: bool,
+    counted_as: Option<ChangeKind>,
 }
 
 /// Works out what a request would change.
@@ -187,7 +187,7 @@ impl Plan {
                 let leaving = self.manner.check_nobody_has_left(state, (row.sender, row.recipient));
                 if leaving.is_err() {
                     // The row is passed over, but its edge is not left out.
-                    self.list(state, &row, false);
+                    self.list(state, &row, None);
                 }
                 let may_skip = self.sync.is_some() || (leaving.is_err() && !self.manner.is_by_hand);
                 match leaving.and_then(|()| self.take(state, &row)) {
@@ -208,13 +208,13 @@ impl Plan {
     }
 
     /// Returns whether it is its edge's first row.
-    fn list(&mut self, state: &State, row: &Row, is_counted_unchanged: bool) -> bool {
+    fn list(&mut self, state: &State, row: &Row, counted_as: Option<ChangeKind>) -> bool {
         let [until, at_most] = [self.added.at, self.latest_start].map(|start| match row.validity {
             Validity::ForMs(millis) => Time(start.0.saturating_add(millis)),
             Validity::Until(end) => end,
         });
         let (key, count) = (state.directory.edges().edge_key(row.sender, row.recipient), self.listed.len());
-        let listed = self.listed.entry(key).or_insert(Listed { until, at_most, is_counted_unchanged });
+        let listed = self.listed.entry(key).or_insert(Listed { until, at_most, counted_as });
         (listed.until, listed.at_most) = (listed.until.max(until), listed.at_most.max(at_most));
         self.listed.len() > count
     }
@@ -240,7 +240,7 @@ impl Plan {
                 .filter(|_| self.sync.is_some())
                 .ok_or_else(|| check::refused(format!("device {:?} is revoked", revoked.name)))?;
             if !needs_renewals(state, latest) && !directory.edges().has_stopped(latest, self.added.at) {
-                self.list(state, row, true);
+                self.list(state, row, Some(ChangeKind::Unchanged));
                 self.added.unchanged += 1;
                 return Ok(());
             }
@@ -276,7 +276,7 @@ impl Plan {
         };
         let reopened = if edge == Edge::Ungranted { ended().unwrap_or(0) } else { overrules };
         self.last_reopened = self.last_reopened.max(reopened);
-        let is_first = self.list(state, row, change == ChangeKind::Unchanged);
+        let is_first = self.list(state, row, Some(change));
         if change != ChangeKind::Unchanged {
             let new = NewGrant { sender: row.sender, recipient: row.recipient, not_after, overrules };
             self.new.push(Planned { new, line: row.line, counted_as: is_first.then_some(change) });
@@ -312,14 +312,19 @@ impl Plan {
             return;
         }
         let cut = Cut { grant: index, until: listed.map(|it| it.until), only_if_withdrawn: false };
+        let counted_as = listed.and_then(|it| it.counted_as);
         let (change, expires_at) = match directory.loss(cut, self.added.at) {
             Some(Loss::Withdrawal) => {
                 self.withdrawn.extend(directory.edges().grants_in_force(index));
                 self.added.withdrawn += 1;
                 (ChangeKind::Withdrawn, grant.not_after)
             }
+            // Its row tells of the new end already.
+            Some(Loss::Shortening(_)) if counted_as == Some(ChangeKind::Regranted) => {
+                return self.cuts.push(cut);
+            }
             Some(Loss::Shortening(until)) => {
-                let was_counted = listed.is_some_and(|it| it.is_counted_unchanged);
+                let was_counted = counted_as == Some(ChangeKind::Unchanged);
                 self.added.unchanged = self.added.unchanged.saturating_sub(usize::from(was_counted));
                 self.added.shortened += 1;
                 (ChangeKind::Shortened, until.max(self.added.at))
@@ -339,7 +344,7 @@ impl Plan {
     /// Counts what waits on the edges that would be withdrawn, and refuses a sync that would withdraw unusually much.
     fn review(mut self, call: &mut Call) -> Outcome {
         std::mem::take(&mut self.faults).into_result()?;
-        check_subject_count(self.withdrawn.len() + 2 * self.added.shortened)?;
+        check_subject_count(self.withdrawn.len() + 2 * (self.cuts.len() - self.added.withdrawn))?;
         if self.withdrawn.is_empty() {
             return self.carry_out(call);
         }

@@ -8,7 +8,7 @@ use super::call::{Call, Outcome, Step, repeat};
 use super::newcomers::claim_missions;
 use super::scope::Scope;
 use super::selection::check_subject_count;
-use crate::state::{Change, DeviceIndex, Difference, Part, Rearrangement};
+use crate::state::{Change, DeviceIndex, Difference, Part, Rearrangement, RulePart};
 
 /// A few milliseconds of look-ups.
 const EDGES_A_STEP: usize = 8_192;
@@ -132,6 +132,10 @@ pub(super) fn with_order(
     reason: &str,
 ) -> Change {
     let (order, now) = (call.bare_order(request, measures, reason), call.time().early);
+    if let Some(members) = change.only {
+        let part = RulePart { rules: change.rules, keeps_talk: change.keeps_talk, members };
+        return Change::SetRuleInPart { part, order, now };
+    }
     match change.keeps_talk {
         true => Change::Retime { rules: change.rules, order, now },
         false => Change::Rearrange { change, order, now },

@@ -1,8 +1,11 @@
 //! Logs the rules of many missions in several entries, so that checkpoints and revocations pass between.
 //!
 //! Rules that permit fewer edges go last. Otherwise an edge that one mission hands over to another would close in between.
+//!
+//! A mission that is too large for one entry has its rule set by the first of several, each of which decides some members'
+//! edges. If the request dies half way, tending makes the rest fit the rule, and a repeat waits for that as for its own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use postern_admin::{Reply, Talk};
@@ -11,13 +14,41 @@ use super::call::{Call, Outcome};
 use super::missions::members;
 use super::parts::COST_A_PART;
 use super::{check, rearrange};
-use crate::state::{Rearrangement, Rule, State};
+use crate::state::{DeviceIndex, Rearrangement, Rule, State};
 
 pub(super) struct RuleParts {
     left: VecDeque<(Arc<str>, Rule)>,
     total: usize,
     keeps_talk: bool,
     reason: String,
+    /// For the first of the rules that are left.
+    split: Option<Split>,
+}
+
+struct Split {
+    undecided: Vec<DeviceIndex>,
+    /// Tending passes over these for as long as this is kept.
+    _lines: Arc<BTreeSet<DeviceIndex>>,
+}
+
+impl Split {
+    fn begin(call: &mut Call, mission: &str) -> Self {
+        let undecided = Vec::from_iter(members(call.state(), mission));
+        let lines = Arc::new(undecided.iter().map(|it| call.state().directory.devices()[*it].line).collect());
+        call.reign.tending.pass_over(&lines);
+        Self { undecided, _lines: lines }
+    }
+
+    fn next_members(&mut self, state: &State) -> Vec<DeviceIndex> {
+        let (mut part, mut sum) = (Vec::new(), 0);
+        while sum < COST_A_PART
+            && let Some(member) = self.undecided.pop()
+        {
+            sum += 1 + state.directory.edges().grants_of_name(member).count();
+            part.push(member);
+        }
+        part
+    }
 }
 
 impl RuleParts {
@@ -32,7 +63,7 @@ impl RuleParts {
                 )
             })
         });
-        Self { total: rules.len(), left: rules.into(), keeps_talk, reason }
+        Self { total: rules.len(), left: rules.into(), keeps_talk, reason, split: None }
     }
 
     /// `then` gets the last revocation, which commits after all the others.
@@ -42,10 +73,9 @@ impl RuleParts {
         earlier: Option<u64>,
         then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
     ) -> Outcome {
-        let rules = Vec::from_iter(self.left.drain(..self.next_length(call.state())));
+        let change = self.next_part(call);
         let (deeds, reason) =
-            (rules.iter().map(|(name, rule)| deed(name, rule)).collect(), self.reason.clone());
-        let change = Rearrangement { rules, keeps_talk: self.keeps_talk, ..Default::default() };
+            (change.rules.iter().map(|(name, rule)| deed(name, rule)).collect(), self.reason.clone());
         rearrange::log(call, change, ("mission set", deeds, &reason), move |call, revocation| {
             if self.left.is_empty() {
                 return then(call, revocation.max(earlier));
@@ -56,7 +86,23 @@ impl RuleParts {
         })
     }
 
-    /// One mission is never split.
+    fn next_part(&mut self, call: &mut Call) -> Rearrangement {
+        let change = Rearrangement { keeps_talk: self.keeps_talk, ..Default::default() };
+        let length = if self.split.is_some() { 0 } else { self.next_length(call.state()) };
+        if length > 0 {
+            return Rearrangement { rules: self.left.drain(..length).collect(), ..change };
+        }
+        let rule = self.left[0].clone();
+        let split = self.split.get_or_insert_with(|| Split::begin(call, &rule.0));
+        let only = Some(split.next_members(call.state()));
+        if split.undecided.is_empty() {
+            self.split = None;
+            self.left.pop_front();
+        }
+        Rearrangement { rules: vec![rule], only, ..change }
+    }
+
+    /// How many whole missions fit.
     fn next_length(&self, state: &State) -> usize {
         let (edges, mut sum) = (state.directory.edges(), 0);
         let fits = |(name, _): &&(Arc<str>, Rule)| {
@@ -64,7 +110,7 @@ impl RuleParts {
             sum += 1 + costs.take(COST_A_PART).count();
             sum <= COST_A_PART
         };
-        self.left.iter().take_while(fits).count().max(1)
+        self.left.iter().take_while(fits).count()
     }
 }
 

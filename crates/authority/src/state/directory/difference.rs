@@ -39,6 +39,24 @@ pub(crate) struct Rearrangement {
     /// The rules change only their ends or terms. The log says that by the kind of change.
     #[serde(skip)]
     pub keeps_talk: bool,
+    /// In one part of a huge mission's new rule: the members whose edges it decides. The log says that likewise.
+    #[serde(skip)]
+    pub only: Option<Vec<DeviceIndex>>,
+}
+
+/// Each part sets the whole rule. So whichever of them are logged, all that is left is to make edges fit it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RulePart {
+    pub rules: Vec<(Arc<str>, Rule)>,
+    pub keeps_talk: bool,
+    pub members: Vec<DeviceIndex>,
+}
+
+impl RulePart {
+    pub(crate) fn rearrangement(&self) -> Rearrangement {
+        let only = Some(self.members.clone());
+        Rearrangement { rules: self.rules.clone(), keeps_talk: self.keeps_talk, only, ..Default::default() }
+    }
 }
 
 impl Rearrangement {
@@ -121,6 +139,8 @@ impl Difference {
                 .unwrap_or(*named)
         };
         let closing = BTreeSet::from_iter(change.closing.iter().map(latest));
+        let only =
+            change.only.as_ref().map(|it| it.iter().map(|it| directory.devices().holder(*it)).collect());
         Self {
             held: closing.iter().copied().filter(|it| directory.edges().is_open(*it)).collect(),
             closing,
@@ -132,7 +152,7 @@ impl Difference {
             left: BTreeMap::new(),
             returned: BTreeMap::new(),
             outlook: Outlook::after(directory, change),
-            unseen: change.devices(directory),
+            unseen: only.unwrap_or_else(|| change.devices(directory)),
             leaving: Vec::new(),
             moves_seen: Some(0),
             undecided: change.undecided.clone(),
@@ -178,6 +198,11 @@ impl Difference {
     pub(crate) fn of(directory: &Directory, change: &Rearrangement, now: Time) -> Self {
         let mut this = Self::begin(directory, change, now);
         this.advance(directory, change, usize::MAX);
+        // Only the part that changes the rule can tell which releases that takes back.
+        if change.only.is_some() {
+            let released = directory.holds().released().filter_map(|id| directory.grants().by_id(id));
+            released.for_each(|index| this.review_release(directory, index));
+        }
         this
     }
 

@@ -62,6 +62,10 @@ impl Holds {
         self.grants.get(&grant).copied()
     }
 
+    pub(super) fn released(&self) -> impl Iterator<Item = GrantId> {
+        self.grants.iter().filter(|(_, hold)| hold.released_before.is_some()).map(|(grant, _)| *grant)
+    }
+
     pub(crate) fn is_withdrawn(&self, grant: GrantId) -> bool {
         self.on(grant).is_some_and(|hold| hold.is_withdrawal)
     }

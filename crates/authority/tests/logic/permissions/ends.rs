@@ -202,3 +202,16 @@ fn a_sync_brings_the_end_of_released_reports_forward() {
     rig.run(seconds(10));
     assert!(!rig.hands_over(report));
 }
+
+#[test]
+fn a_sync_counts_an_edge_once_that_it_grants_again_for_less_long() {
+    let mut rig = ridge();
+    rig.obey(Request::AddGrants(rows_for(&[("hq", "ana")], 30 * DAY_MS)));
+    rig.sync_grants(grant_rows(&[("hq", "ben")]));
+    for dry_run in [true, false] {
+        let sync = rig.sync_of(AddGrants { dry_run, ..grant_rows(&[("hq", "ana")]) });
+        let Response::GrantsAdded(added) = rig.obey(sync) else { panic!() };
+        assert_eq!((added.regranted, added.shortened, added.withdrawn, added.changes.len()), (1, 0, 1, 2));
+    }
+    assert!(rig.explain("hq", "ana").grant.unwrap().expires_at < rig.true_time() + seconds(86_400));
+}

@@ -158,3 +158,19 @@ fn what_a_key_has_closed_stays_closed_until_the_roster_and_the_rule_are_given_ag
     rig.set(rule("ridge", Talk::All));
     assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
 }
+
+#[test]
+fn a_renewal_does_not_make_it_wait_for_the_rules_renewals() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.obey_thief(key, grant_for(DAY_MS));
+    rig.add_devices("big", &Vec::from_iter((0..120).map(|at| format!("d{at}"))));
+    rig.set(SetMissions { term_ms: Some(60_000), ..rule("big", Talk::All) });
+    let due = Time(rig.end_of("d118", "d119").0 - 19_000);
+    rig.run(due - rig.true_time());
+    let unrenewed = rig.end_of("d118", "d119");
+    rig.send(rig.operator, renewal());
+    rig.run(seconds(1) / 10);
+    rig.select_key(Action::Revoke).unwrap();
+    assert_eq!(rig.end_of("d118", "d119"), unrenewed, "it has waited for the last of them");
+}

@@ -3,6 +3,7 @@
 mod causes;
 mod earlier_phones;
 mod ends;
+mod huge_rule;
 mod keys;
 mod lost_key;
 mod overlaps;

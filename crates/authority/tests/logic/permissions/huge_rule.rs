@@ -1,0 +1,77 @@
+//! The rule of a mission that is too large for one entry.
+
+use postern_wire::LinkId;
+use postern_wire::pb::MeasureKind;
+
+use super::*;
+use crate::requests::device;
+
+/// Enough for four parts.
+const MEMBERS: usize = 230;
+
+fn huge_mission() -> Rig {
+    let mut rig = ridge();
+    rig.add_devices("huge", &Vec::from_iter((0..MEMBERS).map(|at| format!("d{at}"))));
+    rig.set(rule("huge", Talk::All));
+    rig
+}
+
+/// Returns once the first part is applied.
+fn begin_ending(rig: &mut Rig) -> LinkId {
+    let before = rig.authority.metrics(rig.now).revocation;
+    let link = rig.send(rig.operator, Request::SetMissions(rule("huge", Talk::None)));
+    while rig.authority.metrics(rig.now).revocation == before {
+        rig.step();
+    }
+    link
+}
+
+fn count(rig: &Rig, kind: MeasureKind) -> usize {
+    let numbers = 1..=rig.authority.metrics(rig.now).revocation_committed as usize;
+    let all = numbers.flat_map(|it| rig.relays[0].revocation(it).measures);
+    all.filter(|it| it.kind() == kind).map(|it| it.subjects.len() / 16).sum()
+}
+
+#[test]
+fn it_ends_in_parts_that_let_a_revocation_pass_and_hold_each_edge_once() {
+    let mut rig = huge_mission();
+    let ending = begin_ending(&mut rig);
+    let theft = rig.revoke(device("ana"));
+    let Some(Step::Finished(Ok(Response::MissionsSet(done)))) = rig.answer(ending, seconds(120)) else {
+        panic!()
+    };
+    assert!(Some(theft) < done.revocation, "the revocation waited for all the edges");
+    rig.await_commit(done.revocation.unwrap());
+    assert_eq!([done.edges.ended, count(&rig, MeasureKind::HoldGrant)], [MEMBERS * (MEMBERS - 1); 2]);
+    rig.set(rule("huge", Talk::All));
+    assert_eq!(count(&rig, MeasureKind::ReopenGrant), MEMBERS * (MEMBERS - 1));
+    assert!(rig.is_open("d0", "d1"));
+}
+
+#[test]
+fn what_a_lost_leader_has_left_undone_is_finished_with_or_without_a_repeat() {
+    for repeats in [true, false] {
+        let mut rig = huge_mission();
+        begin_ending(&mut rig);
+        rig.take_over(Some(&rig.backup()));
+        rig.await_ready();
+        if repeats {
+            let done = ask!(rig, Request::SetMissions(rule("huge", Talk::None)) => MissionsSet);
+            done.revocation.into_iter().for_each(|number| _ = rig.await_commit(number));
+        } else {
+            rig.run(seconds(20));
+        }
+        assert_eq!(count(&rig, MeasureKind::HoldGrant), MEMBERS * (MEMBERS - 1));
+    }
+}
+
+#[test]
+fn its_end_takes_back_the_releases_to_the_members_of_every_part() {
+    let mut rig = huge_mission();
+    let reports = ["d0", "d229"].map(|to| rig.mail("d70", to));
+    rig.obey(regroup("d70", Some("huge"), None));
+    rig.release("d70");
+    assert_eq!(reports.map(|it| rig.hands_over(it)), [true; 2]);
+    rig.set(rule("huge", Talk::None));
+    assert_eq!(reports.map(|it| rig.hands_over(it)), [false; 2]);
+}
