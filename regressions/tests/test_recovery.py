@@ -755,7 +755,7 @@ def test_a_rollback_does_not_turn_a_kept_revocation_against_the_new_phone(small,
 
 
 @contextlib.contextmanager
-def revocation_that_the_nodes_forget(net, relay_in_snapshot=()):
+def revocation_that_the_nodes_forget(net, relay_in_snapshot=(), kills_third=False):
     """The first relay misses it, and the second is left dead. The third has it, and is unheard until the block ends."""
     lagging, late = route_to_authority(net, RELAYS[0]), route_to_authority(net, RELAYS[2])
     net.send("ana", "ben", "last night's orders")
@@ -765,7 +765,7 @@ def revocation_that_the_nodes_forget(net, relay_in_snapshot=()):
     net.nodes.snapshot(*relay_in_snapshot)
     net.nodes.snapshot(*net.nodes.authorities)
     net.op("revoke", "--device", "ben", "--yes")
-    net.nodes.kill(*net.nodes.authorities, RELAYS[1])
+    net.nodes.kill(*net.nodes.authorities, RELAYS[1], *([RELAYS[2]] if kills_third else []))
     net.nodes.put_back(*net.nodes.authorities, *relay_in_snapshot)
     for path in late:
         path.cut()
@@ -806,11 +806,44 @@ def test_a_key_that_is_newer_than_the_backup_can_revoke_in_the_hearing(small, co
     assert not net.recv("ben").texts
 
 
-@open_bug("restore-44")
-def test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it(small, control):
+def start_rolled_back_relay(net, is_rebooted):
+    """Without a reboot its host still has the witness in memory."""
+    if is_rebooted:
+        Machines(net, RELAYS[1]).boot("later")
+    net.nodes.start(RELAYS[1])
+
+
+@bug("restore-44")
+@pytest.mark.parametrize("third", ["cut off", "restarted and cut off"])
+def test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it(small, control, third):
     net = small
     with revocation_that_the_nodes_forget(net, relay_in_snapshot=[] if control else [RELAYS[1]]):
-        net.nodes.start(RELAYS[1])
+        if third != "cut off":
+            net.nodes.kill(RELAYS[2])
+            net.nodes.start(RELAYS[2])
+        start_rolled_back_relay(net, is_rebooted=True)
+        assert not net.recv("ben", "30s").texts
+    assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
+
+
+@bug("restore-44")
+def test_a_relay_that_finds_its_disk_old_has_the_leader_wait_for_the_other_saver(small, control):
+    net = small
+    with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], kills_third=True):
+        start_rolled_back_relay(net, is_rebooted=False)
+        time.sleep(5)
+        net.nodes.kill(RELAYS[1])
+        start_rolled_back_relay(net, is_rebooted=True)
+        assert not net.recv("ben", "30s").texts
+    net.nodes.start(RELAYS[2])
+    assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
+
+
+@open_bug("restore-45")
+def test_a_revocation_outlasts_a_rollback_that_looks_like_a_power_cut(small, control):
+    net = small
+    with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], kills_third=True):
+        start_rolled_back_relay(net, is_rebooted=True)
         assert not net.recv("ben", "30s").texts
 
 

@@ -3,7 +3,7 @@
 use postern_gate::Gate;
 use postern_store::Room;
 use postern_wire::pb::Reason;
-use postern_wire::{BootId, BootTime, KeyRing, Partition, PassKey, RelayId};
+use postern_wire::{BootId, BootTime, KeyRing, Partition, PassKey, PublicKey, RelayId};
 
 use crate::custody::Custody;
 use crate::layout::Layout;
@@ -43,6 +43,12 @@ impl View<'_> {
     pub(crate) fn is_member(self, relay: RelayId) -> bool {
         let revoked = |relay: RelayId| self.gate.revocations.is_relay_revoked(relay);
         self.layout.members.contains_key(&relay) && !revoked(relay) && !revoked(self.own)
+    }
+
+    /// The relay with that key, if this one may talk to it.
+    pub(crate) fn member_with(self, key: PublicKey) -> Option<RelayId> {
+        let named = self.layout.members.iter().find(|(_, member)| member.key == key);
+        named.map(|(relay, _)| *relay).filter(|relay| self.is_member(*relay))
     }
 
     /// Whether its lease answers a nonce that was drawn after that moment.

@@ -29,7 +29,7 @@ pub struct Recovery {
     /// A witness shows that nothing durable has been lost since [`crate::Store::start_marking`] was called, in the
     /// last opening or in an earlier one.
     pub is_unbroken: bool,
-    /// A witness shows that this is an old copy of the disk. It says so at one opening only.
+    /// A witness shows that something durable has been lost, and [`crate::Store::forget_loss`] has not been called since.
     pub is_old: bool,
 }
 
@@ -89,7 +89,7 @@ pub(crate) fn recover(
     let listing = Listing::read(disk, config)?;
     let (witnessed, mut records_witnessed) = (disk.recall_mark(), 0);
     let visit = &mut |at, label: &[u8]| {
-        records_witnessed += u64::from(witnessed.is_some_and(|mark| mark.covers(at)));
+        records_witnessed += u64::from(witnessed.is_some_and(|it| it.mark.covers(at)));
         visit(at, label);
     };
     let mut opener =
@@ -101,8 +101,9 @@ pub(crate) fn recover(
         mark.records == records_witnessed
             && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
     };
-    recovery.is_unbroken = recovery.damaged == 0 && witnessed.is_some_and(is_reached);
-    recovery.is_old = witnessed.is_some() && !recovery.is_unbroken;
+    recovery.is_old = witnessed.is_some_and(|it| !is_reached(it.mark));
+    recovery.is_unbroken =
+        recovery.damaged == 0 && !recovery.is_old && witnessed.is_some_and(|it| it.is_fresh);
     let mark = segments.values().rfind(|segment| segment.records > 0).map(|last| Mark {
         segment: last.stem.id,
         salt: last.stem.salt,

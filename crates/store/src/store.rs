@@ -46,7 +46,8 @@ impl Store {
         let (mut log, mut space) = (Log::new(disk, config, segments), Space::new(spares));
         let first = log.tail.segment();
         space.add_segment(&mut log, first);
-        let ((reads, eraser, cleaner, gatherer, marking), writer) = (Default::default(), Writer::after(mark));
+        let (reads, eraser, cleaner, gatherer) = Default::default();
+        let (writer, marking) = (Writer::after(mark), Marking::new(recovery.is_old));
         let mut store = Self { log, space, reads, writer, eraser, cleaner, gatherer, marking };
         if recovery.is_unbroken {
             store.start_marking()
@@ -120,6 +121,11 @@ impl Store {
 
     pub fn stop_marking(&mut self) {
         self.marking.stop(&mut self.log);
+    }
+
+    /// The owner has made up for what [`Recovery::is_old`] told of.
+    pub fn forget_loss(&mut self) {
+        self.marking.forget_loss(&mut self.log);
     }
 
     fn follow_with_mark(&mut self) {

@@ -10,7 +10,7 @@ use postern_wire::BootTime;
 use crate::log::Log;
 use crate::{Location, SegmentId, SyncPoint};
 
-/// A witness may forget a mark that has grown old.
+/// An old mark counts for less.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The segment with this salt has so many records before this offset.
@@ -22,7 +22,17 @@ pub struct Mark {
     pub(crate) records: u64,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Recalled {
+    pub mark: Mark,
+    /// Otherwise the owner may have run on another host since. A disk that falls short of the mark is still old.
+    pub is_fresh: bool,
+}
+
 impl Mark {
+    /// No disk reaches it.
+    const LOSS: Self = Self { segment: SegmentId(0), salt: 0, end: 0, records: u64::MAX };
+
     pub(crate) fn covers(&self, at: Location) -> bool {
         at.segment == self.segment && at.end() <= self.end
     }
@@ -35,16 +45,28 @@ pub(crate) struct Marking {
     from: Option<SyncPoint>,
     left: Option<Mark>,
     renew_at: BootTime,
+    /// The disk fell short of the last mark, and the next opening must hear of that too.
+    is_old: bool,
 }
 
 impl Marking {
+    pub(crate) fn new(is_old: bool) -> Self {
+        Self { is_old, ..Self::default() }
+    }
+
     pub(crate) fn start(&mut self, from: SyncPoint) {
         self.from.get_or_insert(from);
     }
 
     pub(crate) fn stop(&mut self, log: &mut Log) {
-        *self = Self::default();
-        log.leave_mark(None);
+        *self = Self::new(self.is_old);
+        log.leave_mark(self.is_old.then_some(Mark::LOSS));
+    }
+
+    pub(crate) fn forget_loss(&mut self, log: &mut Log) {
+        if std::mem::take(&mut self.is_old) && self.left.is_none() {
+            log.leave_mark(None);
+        }
     }
 
     /// Call it before the owner can see that `durable` has advanced.

@@ -43,6 +43,8 @@ pub(crate) struct Relay {
     pub given: pb::GivenNumbers,
     pub mark: Option<pb::Signed>,
     booted_by: u64,
+    pub has_lost_data: bool,
+    pub peers_checkpoint: Option<pb::Signed>,
     /// Those of this boot that the authority has logged.
     clearances: Vec<pb::Clear>,
     /// Takes revocations, but no lease reaches it.
@@ -107,6 +109,8 @@ impl Relay {
             given: pb::GivenNumbers::default(),
             mark: None,
             booted_by: 0,
+            has_lost_data: false,
+            peers_checkpoint: None,
             clearances: Vec::new(),
             misses_leases: false,
             dies_when_recalled: false,
@@ -214,6 +218,8 @@ impl Relay {
             signer: self.ring.complete_through(),
             oldest_signer: self.ring.oldest_signer(),
             placement_signature: self.placement.clone().unwrap_or_default().0.signature,
+            has_lost_data: self.has_lost_data,
+            peers_checkpoint: self.peers_checkpoint.clone(),
         }));
         self.renew(now);
         self.confirmed = None;

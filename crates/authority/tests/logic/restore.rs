@@ -9,6 +9,7 @@ mod founding;
 mod holds;
 mod joinings;
 mod members;
+mod savers;
 
 use postern_admin::*;
 use postern_authority::{Command, FormatError, Snapshot};

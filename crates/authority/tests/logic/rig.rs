@@ -11,6 +11,8 @@ use crate::relay::Relay;
 
 pub(crate) const ZONES: [&str; 3] = ["north", "south", "west"];
 pub(crate) const EPOCH: Time = Time(1_800_000_000_000);
+/// What a leader gives the other relays, if the nodes and a relay that it counts on have restarted.
+pub(crate) const STRAGGLERS_WAIT: Duration = Duration::from_secs(3);
 /// What a frame or a log entry takes to arrive.
 const HOP: Duration = Duration::from_millis(2);
 
@@ -178,7 +180,15 @@ impl Rig {
         self.due = self.now;
     }
 
-    /// The same, in the folder of the node that led.
+    /// Another node leads, and all have kept running.
+    pub(crate) fn elect(&mut self) {
+        self.take_over(Some(&self.backup()));
+        for node in &self.genesis.authorities {
+            self.authority.hear_uptime(node.key, self.now.0, self.now);
+        }
+    }
+
+    /// Like [`Self::take_over`], in the folder of the node that led.
     pub(crate) fn take_over_in_place(&mut self, backup: Option<&[u8]>) {
         let (oldest_signer, placement) =
             (self.authority.oldest_signer(), self.authority.take_placement_to_note());

@@ -164,7 +164,7 @@ fn a_relay_that_missed_a_retirement_is_a_witness_and_catches_up() {
     rig.relays[2].revocations.clear();
     rig.relays[2].restart();
     (rig.relays[0].silent, rig.relays[2].silent) = (true, false);
-    rig.take_over(Some(&rig.backup()));
+    rig.elect();
     rig.run(seconds(2));
     assert_eq!((rig.relays[2].bulletin.oldest_signer, rig.relays[2].revocations.len()), (3, 2));
     rig.relays[2].verify_directory();

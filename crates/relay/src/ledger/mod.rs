@@ -1,6 +1,7 @@
 //! What the authority has signed, as far as this relay has heard. Other parts read it through a [`View`].
 
 mod apply;
+mod loss;
 mod recall;
 
 use postern_gate::Gate;
@@ -31,6 +32,7 @@ pub(crate) struct Ledger {
     save_checkpoint_at: BootTime,
     /// The late bound at this boot's first lease.
     booted_by: Option<Time>,
+    has_booted_on_loss: bool,
     /// What is durable, and what is on its way there.
     saved: Progress,
     saving: Unsynced<Progress>,
@@ -72,6 +74,7 @@ impl Ledger {
             written_checkpoint: 0,
             save_checkpoint_at: BootTime::default(),
             booted_by: None,
+            has_booted_on_loss: false,
             saved: Progress::default(),
             saving: Unsynced::default(),
             retired_at: None,

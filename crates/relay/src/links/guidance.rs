@@ -23,8 +23,16 @@ pub(crate) struct Guidance {
     leased_at: Option<BootTime>,
     /// What peers' latest placement names, after its key's epoch and its own.
     nodes: ((u32, u64), Vec<pb::Contact>),
-    /// Links that are kept only for an answer, with the caller's key and when it was asked.
-    asked: IdMap<LinkId, (PublicKey, BootTime)>,
+    /// The links of callers that this boot cannot serve yet.
+    kept: IdMap<LinkId, Kept>,
+}
+
+struct Kept {
+    link: ServerLink,
+    key: PublicKey,
+    since: BootTime,
+    /// A reset could overtake that.
+    has_reply: bool,
 }
 
 impl Guidance {
@@ -48,32 +56,42 @@ impl Guidance {
 
     /// For a caller that the relay cannot serve yet.
     pub(crate) fn ask_and_keep(&mut self, net: &mut Sockets, view: View, link: ServerLink, key: PublicKey) {
-        self.asked.insert(link.id(), (key, view.now));
+        self.kept.insert(link.id(), Kept { link, key, since: view.now, has_reply: self.is_lost(view.now) });
         self.ask(net, view, link);
     }
 
-    pub(crate) fn kept(&self, link: LinkId) -> Option<PublicKey> {
-        self.asked.get(&link).map(|(key, _)| *key)
+    pub(crate) fn kept(&self, link: LinkId) -> Option<(ServerLink, PublicKey)> {
+        self.kept.get(&link).map(|kept| (kept.link, kept.key))
+    }
+
+    pub(crate) fn note_reply(&mut self, link: LinkId) {
+        self.kept.entry(link).and_modify(|kept| kept.has_reply = true);
+    }
+
+    /// A caller to which there is nothing to say had better try another relay.
+    pub(crate) fn end_if_idle(&mut self, net: &mut Sockets, link: LinkId) {
+        if self.kept.get(&link).is_some_and(|kept| !kept.has_reply) {
+            self.end(net, link);
+        }
     }
 
     pub(super) fn end(&mut self, net: &mut Sockets, link: LinkId) {
-        if self.asked.remove(&link).is_some() {
+        if self.kept.remove(&link).is_some() {
             net.reset(link);
         }
     }
 
-    pub(super) fn poll(&mut self, net: &mut Sockets, now: BootTime) {
-        self.leased_at.get_or_insert(now);
-        let is_over = |asked_at: BootTime| now - asked_at >= ANSWER_TIME || !self.is_lost(now);
-        let over =
-            Vec::from_iter(self.asked.iter().filter(|(_, (_, at))| is_over(*at)).map(|(link, _)| *link));
+    pub(super) fn poll(&mut self, net: &mut Sockets, view: View) {
+        self.leased_at.get_or_insert(view.now);
+        let is_over = |kept: &Kept| view.now - kept.since >= ANSWER_TIME || view.gate.lease().is_some();
+        let over = Vec::from_iter(self.kept.values().filter(|kept| is_over(kept)).map(|kept| kept.link.id()));
         over.into_iter().for_each(|link| self.end(net, link));
     }
 
     /// A leaked key must not lead a relay that holds mail astray, so only a known peer is heard, if any is known.
     pub(crate) fn take(&mut self, view: View, from: PublicKey, told: &pb::Guidance) -> Option<()> {
         let (members, signed) = (&view.layout.members, told.placement.as_ref()?);
-        let is_known = members.iter().any(|(relay, member)| member.key == from && view.is_member(*relay));
+        let is_known = view.member_with(from).is_some();
         (self.is_lost(view.now) && (is_known || members.is_empty())).then_some(())?;
         let mut keys = view.keys.clone();
         told.signers.iter().try_for_each(|card| keys.add_signer(card).map(drop)).ok()?;

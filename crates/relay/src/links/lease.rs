@@ -11,6 +11,7 @@ use super::challenges::Challenges;
 use super::feed::Feed;
 use super::followed::Followed;
 use super::guidance::Guidance;
+use super::hearsay::Hearsay;
 use super::trust::Trust;
 use crate::custody::{Custody, SignedKind};
 use crate::effect::Effects;
@@ -41,6 +42,7 @@ pub(crate) struct Uplink {
     pub(super) trust: Trust,
     pub(crate) challenges: Challenges,
     pub(crate) guidance: Guidance,
+    hearsay: Hearsay,
     dial_at: BootTime,
     attempts: usize,
     slow_answers_passed: u8,
@@ -170,7 +172,7 @@ impl Uplink {
 impl Following<'_> {
     pub(crate) fn poll(&mut self, net: &mut Sockets, confirmation: Confirmation) {
         self.go_on_recalling(net);
-        self.uplink.guidance.poll(net, self.view.now);
+        self.uplink.guidance.poll(net, self.view);
         match &self.uplink.lease {
             Some(lease) if self.view.now >= lease.give_up_at && !lease.is_amid_frame(net, self.view.now) => {
                 self.reset_lease(net)
@@ -243,6 +245,7 @@ impl Following<'_> {
         self.uplink.lease.iter_mut().for_each(|link| link.has_given_lease = true);
         self.uplink.slow_answers_passed = 0;
         self.uplink.guidance.note_lease(self.view.now);
+        self.uplink.hearsay = Hearsay::default();
         self.ask_for_lease(net);
     }
 
@@ -263,6 +266,23 @@ impl Following<'_> {
 
     pub(crate) fn leave_lease_giver(&mut self, net: &mut Sockets) {
         if self.uplink.has_given_lease() {
+            self.reset_lease(net);
+        }
+    }
+
+    /// For peers, while the authority does not serve this relay.
+    pub(crate) fn to_show(&self) -> Option<pb::Shown> {
+        let checkpoint = self.uplink.hearsay.checkpoint().or(self.ledger.checkpoint());
+        let checkpoint = checkpoint.filter(|_| !self.uplink.has_given_lease())?;
+        Some(pb::Shown { signers: self.view.keys.signers_after(0), checkpoint: Some(checkpoint.clone()) })
+    }
+
+    /// A leader that has yet to give a lease is greeted again, with that checkpoint.
+    pub(crate) fn take_shown(&mut self, net: &mut Sockets, checkpoint: pb::Signed) {
+        if self.uplink.hearsay.take(self.view, self.ledger.checkpoint(), checkpoint)
+            && let Some(lease) = self.uplink.lease.as_ref().filter(|lease| !lease.has_given_lease)
+        {
+            self.uplink.leader_hint.get_or_insert(lease.leader.clone());
             self.reset_lease(net);
         }
     }
@@ -321,6 +341,8 @@ impl Following<'_> {
             signer: self.view.keys.complete_through(),
             oldest_signer: self.view.keys.oldest_signer(),
             placement_signature: self.held_placement().signature,
+            has_lost_data: self.ledger.has_lost_data(),
+            peers_checkpoint: self.uplink.hearsay.checkpoint().cloned(),
         }
     }
 

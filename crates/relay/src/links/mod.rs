@@ -5,6 +5,7 @@ mod challenges;
 mod feed;
 mod followed;
 mod guidance;
+mod hearsay;
 mod lease;
 mod peers;
 mod trust;

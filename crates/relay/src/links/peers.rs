@@ -93,7 +93,10 @@ impl Outbound {
         self.placement_epoch = epoch;
     }
 
-    fn ping(&mut self, net: &mut Sockets, now: BootTime) {
+    fn ping(&mut self, net: &mut Sockets, now: BootTime, shown: Option<&pb::Shown>) {
+        if let Some(shown) = shown {
+            self.ask(net, Request::Shown(shown.clone()));
+        }
         self.ask(net, Request::Ping(pb::Ping::default()));
         (self.pinged_at, self.awaits_pong, self.is_in_use) = (now, true, false);
     }
@@ -118,6 +121,8 @@ pub(crate) struct Peers {
     dialled: IdMap<LinkId, RelayId>,
     inbound: IdMap<LinkId, Inbound>,
     last_ready_at: BootTime,
+    /// What goes ahead of each ping.
+    shown: Option<pb::Shown>,
 }
 
 pub(crate) fn reply(net: &mut Sockets, link: ServerLink, reply: Reply) {
@@ -248,6 +253,10 @@ impl Peers {
         co_custodians.iter().for_each(|relay| self.all.entry(*relay).or_default().is_co_custodian = true);
     }
 
+    pub(crate) fn show(&mut self, shown: Option<pb::Shown>) {
+        self.shown = shown;
+    }
+
     pub(crate) fn keep_dialling(&mut self, relay: RelayId) {
         self.all.entry(relay).or_default();
     }
@@ -280,7 +289,7 @@ impl Peers {
                 usage: None,
                 has_skipped: true,
             });
-            link.ping(net, view.now);
+            link.ping(net, view.now, self.shown.as_ref());
         }
         peer.link.as_mut()
     }
@@ -293,8 +302,7 @@ impl Peers {
         key: PublicKey,
         effects: &mut Effects,
     ) {
-        let named = view.layout.members.iter().find(|(_, member)| member.key == key).map(|(relay, _)| *relay);
-        let Some(relay) = named.filter(|relay| view.gate.lease().is_some() && view.is_member(*relay)) else {
+        let Some(relay) = view.member_with(key).filter(|_| view.gate.lease().is_some()) else {
             return net.reset(link.id());
         };
         // Whatever is in flight from an earlier boot of that relay goes with its link.
@@ -356,7 +364,7 @@ impl Peers {
             let is_quiet = link.is_in_use && now - link.heard_at >= BUSY_PING_INTERVAL;
             let is_in_doubt = link.pings[0] >= link.pings[1] + SURPRISE;
             if !link.awaits_pong && (is_quiet || is_in_doubt || now - link.pinged_at >= PING_INTERVAL) {
-                link.ping(net, now);
+                link.ping(net, now, self.shown.as_ref());
             }
         }
         to_dial.into_iter().for_each(|relay| _ = self.reach(net, view, relay));

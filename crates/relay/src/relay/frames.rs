@@ -6,11 +6,12 @@ use postern_wire::pb::feed_request::Kind as FeedRequest;
 use postern_wire::pb::lease_reply::Kind as LeaseReply;
 use postern_wire::pb::peer_reply::Kind as PeerReply;
 use postern_wire::pb::peer_request::Kind as PeerRequest;
-use postern_wire::{DeviceId, GrantId, LinkId, Message, RelayId, Time, WireError, pb};
+use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, Time, WireError, pb};
 
 use super::Relay;
 use crate::fence::Sockets;
-use crate::links::Caller;
+use crate::links::{Caller, reply};
+use crate::route::ServerLink;
 use crate::work::steps_taken;
 
 impl Relay {
@@ -30,15 +31,45 @@ impl Relay {
             self.lease_reply(net, Message::decode(frame)?)
         } else if self.uplink.is_feed(link) {
             self.feed_reply(net, Message::decode(frame)?)
-        } else if let Some(key) = self.uplink.guidance.kept(link) {
-            if let Some(PeerRequest::Guidance(told)) = pb::PeerRequest::decode(frame)?.kind {
-                self.uplink.guidance.take(self.ledger.view(self.now), key, &told);
-                self.follow().reset(net, link);
-            }
-            Ok(())
+        } else if let Some((link, key)) = self.uplink.guidance.kept(link) {
+            self.request_before_lease(net, link, key, Message::decode(frame)?)
         } else {
             Ok(())
         }
+    }
+
+    /// A boot that has had no lease serves no peer, but helps to bring relays and the authority together.
+    fn request_before_lease(
+        &mut self,
+        net: &mut Sockets,
+        link: ServerLink,
+        key: PublicKey,
+        request: pb::PeerRequest,
+    ) -> Result<(), WireError> {
+        match request.kind {
+            Some(PeerRequest::Guidance(told)) => {
+                self.uplink.guidance.take(self.ledger.view(self.now), key, &told);
+                self.follow().reset(net, link.id());
+            }
+            Some(PeerRequest::Shown(shown)) if self.view().member_with(key).is_some() => {
+                self.take_shown(net, shown)?;
+                if let Some(own) = self.follow().to_show() {
+                    reply(net, link, PeerReply::Shown(own));
+                }
+                self.uplink.guidance.note_reply(link.id());
+            }
+            _ => self.uplink.guidance.end_if_idle(net, link.id()),
+        }
+        Ok(())
+    }
+
+    fn take_shown(&mut self, net: &mut Sockets, shown: pb::Shown) -> Result<(), WireError> {
+        let checkpoint = shown.checkpoint.ok_or(WireError::Malformed("shown"))?;
+        if checkpoint.signer > self.view().keys.complete_through() {
+            shown.signers.iter().try_for_each(|card| self.apply().take_signer(card))?;
+        }
+        self.follow().take_shown(net, checkpoint);
+        Ok(())
     }
 
     fn device_frame(
@@ -79,6 +110,7 @@ impl Relay {
                     self.uplink.guidance.take(view, member.key, &told);
                 }
             }
+            PeerRequest::Shown(shown) => self.take_shown(net, shown)?,
             PeerRequest::Forward(forward) => self.forwarded(net, caller, forward)?,
             PeerRequest::Copy(copy) => self.accept().take_copy(net, caller, copy)?,
             PeerRequest::Chunk(chunk) => self.accept().take_chunk_copy(&chunk)?,
@@ -124,8 +156,8 @@ impl Relay {
         peer: RelayId,
         reply: pb::PeerReply,
     ) -> Result<(), WireError> {
-        // A peer that says only this serves nobody.
-        if !matches!(reply.kind, Some(PeerReply::Lost(_))) {
+        // A peer that says only these serves nobody.
+        if !matches!(reply.kind, Some(PeerReply::Lost(_) | PeerReply::Shown(_))) {
             self.peers.heard(self.now, peer);
         }
         let Some(reply) = reply.kind else { return Ok(()) };
@@ -139,6 +171,7 @@ impl Relay {
             PeerReply::Lost(epoch) => {
                 self.peers.guide(net, self.ledger.view(self.now), &self.custody, peer, epoch)
             }
+            PeerReply::Shown(shown) => self.take_shown(net, shown)?,
             PeerReply::Retirement(told) => self.apply().take_retirement(net, &told)?,
         }
         Ok(())

@@ -111,6 +111,7 @@ impl Relay {
             relay.failure =
                 Some(format!("the store was written by a newer release, or for another network: {error}"));
         } else {
+            relay.apply().recall_loss(recovered.found);
             relay.repair().take_up_replicas();
             relay.repair().recall_milestone(recovered.found);
             relay.record().summon_again(recovered.found.damaged > 0);
@@ -210,6 +211,8 @@ impl Relay {
     fn tick(&mut self, net: &mut Sockets) {
         self.next_tick = self.now + TICK;
         self.sync_wait.follow(self.custody.store(), self.now);
+        let shown = self.follow().to_show();
+        self.peers.show(shown);
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);
@@ -301,7 +304,8 @@ impl Node for Relay {
             }
             (Service::Peer, _) if self.peers.dialled(link).is_some() => {}
             (Service::Peer, Some(link))
-                if self.ledger.booted_by().is_none() && self.uplink.guidance.is_lost(now) =>
+                if self.ledger.booted_by().is_none()
+                    && (self.uplink.guidance.is_lost(now) || self.view().member_with(peer).is_some()) =>
             {
                 self.uplink.guidance.ask_and_keep(net, self.ledger.view(now), link, peer)
             }
@@ -355,6 +359,9 @@ impl Node for Relay {
         }
         let is_freeing = self.custody.mail_mut().go_on_freeing(self.evidence.testifier().counting());
         let confirmation = self.ledger.confirmation(self.custody.store().durable());
+        if confirmation.saved.checkpoint > 0 {
+            self.custody.forget_loss();
+        }
         self.follow().poll(net, confirmation);
         self.uplink.fill_feed(net, |bytes_max| self.evidence.testifier().giving.next_frame(bytes_max));
         let mut accepting = self.accept();

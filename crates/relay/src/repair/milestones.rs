@@ -3,7 +3,7 @@
 //!
 //! If only the process was restarted, the store's witness shows that the disk has lost nothing since the note. All mail
 //! can then be put in order. The witness knows only this host, so it makes no relay whole either. If it shows
-//! that the disk is an old one, the note is written again to say so, since the witness will not.
+//! that the disk is an old one, the note is written again to say so, since the witness ends with the boot.
 
 use std::time::Duration;
 

@@ -18,7 +18,7 @@ use super::cached_reads::CachedReads;
 use super::gauge::Gauge;
 use super::lanes::{JobQueue, Next};
 use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume, WitnessFile};
-use crate::{Mark, OpenError};
+use crate::{Mark, OpenError, Recalled};
 
 const THREADS: [(Lane, &str, usize); 5] = [
     (Lane::Commit, "store-commit", 1),
@@ -178,7 +178,7 @@ impl Shared {
 }
 
 impl Disk for FileDisk {
-    fn recall_mark(&mut self) -> Option<Mark> {
+    fn recall_mark(&mut self) -> Option<Recalled> {
         self.witness.as_ref()?.read(BootTime::now())
     }
 

@@ -8,7 +8,7 @@ use postern_wire::Entropy;
 
 use super::volatile::Folder;
 use super::{Completion, Disk, FileName, JobError, Lane, Op, Volume};
-use crate::Mark;
+use crate::{Mark, Recalled};
 
 /// Clones are handles on one disk: give one to the store, and keep one to inject faults.
 /// Jobs complete at the store's next poll, unless the disk is stalled.
@@ -190,8 +190,8 @@ impl State {
 }
 
 impl Disk for MemoryDisk {
-    fn recall_mark(&mut self) -> Option<Mark> {
-        self.state().mark
+    fn recall_mark(&mut self) -> Option<Recalled> {
+        self.state().mark.map(|mark| Recalled { mark, is_fresh: true })
     }
 
     fn leave_mark(&mut self, mark: Option<Mark>) {

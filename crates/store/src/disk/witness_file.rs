@@ -10,7 +10,7 @@ use bytes::Buf;
 use postern_wire::BootTime;
 use rustix::fs::OFlags;
 
-use crate::{Mark, SegmentId};
+use crate::{Mark, Recalled, SegmentId};
 
 const PREFIX: &str = "postern-witness-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -44,13 +44,13 @@ impl WitnessFile {
         Ok(Self { path, file, boot })
     }
 
-    pub(super) fn read(&self, now: BootTime) -> Option<Mark> {
+    pub(super) fn read(&self, now: BootTime) -> Option<Recalled> {
         let mut bytes = vec![0; MARK_BYTES + self.boot.len()];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
         let mut fields = bytes.strip_suffix(&*self.boot)?;
         let [written_at, segment, salt, end, records] = std::array::from_fn(|_| fields.get_u64());
         let mark = Mark { segment: SegmentId(segment.try_into().ok()?), salt, end, records };
-        (now.0.checked_sub(Duration::from_millis(written_at))? <= MARK_LIFE).then_some(mark)
+        Some(Recalled { mark, is_fresh: now.0.checked_sub(Duration::from_millis(written_at))? <= MARK_LIFE })
     }
 
     pub(super) fn write(&self, mark: Option<Mark>, now: BootTime) {
@@ -102,14 +102,15 @@ fn only_a_file_that_is_old_and_has_no_owner_is_litter() {
 }
 
 #[test]
-fn a_mark_is_recalled_for_a_minute_of_the_same_boot_unless_it_is_taken_back() {
+fn a_mark_is_recalled_in_the_same_boot_and_fresh_for_a_minute_unless_it_is_taken_back() {
     let folder = tempfile::tempdir().unwrap();
     let open = || WitnessFile::open(folder.path(), "north").unwrap();
     let at = |seconds| BootTime(Duration::from_secs(seconds));
     let mark = Some(Mark { segment: SegmentId(3), salt: 4, end: 5, records: 6 });
     assert_eq!(open().read(at(100)), None);
     open().write(mark, at(100));
-    assert_eq!([99, 100, 160, 161].map(|now| open().read(at(now))), [None, mark, mark, None]);
+    let [fresh, stale] = [true, false].map(|is_fresh| mark.map(|mark| Recalled { mark, is_fresh }));
+    assert_eq!([99, 100, 160, 161].map(|now| open().read(at(now))), [None, fresh, fresh, stale]);
     assert_eq!(WitnessFile { boot: vec![b'0'; open().boot.len()], ..open() }.read(at(100)), None);
     open().write(None, at(100));
     assert_eq!(open().read(at(100)), None);

@@ -57,8 +57,11 @@ pub(super) fn roll_back(world: &mut World) -> bool {
     let copy = world.dice.index(copies);
     strike_after(world, delay, move |world| {
         let old = world.relay(host).old_disks[copy].clone();
-        if may_roll_back(world, Rollback::Relay) {
-            lose(world, host, "ROLL BACK", |disk| disk.roll_back(&old));
+        let finds_out = world.relay(host).would_find_behind(&old);
+        if (finds_out || may_roll_back(world, Rollback::Relay))
+            && lose(world, host, "ROLL BACK", |disk| disk.roll_back(&old))
+        {
+            world.relay(host).needs_witness = finds_out;
         }
     });
     true

@@ -107,8 +107,8 @@ impl World {
         tracing::info!("POWER OFF {}", self.hosts[host].name);
         self.net.power_off(host);
         self.drop_logic(host);
-        if let Role::Relay(relay) = &self.hosts[host].role {
-            relay.disk.lose_power();
+        if let Role::Relay(relay) = &mut self.hosts[host].role {
+            relay.lose_power();
         }
     }
 

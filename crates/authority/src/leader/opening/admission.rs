@@ -247,9 +247,10 @@ impl Admitting<'_> {
         let (state, ring) = (turn.state, turn.state.keys.ring());
         if applicant.sent_signers == 0 && state.restore.is_closed {
             turn.net.trust(link);
+            let has_checkpoint = self.opening.hearing.note_checkpoint(state, &applicant.hello);
             self.opening
                 .restoring
-                .introduce(applicant.relay, self.opening.hearing.note_checkpoint(state, &applicant.hello));
+                .introduce(applicant.relay, has_checkpoint && !applicant.hello.has_lost_data);
             turn.wake_at(turn.now);
         }
         if applicant.sent_signers < ring.signer_count()

@@ -62,20 +62,25 @@ pub(super) fn proves_log_old(
     answer: pb::Recalled,
 ) -> bool {
     let checkpoint = checkpoint_in(hello, ring).unwrap_or_default();
-    let signer =
-        hello.checkpoint.as_ref().filter(|_| checkpoint.number > 0).map_or(0, |signed| signed.signer);
     let mark = hello.mark.as_ref().and_then(|signed| ring.open::<pb::Mark>(signed).ok()).unwrap_or_default();
     let pb::Directory { cards, grants, .. } = answer.directory.unwrap_or_default();
     let card: pb::DeviceCard = cards.first().and_then(|signed| ring.open(signed).ok()).unwrap_or_default();
     let grant: pb::Grant = grants.first().and_then(|signed| ring.open(signed).ok()).unwrap_or_default();
     let mut revocations = proven_revocations(ring, &[&checkpoint], answer.revocations).into_iter();
-    checkpoint.number > state.lead.checkpoint
-        || checkpoint.rank > state.rank
-        || signer > state.keys.epoch()
+    [&hello.checkpoint, &hello.peers_checkpoint]
+        .into_iter()
+        .flatten()
+        .any(|it| is_beyond_log(state, ring, it))
         || [checkpoint.directory, mark.number, card.number, grant.number]
             .into_iter()
             .any(|it| is_lost(state, it))
         || revocations.any(|(request, _)| state.revocations.number_of(request).is_none())
+}
+
+fn is_beyond_log(state: &State, ring: &KeyRing, signed: &pb::Signed) -> bool {
+    open_checkpoint(signed, ring).is_ok_and(|seen| {
+        seen.number > state.lead.checkpoint || seen.rank > state.rank || signed.signer > state.keys.epoch()
+    })
 }
 
 /// The signing keys and the retirement that a relay knows of and the log does not.
@@ -137,7 +142,11 @@ pub(super) fn audit_retirement(turn: &Turn, by: &str, oldest_signer: u32) -> Cha
 }
 
 pub(super) fn checkpoint_in(hello: &pb::RelayHello, ring: &KeyRing) -> Result<pb::Checkpoint, WireError> {
-    let seen: pb::Checkpoint = ring.open(hello.checkpoint.as_ref().ok_or(WireError::Malformed("hello"))?)?;
+    open_checkpoint(hello.checkpoint.as_ref().ok_or(WireError::Malformed("hello"))?, ring)
+}
+
+fn open_checkpoint(signed: &pb::Signed, ring: &KeyRing) -> Result<pb::Checkpoint, WireError> {
+    let seen: pb::Checkpoint = ring.open(signed)?;
     // A rank is an earlier checkpoint's number. If the log took a higher one from a thief, no leader could earn its own.
     Ok(pb::Checkpoint { rank: seen.rank.min(seen.number), ..seen })
 }

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use postern_wire::{KeyRing, RelayId, Time, TimeBounds, WireError, pb};
+use postern_wire::{BootTime, KeyRing, RelayId, Time, TimeBounds, WireError, pb};
 
+use super::RELAYS_EXPECTED;
 use super::evidence::{self, checkpoint_in};
 use crate::genesis::Past;
 use crate::leader::proposer::{Proposer, Ticket};
@@ -17,8 +18,12 @@ const DIRECTORY_NUMBERS_A_MILLISECOND: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct Hearing {
-    /// Whether each is a witness: a relay with an empty disk is none until it has had a checkpoint.
+    /// Whether each is a witness: a relay whose disk is empty, or known to be old, is none until it has had a checkpoint.
     heard: BTreeMap<RelayId, bool>,
+    /// Whether each is a witness that has had a lease since it started. Another's disk may be old, unknown to itself.
+    sure: BTreeMap<RelayId, bool>,
+    /// Set when half of the relays are heard.
+    stragglers_due: Option<BootTime>,
     /// The latest that any relay has seen, for each key's epoch.
     checkpoints: BTreeMap<u32, pb::Checkpoint>,
     /// The highest rank of any checkpoint, for each key's epoch.
@@ -96,7 +101,7 @@ impl Hearing {
         ring
     }
 
-    /// Returns whether the relay is a witness.
+    /// Returns whether the relay has had one.
     pub(super) fn note_checkpoint(&mut self, state: &State, hello: &pb::RelayHello) -> bool {
         let signer = hello.checkpoint.as_ref().map_or(0, |signed| signed.signer);
         match checkpoint_in(hello, &self.believed(state)) {
@@ -114,11 +119,25 @@ impl Hearing {
         true
     }
 
-    /// The relay has told all that it knows. Returns whether it is a witness.
+    /// The relay has told all that it knows. Returns whether it has had a checkpoint.
     pub(super) fn hear(&mut self, state: &State, relay: RelayId, hello: &pb::RelayHello) -> bool {
-        let is_witness = self.note_checkpoint(state, hello);
+        let has_checkpoint = self.note_checkpoint(state, hello);
+        let is_witness = has_checkpoint && !hello.has_lost_data;
         *self.heard.entry(relay).or_default() |= is_witness;
-        is_witness
+        *self.sure.entry(relay).or_default() |= is_witness && hello.booted_by > 0;
+        has_checkpoint
+    }
+
+    /// Call it once half of the relays are heard. If that half counts a relay that may have been rolled back along
+    /// with the log, the others get the time to speak, or to have their peers speak for them. To wait for good would
+    /// leave the network down after every power cut from which one relay does not return.
+    pub(super) fn awaits_stragglers(&mut self, turn: &mut Turn) -> bool {
+        let due = *self.stragglers_due.get_or_insert(turn.now + RELAYS_EXPECTED);
+        let must_wait = turn.now < due && turn.state.roster.short_of_hearing(&self.sure) > 0;
+        if must_wait {
+            turn.wake_at(due);
+        }
+        must_wait
     }
 
     pub(super) fn has_heard(&self, relay: RelayId) -> bool {

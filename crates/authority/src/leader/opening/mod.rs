@@ -29,6 +29,8 @@ pub(super) use restore::lacks_key;
 pub(super) const UNFOUNDED: &str = "the authority knows no relay, and changes nothing until it does; if this \
     network has ever had relays, start them, and only if it is new, run `postern authority found --root-key FILE`";
 
+/// Relays that are in reach have found the leader by then.
+const RELAYS_EXPECTED: Duration = Duration::from_secs(3);
 /// Numbers that go on from this long after the last known time pass those that only unheard relays have seen.
 const UNSEEN_MAX: Duration = Duration::from_secs(60);
 
@@ -140,7 +142,11 @@ impl Opening {
         if !has_heard {
             return timekeeping.call_off_search();
         } else if timekeeping.clock().is_none() {
-            if let Some(clock) = timekeeping.search(turn, self.hearing.last_time(state)) {
+            let clock = timekeeping.search(turn, self.hearing.last_time(state));
+            let is_in_doubt = !is_closed && !was_informed && self.hearing.awaits_stragglers(turn);
+            if is_in_doubt && clock.is_none_or(|clock| !have_run_through(turn, clock.at(turn.now))) {
+                timekeeping.call_off_search();
+            } else if let Some(clock) = clock {
                 self.set_clock(turn, log, timekeeping, clock);
             } else if timekeeping.is_unknown() && !was_informed {
                 self.go_on_without_time(turn, log);
@@ -233,12 +239,16 @@ impl Wait<'_> {
     }
 }
 
-/// The change that records an outage, unless most nodes have run since the log's last checkpoint. One of those
-/// would have any entry that was committed since. A closed log records what it has lost when it opens.
+/// Whether most nodes have run since the log's last checkpoint. One of those would have any entry that was committed since.
+fn have_run_through(turn: &Turn, time: TimeBounds) -> bool {
+    let running = turn.nodes.running_for(time.late - turn.state.lead.time.early, turn.now);
+    running > turn.members.unwrap_or(&turn.state.roster.authorities).len() / 2
+}
+
+/// The change that records an outage, if there was one. A closed log records what it has lost when it opens.
 fn outage(turn: &Turn, time: TimeBounds) -> Option<Change> {
     let State { lead, roster, restore, .. } = turn.state;
-    let ran_through = turn.nodes.running_for(time.late - lead.time.early, turn.now);
-    let is_unbroken = ran_through > turn.members.unwrap_or(&roster.authorities).len() / 2;
     let is_in_use = lead.has_leased && roster.placed.is_some();
-    (is_in_use && !restore.is_closed && !is_unbroken).then_some(Change::Outage { until: time.late })
+    (is_in_use && !restore.is_closed && !have_run_through(turn, time))
+        .then_some(Change::Outage { until: time.late })
 }

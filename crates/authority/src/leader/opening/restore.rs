@@ -17,6 +17,7 @@ use std::time::Duration;
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, DeviceId, Hash, Message, Partition, RelayId, RequestId, Signable, Time, pb};
 
+use super::RELAYS_EXPECTED;
 use super::evidence::{self, checkpoint_in};
 use super::hearing::{Hearing, believed_by_log};
 use super::papers::Papers;
@@ -27,8 +28,6 @@ use crate::state::{Change, State, closes, commit_card_id, describe, relay_id};
 
 /// A log that knows no relay waits this long before it believes one, since others may know that its key is retired.
 const PLACEMENT_DOUBT: Duration = Duration::from_secs(2);
-/// Relays that are in reach have found the leader by then.
-const RELAYS_EXPECTED: Duration = Duration::from_secs(3);
 
 /// How late a checkpoint is. The fields are in the order in which they count.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -163,7 +163,7 @@ fn neither_an_election_with_a_zone_down_nor_a_wiped_relay_nor_a_bare_number_clos
     rig.relays[0].wipe();
     rig.relays[1].cursors.values_mut().for_each(|number| *number = u64::MAX - 1);
     rig.relays[1].restart();
-    rig.take_over(Some(&rig.backup()));
+    rig.elect();
     rig.run(seconds(1));
     assert!([0, 1, 3, 4].into_iter().all(|relay| is_leased(&rig, relay)) && !rig.has_problem("restoring"));
 }

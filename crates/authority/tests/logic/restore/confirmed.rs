@@ -5,7 +5,7 @@ use postern_wire::*;
 
 use super::network;
 use crate::requests::{DAY_MS, ask, device, device_rows, enrolment, grant_rows};
-use crate::rig::{Rig, seconds};
+use crate::rig::{Rig, STRAGGLERS_WAIT, seconds};
 
 fn custodians(rig: &Rig, device: DeviceId) -> Vec<usize> {
     (0..rig.relays.len()).filter(|at| rig.relays[*at].cards.contains_key(&device)).collect()
@@ -179,6 +179,6 @@ fn no_number_is_given_twice_once_wall_clocks_have_been_ahead() {
     rig.take_over(Some(&backup));
     rig.relays.iter_mut().for_each(|relay| relay.restart());
     silence(&mut rig, &[2]);
-    rig.run(seconds(3));
+    rig.run(STRAGGLERS_WAIT + seconds(3));
     assert!(highest(&rig, 0) > lost, "a phone that has had {lost} would pass over the next changes");
 }

@@ -7,7 +7,7 @@ use super::confirmed::silence;
 use super::network;
 use crate::relay::Relay;
 use crate::requests::{ask, device};
-use crate::rig::{Rig, seconds};
+use crate::rig::{Rig, STRAGGLERS_WAIT, seconds};
 
 fn restrict(rig: &mut Rig, action: Action, name: &str) {
     let restrict = rig.restriction(action, vec![device(name)]);
@@ -21,7 +21,7 @@ fn boot(rig: &mut Rig, folder: &[u8], skew_ms: i64, silent: usize) {
     rig.relays.iter_mut().for_each(Relay::restart);
     silence(rig, &[silent]);
     rig.take_over(Some(folder));
-    rig.run(seconds(2));
+    rig.run(STRAGGLERS_WAIT + seconds(2));
 }
 
 /// Only the last relay, which is away, has met a leader whose numbers were half an hour ahead. It has `b` as number 1.
