@@ -379,3 +379,37 @@ def test_a_file_cut_just_before_a_new_leavers_last_day_keeps_her_out(net, contro
     (net.root / "cut.csv").write_text("\n".join(staff) + ("2020-01-31" if control else ""))
     synced = net.op("device", "sync", "cut.csv", "--yes", must=control)
     assert synced.code or synced.last["leavers"] == 1
+
+
+@bug("roster-19")
+def test_a_last_day_with_a_short_year_in_front_keeps_no_leaver(net, control):
+    # The last 31st, which passes for a year to come.
+    days = (time.time() - ago * 86400 for ago in range(3, 70))
+    day = next(it for it in days if time.gmtime(it).tm_mday == 31)
+    assert not cells_that_keep_a_leaver(net, "Termination Date", "", [utc(day, "%F" if control else "%y-%m-%d")])
+
+
+@bug("roster-20")
+def test_a_name_behind_a_code_fence_is_revoked_or_stops_the_command(net, control):
+    net.pair("hq", "ana")
+    net.add("ben")
+    net.send("hq", "ana", "last night's orders")
+    lines = ["```", "ana", "ben", "```"] if control else ["```ana", "ben", "```"]
+    done = net.op("revoke", "--file", net.sheet("lost.txt", *lines), "--yes", must=control)
+    assert done.code or not net.recv("ana", "5s").texts
+
+
+@bug("roster-21")
+def test_an_everyday_word_in_a_heading_keeps_no_leaver(net, control):
+    assert not cells_that_keep_a_leaver(net, "Enabled" if control else "Login Enabled", "TRUE", ["FALSE"])
+
+
+@bug("roster-22")
+def test_a_row_that_says_revoked_renews_no_grant(net, control):
+    net.pair("hq", "ana")
+    net.pair("ben", "cat")
+    net.send("hq", "ana", "order")
+    rows = ["ben,cat,30d,Active", *([] if control else ["hq,ana,30d,Revoked"])]
+    sheet = net.sheet("grants.csv", "from,to,valid_for,status", *rows)
+    done = net.op("grant", "sync", sheet, "--yes", "--max-ended", "1", must=control)
+    assert done.code or not net.recv("ana", "5s").texts

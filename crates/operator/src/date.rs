@@ -12,6 +12,8 @@ use jiff::tz::{Offset, TimeZone};
 pub enum DateOrder {
     DayFirst,
     MonthFirst,
+    /// Only ever the operator's choice.
+    YearFirst,
 }
 
 impl FromStr for DateOrder {
@@ -21,7 +23,8 @@ impl FromStr for DateOrder {
         match text {
             "dmy" => Ok(Self::DayFirst),
             "mdy" => Ok(Self::MonthFirst),
-            _ => Err("the order is dmy or mdy"),
+            "ymd" => Ok(Self::YearFirst),
+            _ => Err("the order is dmy, mdy or ymd"),
         }
     }
 }
@@ -40,13 +43,14 @@ impl DateOrder {
 /// The orders of a file's dates: the operator's, or else those that the dates show. A spreadsheet rewrites the dates
 /// that it understands and leaves the others, so those with dots say nothing about the rest.
 pub(crate) struct DateOrders {
+    given: Option<DateOrder>,
     dotted: Option<DateOrder>,
     other: Option<DateOrder>,
 }
 
 impl DateOrders {
     pub(crate) fn new(given: Option<DateOrder>) -> Self {
-        Self { dotted: given, other: given }
+        Self { given, dotted: given, other: given }
     }
 
     pub(crate) fn learn(&mut self, text: &str) {
@@ -57,6 +61,43 @@ impl DateOrders {
     pub(crate) fn of(&self, text: &str) -> Option<DateOrder> {
         if is_dotted(text) { self.dotted } else { self.other }
     }
+
+    /// The orders to try on a date for which the choice may not matter.
+    pub(crate) fn possible(&self) -> [DateOrder; 2] {
+        match self.given {
+            Some(DateOrder::YearFirst) => [DateOrder::YearFirst; 2],
+            _ => [DateOrder::DayFirst, DateOrder::MonthFirst],
+        }
+    }
+
+    /// Refuses dates such as `26-12-31` that may have the year in front, with the line of one for which it matters.
+    ///
+    /// Nearly every `31/12/26` could be read so too. But years lie near the present, and days anywhere up to 31.
+    pub(crate) fn check_short_years<'a>(
+        &self,
+        dates: impl IntoIterator<Item = (u64, &'a str)>,
+        now: Timestamp,
+    ) -> Result<(), (u64, String)> {
+        let (mut lean, mut doubt) = (0, None);
+        for (line, text) in dates.into_iter().filter(|_| self.given.is_none()) {
+            let Ok(usual) = parse_date(text, self.of(text).or(Some(DateOrder::DayFirst))) else { continue };
+            let Some(year_first) = read(text, DateOrder::YearFirst) else { return Ok(()) };
+            let distance = |day: Timestamp| day.duration_since(now).as_hours().abs();
+            lean += distance(usual) - distance(year_first);
+            if usual != year_first && usual.max(year_first) > now {
+                doubt.get_or_insert((line, text, usual, year_first));
+            }
+        }
+        let Some((line, text, usual, year_first)) = doubt.filter(|_| lean > 0) else { return Ok(()) };
+        let [usual, year_first] = [usual, year_first].map(|day| day.strftime("%-d %B %Y"));
+        Err((line, format!("{text:?} could be {year_first} or {usual}: write the year in full")))
+    }
+}
+
+/// A date that stands alone, as on the command line.
+pub fn parse_lone_date(text: &str) -> Result<Timestamp, String> {
+    DateOrders::new(None).check_short_years([(0, text)], Timestamp::now()).map_err(|(_, doubt)| doubt)?;
+    parse_date(text, None)
 }
 
 fn is_dotted(text: &str) -> bool {
@@ -156,6 +197,7 @@ fn read_day(text: &str, order: DateOrder) -> Option<Date> {
     let (year, month, day) = match (named_month, &numbers[..]) {
         (Some(month), &[year @ (1000..), day]) | (Some(month), &[day, year]) => (year, month, day),
         (None, &[year @ (1000..), month, day]) => (year, month, day),
+        (None, &[year, month, day]) if order == DateOrder::YearFirst => (year, month, day),
         (None, &[day, month, year]) if order == DateOrder::DayFirst => (year, month, day),
         (None, &[month, day, year]) => (year, month, day),
         _ => return None,

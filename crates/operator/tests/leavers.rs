@@ -1,5 +1,6 @@
 //! Only what is understood means "stays", and every row of a file is accounted for.
 
+use postern_operator::DateOrder;
 use postern_operator::sheet::{Field, Problems, Reading, Target, read_grants, read_list, read_roster};
 
 fn today() -> Reading<'static> {
@@ -144,14 +145,14 @@ fn a_list_hands_back_what_may_be_a_name_in_a_cell_that_is_not_read() {
 #[test]
 fn rows_above_the_header_are_refused_and_titles_and_tags_are_not() {
     stops(staying("ana,blue\ndevice,mission\nhq,red\n", &today()), 1, "above the header");
-    stops(read_grants(b"a,b,30d\nfrom,to,valid_for\nhq,a,30d\n", None), 1, "above the header");
+    stops(read_grants(b"a,b,30d\nfrom,to,valid_for\nhq,a,30d\n", None, today().now), 1, "above the header");
     let titled = "Roster, March\nAs of,2027-03-01\nname,team\n#contact+name,#org\nhq,red\n";
     assert_eq!(staying(titled, &today()).unwrap(), ["hq"]);
     assert_eq!(
         staying("Run by,Jo,\nname,team,id\nhq,red,E1\n#van,#red,E2\n", &today()).unwrap(),
         ["hq", "#van"]
     );
-    stops(read_grants(b"from,to,valid_until\na,b,31/12/99\n", None), 2, "in full");
+    stops(read_grants(b"from,to,valid_until\na,b,31/12/99\n", None, today().now), 2, "in full");
 }
 
 #[test]
@@ -289,4 +290,76 @@ fn a_file_tells_which_columns_have_a_word_on_leavers() {
         let rows = read_roster(file(headings, a, b).as_bytes(), &today()).unwrap().rows;
         assert_eq!(Vec::from_iter(rows.iter().map(|it| it.device.columns.len())), counts, "{headings}: {b}");
     }
+}
+
+#[test]
+fn a_short_year_in_front_is_never_taken_for_the_day() {
+    let year_first = Reading { date_order: Some(DateOrder::YearFirst), ..today() };
+    for day in ["26-12-31", "26/12/31", "26.12.31", "27-02-28"] {
+        stops(staying(&file("End date", "", day), &today()), 3, "--date-order ymd");
+        assert_eq!(staying(&file("End date", "27-04-01", day), &year_first).unwrap(), ["a"], "{day}");
+    }
+    for (a, b) in
+        [("21/03/27", "26/12/25"), ("28/03/27", "05/03/19"), ("", "26/12/25"), ("3/28/29", "1/5/27")]
+    {
+        assert_eq!(staying(&file("End date", a, b), &today()).unwrap(), ["a"], "{a} and {b}");
+    }
+    stops(read_grants(b"from,to,until\na,b,27-05-31\n", None, today().now), 2, "31 May 2027");
+}
+
+#[test]
+fn an_everyday_word_excuses_no_column_that_speaks_of_standing() {
+    for (heading, a, b) in [
+        ("Term Effective Date", "", "2026-12-01"),
+        ("Last Date of Service", "", "2026-12-01"),
+        ("Effective To", "", "2026-12-01"),
+        ("Final Pay Date", "", "2026-12-01"),
+        ("Date de fin de service", "", "2026-12-01"),
+        ("Active Volunteer", "Yes", "No"),
+        ("Still with company", "Yes", "No"),
+        ("In Service", "Yes", "No"),
+        ("Sign-in allowed", "Yes", "No"),
+        ("Login Enabled", "TRUE", "FALSE"),
+        ("Job State", "Active", "Left"),
+        ("Job Title", "Medic", "Medic (Terminated)"),
+    ] {
+        let problems = staying(&file(heading, a, b), &today()).expect_err(heading);
+        assert!(problems.to_string().contains("--column unread="), "{problems}");
+    }
+}
+
+#[test]
+fn a_name_behind_a_code_fence_is_not_passed_over() {
+    let count = |list: &str| read_list(list.as_bytes()).unwrap().rows.len();
+    assert_eq!(count("```ana\nben\n```\n"), 2);
+    assert_eq!(count("```ana```\nben\n"), 2);
+    assert_eq!(count("```text\nben\n```\n"), 1);
+}
+
+#[test]
+fn a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run() {
+    let read = |heading: &str, a: &str, b: &str| {
+        let file = format!("from,to,valid_for,{heading}\nhq,a,30d,{a}\nhq,b,30d,{b}\n");
+        read_grants(file.as_bytes(), None, today().now)
+    };
+    for (heading, in_force, other) in [
+        ("Status", "Active", "Revoked"),
+        ("Approval State", "Approved", "Pending"),
+        ("Enabled", "TRUE", "FALSE"),
+        ("Revoked on", "", "2027-01-02"),
+        ("Valid from", "2027-03-10", "2036-06-01"),
+    ] {
+        stops(read(heading, in_force, other), 3, "delete the row");
+        assert_eq!(read(heading, in_force, in_force).unwrap().rows.len(), 2, "{heading}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "she stays")]
+fn a_lone_old_date_with_a_short_year_in_front_keeps_no_leaver_in_the_open_bug_roster_23() {
+    assert_ne!(
+        staying(&file("End date", "", "24-03-28"), &today()),
+        Ok(vec!["a".into(), "b".into()]),
+        "she stays"
+    );
 }

@@ -1,7 +1,7 @@
 //! A file as people save it gives the clean file's result, or a message with the line and the cause.
 
 use postern_operator::sheet::{
-    DeviceRow, Problems, Reading, Target, Validity, as_text, read_grants, read_list, read_roster,
+    DeviceRow, Grants, Problems, Reading, Target, Validity, as_text, read_list, read_roster,
 };
 use postern_operator::{DateOrder, authority_time};
 
@@ -122,4 +122,8 @@ fn names_written_for_a_spreadsheet_come_back_the_same() {
         assert!(!as_text(name).starts_with(['=', '+', '-', '@']));
         assert_eq!(roster(format!("device,mission\n{},m", as_text(name)).as_bytes())[0][0], name);
     }
+}
+
+fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Grants, Problems> {
+    postern_operator::sheet::read_grants(bytes, order, "2027-01-07T12:00Z".parse().unwrap())
 }

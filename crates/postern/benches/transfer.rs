@@ -255,9 +255,13 @@ fn snapshot() -> Value {
     let edges = (0..40_000)
         .flat_map(|from| (1..=125).map(move |step| (from, from / 200 * 200 + (from + step) % 200)));
     let file: String = edges.map(|(from, to)| format!("d{from},d{to},30d\n")).collect();
-    let rows = postern_operator::sheet::read_grants(format!("from,to,valid_for\n{file}").as_bytes(), None)
-        .unwrap()
-        .rows;
+    let rows = postern_operator::sheet::read_grants(
+        format!("from,to,valid_for\n{file}").as_bytes(),
+        None,
+        jiff::Timestamp::now(),
+    )
+    .unwrap()
+    .rows;
     let import = watching_checkpoints(&cluster, || {
         admin.ask::<GrantsAdded>(Request::AddGrants(AddGrants { rows, ..Default::default() })).unwrap();
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use postern_operator::{authority_time, millis, parse_date, parse_duration};
+use postern_operator::{authority_time, millis, parse_duration, parse_lone_date};
 use postern_wire::Time;
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 
@@ -40,7 +40,7 @@ pub(crate) fn duration_ms(text: &str) -> Result<u64, String> {
 }
 
 pub(crate) fn moment(text: &str) -> Result<Time, String> {
-    parse_date(text, None).map(authority_time)
+    parse_lone_date(text).map(authority_time)
 }
 
 /// A date, `now`, or a length such as `12h` for that long ago.

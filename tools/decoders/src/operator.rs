@@ -46,7 +46,7 @@ pub(crate) mod sheet {
                     rows.iter().all(|row| !row.name.is_empty() && row.mission.is_empty() == row.has_left)
                 );
             });
-        let grants = read_grants(data, None).map(|it| it.rows).inspect(|rows| {
+        let grants = read_grants(data, None, Default::default()).map(|it| it.rows).inspect(|rows| {
             assert!(rows.iter().all(|row| !row.from.is_empty() && !row.to.is_empty()));
         });
         let problems = [devices.err(), grants.err(), read_list(data).err()];

@@ -1,5 +1,6 @@
 //! Rosters, grants and revocation lists, as spreadsheets and people save them.
 
+mod grant_conditions;
 mod list;
 mod problems;
 mod quotes;
@@ -10,9 +11,11 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::hash::Hash;
 
+use jiff::Timestamp;
 pub use postern_admin::{DeviceRow, GrantRow, RosterRow, Target, Validity};
 use postern_names::lowercase;
 
+use self::grant_conditions::Conditions;
 pub use self::list::{List, PassedOver, Title, read_list};
 pub use self::problems::Problems;
 pub use self::roster::{Field, Reading, Roster, read_roster};
@@ -53,17 +56,18 @@ pub struct Grants {
 /// Reads the columns `from`, `to`, and `valid_for` or `valid_until`. A repeated row counts once.
 ///
 /// Without `order`, a date that can be read in only one order settles it for the whole file.
-pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Grants, Problems> {
+pub fn read_grants(bytes: &[u8], order: Option<DateOrder>, now: Timestamp) -> Result<Grants, Problems> {
     let text = Text::decode(bytes)?;
     let layout = text
         .find_header([FROM, TO, VALID_FOR, VALID_UNTIL], |[from, to, span, end]| from && to && (span || end))?
         .ok_or_else(|| text.missing_header(&[FROM, TO, &[VALID_FOR, VALID_UNTIL].concat()]))?;
     let mut orders = DateOrders::new(order);
     if layout.has(3) {
-        text.read_rows(&layout, |_, [.., end]| {
+        let ends = text.read_rows(&layout, |line, [.., end]| {
             orders.learn(end);
-            Ok(())
+            Ok((line, end.to_owned()))
         })?;
+        check_short_years(&orders, &ends, now)?;
     }
     // A large file repeats a few values, and each is read once.
     let mut spans = HashMap::new();
@@ -78,7 +82,9 @@ pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Grants, Pro
             [DateOrder::DayFirst, DateOrder::MonthFirst].map(|it| parse_date(end, Some(it)).is_ok());
         !from.is_empty() && !to.is_empty() && (read_span(span).is_ok() || is_date.contains(&true))
     })?;
-    let rows = text.read_rows(&layout, |line, [from, to, span, end]| {
+    let conditions = Conditions::new(&layout);
+    let rows = text.read_whole_rows(&layout, |line, [from, to, span, end], row| {
+        conditions.check(row, &orders, now)?;
         let (from, to) = (filled(FROM, from)?, filled(TO, to)?);
         let validity = match (span, end) {
             ("", "") => return Err("neither valid_for nor valid_until is filled in".into()),
@@ -98,6 +104,13 @@ pub fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Grants, Pro
         "the same edge with another validity",
     )?;
     Ok(Grants { rows, open_end: text.open_end(&layout, &[0, 1]) })
+}
+
+fn check_short_years(orders: &DateOrders, dates: &[(u64, String)], now: Timestamp) -> Result<(), Problems> {
+    let dates = dates.iter().filter(|(_, date)| !date.is_empty()).map(|(line, date)| (*line, &**date));
+    let advise =
+        |(line, doubt)| Problems::one(line, format!("{doubt}, or pass --date-order ymd, dmy or mdy"));
+    orders.check_short_years(dates, now).map_err(advise)
 }
 
 /// A cell that a spreadsheet shows as text and never runs as a formula. The readers here undo it.

@@ -11,6 +11,8 @@ use crate::normal_name;
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// How far down the header may stand.
 const TITLE_ROWS_MAX: usize = 50;
+/// Any other word behind a code fence may be the first name of the list.
+const FENCE_LABELS: [&str; 7] = ["", "csv", "tsv", "text", "txt", "plain", "plaintext"];
 /// Ends the text as a row of its own, unless a quote that was never closed swallows it.
 const END: &str = "\u{0}end";
 
@@ -300,7 +302,7 @@ impl<const N: usize> Layout<N> {
         let is_header = || record.iter().zip(&self.header).all(|(cell, heading)| same_text(cell, heading));
         record[0].starts_with("# ")
             || (self.is_tags(record) && whole.contains('+'))
-            || whole.starts_with("```")
+            || whole.strip_prefix("```").is_some_and(|rest| FENCE_LABELS.contains(&rest.trim()))
             || is_rule
             || (self.has_headings(record) && is_header())
     }

@@ -5,7 +5,7 @@ use anyhow::{Result, bail};
 use jiff::Timestamp;
 use postern_device::{Client, Delivery, Outgoing, Pending, State, SyncLimits, Synced, Time, ToMission};
 use postern_names::is_same_name;
-use postern_operator::{authority_time, normal_name, parse_date, parse_duration};
+use postern_operator::{authority_time, normal_name, parse_duration, parse_lone_date};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
@@ -32,7 +32,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_duration)]
     valid_for: Duration,
     /// In place of --valid-for: when it expires, such as 2027-03-01T18:00Z. Sending it again then gains no time
-    #[arg(long, value_name = "TIME", conflicts_with = "valid_for", value_parser = |text: &str| parse_date(text, None))]
+    #[arg(long, value_name = "TIME", conflicts_with = "valid_for", value_parser = parse_lone_date)]
     valid_until: Option<Timestamp>,
     /// Send this file's bytes, or standard input's for -
     #[arg(long)]

@@ -109,7 +109,7 @@ pub(crate) struct Import {
     file: PathBuf,
     #[command(flatten)]
     code_page: CodePage,
-    /// How to read 01/02/2027: dmy or mdy
+    /// How to read 01/02/27: dmy, mdy or ymd
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
     #[command(flatten)]
@@ -134,8 +134,9 @@ impl Manner {
 
 impl Import {
     fn request(self, admin: &mut Client) -> Result<AddGrants> {
-        let sheet::Grants { rows, open_end } =
-            self.code_page.read_sheet(&self.file, |bytes| sheet::read_grants(bytes, self.date_order))?;
+        let sheet::Grants { rows, open_end } = self.code_page.read_sheet(&self.file, |bytes| {
+            sheet::read_grants(bytes, self.date_order, jiff::Timestamp::now())
+        })?;
         let problems = admin.check_open_end(open_end, |_| false)?;
         ensure!(problems.0.is_empty(), crate::files::bad_sheet(&self.file, problems));
         Ok(self.manner.request(rows))

@@ -37,7 +37,7 @@ pub(crate) struct RosterFile {
     /// You have checked that each leaver's name that is listed again, and each id with a new name, is the same person
     #[arg(long)]
     same_people: bool,
-    /// How to read 01/02/2027: dmy or mdy
+    /// How to read 01/02/27: dmy, mdy or ymd
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
     /// Where the invites go, readable by you alone [default: NAME.invites.csv beside the file]

@@ -4,7 +4,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use super::has_no_value;
 use crate::date::DateOrders;
-use crate::{DateOrder, parse_date};
+use crate::parse_date;
 
 const DAY: SignedDuration = SignedDuration::from_hours(24);
 /// An offer is seldom taken back longer before the first day.
@@ -33,7 +33,7 @@ impl Calendar {
             Ok(start <= end || start.duration_since(self.now) >= DAY)
         };
         // The order of day and month seldom changes the answer.
-        match [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| judge(Some(order), Some(order))) {
+        match self.orders.possible().map(|order| judge(Some(order), Some(order))) {
             [Ok(one), Ok(other)] if one == other => Ok(one),
             _ => judge(self.orders.of(last_day), self.orders.of(hired)),
         }
@@ -53,7 +53,7 @@ impl Calendar {
 
     /// Of a day that decides nothing by itself, and so may be unclear.
     pub(super) fn latest_reading(&self, cell: &str) -> Option<Timestamp> {
-        let orders = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|it| self.orders.of(cell).or(Some(it)));
+        let orders = self.orders.possible().map(|it| self.orders.of(cell).or(Some(it)));
         orders
             .into_iter()
             .filter(|_| !is_no_date(cell))
@@ -63,7 +63,7 @@ impl Calendar {
 
     /// For a cell that need not be a date at all.
     pub(super) fn may_be_past(&self, cell: &str) -> bool {
-        let orders = [DateOrder::DayFirst, DateOrder::MonthFirst];
+        let orders = self.orders.possible();
         let is_past =
             |order| parse_date(cell, Some(order)).is_ok_and(|day| self.now.duration_since(day) >= DAY);
         cell.contains(|it: char| it.is_ascii_digit()) && !is_no_date(cell) && orders.into_iter().any(is_past)

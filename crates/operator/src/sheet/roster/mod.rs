@@ -9,7 +9,7 @@ mod people;
 mod posts;
 mod status;
 mod unread;
-mod words;
+pub(super) mod words;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 

@@ -8,7 +8,7 @@ use super::words::{has_any, says_left, words, yes_or_no};
 use super::{COUNT, is_among};
 use crate::date::DateOrders;
 use crate::sheet::table::{Column, Layout, Row, Text, letters};
-use crate::sheet::{Problems, Reading};
+use crate::sheet::{Problems, Reading, check_short_years};
 
 /// What HR says of the person.
 const STATUS: Column = &[
@@ -101,11 +101,15 @@ impl<'a> Statuses<'a> {
             last_days.truncate(1);
         }
         if !last_days.is_empty() {
-            text.read_whole_rows(layout, |_, cells, row| {
+            let mut ends = Vec::new();
+            text.read_whole_rows(layout, |line, cells, row| {
                 let dates = last_days.iter().map(|place| row.cell(*place)).chain([cells[HIRE_DATE]]);
                 dates.for_each(|date| orders.learn(date));
+                let own = last_days.iter().map(|place| row.cell(*place)).filter(|day| !is_no_date(day));
+                ends.extend(own.map(|day| (line, day.to_owned())));
                 Ok(())
             })?;
+            check_short_years(&orders, &ends, reading.now)?;
         }
         let calendar = Calendar { now: reading.now, orders };
         let has_rehire_dates = is_among(&letters(layout.heading(HIRE_DATE)), REHIRED);

@@ -36,6 +36,10 @@ const OF_OTHER_THINGS: &str = "\
     gemini usage eligible dependents children contact invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
     name title job role grade level floor room desk building office site location address street city province country \
     language languages speaks diet vegetarian department division company cost id number prefix suffix initial";
+/// Those of them that head a leaving too, as in `Last Date of Service`. They count only without [`OF_STANDING`].
+const EVERYDAY: &str = "service effective volunteer login logon sign pay salary phone mobile email mail job role \
+                        company office site department division time since hire";
+const OF_STANDING: &str = "active enabled allowed still state term final fin to";
 /// An everyday word is not enough to make a status harmless: `Pay Status` says who has left.
 const OF_OTHER_STATUSES: &str = "marital civil visa tax flsa exempt veteran citizen citizenship disability union leave \
                                  training vaccination 2sv 2fa mfa gemini";
@@ -79,7 +83,12 @@ impl Topic {
             is_in_word = letter.is_lowercase();
         }
         let (words, letters) = (words(&spaced), letters(heading));
-        let is_other = has_any(&words, OF_OTHER_THINGS);
+        let is_of_standing = has_any(&words, OF_STANDING)
+            || letters == "inservice"
+            || (has_any(&words, "last") && has_any(&words, "service pay"));
+        let is_other = words
+            .chunks(1)
+            .any(|word| has_any(word, OF_OTHER_THINGS) && !(is_of_standing && has_any(word, EVERYDAY)));
         // The end of a probation or of a leave is not that of the employment.
         let is_of_a_spell = has_any(&words, "probation leave visa permit training shift vacation holiday");
         let is_of_leaving = |part: &str| letters.contains(part) && !(is_of_a_spell && part == "enddate");
@@ -116,7 +125,7 @@ struct Column {
     heading: String,
     topic: Topic,
     /// Of the row's person, and not of her manager.
-    is_own_name: bool,
+    is_own_name_or_title: bool,
     /// Its heading is so near to the matter that no status outweighs it.
     is_of_employment: bool,
     /// Whether it has a word such as `Active`.
@@ -151,7 +160,7 @@ impl Unread {
             place,
             heading: heading.to_owned(),
             topic: Topic::of(heading),
-            is_own_name: letters(heading).ends_with("name")
+            is_own_name_or_title: ["name", "title"].iter().any(|it| letters(heading).ends_with(it))
                 && !["manager", "supervis"].iter().any(|it| letters(heading).contains(it)),
             is_of_employment: ["employ", "activ", "account", "last", "final", "contract"]
                 .iter()
@@ -215,7 +224,7 @@ impl Column {
             }
         };
         if self.topic == Topic::Other {
-            let is_marked = self.is_own_name && split_from_name(cell).1;
+            let is_marked = self.is_own_name_or_title && split_from_name(cell).1;
             return note(&mut self.sure_status, is_marked || is_word_for_leaving(cell));
         }
         let (is_blank, is_past) = (is_no_date(cell) && cell != "0", statuses.calendar.may_be_past(cell));

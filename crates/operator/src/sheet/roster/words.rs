@@ -24,12 +24,12 @@ const GONE: &str = "left leaver former separated ended suspended archived disabl
 const NEGATIONS: &str = "not non no never ex in un";
 
 /// In lower case. `accountEnabled` has one, since a name's key has no case.
-pub(super) fn words(text: &str) -> Vec<String> {
+pub(in crate::sheet) fn words(text: &str) -> Vec<String> {
     let key = name_key(text).replace("pre-hire", "prehire").replace("not active", "inactive");
     key.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).map(String::from).collect()
 }
 
-pub(super) fn has_any(words: &[String], known: &str) -> bool {
+pub(in crate::sheet) fn has_any(words: &[String], known: &str) -> bool {
     words.iter().any(|word| is_among(word, known))
 }
 
@@ -37,7 +37,7 @@ fn is_among(word: &str, known: &str) -> bool {
     known.split(' ').any(|it| it == word)
 }
 
-pub(super) fn yes_or_no(cell: &str) -> Option<bool> {
+pub(in crate::sheet) fn yes_or_no(cell: &str) -> Option<bool> {
     match &*name_key(cell) {
         "yes" | "y" | "true" | "1" | "x" => Some(true),
         "no" | "n" | "false" | "0" => Some(false),
@@ -48,7 +48,7 @@ pub(super) fn yes_or_no(cell: &str) -> Option<bool> {
 /// `None` for a status that is not wholly understood, or whose words disagree.
 ///
 /// One word is enough to say that someone has left, which only holds mail. To say that she stays takes all of them.
-pub(super) fn says_left(status: &str) -> Option<bool> {
+pub(in crate::sheet) fn says_left(status: &str) -> Option<bool> {
     let all = words(status);
     if has_any(&all, SURELY_GONE) || has_any(&all, GONE) {
         let is_contradicted = STAYING.iter().any(|(main, _)| has_any(&all, main)) || has_any(&all, NEGATIONS);
