@@ -12,4 +12,4 @@
 
 **Not chosen.** Suspending the edge stops the new phone's mail, and the resumption would free the forgery again. A discard destroys good mail.
 
-**What is left.** A release of untagged mail was not taken back until [permit-60](bug-permit-60-untagged-release-survived.md). A relay on 0.3.0 ignores the withdrawal, but relays are upgraded before the authority.
+**What is left.** A release of untagged mail was not taken back until [permit-60](bug-permit-60-untagged-release-survived.md). A relay on 0.3.0 ignored the withdrawal, until [permit-71](bug-permit-71-old-relay-ignored-a-withdrawal.md) gave it kinds of its own.

@@ -7,6 +7,7 @@
 **Cause.** A new phone's grant knows that its end is final by the limit on the grant before it. The release put another limit on that one, and the edge then looked as if it had merely lapsed.
 
 **Fix.** A limit on released mail no longer hides the edge's own from the other grants. The model had the same mistake, and was mended likewise.
+That mending first went too far, as seed 406869 showed: a limit that is the very end of the edge still counts.
 
 **Wrong guess.** That the repeat waited for the wrong number.
 

@@ -130,3 +130,18 @@ def test_issued_by_does_not_wait_for_the_rules_renewals(net, control):
     time.sleep(1)
     answer = net.op("revoke", "--issued-by", "kim", "--yes", "--timeout", "8s", must=False)
     assert answer.code == 0
+
+
+@bug("permit-71")
+def test_a_relay_on_0_3_0_stops_at_a_release_that_is_taken_back(deploy, control):
+    net = deploy(released("0.3.0"), partitions=8)
+    net.pair("ana", "ben", zone="west")
+    net.send("ana", "ben", "forged")
+    net.upgrade(RELAYS if control else RELAYS[:2])
+    time.sleep(14)
+    kim = net.add_operator("kim", "admin")
+    net.op("revoke", "--device", "ana", "--yes")
+    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", key=kim)
+    net.op("operator", "revoke", "kim", "--yes")
+    assert net.op("revoke", "--issued-by", "kim", "--yes").last["state"] == "committed"
+    assert net.recv("ben", "8s").texts == []

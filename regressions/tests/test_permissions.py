@@ -468,6 +468,38 @@ def test_a_missions_key_ends_no_outside_edge_for_good(net, control):
     miss_ana_and_mend(net, sender)
 
 
+@bug("permit-70")
+def test_resuming_a_mission_resumes_one_who_has_moved_since(net, control):
+    net.team("hq", "ana", "ben")
+    net.op("mission", "set", "dam", "--talk", "all")
+    net.op("mission", "join", "dam", "hq")
+    net.op("suspend", "--mission", "ridge", "--yes")
+    if not control:
+        net.op("mission", "move", "ridge", "dam", "ana", "--yes")
+    net.op("resume", "--mission", "ridge", "--yes")
+    net.send("hq", "ana", "resumed")
+    assert net.recv("ana").texts == ["resumed"]
+
+
+@bug("permit-69")
+def test_a_phone_that_0_3_0_replaced_on_a_suspended_edge_misses_no_order(deploy, control):
+    net = deploy(released("0.3.0"), partitions=8)
+    net.team("hq", "ana", "ben")
+    net.op("suspend", "--edge", "hq:ana", "--yes")
+    if not control:
+        net.replace_phone("ana", "ana2")
+    net.upgrade(net.nodes.relays)
+    net.settle()
+    time.sleep(12)
+    if control:
+        net.replace_phone("ana", "ana2")
+    net.recv("hq")
+    sent = net.order("hq", "ridge", "order", "--timeout", "3", must=False)
+    net.op("resume", "--edge", "hq:ana", "--yes")
+    net.recv("hq")
+    assert net.recv("ana2").texts == ["order"], sent
+
+
 @bug("permit-15")
 def test_a_new_phone_on_a_suspended_edge_misses_no_mail(net, control):
     net.team("hq", "ana", "ben")

@@ -130,7 +130,10 @@ impl Sets {
     fn apply(&mut self, measure: &pb::Measure, revocation: &pb::Revocation) {
         let (ids, at) = (subjects(measure), Time(revocation.issued_at));
         let release = |before: &mut Time| {
-            let bound = if measure.is_withdrawal { Time::min } else { Time::max };
+            let bound = match measure.kind() {
+                MeasureKind::ReleaseQuarantine | MeasureKind::ReleaseHeld => Time::max,
+                _ => Time::min,
+            };
             *before = bound(*before, Time(measure.before));
         };
         match measure.kind() {
@@ -142,12 +145,12 @@ impl Sets {
             MeasureKind::SuspendGrant => self.suspended_grants.extend(ids.map(GrantId)),
             MeasureKind::ResumeDevice => ids.for_each(|id| _ = self.suspended_devices.remove(&DeviceId(id))),
             MeasureKind::ResumeGrant => ids.for_each(|id| _ = self.suspended_grants.remove(&GrantId(id))),
-            MeasureKind::ReleaseQuarantine => {
+            MeasureKind::ReleaseQuarantine | MeasureKind::WithdrawQuarantineRelease => {
                 ids.for_each(|id| release(self.released_before.entry(GrantId(id)).or_default()))
             }
             MeasureKind::HoldGrant => self.held_grants.extend(ids.map(|id| (GrantId(id), Time(0)))),
             MeasureKind::ReopenGrant => ids.for_each(|id| _ = self.held_grants.remove(&GrantId(id))),
-            MeasureKind::ReleaseHeld => {
+            MeasureKind::ReleaseHeld | MeasureKind::WithdrawHeldRelease => {
                 for id in ids {
                     self.held_grants.entry(GrantId(id)).and_modify(release);
                 }

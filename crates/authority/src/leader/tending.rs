@@ -62,6 +62,7 @@ pub(super) struct Tending {
 struct Work {
     follow: Vec<DeviceIndex>,
     rearrangement: Rearrangement,
+    lack_dormant_grants: Vec<GrantIndex>,
     grants: usize,
     cost: usize,
 }
@@ -158,7 +159,8 @@ impl Tending {
         self.propose(turn, log, time, work);
     }
 
-    /// An explicit grant may have opened an edge that a rule must now keep open.
+    /// An explicit grant may have opened an edge that a rule must now keep open. One from an earlier release may hold
+    /// its edge for a phone that has no dormant grant.
     fn note_new_grants(&mut self, state: &State, work: &mut Work) {
         let directory = &state.directory;
         let end =
@@ -166,6 +168,8 @@ impl Tending {
         let explicit = (self.next_grant..end).filter(|grant| !directory.grants().is_by_rule(*grant));
         let senders = explicit.map(|grant| directory.grants()[grant].sender);
         self.unseen.extend(senders.filter(|sender| directory.missions().has_rule_for(*sender)));
+        let lacks = |grant: &GrantIndex| directory.edges().lacks_dormant_grant(&directory.grants()[*grant]);
+        work.lack_dormant_grants.extend((self.next_grant..end).filter(lacks));
         work.cost += (end - std::mem::replace(&mut self.next_grant, end)) as usize / 8;
     }
 
@@ -242,6 +246,9 @@ impl Tending {
             let audit = audit(turn, "authority", "review edges", reason.clone(), Some(request));
             let order = Order { request, issue, reason, measures: Vec::new() };
             changes.extend([Change::Rearrange { change, order, now }, audit]);
+        }
+        if !work.lack_dormant_grants.is_empty() {
+            changes.push(Change::AddDormantGrants { holding: work.lack_dormant_grants, now });
         }
         if !work.follow.is_empty() {
             changes.push(Change::FollowRules { devices: work.follow, now });

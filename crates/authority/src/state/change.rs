@@ -249,4 +249,9 @@ pub(crate) enum Change {
         order: Order,
         now: Time,
     },
+    /// For the suspended edges on which an earlier release has replaced a phone, by the grants that hold them.
+    AddDormantGrants {
+        holding: Vec<GrantIndex>,
+        now: Time,
+    },
 }

@@ -382,6 +382,9 @@ impl State {
             Change::SyncGrants { cuts, order, now } => self.sync_grants(cuts, order, *now),
             Change::Relist { change, order, now } => self.relist(change, order, *now),
             Change::Release(order) => self.release(order),
+            Change::AddDormantGrants { holding, now } => {
+                holding.iter().for_each(|grant| directory.add_dormant_grant(*grant, *now))
+            }
             Change::TagGrants => {
                 directory.outdate_live_grants();
                 self.has_tagged_grants = true;

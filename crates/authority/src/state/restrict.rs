@@ -26,8 +26,9 @@ pub(crate) fn closes(measure: &pb::Measure) -> bool {
         RevokeDevice | RevokeGrant | RevokeRelay | RevokeOperator => true,
         SuspendDevice | SuspendGrant => !measure.lifts_cause,
         DiscardQuarantine | LeaveMission | HoldGrant | LimitGrant | Unspecified => true,
-        ReleaseQuarantine | ReleaseHeld | ReleaseUntagged => measure.is_withdrawal,
-        ResumeDevice | ResumeGrant | ReturnToMission | ReopenGrant => false,
+        WithdrawQuarantineRelease | WithdrawHeldRelease => true,
+        ReleaseUntagged => measure.is_withdrawal,
+        ResumeDevice | ResumeGrant | ReturnToMission | ReopenGrant | ReleaseQuarantine | ReleaseHeld => false,
     }
 }
 
@@ -39,9 +40,7 @@ impl State {
         let mut order = order.clone();
         // A phone that is called broken may have been reported stolen a moment before.
         if order.measures.iter().any(|measure| self.revokes_restricted_device(&measure.0)) {
-            order
-                .measures
-                .retain(|measure| measure.0.kind() != MeasureKind::ReleaseQuarantine || closes(&measure.0));
+            order.measures.retain(|measure| measure.0.kind() != MeasureKind::ReleaseQuarantine);
         }
         for Proto(measure) in &mut order.measures {
             let ends_explicit_term = measure.kind() == MeasureKind::LimitGrant && measure.is_withdrawal;

@@ -24,6 +24,7 @@ mod lookup;
 mod lost;
 mod members;
 mod missions;
+mod movers;
 mod names;
 mod newcomers;
 mod operators;

@@ -48,7 +48,7 @@ fn telling(measures: &[pb::Measure]) -> impl Iterator<Item = &pb::Measure> {
     let is_revoking = measures.iter().any(|it| it.kind() == MeasureKind::RevokeDevice);
     measures.iter().filter(move |it| match it.kind() {
         MeasureKind::HoldGrant | MeasureKind::ReopenGrant | MeasureKind::LimitGrant => !is_regrouping,
-        MeasureKind::ReleaseQuarantine => !is_revoking,
+        MeasureKind::ReleaseQuarantine | MeasureKind::WithdrawQuarantineRelease => !is_revoking,
         _ => true,
     })
 }

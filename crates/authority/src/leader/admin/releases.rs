@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Selection};
-use postern_wire::pb::MeasureKind::{self, HoldGrant, ReleaseHeld, ReleaseQuarantine, ReleaseUntagged};
+use postern_wire::pb::MeasureKind::{
+    self, HoldGrant, ReleaseHeld, ReleaseQuarantine, ReleaseUntagged, WithdrawHeldRelease,
+    WithdrawQuarantineRelease,
+};
 use postern_wire::{GrantId, Time, pb};
 
 use super::selection::was_issued;
@@ -31,11 +34,11 @@ impl Releases {
         let mut hit = BTreeSet::new();
         for revocation in (1..).map_while(|number| state.revocations.get(number)) {
             for measure in revocation.measures().iter() {
-                let (kind, before) = (measure.kind(), Time(measure.before));
+                let ((kind, is_withdrawal), before) = (release_in(measure), Time(measure.before));
                 let grants = subjects(measure).map(GrantId);
                 if kind == HoldGrant {
                     grants.for_each(|grant| _ = trusted.remove(&(ReleaseHeld, grant)));
-                } else if kind == ReleaseUntagged && measure.is_withdrawal {
+                } else if kind == ReleaseUntagged && is_withdrawal {
                     grants.for_each(|grant| _ = trusted.remove(&(kind, grant)));
                 } else if kind == ReleaseUntagged && is_hit(&revocation.issue) {
                     for grant in grants {
@@ -45,7 +48,7 @@ impl Releases {
                 } else if matches!(kind, ReleaseQuarantine | ReleaseHeld) {
                     for grant in grants {
                         let until = trusted.entry((kind, grant)).or_default();
-                        if measure.is_withdrawal {
+                        if is_withdrawal {
                             *until = before.min(*until);
                         } else if is_hit(&revocation.issue) {
                             hit.insert((kind, grant));
@@ -91,10 +94,27 @@ impl Releases {
         for (&(kind, grant), &until) in &self.0 {
             alike.entry((kind, until)).or_default().push(grant.0);
         }
-        alike.into_iter().map(|((kind, until), grants)| pb::Measure {
-            before: until.0,
-            is_withdrawal: true,
-            ..measure(kind, grants.into_iter())
+        alike.into_iter().map(|((release, until), grants)| {
+            // A relay on 0.3.0 knows those two releases, and must stop at what takes them back.
+            let kind = match release {
+                ReleaseQuarantine => WithdrawQuarantineRelease,
+                ReleaseHeld => WithdrawHeldRelease,
+                untagged => untagged,
+            };
+            pb::Measure {
+                before: until.0,
+                is_withdrawal: kind == release,
+                ..measure(kind, grants.into_iter())
+            }
         })
+    }
+}
+
+/// The kind of release that the measure is about, if any, and whether it takes that back.
+fn release_in(measure: &pb::Measure) -> (MeasureKind, bool) {
+    match measure.kind() {
+        WithdrawQuarantineRelease => (ReleaseQuarantine, true),
+        WithdrawHeldRelease => (ReleaseHeld, true),
+        kind => (kind, measure.is_withdrawal),
     }
 }

@@ -8,6 +8,7 @@ use postern_wire::{Hash, RequestId, pb};
 
 use super::call::{Call, Outcome, done, when};
 use super::custodians::count_waiting;
+use super::movers::Movers;
 use super::releases::Releases;
 use super::revocations::{describe, describe_request};
 use super::selection::{
@@ -73,6 +74,8 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if action != Action::Revoke {
         selected.include_shared();
     }
+    let movers = Movers::of(call, &selection, action);
+    selected.include_devices(movers.devices());
     let shared = selected.take_shared(state);
     let ([_, suspended], Restricted { edges: shared_count, edge_names: shared_names, .. }) =
         (shared.subjects(state), shared.summary(state));
@@ -99,8 +102,10 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         measures.push(pb::Measure { cause: cause_of_operator(state, name), ..suspension });
         measures.extend(releases.withdrawals());
     }
+    measures.extend(movers.resumptions(state));
     let mut still_closed =
         if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
+    still_closed.extend(movers.still_suspended(state));
     if action == Action::Resume && undoing.is_empty() {
         still_closed.extend(selected.on_suspended_footing(state));
     }

@@ -37,9 +37,10 @@ fn deed(measure: &pb::Measure) -> (&'static str, &'static str) {
         MeasureKind::SuspendGrant => ("suspend", "edge"),
         MeasureKind::ResumeDevice => ("resume", "device"),
         MeasureKind::ResumeGrant => ("resume", "edge"),
-        MeasureKind::ReleaseQuarantine | MeasureKind::ReleaseHeld if measure.is_withdrawal => {
+        MeasureKind::WithdrawQuarantineRelease | MeasureKind::WithdrawHeldRelease => {
             ("take back the release of", "edge")
         }
+        MeasureKind::ReleaseUntagged if measure.is_withdrawal => ("take back the release of", "edge"),
         MeasureKind::ReleaseQuarantine => ("release", "quarantined edge"),
         MeasureKind::DiscardQuarantine => ("discard", "quarantined edge"),
         MeasureKind::LeaveMission if measure.mission == ROSTER.0[..] => ("unlist", "device"),

@@ -104,7 +104,7 @@ impl<'a> Scope<'a> {
         self.other_mission(from).is_none() || self.other_mission(to).is_none()
     }
 
-    fn is_limited(&self) -> bool {
+    pub(super) fn is_limited(&self) -> bool {
         !self.names.is_empty()
     }
 

@@ -60,6 +60,10 @@ impl Selected {
         Ok((selected, unknown))
     }
 
+    pub(super) fn include_devices(&mut self, devices: impl Iterator<Item = DeviceIndex>) {
+        self.devices.extend(devices);
+    }
+
     pub(super) fn include_shared(&mut self) {
         self.edges.append(&mut self.shared);
     }
@@ -95,7 +99,7 @@ impl Selected {
         for target in &selection.targets {
             let cause = match target {
                 Target::Mission { name, .. } => match check::mission(state, name) {
-                    Ok(mission) => state.cause("mission", &state.directory.missions()[mission].name),
+                    Ok(mission) => cause_of_mission(state, mission),
                     Err(_) => continue,
                 },
                 Target::Device { .. } | Target::Edge { .. } => Bytes::new(),
@@ -310,6 +314,10 @@ impl Selected {
         }
         Ok(())
     }
+}
+
+pub(super) fn cause_of_mission(state: &State, mission: MissionIndex) -> Bytes {
+    state.cause("mission", &state.directory.missions()[mission].name)
 }
 
 pub(super) fn cause_of_operator(state: &State, name: &str) -> Bytes {

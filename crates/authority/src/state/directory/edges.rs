@@ -122,6 +122,15 @@ impl<'a> Edges<'a> {
             && matches!(self.edge(sender, recipient), Edge::Held(held) if self.grants[held].id == grant.id)
     }
 
+    /// Whether it keeps its edge suspended, and no grant tells senders of the present phones.
+    pub(crate) fn lacks_dormant_grant(self, grant: &Grant) -> bool {
+        self.is_dead(grant)
+            && self.is_holding(grant)
+            && !self.is_closed(grant)
+            && !self.is_held(grant)
+            && self.dormant_grants(grant.sender, grant.recipient).next().is_none()
+    }
+
     /// The suspended edges that a name's present phone has no grant for.
     pub(crate) fn held_edges_of(self, device: DeviceIndex) -> usize {
         let latest = self.latest_grants_of_name(device);

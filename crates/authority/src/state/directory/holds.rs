@@ -130,11 +130,11 @@ impl Holds {
                     self.left_to_rules.extend(measure.is_withdrawal.then_some((grant, number)));
                 }
             }
-            MeasureKind::ReleaseHeld => {
+            kind @ (MeasureKind::ReleaseHeld | MeasureKind::WithdrawHeldRelease) => {
                 let before = Some(Time(measure.before));
                 for grant in grants {
                     let release = |hold: &mut Hold| {
-                        hold.released_before = match measure.is_withdrawal {
+                        hold.released_before = match kind == MeasureKind::WithdrawHeldRelease {
                             true => hold.released_before.min(before).filter(|it| *it > Time(0)),
                             false => hold.released_before.max(before),
                         }

@@ -298,11 +298,16 @@ impl Directory {
             if let Edge::Granted(own) = self.edges().edge(sender, recipient) {
                 self.inherit_issues(own, latest);
             }
-        } else if !self.is_replaying_release
-            && edges.is_holding(grant)
-            && edges.dormant_grants(sender, recipient).next().is_none()
-        {
-            self.add_next_grant((sender, recipient), Term::explicit(Time(0)), issue, not_before);
+        } else if !self.is_replaying_release {
+            self.add_dormant_grant(latest, not_before);
+        }
+    }
+
+    pub(in crate::state) fn add_dormant_grant(&mut self, holding: GrantIndex, not_before: Time) {
+        let grant = &self.grants[holding];
+        if self.edges().lacks_dormant_grant(grant) {
+            let ends = (self.devices.holder(grant.sender), self.devices.holder(grant.recipient));
+            self.add_next_grant(ends, Term::explicit(Time(0)), grant.issue, not_before);
         }
     }
 

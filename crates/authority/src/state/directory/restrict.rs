@@ -38,11 +38,11 @@ impl Directory {
     ) -> Option<Partition> {
         use MeasureKind::*;
         match measure.kind() {
-            ReleaseQuarantine if measure.is_withdrawal => {
+            WithdrawQuarantineRelease => {
                 self.grants.withdraw_release(GrantId(subject), Time(measure.before));
                 return None;
             }
-            ReleaseHeld if measure.is_withdrawal => return None,
+            WithdrawHeldRelease => return None,
             ReleaseQuarantine => {
                 self.grants.release(GrantId(subject), Time(measure.before));
                 self.catch_up_with_edge(self.grants.by_id(GrantId(subject))?);

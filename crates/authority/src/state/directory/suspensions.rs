@@ -38,6 +38,10 @@ impl Suspensions {
         self.0.get(&subject)?.values().copied().min()
     }
 
+    pub(crate) fn with_cause<'a>(&'a self, cause: &'a [u8]) -> impl Iterator<Item = Subject> + 'a {
+        self.0.iter().filter(move |(_, causes)| causes.contains_key(cause)).map(|(subject, _)| *subject)
+    }
+
     /// The subjects that these resumptions leave suspended, each with a revocation that keeps it so.
     pub(crate) fn outlasting<'a>(
         &self,

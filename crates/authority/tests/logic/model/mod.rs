@@ -192,7 +192,7 @@ fn a_revocation_by_issuer_misses_no_renewal_that_is_under_way() {
 /// See the journal's files on permit-53 to permit-56.
 #[test]
 fn the_model_agrees_on_the_seeds_of_rare_overlaps_and_repeats() {
-    for seed in [338_624, 343_128, 353_824, 356_512, 356_668, 368_253] {
+    for seed in [338_624, 343_128, 353_824, 356_512, 356_668, 368_253, 406_869] {
         play(Dice::eventful(seed), seed, &mut String::new());
     }
 }

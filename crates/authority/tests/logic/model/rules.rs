@@ -619,7 +619,7 @@ impl Model {
                 }
             }
             Command::Grant { edges, until_day, regrant } => self.grant(edges, *until_day, *regrant, issue)?,
-            Command::Restrict(action, selectors) => self.restrict(*action, selectors, issue.step)?,
+            Command::Restrict(action, selectors) => self.restrict(*action, selectors, issue)?,
             Command::Release { name, before } => self.release(name, *before, issue)?,
             Command::Discard(name) => self.discard(name)?,
             Command::SetRole(operator, role) => _ = self.roles.insert(operator, *role),
@@ -745,7 +745,12 @@ impl Model {
         Ok(())
     }
 
-    fn restrict(&mut self, action: Action, selectors: &[Selector], step: Step) -> Result<(), Refusal> {
+    fn restrict(
+        &mut self,
+        action: Action,
+        selectors: &[Selector],
+        Issue { by, step }: Issue,
+    ) -> Result<(), Refusal> {
         let (mut phones, mut edges, mut has_undone) = (BTreeSet::new(), BTreeSet::new(), false);
         let (mut phone_causes, mut edge_causes) = (BTreeMap::new(), BTreeMap::new());
         let (mut missions, mut shared, mut cuts) = (self.missions.clone(), Vec::new(), Vec::new());
@@ -761,7 +766,12 @@ impl Model {
                     require(action != Action::Resume || !edge.status.is_revoked())?;
                     edges.insert(ends);
                 }
-                Selector::Mission(mission) => phones.extend(self.members(mission)?),
+                Selector::Mission(mission) => {
+                    phones.extend(self.members(mission)?);
+                    let has_cause = |it: &Phone| matches!(it.status, Status::Suspended(all) if all & cause(*selector) != 0);
+                    let suspended = self.phones().filter(|(_, it)| has_cause(it)).map(|(id, _)| id);
+                    phones.extend(suspended.filter(|_| action == Action::Resume && by != LIMITED));
+                }
                 Selector::IssuedBy { operator, since } => {
                     let is_hit = |issue: Issue| issue.is_by(operator, since);
                     phones.extend(self.phones().filter(|(_, phone)| is_hit(phone.issue)).map(|(id, _)| id));
@@ -844,8 +854,10 @@ impl Model {
             let is_limited = end < day + RELEASE_DAYS;
             let until_day = if is_limited { end } else { edge.until_day.max(day + RELEASE_DAYS) };
             if Some(own) == edge.phones.last() {
-                (edge.until_day, edge.limit) = (until_day, if is_limited { Some(end) } else { edge.limit });
+                edge.until_day = until_day;
             }
+            // An earlier phone's grant may get another end, which is not the edge's.
+            edge.limit = if is_limited && end == edge.until_day { Some(end) } else { edge.limit };
             edge.released_on = edge.released_on.max(Some(day));
             self.releases.push(Release {
                 of: (phone, (ends.1, own.1)),

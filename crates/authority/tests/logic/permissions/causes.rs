@@ -249,3 +249,29 @@ fn a_leaving_holds_what_names_no_mission_until_that_is_released() {
     rig.obey(regroup("ana", None, Some(("harbour", false))));
     assert!(rig.hands_over(untagged));
 }
+
+#[test]
+fn resuming_a_mission_resumes_those_who_have_moved_since_or_names_them() {
+    let mut rig = ridge();
+    rig.add_devices("clinic", &["doc"]);
+    rig.grant(&[("doc", "ana"), ("doc", "ben")]);
+    let rita = rig.operator_of("rita", vec!["ridge".into()]);
+    let restrict = |rig: &mut Rig, action, target| Request::Restrict(rig.restriction(action, vec![target]));
+    let mission = || Target::Mission { line: 0, name: "ridge".into() };
+    for target in [mission(), crate::requests::device("ben")] {
+        let suspension = restrict(&mut rig, Action::Suspend, target);
+        rig.obey(suspension);
+    }
+    ["ana", "ben"]
+        .into_iter()
+        .for_each(|name| _ = rig.obey(regroup(name, Some("ridge"), Some(("dam", false)))));
+    for (key, still_closed, is_open) in [(rita, 2, [false; 2]), (rig.operator, 1, [true, false])] {
+        let resumption = restrict(&mut rig, Action::Resume, mission());
+        let Ok(Response::Restricted(resumed)) = rig.ask_as(key, resumption) else { panic!() };
+        rig.run(seconds(2));
+        assert_eq!(
+            (resumed.still_closed, ["ana", "ben"].map(|it| rig.is_open("doc", it))),
+            (still_closed, is_open)
+        );
+    }
+}

@@ -1,0 +1,63 @@
+//! The devices that were suspended with a mission, and have left it since. Resuming the mission resumes them too.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use postern_admin::{Action, Selection, Target};
+use postern_wire::pb::MeasureKind;
+use postern_wire::{DeviceId, pb};
+
+use super::call::Call;
+use super::scope::Scope;
+use super::selection::cause_of_mission;
+use crate::state::{DeviceIndex, Part, State, measure};
+
+#[derive(Default)]
+pub(super) struct Movers {
+    /// With the causes to lift.
+    resumed: BTreeSet<(Bytes, DeviceIndex)>,
+    /// They are beyond a key that is limited to missions.
+    out_of_reach: BTreeSet<DeviceIndex>,
+}
+
+impl Movers {
+    pub(super) fn of(call: &Call, selection: &Selection, action: Action) -> Self {
+        let (state, mut movers, is_limited) = (call.state(), Self::default(), Scope::of(call).is_limited());
+        let directory = &state.directory;
+        let missions = selection.targets.iter().filter_map(|target| match target {
+            Target::Mission { name, .. } if action == Action::Resume => directory.missions().by_name(name),
+            _ => None,
+        });
+        for mission in missions {
+            let cause = cause_of_mission(state, mission);
+            let suspended = directory.holds().causes.with_cause(&cause);
+            for device in suspended.filter_map(|id| directory.devices().by_id(DeviceId(id))) {
+                let has_moved = !directory.devices()[device].restriction.is_revoked()
+                    && directory.part(device, mission) == Part::Outsider;
+                if has_moved && is_limited {
+                    movers.out_of_reach.insert(device);
+                } else if has_moved {
+                    movers.resumed.insert((cause.clone(), device));
+                }
+            }
+        }
+        movers
+    }
+
+    pub(super) fn devices(&self) -> impl Iterator<Item = DeviceIndex> {
+        self.resumed.iter().map(|(_, device)| *device)
+    }
+
+    pub(super) fn resumptions(&self, state: &State) -> Vec<pb::Measure> {
+        let resume = |alike: &[&(Bytes, DeviceIndex)]| {
+            let ids = alike.iter().map(|(_, device)| state.directory.devices()[*device].id.0);
+            pb::Measure { cause: alike[0].0.clone(), ..measure(MeasureKind::ResumeDevice, ids) }
+        };
+        Vec::from_iter(&self.resumed).chunk_by(|one, other| one.0 == other.0).map(resume).collect()
+    }
+
+    pub(super) fn still_suspended(&self, state: &State) -> impl Iterator<Item = String> {
+        let names = self.out_of_reach.iter().map(|device| &state.directory.devices()[*device].name);
+        names.map(|name| format!("{name} (has left the mission since its suspension; resume it by name)"))
+    }
+}
