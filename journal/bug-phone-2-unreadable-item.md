@@ -26,5 +26,14 @@ and `with_failover_a_lost_bundle_is_fetched_again…`. The scenes marked phone-2
 
 **Cost.** A row of up to 512 bytes takes twice the room, and a long one a sixteenth more. Opening reads every key twice. The first start after an upgrade writes every row once, as far as the disk has room.
 
-**What is left.** Damage to SQLite's own structure, such as a lost page, fails the calls that need it with `damaged`. A key that changes while the store is open hides its record until the next start.
-The scene `test_a_lost_page_of_the_store_stops_nothing_else` is expected to fail.
+**A lost page** took a record together with its spare, which was in the same row, and SQLite could not even delete what was in that page. `recv` then stopped for good.
+A rule for each kind of lost record was dropped on paper, for the reason above. Each record but a long payload now has its spare in another table (`store/spares.rs`), and needs no parity.
+When opening or any statement meets a bad page, the store is written anew from rows, index and spares (`store/salvage.rs`). SQLite's backup replaces every page in one transaction, so other processes stay open.
+A record that has no whole copy stays as one that reads as damaged. If no list of the records is whole, nothing is written.
+
+**Tests.** `a_lost_page_costs_at_most_the_long_payload_in_it` zeroes each page in turn. Also `a_page_that_is_lost_while_the_store_is_open_is_mended_too`, `a_damaged_store_with_another_key_is_not_touched`,
+and the scene `test_a_lost_page_of_the_store_stops_nothing_else`.
+
+**Cost.** Each write is two statements, and each batch is written twice. Opening reads every key three times. Mending needs twice the store's size free.
+
+**What is left.** The first page, which has SQLite's header, or two pages that hold a record and its spare. A key that changes while the store is open hides its record until the next start.

@@ -69,16 +69,18 @@ def test_with_failover_a_damaged_report_is_fetched_again(net, control):
     assert heard.code == 0 and [it["id"] for it in heard.bundles] == [sent, later]
 
 
-def flip_in(path, needle):
+def flip_in(path, needle, is_first):
     data = bytearray(path.read_bytes())
-    at = data.find(needle)
-    need(at >= 0 and data.count(needle) == 1, f"found {data.count(needle)} times")
+    # The record, or its spare.
+    at = data.find(needle) if is_first else data.rfind(needle)
+    need(at >= 0, "it is not in the store")
     data[at + 8] ^= 1
     path.write_bytes(data)
 
 
 @bug("phone-2")
-def test_a_flipped_bit_in_the_inbox_is_not_given_out(net, control):
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_flipped_bit_in_the_inbox_is_not_given_out(net, control, is_first):
     net.team("hq", "ana")
     text = "meet at 0600 at the north gate"
     net.send("hq", "ana", text)
@@ -86,13 +88,13 @@ def test_a_flipped_bit_in_the_inbox_is_not_given_out(net, control):
     need(ana.sync(seconds(20)).is_done(), "no sync")
     ana.close()
     if not control:
-        flip_in(net.home("ana") / "device.db", text.encode())
+        flip_in(net.home("ana") / "device.db", text.encode(), is_first)
     heard = net.recv("ana")
     print(heard.records)
     assert heard.texts in ([], [text])
 
 
-@open_bug("phone-2")
+@bug("phone-2")
 def test_a_lost_page_of_the_store_stops_nothing_else(net, control):
     net.team("hq", "ana")
     hq, ana = load(net, "hq"), load(net, "ana")
@@ -111,7 +113,7 @@ def test_a_lost_page_of_the_store_stops_nothing_else(net, control):
         store.write_bytes(data)
     net.send("hq", "ana", "later")
     heard = net.recv("ana")
-    assert heard.code == 0 and "later" in heard.texts, heard
+    assert heard.code == 0 and heard.texts == [*(text.decode() for text in texts), "later"], heard
 
 
 @heavy
@@ -286,7 +288,7 @@ def test_a_flipped_bit_under_a_store_key_stops_nothing_else(net, control, box):
             continue
         net.copy("ana", "copy")
         if not control:
-            flip_in(net.home("copy") / "device.db", value[:16])
+            flip_in(net.home("copy") / "device.db", value[:16], is_first=True)
         try:
             copy = Device.load(str(net.home("copy")), options)
             net.cleanups.callback(copy.close)

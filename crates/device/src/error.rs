@@ -50,6 +50,11 @@ impl Error {
         Self::Damaged(cause.to_string())
     }
 
+    /// The transaction has met a damaged page, and the store is mended as that is rolled back.
+    pub(crate) fn mending() -> Self {
+        Self::Io("the device's store had a damaged page; try again".into())
+    }
+
     /// Whether the same call can succeed later.
     pub fn is_retryable(&self) -> bool {
         matches!(

@@ -497,7 +497,8 @@ impl Client {
         let start = BootTime::now();
         loop {
             let result = write(&mut self.lock()?.device);
-            if !matches!(result, Err(Error::Busy)) || BootTime::now() - start >= patience {
+            let may_pass = result.as_ref().is_err_and(|it| [Error::Busy, Error::mending()].contains(it));
+            if !may_pass || BootTime::now() - start >= patience {
                 return result;
             }
             std::thread::sleep(ATTEMPT_TIME_MAX / 5);

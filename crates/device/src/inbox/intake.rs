@@ -18,7 +18,7 @@ use crate::uplink::Uplink;
 
 /// An inbox that is not empty leaves this much room for sending.
 const SENDING_BYTES: u64 = 2 << 20;
-/// The records that come with any parcel.
+/// The records that come with any parcel. With failover on, it has twice as many.
 const RECORDS_BYTES: u64 = 1_024;
 const LOOK_AGAIN: Duration = Duration::from_millis(500);
 
@@ -180,7 +180,7 @@ impl Intake {
     }
 
     fn take_room(&mut self, tx: &mut Transaction, body_bytes: u64, spare: u64) -> Result<bool> {
-        let bytes = body_bytes + RECORDS_BYTES;
+        let bytes = body_bytes + if tx.settings.failover { 2 * RECORDS_BYTES } else { RECORDS_BYTES };
         // A short bundle does not wait for a long one that may not be coming.
         let (is_short, coming) = (body_bytes <= CHUNK_BYTES as u64, std::mem::take(&mut self.coming));
         let promised = self.promised(tx)?.iter().filter(|(grant, _)| !is_short || coming.contains_key(grant));

@@ -62,6 +62,10 @@ impl Disk {
         is_gone(&self.store, self.inode)
     }
 
+    pub(super) fn store(&self) -> &Path {
+        &self.store
+    }
+
     pub(super) fn store_bytes(&self) -> io::Result<u64> {
         Ok(self.store.metadata()?.len())
     }

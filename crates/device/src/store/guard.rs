@@ -1,7 +1,7 @@
 //! What a row holds beside its value, so that damage to it is noticed, and mended if it is small.
 //!
-//! A guard is a checksum of the key and the value, the odd parity of the value's stripes, and the checksum again. A short
-//! value is one stripe, so its parity is a whole spare. Most records are short, and a device cannot go on without them.
+//! A guard is a checksum of the key and the value, the odd parity of the value's stripes, and the checksum again. A value
+//! that has a [spare](super::spares) needs no parity.
 
 use crc_fast::{CrcAlgorithm, Digest};
 
@@ -14,6 +14,14 @@ pub(super) fn guard_of(key: &[u8], value: &[u8]) -> Vec<u8> {
     [&checksum[..], &parity(value), &checksum].concat()
 }
 
+pub(super) fn guard_without_parity(key: &[u8], value: &[u8]) -> Vec<u8> {
+    checksum(key, value).repeat(2)
+}
+
+pub(super) fn has_parity(guard: &[u8]) -> bool {
+    guard.len() > 2 * CHECKSUM_BYTES
+}
+
 /// The value as it was written, or `None` if that cannot be told. It mends any damage within half a stripe.
 pub(super) fn checked(key: &[u8], mut value: Vec<u8>, guard: &[u8]) -> Option<Vec<u8>> {
     let (first, rest) = guard.split_first_chunk::<CHECKSUM_BYTES>()?;
@@ -21,6 +29,8 @@ pub(super) fn checked(key: &[u8], mut value: Vec<u8>, guard: &[u8]) -> Option<Ve
     let is_whole = |value: &[u8]| [*first, *last].contains(&checksum(key, value));
     if is_whole(&value) {
         return Some(value);
+    } else if stored_parity.is_empty() {
+        return None;
     }
     let mut error = parity(&value);
     flip(&mut error, stored_parity.iter());

@@ -4,7 +4,10 @@ mod guard;
 mod memory;
 mod recent;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
+mod salvage;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod side_files;
+mod spares;
 mod sqlite;
 mod survey;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]

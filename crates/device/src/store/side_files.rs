@@ -119,6 +119,11 @@ impl SideFiles {
         (self.series, self.open, self.is_folder_unsynced) = Default::default();
     }
 
+    /// A name that is cleared away like an unused side file's.
+    pub(super) fn scratch_path(&self) -> Result<PathBuf> {
+        Ok(path(&self.store, FileNumber::from_le_bytes(random()?)))
+    }
+
     pub(super) fn all(&self) -> io::Result<Vec<FileNumber>> {
         numbers(&self.store)
     }

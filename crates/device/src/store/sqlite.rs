@@ -86,10 +86,15 @@ impl SqliteStore {
     }
 
     /// Outside a transaction, the batches and the table must still be those of one moment.
-    fn read<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    fn read<T>(&mut self, read: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         if self.open.is_some() {
             return read(self);
         }
+        self.read_alone(&read)
+            .or_else(|error| if error == Error::mending() { self.read_alone(&read) } else { Err(error) })
+    }
+
+    fn read_alone<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let result = self.table.begin_reading().and_then(|()| self.read_batches()).and_then(|_| read(self));
         self.table.roll_back();
         // Afterwards, since the zeros of a wipe that is under way read as damage, and cached pages as records.

@@ -1,6 +1,7 @@
 //! The SQLite file: one table of keys and values, which it encrypts, erases and keeps within the disk.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::fs::{File, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -12,18 +13,19 @@ use bytes::Bytes;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 
-use super::KeyBytes;
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
-use super::guard::{checked, guard_of};
+use super::guard::{checked, guard_of, guard_without_parity};
+use super::salvage::salvage;
 use super::side_files::{FileNumber, SideFiles};
-use super::survey::{bytes, copy_under_true_keys, survey};
+use super::survey::{bytes, survey};
+use super::{KeyBytes, spares};
 use crate::{Error, Result};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
 const VERSION: i64 = 4;
 const PAGE_BYTES: u64 = 4_096;
-/// A row's key in the index, its nonce, tag and checksums, and SQLite's headers.
-const ROW_OVERHEAD_BYTES: u64 = 150;
+/// A row's key in the index, and in both it and its spare the nonce, tag, checksums and SQLite's headers.
+const ROW_OVERHEAD_BYTES: u64 = 250;
 /// How many pages one step of shrinking moves.
 const SHRINK_PAGES: std::ops::RangeInclusive<u64> = 8..=4_096;
 /// Making a file able to shrink copies it through memory.
@@ -43,6 +45,7 @@ const COLUMNS: &str = "(key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, side_file
 const INDEX_SIDE_FILES: &str = "CREATE INDEX by_side_file ON records (side_file) WHERE side_file IS NOT NULL";
 const ADD_SIDE_FILES: &str = "ALTER TABLE records ADD COLUMN side_file INTEGER";
 const ADD_GUARDS: &str = "ALTER TABLE records ADD COLUMN guard BLOB";
+const MALFORMED: &str = "a page of it is malformed";
 /// How much of an earlier release's rows one transaction gives their guards.
 const GUARDING_BYTES: u64 = 4 << 20;
 
@@ -63,6 +66,9 @@ pub(super) struct Table {
     room_left: u64,
     bytes_since_scrub: u64,
     owes_shrinking: bool,
+    /// Not before it has this release's format, nor again once that has failed.
+    may_mend: bool,
+    has_met_bad_page: Cell<bool>,
 }
 
 impl Table {
@@ -108,6 +114,8 @@ impl Table {
             room_left: 0,
             bytes_since_scrub: 0,
             owes_shrinking: false,
+            may_mend: false,
+            has_met_bad_page: Cell::new(false),
         };
         if !store.is_prepared {
             store.prepare()?;
@@ -119,16 +127,18 @@ impl Table {
     fn look_over(&mut self) -> Result<()> {
         let surveyed = self.begin_reading().and_then(|()| survey(&self.connection));
         self.roll_back();
-        let survey = match surveyed {
-            // The calls that need that page will say so, and the others can go on.
-            Err(Error::Damaged(_)) => return Ok(()),
-            survey => survey?,
+        self.may_mend = true;
+        let is_page_lost = surveyed.as_ref().is_err_and(is_malformed);
+        let (is_whole, may_lack_guards) = match surveyed {
+            Err(Error::Damaged(_)) => (false, true),
+            survey => survey.map(|it| (it.do_keys_agree, it.has_unguarded_rows))?,
         };
-        if !survey.is_index_true {
-            tracing::warn!("a key in the device's store has changed, and is mended");
-            self.rebuild().inspect_err(|_| self.roll_back())?;
+        match if is_whole { Ok(()) } else { self.mend() } {
+            // The calls that need a lost page will say so, and the others can go on. A changed key would hide a record.
+            Err(_) if is_page_lost => return Ok(()),
+            mended => mended?,
         }
-        if survey.has_unguarded_rows {
+        if may_lack_guards {
             // They can be read as they are, and the next start goes on with them.
             self.patience = Duration::ZERO;
             self.guard_earlier_rows().ok();
@@ -138,15 +148,32 @@ impl Table {
         Ok(())
     }
 
-    fn rebuild(&mut self) -> Result<()> {
-        self.begin()?;
-        self.connection.execute_batch(&format!("CREATE TABLE mended {COLUMNS}"))?;
-        copy_under_true_keys(&self.connection)?;
-        self.connection.execute_batch(&format!(
-            "DROP TABLE records; ALTER TABLE mended RENAME TO records; {INDEX_SIDE_FILES}"
-        ))?;
-        self.has_deleted = true;
-        self.commit()
+    fn mend(&mut self) -> Result<()> {
+        let mut attempt = || {
+            self.disk.check_files()?;
+            // For the copy, and for the same again in the log.
+            if self.disk.free_bytes()? < 2 * self.total_bytes()? + MARGIN_BYTES {
+                return Err(Error::DiskFull);
+            }
+            let (flags, vfs) = (OpenFlags::SQLITE_OPEN_READ_WRITE, postern_sys::erasing_vfs());
+            let reader = Connection::open_with_flags_and_vfs(self.disk.store(), flags, vfs)?;
+            salvage(&mut self.connection, &reader, &self.side_files.scratch_path()?, &schema())
+        };
+        let mended = attempt();
+        tracing::warn!(failure = ?mended.as_ref().err(), "the device's store is damaged, and is written anew");
+        self.may_mend = matches!(mended, Ok(()) | Err(Error::Busy));
+        mended.inspect(|()| _ = self.empty_log())
+    }
+
+    /// Nobody is to take a record for lost, while the next `roll_back` may bring it back.
+    fn watching<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        match work() {
+            Err(error) if self.may_mend && is_malformed(&error) => {
+                self.has_met_bad_page.set(true);
+                Err(Error::mending())
+            }
+            result => result,
+        }
     }
 
     fn guard_earlier_rows(&mut self) -> Result<()> {
@@ -155,19 +182,21 @@ impl Table {
             self.begin()?;
             let mut written = 0;
             while written < GUARDING_BYTES {
-                let next =
-                    "SELECT rowid, key, value FROM records WHERE rowid > ? AND guard IS NULL ORDER BY rowid";
-                let row: Option<(i64, Vec<u8>, Vec<u8>)> = self
+                let next = "SELECT rowid, key, value, side_file IS NOT NULL FROM records
+                     WHERE rowid > ? AND guard IS NULL ORDER BY rowid";
+                let row: Option<(i64, Vec<u8>, Vec<u8>, bool)> = self
                     .connection
                     .prepare_cached(next)?
                     .query_row([after], |row| row.try_into())
                     .optional()?;
-                let Some((rowid, key, value)) = row else { return self.commit() };
-                let bytes = 2 * (value.len() as u64 + PAGE_BYTES);
+                let Some((rowid, key, value, is_place)) = row else { return self.commit() };
+                let bytes = 4 * value.len() as u64 + 2 * PAGE_BYTES;
                 if self.room()? < GUARDING_BYTES + bytes {
                     return self.commit();
                 }
-                self.run("UPDATE records SET guard = ? WHERE rowid = ?", (guard_of(&key, &value), rowid))?;
+                let guard = guard_for(&key, &value, is_place);
+                self.run("UPDATE records SET guard = ? WHERE rowid = ?", (&guard, rowid))?;
+                spares::put(&self.connection, &key, &value, &guard)?;
                 self.room_left -= bytes;
                 (after, written) = (rowid, written + value.len() as u64 + ROW_OVERHEAD_BYTES);
             }
@@ -177,18 +206,17 @@ impl Table {
 
     fn prepare(&mut self) -> Result<()> {
         self.begin()?;
+        let leave_format_3 = format!("{ADD_GUARDS}; {}; PRAGMA user_version = {VERSION}", spares::CREATE);
         // Another process may have come first.
         match checked_version(&self.connection, self.cipher.as_ref())? {
             0 => {
-                self.connection.execute_batch(&format!(
-                    "CREATE TABLE records {COLUMNS}; {INDEX_SIDE_FILES}; PRAGMA user_version = {VERSION}"
-                ))?;
+                self.connection.execute_batch(&schema())?;
                 self.put(KEY_CHECK, &[])?;
             }
-            1 | 2 => self.connection.execute_batch(&format!(
-                "{ADD_SIDE_FILES}; {INDEX_SIDE_FILES}; {ADD_GUARDS}; PRAGMA user_version = {VERSION}"
-            ))?,
-            3 => self.connection.execute_batch(&format!("{ADD_GUARDS}; PRAGMA user_version = {VERSION}"))?,
+            1 | 2 => self
+                .connection
+                .execute_batch(&format!("{ADD_SIDE_FILES}; {INDEX_SIDE_FILES}; {leave_format_3}"))?,
+            3 => self.connection.execute_batch(&leave_format_3)?,
             _ => {}
         }
         self.commit()?;
@@ -197,8 +225,7 @@ impl Table {
     }
 
     fn run(&self, statement: &str, values: impl rusqlite::Params) -> Result<()> {
-        self.connection.prepare_cached(statement)?.execute(values)?;
-        Ok(())
+        self.watching(|| Ok(self.connection.prepare_cached(statement)?.execute(values).map(drop)?))
     }
 
     fn number(&self, pragma: &str) -> Result<u64> {
@@ -235,7 +262,9 @@ impl Table {
         while self.unused_bytes()? > 0 {
             let pages = self.disk.free_bytes()? / PAGE_BYTES / 4;
             let pages = pages.clamp(*SHRINK_PAGES.start(), *SHRINK_PAGES.end());
-            self.connection.pragma(None, "incremental_vacuum", pages as i64, |_| Ok(()))?;
+            self.watching(|| {
+                Ok(self.connection.pragma(None, "incremental_vacuum", pages as i64, |_| Ok(()))?)
+            })?;
             // If the file still has to grow for this, a later step will have made that unnecessary.
             self.empty_log().ok();
         }
@@ -251,7 +280,7 @@ impl Table {
         let unused = self.begin().and_then(|()| {
             let mut select = self.connection.prepare_cached("SELECT 1 FROM records WHERE side_file = ?")?;
             let is_unused = |number| Ok((!select.exists([number])?).then_some(number));
-            numbers.into_iter().map(is_unused).collect::<Result<Vec<_>>>()
+            self.watching(|| numbers.into_iter().map(is_unused).collect::<Result<Vec<_>>>())
         });
         self.roll_back();
         Ok(unused?.into_iter().flatten().try_for_each(|number| self.side_files.remove(number))?)
@@ -277,12 +306,35 @@ impl Table {
 
     /// For a row that starts with its value, its guard and its side file.
     fn value(&self, key: &[u8], row: &Row) -> Result<Bytes> {
-        let value = decrypt(self.cipher.as_ref(), key, guarded_value(key, row)?)?;
+        let value = match guarded_value(key, row) {
+            Ok(value) => decrypt(self.cipher.as_ref(), key, value)?,
+            Err(error) => {
+                return decrypt(self.cipher.as_ref(), key, spares::get(&self.connection, key)?.ok_or(error)?);
+            }
+        };
         match row.get_ref(2)?.as_i64_or_null().map_err(Error::damaged)? {
             Some(number) => self.side_files.read(number, &value),
             None => Ok(value),
         }
     }
+}
+
+fn schema() -> String {
+    let spares = spares::CREATE;
+    format!("CREATE TABLE records {COLUMNS}; {INDEX_SIDE_FILES}; {spares}; PRAGMA user_version = {VERSION}")
+}
+
+/// A place in a side file has no spare, as its value has none.
+fn guard_for(key: &[u8], value: &[u8], is_place: bool) -> Vec<u8> {
+    if !is_place && spares::is_spared(key, value.len()) {
+        guard_without_parity(key, value)
+    } else {
+        guard_of(key, value)
+    }
+}
+
+fn is_malformed(error: &Error) -> bool {
+    matches!(error, Error::Damaged(cause) if cause == MALFORMED)
 }
 
 /// 0 for a file that has nothing yet.
@@ -295,9 +347,14 @@ fn checked_version(connection: &Connection, cipher: Option<&RandomizedNonceKey>)
             let guard = if version == VERSION { "guard" } else { "NULL" };
             // It is the first row, whatever has become of the index.
             let select = format!("SELECT value, {guard} FROM records NOT INDEXED ORDER BY rowid LIMIT 1");
-            let check =
-                connection.query_row(&select, [], |row| Ok(guarded_value(KEY_CHECK, row))).optional()?;
-            let check = check.ok_or_else(|| Error::Damaged("its first record is missing".into()))??;
+            let check = connection.query_row(&select, [], |row| Ok(guarded_value(KEY_CHECK, row))).optional();
+            let missing = || Error::damaged("its first record is missing");
+            let check = match check.map_err(Error::from).and_then(|check| check.ok_or_else(missing)?) {
+                Err(error @ Error::Damaged(_)) if version == VERSION => {
+                    spares::first(connection, KEY_CHECK)?.ok_or(error)?
+                }
+                check => check?,
+            };
             let is_right = decrypt(cipher, KEY_CHECK, check).is_ok_and(|value| value.is_empty());
             if is_right { Ok(version) } else { Err(Error::WrongKey) }
         }
@@ -366,11 +423,11 @@ impl Table {
 
     /// Holds the room that storing `rows` rows of `bytes` in all can take, and returns whether that worked.
     ///
-    /// A guard can be as long as its value. The new pages may be half empty, and are in both the log and the file. Each row may also put two of the
+    /// Each value may have a spare. The new pages may be half empty, and are in both the log and the file. Each row may also put three of the
     /// table's present pages in the log.
     pub(super) fn hold_room(&self, rows: usize, bytes: usize) -> Result<bool> {
         let new = 4 * (2 * bytes as u64 + rows as u64 * ROW_OVERHEAD_BYTES);
-        let changed = self.total_bytes()?.min(2 * rows as u64 * PAGE_BYTES);
+        let changed = self.total_bytes()?.min(3 * rows as u64 * PAGE_BYTES);
         Ok(self.disk.extend_reserve(new + changed).is_ok())
     }
 
@@ -400,12 +457,16 @@ impl Table {
         self.side_files.end_transaction();
         // This fails only where SQLite has rolled back by itself.
         self.run("ROLLBACK", []).ok();
+        if self.has_met_bad_page.take() {
+            // If it fails, the next attempt at that page says so.
+            self.mend().ok();
+        }
     }
 
     pub(super) fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
         let mut select =
             self.connection.prepare_cached("SELECT value, guard, side_file FROM records WHERE key = ?")?;
-        select.query([key])?.next()?.map(|row| self.value(key, row)).transpose()
+        self.watching(|| select.query([key])?.next()?.map(|row| self.value(key, row)).transpose())
     }
 
     /// Shows the rows in `from..to`, in order, for as long as `take` returns true.
@@ -419,19 +480,21 @@ impl Table {
             "SELECT value, guard, side_file, key FROM records WHERE key >= ? AND key < ? ORDER BY key",
         )?;
         let mut rows = select.query([from, to])?;
-        while let Some(row) = rows.next()? {
-            let key = bytes(row, 3)?;
-            if !take(key, self.value(key, row)?) {
-                break;
+        self.watching(|| {
+            while let Some(row) = rows.next()? {
+                let key = bytes(row, 3)?;
+                if !take(key, self.value(key, row)?) {
+                    break;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     pub(super) fn count(&self, from: &[u8], to: &[u8]) -> Result<usize> {
         let mut select =
             self.connection.prepare_cached("SELECT count(*) FROM records WHERE key >= ? AND key < ?")?;
-        Ok(select.query_row([from, to], |row| row.get::<_, i64>(0))? as usize)
+        self.watching(|| Ok(select.query_row([from, to], |row| row.get::<_, i64>(0))? as usize))
     }
 
     /// The first and the last key in `from..to`.
@@ -441,7 +504,7 @@ impl Table {
                     (SELECT max(key) FROM records WHERE key >= ?1 AND key < ?2)",
         )?;
         let (first, last): (Option<Vec<u8>>, Option<Vec<u8>>) =
-            select.query_row([from, to], |row| row.try_into())?;
+            self.watching(|| Ok(select.query_row([from, to], |row| row.try_into())?))?;
         Ok(first.map(KeyBytes::from).zip(last.map(KeyBytes::from)))
     }
 
@@ -467,18 +530,20 @@ impl Table {
                 nonce.map_err(|_| Error::Io("no random nonce was to be had".into()))?.as_ref(),
             );
         }
-        let guard = guard_of(key, &value);
-        self.room_left = self.room_left.saturating_sub(2 * ((value.len() + guard.len()) as u64 + PAGE_BYTES));
+        let guard = guard_for(key, &value, side_file.is_some());
+        self.room_left = self.room_left.saturating_sub(4 * (value.len() as u64 + PAGE_BYTES));
         self.bytes_since_scrub += value.len() as u64;
         self.run(
             "INSERT INTO records VALUES (?1, ?2, ?3, ?4)
              ON CONFLICT DO UPDATE SET value = ?2, side_file = ?3, guard = ?4",
-            (key, &value[..], side_file, guard),
-        )
+            (key, &value[..], side_file, &guard),
+        )?;
+        self.watching(|| spares::put(&self.connection, key, &value, &guard))
     }
 
     pub(super) fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
         self.has_deleted = true;
+        self.watching(|| spares::delete(&self.connection, from, to))?;
         self.run("DELETE FROM records WHERE key >= ? AND key < ?", [from, to])
     }
 
@@ -578,7 +643,8 @@ fn while_busy(patience: Duration, attempt: impl Fn() -> Result<()>) -> Result<()
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
-            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::damaged(error),
+            Some(ErrorCode::DatabaseCorrupt) => Self::damaged(MALFORMED),
+            Some(ErrorCode::NotADatabase) => Self::damaged(error),
             Some(ErrorCode::DiskFull) => Self::DiskFull,
             Some(ErrorCode::DatabaseBusy) => Self::Busy,
             _ => Self::Io(format!("the device's store failed: {error}")),

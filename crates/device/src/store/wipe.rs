@@ -59,9 +59,12 @@ fn overwrite(path: &Path) -> io::Result<()> {
         }
         // Where this fails, the file may be writable all the same.
         fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY)).ok();
-        let mut file = OpenOptions::new().write(true).open(path)?;
-        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_data()
+        fill_with_zeros(&mut OpenOptions::new().write(true).open(path)?)
     };
     attempt().map_err(|error| io::Error::other(format!("{} was not overwritten: {error}", path.display())))
+}
+
+pub(super) fn fill_with_zeros(file: &mut File) -> io::Result<()> {
+    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), file)?;
+    file.sync_data()
 }

@@ -353,3 +353,87 @@ fn the_rows_of_an_earlier_release_get_guards() {
     let counts = connection.query_row("SELECT count(*), count(guard) FROM records", [], |row| row.try_into());
     assert!(matches!(counts, Ok((all @ 1i64.., guarded)) if all == guarded), "{counts:?}");
 }
+
+const PAGE_BYTES: usize = 4_096;
+
+/// Bob has a hundred short orders and a long one in his inbox, and a bundle in his outbox.
+/// Returns his folder with their batch, and once that is merged.
+fn busy_stores() -> (Authority, Phone, Phone, [tempfile::TempDir; 2]) {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut authority, mut alice, mut bob) = pair_with_folder("bob", folder.path());
+    bob.send_for(&["carol"], b"report", HOUR);
+    (0..100).for_each(|number| _ = alice.send(&format!("order {number:03} ").repeat(10)));
+    alice.send(&"x".repeat(15_000));
+    bob.hear_all(alice.post(&authority));
+    // That closes the store.
+    bob.device = Phone::join(&mut authority, "dave").device;
+    let batched = killed(folder.path());
+    open(folder.path(), None).unwrap().scrub();
+    (authority, alice, bob, [batched, folder])
+}
+
+#[test]
+fn a_lost_page_costs_at_most_the_long_payload_in_it() {
+    let (authority, mut alice, mut bob, folders) = busy_stores();
+    alice.send("later");
+    let later = alice.post(&authority);
+    for (folder, is_open) in folders.iter().flat_map(|folder| [(folder, false), (folder, true)]) {
+        let file = std::fs::read(folder.path().join("db")).unwrap();
+        // The first has SQLite's header, without which it is no database.
+        for start in (PAGE_BYTES..file.len()).step_by(PAGE_BYTES) {
+            let copy = killed(folder.path());
+            let mut early = is_open.then(|| open(copy.path(), None).unwrap());
+            let db = std::fs::OpenOptions::new().write(true).open(copy.path().join("db")).unwrap();
+            std::os::unix::fs::FileExt::write_all_at(&db, &[0; PAGE_BYTES], start as u64).unwrap();
+            let store = open(copy.path(), None).unwrap();
+            bob.device =
+                Device::open(store, Config::default(), Entropy::from_seed(1), clocks(bob.now)).unwrap();
+            bob.wires.open.clear();
+            bob.device.show_inbox();
+            let story = bob.story();
+            let is_whole = |(number, text): (usize, &String)| text.starts_with(&format!("order {number:03}"));
+            assert!(story[..100].iter().enumerate().all(is_whole), "at {start}");
+            assert!(story[100].len() == 15_000 || story[100] == "1 damaged", "at {start}");
+            while let Err(error) = bob.device.confirm(101) {
+                assert!(error.is_retryable(), "at {start}: {error}");
+            }
+            bob.device.scrub();
+            bob.connect(&authority, Mode::Collect);
+            bob.hear_all(later.clone());
+            assert!(bob.story().contains(&"later".into()), "at {start}");
+            assert_eq!(bob.device.outbox().unwrap().len(), 1, "at {start}");
+            let last = [&b"x"[..], &102u64.to_be_bytes()].concat();
+            assert!(early.as_mut().is_none_or(|it| it.get(&last).unwrap().is_some()), "at {start}");
+            bob.set_mode(Mode::Offline);
+        }
+    }
+}
+
+#[test]
+fn a_page_that_is_lost_while_the_store_is_open_is_mended_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = open(folder.path(), Some(&[1; 32])).unwrap();
+    store.begin().unwrap();
+    (0..250).for_each(|number| store.put(&[b'e', number], vec![number; 200]).unwrap());
+    store.commit().unwrap();
+    store.scrub();
+    let db = std::fs::OpenOptions::new().write(true).open(folder.path().join("db")).unwrap();
+    for page in 1..db.metadata().unwrap().len() / PAGE_BYTES as u64 {
+        // That empties SQLite's cache, and the first of these mends the spares.
+        open(folder.path(), Some(&[1; 32])).unwrap().scrub();
+        store.scrub();
+        std::os::unix::fs::FileExt::write_all_at(&db, &[0; PAGE_BYTES], page * PAGE_BYTES as u64).unwrap();
+        let values = store.range(b"e", b"f", usize::MAX).unwrap();
+        assert!(values.into_iter().eq((0..250).map(|number| vec![number; 200])), "page {page}");
+    }
+}
+
+#[test]
+fn a_damaged_store_with_another_key_is_not_touched() {
+    let (mut file, _) = closed_inbox(Some(&[1; 32]));
+    let (folder, last) = (tempfile::tempdir().unwrap(), file.len() - PAGE_BYTES);
+    file[last..].fill(0);
+    std::fs::write(folder.path().join("db"), &file).unwrap();
+    assert_eq!(open(folder.path(), Some(&[2; 32])).err(), Some(Error::WrongKey));
+    assert!(std::fs::read(folder.path().join("db")).unwrap() == file);
+}

@@ -1,0 +1,148 @@
+//! Writes the store anew from all that can be read of it, once SQLite's own structure is damaged.
+//!
+//! The rows, their index and the [spares](super::spares) each list the records, in pages of their own. A record that is
+//! listed and has no whole value stays, and reads as damaged. None may vanish, since a missing one says something too.
+
+use std::collections::BTreeMap;
+use std::fs::OpenOptions;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use rusqlite::backup::{Backup, StepResult};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Row};
+
+use super::disk::{OWNER_ONLY, remove};
+use super::guard::checked;
+use super::survey::{INDEXED_KEYS, bytes};
+use super::{spares, wipe};
+use crate::{Error, Result};
+
+/// As the table has it. A guard that is empty fits no value.
+#[derive(Default)]
+struct Stored {
+    key: Vec<u8>,
+    value: Vec<u8>,
+    guard: Option<Vec<u8>>,
+    side_file: Option<i64>,
+}
+
+/// Replaces every page of `store` in one transaction, so other processes can keep it open, and a crash changes nothing.
+/// `reader` is a second connection to it. The copy is made at `scratch`, which has a name only for a moment.
+pub(super) fn salvage(
+    store: &mut Connection,
+    reader: &Connection,
+    scratch: &Path,
+    schema: &str,
+) -> Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(scratch)?;
+    let copy = Connection::open_with_flags(scratch, OpenFlags::SQLITE_OPEN_READ_WRITE);
+    remove(scratch)?;
+    let attempt = || {
+        let copy = copy?;
+        copy.execute_batch(&format!(
+            "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON;
+             PRAGMA temp_store = MEMORY; PRAGMA auto_vacuum = INCREMENTAL; {schema}"
+        ))?;
+        let backup = Backup::new(&copy, store)?;
+        // The first step takes the store's write lock, and keeps it to the last.
+        if backup.step(0)? != StepResult::More {
+            return Err(Error::Busy);
+        }
+        copy.execute_batch("BEGIN")?;
+        copy_rows(&*reader.unchecked_transaction()?, &copy)?;
+        copy.execute_batch("COMMIT")?;
+        if backup.step(-1)? == StepResult::Done { Ok(()) } else { Err(Error::Busy) }
+    };
+    let salvaged = attempt();
+    salvaged.and(wipe::fill_with_zeros(&mut file).map_err(Error::from))
+}
+
+fn copy_rows(from: &Connection, to: &Connection) -> Result<()> {
+    let mut index = BTreeMap::new();
+    let is_index_whole = unless_damaged(read_index(from, &mut index))?.is_some();
+    let (mut last, mut rests_on_spares, mut has_unguarded_rows) = (0, false, false);
+    loop {
+        let in_index = is_index_whole.then(|| index.range(last + 1..).next().map(|(id, _)| *id));
+        let lists = [next_id(from, "records", last)?, in_index, next_id(from, "spares", last)?];
+        rests_on_spares |= lists[..2] == [None, None];
+        // The rows of an earlier release have no spares.
+        if lists == [None; 3] || rests_on_spares && has_unguarded_rows {
+            return Err(Error::damaged("too much of it is lost to tell which records it had"));
+        }
+        let Some(id) = lists.into_iter().flatten().flatten().min() else { return Ok(()) };
+        last = id;
+        if lists.into_iter().flatten().filter(|next| *next != Some(id)).count() < 2 {
+            let row = best_row(from, id, index.get(&id))?;
+            has_unguarded_rows |= row.guard.is_none();
+            insert(to, &row)?;
+        }
+    }
+}
+
+fn read_index(from: &Connection, index: &mut BTreeMap<i64, Vec<u8>>) -> Result<()> {
+    let mut select = from.prepare(INDEXED_KEYS)?;
+    let mut rows = select.query([])?;
+    while let Some(row) = rows.next()? {
+        index.insert(row.get_ref(1)?.as_i64().map_err(Error::damaged)?, bytes(row, 0)?.to_vec());
+    }
+    Ok(())
+}
+
+/// `None` if that page is lost.
+fn next_id(from: &Connection, table: &str, last: i64) -> Result<Option<Option<i64>>> {
+    let select = format!("SELECT rowid FROM {table} NOT INDEXED WHERE rowid > ? ORDER BY rowid LIMIT 1");
+    let next = from.prepare_cached(&select)?.query_row([last], |row| row.get(0)).optional();
+    Ok(unless_damaged(next.map_err(Error::from))?
+        .filter(|next| next.is_none_or(|id| last < id && id < i64::MAX)))
+}
+
+/// The value that its guard bears out, under whichever key does.
+fn best_row(from: &Connection, id: i64, indexed_key: Option<&Vec<u8>>) -> Result<Stored> {
+    let row = read(from, "SELECT key, value, guard, side_file FROM records WHERE rowid = ?", id)?;
+    let spare = read(from, "SELECT key, value, guard, NULL FROM spares WHERE id = ?", id)?;
+    let bare = read(from, "SELECT key, NULL, NULL, NULL FROM records WHERE rowid = ?", id)?;
+    let bare_spare = read(from, "SELECT key, NULL, NULL, NULL FROM spares WHERE id = ?", id)?;
+    let [own_key, spare_key] = [&bare, &bare_spare].map(|it| Some(&it.as_ref()?.key));
+    let keys = || [indexed_key, own_key, spare_key].into_iter().flatten();
+    for Stored { value, guard, side_file, .. } in row.iter().chain(&spare) {
+        for key in keys() {
+            if let Some(value) = guard.as_ref().and_then(|guard| checked(key, value.clone(), guard)) {
+                return Ok(Stored { key: key.clone(), value, guard: guard.clone(), side_file: *side_file });
+            }
+        }
+    }
+    let key = keys().next().ok_or_else(|| Error::damaged("a record has lost its key"))?.clone();
+    Ok(row.filter(|it| it.guard.is_none()).unwrap_or(Stored {
+        key,
+        guard: Some(Vec::new()),
+        ..Stored::default()
+    }))
+}
+
+fn read(from: &Connection, select: &str, id: i64) -> Result<Option<Stored>> {
+    let stored = |row: &Row| -> rusqlite::Result<Stored> {
+        let column = |index| row.get_ref(index).map(|it| it.as_bytes().ok().map(<[u8]>::to_vec));
+        let (key, value) = (column(0)?.unwrap_or_default(), column(1)?.unwrap_or_default());
+        Ok(Stored { key, value, guard: column(2)?, side_file: row.get_ref(3)?.as_i64().ok() })
+    };
+    let row = from.prepare_cached(select)?.query_row([id], stored).optional();
+    Ok(unless_damaged(row.map_err(Error::from))?.flatten())
+}
+
+/// A damaged id can list a record twice. The whole one counts.
+fn insert(to: &Connection, Stored { key, value, guard, side_file }: &Stored) -> Result<()> {
+    let written = to
+        .prepare_cached(
+            "INSERT INTO records VALUES (?1, ?2, ?3, ?4)
+             ON CONFLICT DO UPDATE SET value = ?2, side_file = ?3, guard = ?4 WHERE guard = x''",
+        )?
+        .execute((key, value, side_file, guard))?;
+    guard.as_ref().filter(|_| written > 0).map_or(Ok(()), |guard| spares::put(to, key, value, guard))
+}
+
+fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Damaged(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
