@@ -80,6 +80,9 @@ private fun damage(base: Device, home: String) {
 }
 
 private fun closeAndWipe(home: String) {
+    val released = Device.load(home).apply { close() }
+    check(codeOf { released.outbox() } == "closed")
+    released.shutDown()
     Device.load(home).use { first ->
         first.openInbox()
         first.events()
