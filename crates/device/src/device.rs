@@ -55,6 +55,8 @@ pub struct Device {
     busy_since: Option<BootTime>,
     budget: Budget,
     cut_short_by: Option<Delay>,
+    /// Mail has found no room since the device last began to collect.
+    has_lacked_room: bool,
 }
 
 impl Device {
@@ -87,6 +89,7 @@ impl Device {
             busy_since: None,
             budget: Budget::default(),
             cut_short_by: None,
+            has_lacked_room: false,
         })
     }
 
@@ -126,6 +129,10 @@ impl Device {
         self.mode = mode;
         self.reported = None;
         if mode == Mode::Collect {
+            // What has been confirmed since takes room until it is scrubbed.
+            if std::mem::take(&mut self.has_lacked_room) {
+                self.scrub_at = BootTime::default();
+            }
             self.show_inbox();
             self.links.ask_again();
         }
@@ -652,6 +659,7 @@ impl Node for Device {
                 Some(now + STORE_RETRY)
             }
         };
+        self.has_lacked_room |= self.links.delay() == Some(Delay::DiskFull);
         let is_spent =
             self.mode != Mode::Offline && self.budget.is_limited() && self.links.has_spent(&self.budget, now);
         let cut_short_by = is_spent.then(|| self.unfinished()).flatten();
