@@ -10,4 +10,4 @@
 
 **Test.** `test_questions_that_had_no_answer_keep_to_a_budget`.
 
-**Cost.** With small budgets, it takes more calls to ask about them all. In the scene the copies stay *unknown* after the custodians have restarted, with or without this fix.
+**Cost.** With small budgets, it takes more calls to ask about them all. That they get answers is [phone-56](bug-phone-56-sync-hangs-up-on-its-questions.md).

@@ -7,7 +7,8 @@ import pytest
 from postern import Outgoing
 
 from harness.command import need
-from harness.library import HOUR, bundles, load, seconds
+from harness.library import HOUR, accepted, bundles, load, seconds
+from harness.links import Paths
 
 bug = pytest.mark.bug
 
@@ -80,3 +81,40 @@ def test_with_failover_a_restored_senders_mail_does_not_use_up_every_budget(net,
     hq.set_failover(True)
     assert any(hq.sync(seconds(20), byte_budget=50_000).is_done() for _ in range(40))
     assert len(bundles(hq)) == 101
+
+
+@bug("phone-56")
+@pytest.mark.parametrize("budget", [None, 3_000])
+def test_questions_that_had_no_answer_get_one_from_a_later_sync(net, control, budget):
+    net.team("hq", "ana")
+    ana = load(net, "ana", Paths(net, delay=0.02))
+    sent = ana.send_all([Outgoing(to=["hq"], payload=b"position", valid_for=seconds(10))] * 10)
+    need(ana.sync(seconds(20)).is_done(), "not accepted")
+    time.sleep(12)
+    need(net.recv("hq", "20s").code == 0, "the expiry was not signed for")
+    time.sleep(2)
+
+    def come_to(state):
+        syncs = (ana.sync(seconds(20), budget) for _ in range(40))
+        return any({ana.deliveries(each.id)[0].state.name for each in sent} == {state} for _ in syncs)
+
+    if not control:
+        net.nodes.freeze(*net.nodes.authorities)
+        need(come_to("UNKNOWN"), "no outcome")
+        net.nodes.thaw(*net.nodes.authorities)
+        net.settle()
+    assert come_to("EXPIRED")
+
+
+@bug("phone-57")
+def test_each_sync_on_a_small_disk_gets_the_room_that_was_confirmed(net, control):
+    net.mount(net.home("ana"), 100 if control else 10)
+    net.team("hq", "ana")
+    hq, ana, left = load(net, "hq"), load(net, "ana"), 300
+    accepted(hq, hq.send_all([Outgoing(to=["ana"], payload=os.urandom(70_000), valid_for=HOUR)] * left)[-1])
+    for _ in range(25):
+        ana.sync(seconds(20))
+        if items := bundles(ana):
+            ana.confirm(items[-1].number)
+            left -= len(items)
+    assert left == 0

@@ -23,7 +23,7 @@ use super::handovers::NOTHING_KNOWN;
 use super::repeats::first_attempt_after;
 use crate::directory::Directory;
 use crate::records::{self, CopyId, Entry, SentBundle};
-use crate::timing::backoff;
+use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Result, State};
@@ -190,6 +190,8 @@ pub(crate) struct OverdueWatcher {
     /// Ended edges that have been decided as a whole.
     decided: BTreeSet<GrantId>,
     has_asked_about_old_claims: bool,
+    /// How many of those questions await their answers, and until when a short connection waits for them.
+    old_claims: Option<(usize, BootTime)>,
 }
 
 impl OverdueWatcher {
@@ -204,8 +206,21 @@ impl OverdueWatcher {
         if !uplink.is_over_budget() && !std::mem::replace(&mut self.has_asked_about_old_claims, true) {
             // Half of a budget is left for other work, in case these get no answer again.
             let count = uplink.budget_left().div_ceil(2 * EXCHANGE_BYTES).try_into().unwrap_or(usize::MAX);
-            unanswered_questions(tx, count)?.into_iter().for_each(|asked| uplink.send(Kind::Cancel(asked)));
+            let questions = unanswered_questions(tx, count)?;
+            self.old_claims = Some((questions.len(), tx.now + ASK_AGAIN_MIN + 2 * uplink.link_handshake()));
+            questions.into_iter().for_each(|asked| uplink.send(Kind::Cancel(asked)));
         }
+        self.old_claims.take_if(|(count, until)| *count == 0 || *until <= tx.now);
+        Ok(earliest(self.ask(tx, directory, outbox, uplink)?, self.old_claims.map(|(_, until)| until)))
+    }
+
+    fn ask(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        outbox: &mut Outbox,
+        uplink: &mut Uplink,
+    ) -> Result<Option<BootTime>> {
         if self.asked.is_empty() && self.unasked.is_empty() && !outbox.unvouched.is_empty() {
             self.unasked = outbox.find_unvouched(tx, directory)?.into();
         }
@@ -242,7 +257,7 @@ impl OverdueWatcher {
         }
         self.drop_ended(tx, outbox)?;
         if self.asked.is_empty() {
-            return self.pump(tx, directory, outbox, uplink);
+            return self.ask(tx, directory, outbox, uplink);
         }
         self.asked.iter().for_each(|asked| uplink.send(Kind::Cancel(asked.clone())));
         let wait = backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.asks);
@@ -297,6 +312,9 @@ impl OverdueWatcher {
             && let Some(claim) = find_claim(tx, asked)?
         {
             outbox.decide_claim(tx, &claim, answer.never_handed)?;
+            if let Some((count, _)) = self.old_claims.as_mut().filter(|_| claim.was_asked) {
+                *count = count.saturating_sub(1);
+            }
         }
         let Some(index) = self.asked.iter().position(|asked| answers(answer, asked)) else { return Ok(()) };
         tracing::debug!("custodians have answered about an expired bundle");
@@ -332,6 +350,6 @@ impl OverdueWatcher {
 
     /// Whether first answers are still to be expected, which a short connection waits for.
     pub(crate) fn awaits_answers(&self) -> bool {
-        !self.unasked.is_empty() || !self.asked.is_empty() && self.asks <= 1
+        self.old_claims.is_some() || !self.unasked.is_empty() || !self.asked.is_empty() && self.asks <= 1
     }
 }
