@@ -10,4 +10,4 @@
 
 **Test.** `test_small_budgets_get_done_though_many_receipts_are_owed`.
 
-**Cost.** One small write for each request that leaves edges over. After a small budget's *done*, a receipt that came since an earlier call asked about its edge waits for the next calls.
+**Cost.** One small write for each request that leaves edges over. After a small budget's *done*, a receipt that came since an earlier call asked about its edge waits for the next calls. [phone-55](bug-phone-55-done-by-an-old-lap.md) bounds how long ago that was.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{BootTime, GrantId, Lane, Receipt, pb};
+use postern_wire::{BootTime, GrantId, Lane, Receipt, Time, pb};
 
 use super::inquiries::{Inquiries, RATION};
 use super::{Fetches, Outbox};
@@ -25,6 +25,8 @@ const REST_AFTER: Duration = Duration::from_secs(1);
 /// A Watch can be lost between relays, so it is repeated while receipts are owed.
 const REPEAT_MIN: Duration = Duration::from_secs(4);
 const REPEAT_MAX: Duration = Duration::from_secs(60);
+/// Budgets that are further apart do not speak for each other.
+const LAP_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct ReceiptWatcher {
@@ -49,6 +51,8 @@ struct Lap {
     passed: usize,
     /// How many edges were left of the round at the last look.
     left: usize,
+    /// It has paused, so receipts may have come for the edges that it has passed. Another lap follows.
+    is_stale: bool,
 }
 
 impl Lap {
@@ -56,18 +60,25 @@ impl Lap {
     fn resume(tx: &mut Transaction, unwatched: &mut [GrantId]) -> Result<Self> {
         let (next, left) = (tx.records.find(&records::next_watched())?, unwatched.len());
         unwatched.sort();
-        let ahead = next.map_or(0, |next| unwatched.partition_point(|grant| *grant <= next));
+        let ahead = next.map_or(0, |(next, _)| unwatched.partition_point(|grant| *grant <= next));
         unwatched.rotate_left(ahead);
-        Ok(Self { passed: if ahead == 0 { 0 } else { left - ahead }, left })
+        let now = tx.clock.counted(tx.now);
+        let is_recent = |at: Time| (now - at).max(at - now) <= LAP_PAUSE_MAX;
+        let is_stale = next.is_some_and(|(_, at)| !at.is_some_and(is_recent));
+        Ok(Self { passed: if ahead == 0 { 0 } else { left - ahead }, left, is_stale })
     }
 
     /// For when all but these have been answered for. Returns whether the lap has ended.
     fn advance(&mut self, tx: &mut Transaction, unwatched: &[GrantId]) -> Result<bool> {
+        if unwatched.len() <= self.passed && std::mem::take(&mut self.is_stale) {
+            self.passed = 0;
+        }
         let next = unwatched.last().filter(|_| unwatched.len() > self.passed);
         if std::mem::replace(&mut self.left, unwatched.len()) != unwatched.len()
             && let Some(next) = next
         {
-            tx.records.put(&records::next_watched(), next)?;
+            let at = (!self.is_stale).then(|| tx.clock.counted(tx.now));
+            tx.records.put(&records::next_watched(), &(*next, at))?;
         }
         Ok(next.is_none())
     }

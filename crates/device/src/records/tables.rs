@@ -169,8 +169,8 @@ tables! {
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
     rationing = b"G": Rationing;
-    /// The edge whose receipts were next to be asked for when a budget ended.
-    next_watched = b"+": GrantId;
+    /// The edge whose receipts were next to be asked for when a budget ended, and when that was, unless the lap is stale.
+    next_watched = b"+": (GrantId, Option<Time>);
     /// By the number of the inbox that must be confirmed first, grant and run.
     held_receipts = b"7": HeldReceipt;
     /// By grant and bundle.

@@ -1,5 +1,7 @@
 //! What one link leaves unfinished, the next takes up.
 
+use std::collections::BTreeSet;
+
 use postern_device::{Mode, Reason};
 use postern_wire::pb;
 
@@ -158,4 +160,38 @@ fn a_budget_is_not_spent_on_what_another_stale_relay_has_stored() {
     alice.device.set_budget(Some(100_000));
     alice.connect(&authority, Mode::SendOnly);
     assert_eq!(places(&alice.submits()), [1, 2]);
+}
+
+#[test]
+fn a_budget_is_not_done_by_what_was_asked_long_ago() {
+    let mut authority = Authority::default();
+    let (mut alice, names) =
+        (Phone::join(&mut authority, "alice"), Vec::from_iter((0..40).map(|n| format!("p{n}"))));
+    for name in &names {
+        let peer = Phone::join(&mut authority, name);
+        authority.grant(alice.device.id(), peer.device.id(), EPOCH);
+    }
+    alice.post(&authority);
+    alice.send_for(&Vec::from_iter(names.iter().map(String::as_str)), b"order", HOUR);
+    alice.post(&authority);
+    let sync = |alice: &mut Phone, asked: &mut BTreeSet<_>| {
+        alice.device.set_budget(Some(2_000));
+        alice.device.fetch_outcomes();
+        greet_with_marks(alice, &authority, Mode::SendOnly);
+        alice.answer_challenge(&authority);
+        alice.hear(Down::Synced(pb::Synced {}));
+        for frame in alice.answer_watches() {
+            if let Up::Watch(watch @ pb::Watch { request: 1.., .. }) = frame {
+                asked.extend(watch.grants);
+            }
+        }
+        let is_done = alice.device.cut_short_by().is_none();
+        alice.set_mode(Mode::Offline);
+        is_done
+    };
+    assert!(!sync(&mut alice, &mut BTreeSet::new()));
+    alice.wait(HOUR / 6);
+    let mut asked = BTreeSet::new();
+    assert!((0..100).any(|_| sync(&mut alice, &mut asked)));
+    assert_eq!(asked.len(), names.len());
 }
