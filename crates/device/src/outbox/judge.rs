@@ -108,6 +108,11 @@ impl Outbox {
         let first = entry_key(grant, self.sending.get(grant).accepted + 1);
         let mut entries = tx.records.between(&first, &entry_key(grant, place.seq), usize::MAX)?;
         entries.truncate(count_covered(&entries, place));
+        // A copy of this process may have sent another bundle from a position that is not [proven](super::runs).
+        if entries.last().is_some_and(|last| (last.run, last.seq) != (place.run, place.seq)) {
+            let submitted = self.sending.get(grant).submitted;
+            entries.retain(|entry| entry.is_proven || entry.lineage.is_none() || entry.seq <= submitted);
+        }
         for entry in entries {
             let is_asked_about = tx.records.find(&entry.copy.cancelling_key())?.is_some()
                 || sent_bundle(tx, entry.copy.bundle)?.expires_at <= tx.clock.passed(tx.now);

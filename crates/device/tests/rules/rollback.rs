@@ -63,6 +63,29 @@ fn a_copy_that_finds_its_link_dead_sends_in_a_new_run() {
 }
 
 #[test]
+fn a_receipt_of_the_other_copys_next_run_is_no_delivery_of_what_has_never_left() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let snapshot = alice.store.snapshot();
+    let mut submits = resume_on_link(&mut alice, &authority, &snapshot);
+    alice.send("A");
+    submits.extend(alice.submits());
+    alice.stored(&submits[1..]);
+    alice.set_mode(Mode::Offline);
+    alice.send("in the next run");
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(submits.iter().map(parcel));
+    bob.receipts();
+    bob.hear_all(alice.post(&authority));
+
+    resume_on_link(&mut alice, &authority, &snapshot);
+    let sent = alice.send("B");
+    alice.device.cancel(sent.id, &[]).unwrap();
+    alice.poll();
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert_eq!(alice.state(sent), State::Queued);
+}
+
+#[test]
 fn copies_that_queue_with_no_link_share_no_position_whatever_their_random_numbers() {
     let (authority, mut alice, mut bob, _) = pair();
     let snapshot = alice.store.snapshot();
