@@ -8,6 +8,6 @@
 
 **Fix.** That of truth-8: cancelling an order counts as giving it up, which the sender's own custodians tell a backup. Its copies for joiners then end as `in_doubt`.
 
-**Tests.** `a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled`, and the scene `test_a_cancelled_order_does_not_reach_a_joiner_from_a_standby`.
+**Tests.** `a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled_but_every_other`, and the scene `test_a_cancelled_order_does_not_reach_a_joiner_from_a_standby`.
 
-**Cost.** The backup's earlier orders that had no recipients fixed reach no joiner either, and its application is told so. What is left of truth-8 is left here too (truth-53), and the fix caused truth-51.
+**Cost.** The backup's earlier orders that had no recipients fixed reach no joiner either, and its application is told so. That was truth-51. Its fix, and that of truth-53, has ended this cost.

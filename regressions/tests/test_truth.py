@@ -830,7 +830,7 @@ device.close()
 """
 
 
-@open_bug("truth-51")
+@bug("truth-51")
 def test_a_restored_phones_new_order_reaches_who_joined_since_the_backup(net, control):
     net.team("hq", "ana")
     net.recv("hq")
@@ -871,7 +871,7 @@ def test_bundles_that_were_read_between_many_cancelled_ones_end_as_delivered(net
     assert states(sent[1::2]) == {State.DELIVERED}
 
 
-@open_bug("truth-53")
+@bug("truth-53")
 def test_a_bundle_that_was_given_up_does_not_go_through_custodians_that_missed_it(net, control):
     net.add("hq", "ana")
     net.recv("hq")
@@ -879,20 +879,25 @@ def test_a_bundle_that_was_given_up_does_not_go_through_custodians_that_missed_i
     others = [name for name in net.nodes.relays if name != "north-0"]
     if not control:
         net.nodes.stop(*others)
-    need("no_grant" in net.outcomes("hq", sent, 20, until=["no_grant"]), "it was not given up")
+    if "no_grant" not in net.outcomes("hq", sent, 8, until=["no_grant"]):
+        need(not control, "it was not given up")
+        net.nodes.start(others[0])
+        need("no_grant" in net.outcomes("hq", sent, 30, until=["no_grant"]), "it was not given up")
+        net.nodes.stop(others[0])
     time.sleep(1)
     net.nodes.stop("north-0")
     if not control:
         net.nodes.start(*others)
     net.grant("hq", "ana")
     net.copy("backup", "hq")
-    net.outcomes("hq", sent, 15, until=["in_doubt"])
+    told = net.outcomes("hq", sent, 15, until=["in_doubt"])
     net.nodes.start("north-0")
     net.settle()
+    assert "in_doubt" in told or "in_doubt" in net.outcomes("hq", sent, 15, until=["in_doubt"])
     assert "1 advance" not in net.recv("ana").texts
 
 
-@open_bug("truth-53")
+@bug("truth-53")
 def test_a_cancelled_order_does_not_reach_a_joiner_through_a_custodian_that_missed_it(net, control):
     net.team("hq", "ana", zone="north")
     order = queue_offline(net, mission="ridge")

@@ -74,6 +74,7 @@ pub(crate) enum Effect {
     /// An edge's sender takes a bundle back.
     CancelAsked(Route, Box<pb::Cancel>),
     CancelAnswered(Route, Box<pb::CancelAnswer>),
+    GiveUpsAnswered(LinkId, Vec<pb::GiveUp>),
 
     /// A device has brought news of retired keys, and its greeting waits for that.
     RetirementTold {

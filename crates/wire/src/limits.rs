@@ -114,6 +114,9 @@ const _: () = {
 
 /// How many cancelled bundles of one edge its custodians remember, beyond as many as wait on it.
 pub const EDGE_CANCELLED_MAX: u64 = 1_000;
+/// How many bundles that a device has given up its custodians remember.
+pub const GIVE_UPS_MAX: usize = 4_000;
+pub const GIVE_UPS_A_FRAME_MAX: usize = 64;
 pub const WAKE_TOKEN_BYTES_MAX: usize = 256;
 
 /// A token goes into a URL, so it has none of the characters that mean anything there.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use postern_wire::limits::{DEVICE_SILENCE_MAX, VALIDITY_MAX};
+use postern_wire::limits::DEVICE_SILENCE_MAX;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, LinkId, Message, Nonce, PublicKey, Time, Unpacker};
+use postern_wire::{BootTime, LinkId, Message, Nonce, PublicKey, Unpacker};
 
 use super::approach::Way;
 use super::credit::Credit;
@@ -15,7 +15,7 @@ use super::route::Target;
 use crate::budget::GREETING_BYTES_MAX;
 use crate::directory::ShownLease;
 use crate::inbox::{Collector, Intake, Parcel};
-use crate::outbox::{Canceller, Outbox, OverdueWatcher, ReceiptWatcher, Submitter};
+use crate::outbox::{Canceller, GiveUpAsker, Outbox, OverdueWatcher, ReceiptWatcher, Submitter};
 use crate::parts::Parts;
 use crate::records::{self, Reminding};
 use crate::timing::{backoff, earliest};
@@ -74,8 +74,7 @@ pub(super) struct Link {
     has_to_confirm: Option<bool>,
     /// The last that was sent on this link.
     wake_token: Option<String>,
-    /// What its relay knows of when this device last gave a bundle up.
-    gave_up_at: Time,
+    pub give_ups: GiveUpAsker,
     pub collector: Option<Collector>,
     intake: Intake,
     greeted_at: Option<BootTime>,
@@ -127,7 +126,7 @@ impl Link {
             overdue: OverdueWatcher::default(),
             has_to_confirm: None,
             wake_token: None,
-            gave_up_at: Time(0),
+            give_ups: GiveUpAsker::default(),
             collector: None,
             intake: Intake::default(),
             greeted_at: None,
@@ -169,7 +168,6 @@ impl Link {
             self.uplink.note_round_trip(parts.tx.now - asked_at);
         }
         self.marks_ends = welcome.marks_ends;
-        self.gave_up_at = self.gave_up_at.max(Time(welcome.gave_up_at));
         let shown =
             parts.directory.take_welcome(&mut parts.tx, welcome, peer, (opened_at, asked_at), self.challenge);
         // A Welcome that came unasked takes nothing from what an earlier one has shown.
@@ -276,6 +274,10 @@ impl Link {
             0 => self.uplink.allow_crossing(),
             bytes => self.uplink.set_aside(bytes.saturating_mul(MAIL_COST)),
         }
+        if self.serving {
+            due =
+                earliest(due, self.give_ups.pump(tx, directory, outbox, &mut self.uplink, !self.marks_ends)?);
+        }
         // Cancellations are urgent, and a long outbox would leave them nothing.
         if has_budget && self.serving {
             self.canceller.pump(tx, directory, outbox, &mut self.uplink)?;
@@ -292,11 +294,6 @@ impl Link {
                 self.uplink.send(Kind::WakeToken(self.wake_token.insert(token.clone()).clone()));
                 // So that the device does not go to sleep before it has arrived.
                 self.receipts_through = self.uplink.sent_bytes();
-            }
-            let gave_up_at = outbox.gave_up_at(tx)?;
-            if self.serving && gave_up_at > self.gave_up_at.max(tx.clock.passed(now).before(VALIDITY_MAX)) {
-                self.uplink.send(Kind::GaveUpAt(gave_up_at.0));
-                (self.gave_up_at, self.receipts_through) = (gave_up_at, self.uplink.sent_bytes());
             }
             // Asking for receipts can use up any budget, and leave nothing done.
             if !has_budget || self.submitter.is_done(outbox) {
@@ -324,10 +321,11 @@ impl Link {
         let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.is_over_budget();
         let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);
         self.submitter.save_ration(tx, outbox, is_spent)?;
+        let awaits_answer =
+            self.submitter.awaits_answer() || self.canceller.awaits_batch() || self.give_ups.awaits_answer();
         self.has_spent = is_spent
             && self.uplink.is_settled()
-            && !self.submitter.awaits_answer()
-            && !self.canceller.awaits_batch()
+            && !awaits_answer
             && !(self.submitter.awaits_lease() && self.unanswered.is_some())
             && self.watcher.awaited_bytes() == 0;
         if is_spent {
@@ -518,6 +516,7 @@ impl Link {
                 self.canceller.take_answer(tx, directory, outbox, &answer)?;
                 self.overdue.take_answer(tx, directory, outbox, &answer)?
             }
+            (Frame::GiveUps(answer), _) => self.give_ups.take_answer(tx, directory, outbox, &answer)?,
             (Frame::Watched(answer), _) => self.watcher.take_watched(tx, directory, outbox, &answer)?,
             (Frame::Resubmit(_), _) => {
                 self.submitter.start_over();
@@ -613,6 +612,7 @@ impl Link {
             {
                 Some(Reason::DirectoryBehind)
             }
+            _ if self.give_ups.is_in_vain() => Some(Reason::NoSecondZone),
             _ => self.submitter.trouble(),
         }
     }

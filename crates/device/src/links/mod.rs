@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use postern_wire::pb::to_device::Kind as Frame;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, GrantId, LinkId, Network, PublicKey, Time};
+use postern_wire::{BootTime, GrantId, LinkId, Network, PublicKey};
 
 use approach::Way;
 pub(crate) use approach::call;
@@ -118,7 +118,6 @@ impl Links {
                 parts.directory.take_bulletin(&mut parts.tx.records, &welcome)?;
                 let anchor = parts.directory.anchor();
                 self.take_welcome(parts, id, &welcome);
-                parts.outbox.note_rivals_give_up(&mut parts.tx, Time(welcome.gave_up_at))?;
                 parts.follow_time(anchor)?;
                 let is_fresh = |link: &&Link| link.id == id && link.lease.is_some_and(|it| it.is_fresh());
                 if let Some(link) = self.serving.as_deref().filter(is_fresh) {
@@ -460,6 +459,7 @@ impl Links {
             && link.submitter.is_done(&parts.outbox)
             && !parts.outbox.needs_checkpoint()
             && !parts.outbox.is_fetching()
+            && !link.give_ups.has_requests(&parts.outbox)
             && !link.canceller.awaits_answers(&parts.outbox)
             && !link.overdue.awaits_answers();
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))

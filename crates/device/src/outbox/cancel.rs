@@ -16,7 +16,7 @@ use postern_wire::{BootTime, BundleId, GrantId};
 use super::Outbox;
 use super::bundles::sent_bundle;
 use super::dating::latest_expiry;
-use super::orders::{mission_of, take_no_joiners, takes_joiners};
+use super::orders::{take_no_joiners, takes_joiners};
 use super::overdue::{EXCHANGE_BYTES, answers, find_entry, is_open, question};
 use super::repeats::{first_attempt_after, may_have_reached_earlier_phone};
 use super::unplaced::waiting_list;
@@ -104,7 +104,11 @@ impl Outbox {
                 (self.cancel_requests, self.has_cancellations) = (self.cancel_requests + 1, true);
             }
         }
-        if to.is_empty() { take_no_joiners(tx, bundle) } else { Ok(()) }
+        if to.is_empty() {
+            take_no_joiners(tx, bundle)?;
+            self.give_up_joiners(tx, directory, bundle)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn cancellations(
@@ -117,8 +121,14 @@ impl Outbox {
         let mut all = Vec::new();
         for (copy, addressee) in copies(tx, bundle, to)? {
             let answer = match addressee.state {
-                State::Cancelled => Cancelled::Yes,
                 State::Delivered | State::Unopenable => Cancelled::TooLate,
+                _ if to.is_empty()
+                    && self.give_ups.may_reach_joiners(tx, bundle)
+                    && tx.records.find(&copy.refusal_key())?.is_none() =>
+                {
+                    Cancelled::Pending
+                }
+                State::Cancelled => Cancelled::Yes,
                 _ if !self.may_come(tx, directory, copy, &addressee)? => Cancelled::Maybe,
                 _ if directory.is_revoked() => Cancelled::Barred,
                 _ if tx.records.find(&copy.cancelling_key())?.is_some() => Cancelled::Pending,
@@ -131,7 +141,7 @@ impl Outbox {
 
     /// Otherwise the next round asks again.
     fn is_conclusive(
-        &self,
+        &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         request: &Request,
@@ -141,6 +151,9 @@ impl Outbox {
             // It would say that the bundle still goes. A header makes room for its fence, once it is stored.
             let is_over_limit = answer.refusal == Reason::QuotaExceeded as i32;
             return Ok(!is_over_limit || tx.records.find(&request.copy.left_bare_key())?.is_none());
+        }
+        if !self.is_fence_enough(tx, directory, request.copy)? {
+            return Ok(false);
         }
         // A rival's receipt may have come since the question was put.
         if let Some(sent) = tx.records.find(&records::sent_bundles().id(&request.copy.bundle.0))?
@@ -205,6 +218,9 @@ impl Outbox {
             }
         }
         self.has_cancellations = is_any_waiting || !by_name.is_empty();
+        if !self.has_cancellations {
+            self.give_ups.forget_cancellations();
+        }
         let mut requests = Vec::new();
         for (name, mut copies) in by_name {
             let Some(latest) = self.grant_to(directory, &name) else {
@@ -235,12 +251,6 @@ impl Outbox {
                     (0, 0),
                     grants.iter().all(leads_to_latest),
                 )?);
-            }
-        }
-        for Request { copy, .. } in &requests {
-            if mission_of(tx, copy.bundle)?.is_some() {
-                let sent = sent_bundle(tx, copy.bundle)?;
-                self.note_give_up(tx, &sent)?;
             }
         }
         Ok((requests, is_any_waiting))

@@ -39,6 +39,11 @@ impl Outbox {
                 copies.push((claim.copy, Wait::Custodians));
             }
         }
+        for (copy, _) in tx.records.all(&records::giving_up())?.into_iter().filter_map(|it| it.copy) {
+            if tx.records.get(&copy.key())?.state == State::Queued {
+                copies.push((copy, Wait::Custodians));
+            }
+        }
         for waiting in tx.records.all(&records::waiting())? {
             let grant = self.live_grant_to(directory, &waiting.name);
             let waits_for = match grant.map(|grant| directory.peer(directory.edge(grant).recipient).keys) {
@@ -46,6 +51,7 @@ impl Outbox {
                 _ if self.awaits_members(sent_bundle(tx, waiting.copy.bundle)?.number) => Wait::Members,
                 _ if self.doubts.contains_key(&waiting.copy) => Wait::Custodians,
                 None => Wait::Grant,
+                Some(_) if self.give_ups.asks_about(waiting.copy) => Wait::Relay,
                 Some(_) if grant.is_some_and(|grant| directory.is_held(grant)) => Wait::Held,
                 Some(Some(_)) if !tx.clock.is_anchored() => Wait::Connection,
                 Some(Some(_)) if !tx.clock.can_date() => Wait::Retry(Reason::TimeUncertain),

@@ -39,6 +39,8 @@ use postern_wire::{GrantId, Time};
 pub(crate) use bundles::{deliveries, sent};
 pub(crate) use cancel::Canceller;
 use ending::Doubt;
+pub(crate) use given_up::GiveUpAsker;
+use given_up::GiveUps;
 use headers::Headers;
 pub(crate) use outcomes::Outcomes;
 pub(crate) use overdue::OverdueWatcher;
@@ -52,7 +54,7 @@ pub(crate) use unplaced::waiting_key;
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
-use crate::records::{Claim, CopyId, Sending, Unaddressed, Waiting};
+use crate::records::{Claim, CopyId, GivingUp, Sending, Unaddressed, Waiting};
 
 /// How often the application has asked for all the outcomes that relays have, and the last of those that was met.
 #[derive(Default, Clone, Copy)]
@@ -90,8 +92,7 @@ pub(crate) struct Outbox {
     /// This and the next are read from the store when they are first needed.
     has_unconfirmed: Option<bool>,
     first_expiry: Option<Time>,
-    /// So is the time by which all was queued that this store has [given up](given_up).
-    gave_up_at: Option<Time>,
+    give_ups: GiveUps,
 }
 
 impl Outbox {
@@ -104,14 +105,20 @@ impl Outbox {
         }
         self.outcomes.reload(outcomes);
         self.cancel_requests += 1;
-        (self.has_unconfirmed, self.first_expiry, self.gave_up_at) = (None, None, None);
+        (self.has_unconfirmed, self.first_expiry) = (None, None);
         self.endings.extend(waiting.iter().filter_map(|waiting| waiting.recalled.and(waiting.meant_for)));
         self.unplaced.reload(waiting);
         self.unaddressed = orders.iter().map(|order| order.number).collect();
     }
 
     /// What custodians have yet to answer.
-    pub(crate) fn load_questions(&mut self, claims: &[Claim], has_cancellations: bool) {
+    pub(crate) fn load_questions(
+        &mut self,
+        claims: &[Claim],
+        has_cancellations: bool,
+        giving_up: &[GivingUp],
+    ) {
+        self.give_ups.reload(giving_up);
         self.has_cancellations = has_cancellations;
         self.unvouched.extend(claims.iter().filter(|claim| !claim.was_asked).map(|claim| claim.grant));
     }
@@ -168,7 +175,7 @@ impl Outbox {
     }
 
     pub(crate) fn has_queued(&self) -> bool {
-        self.has_unaccepted_bundles() || self.unplaced.has_bundles()
+        self.has_unaccepted_bundles() || self.unplaced.has_bundles() || self.give_ups.has_copies()
     }
 
     pub(crate) fn fetch_outcomes(&mut self) {

@@ -50,6 +50,7 @@ impl Outbox {
     ) -> Result<()> {
         if directory.is_revoked() {
             self.give_up_claims(tx, Time(u64::MAX))?;
+            self.stop_giving_up(tx)?;
         }
         let is_unsettled = |grant| self.sending(grant).settled < self.sending(grant).tip.seq;
         let ended =

@@ -5,7 +5,6 @@ use postern_wire::{GrantId, Header};
 use super::Outbox;
 use super::bundles::{envelop, sent_bundle, wrap};
 use super::dating::{dated, latest_expiry, signed_time};
-use super::given_up::may_be_given_up;
 use super::orders::{has_left, mission_of};
 use super::parked::Dates;
 use super::repeats::note_earlier_phone;
@@ -21,6 +20,8 @@ enum Decision {
     AwaitReopening,
     AwaitCheckpoint,
     AwaitReceipts,
+    /// For whether a backup's original has given it up.
+    AwaitCustodians,
     /// Only its header may go.
     Stop(State),
     GiveUp(State),
@@ -66,6 +67,7 @@ impl Outbox {
             let (copies, mut parking) = self.unparked(tx, directory, (&name, is_routine), &mut dates)?;
             for waiting in copies {
                 parking.begin_copy();
+                self.give_ups.withdraw_question(waiting.copy);
                 // An expiry is signed for good, so it waits for authority time.
                 let sent = match dated(tx, waiting.copy.bundle)? {
                     Some(sent) => sent,
@@ -104,12 +106,8 @@ impl Outbox {
                     decision => decision,
                 };
                 match decision {
-                    Decision::GiveUp(state) => {
-                        if self.live_grant_to(directory, &name).is_none() {
-                            self.note_give_up(tx, &sent)?;
-                        }
-                        self.settle(tx, waiting.copy, state)?
-                    }
+                    Decision::GiveUp(state) if has_ended => self.settle(tx, waiting.copy, state)?,
+                    Decision::GiveUp(state) => self.give_up(tx, directory, &sent, &waiting, state)?,
                     // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since
                     // sent both. If the restored phone left A out, B could arrive ahead of the notice for A.
                     Decision::Go(grant)
@@ -141,6 +139,7 @@ impl Outbox {
                     }
                 }
                 self.doubts.remove(&waiting.copy);
+                self.give_ups.forget_question(waiting.copy);
                 tx.records.delete(&waiting_key(tx, sent.number, &waiting))?;
                 parking.end_copy();
             }
@@ -180,7 +179,7 @@ impl Outbox {
     }
 
     fn decide(
-        &self,
+        &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         sent: &SentBundle,
@@ -208,14 +207,18 @@ impl Outbox {
         }
         Ok(match bar {
             Some(state) => Decision::GiveUp(state),
-            None if may_be_given_up(tx, sent, waiting, edge)? => Decision::GiveUp(State::InDoubt),
             None if directory.lags() && has_left(tx, grant, mission)? => Decision::AwaitCheckpoint,
             None if has_left(tx, grant, mission)? => {
                 Decision::Stop(if waiting.was_submitted { State::Unknown } else { State::NotMember })
             }
             None if directory.is_held(grant) => Decision::AwaitReopening,
             None if directory.peer(edge.recipient).keys.is_none() => Decision::AwaitJoin,
-            None => Decision::Go(grant),
+            None if state != State::Queued => Decision::Go(grant),
+            None => match self.give_ups.was_given_up(tx, sent, waiting, grant)? {
+                None => Decision::AwaitCustodians,
+                Some(true) => Decision::GiveUp(State::InDoubt),
+                Some(false) => Decision::Go(grant),
+            },
         })
     }
 

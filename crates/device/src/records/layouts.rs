@@ -295,6 +295,16 @@ pub(crate) struct Claim {
     pub was_asked: bool,
 }
 
+/// What this store will not send, and has yet to say so.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GivingUp {
+    pub mark: [u8; 16],
+    /// No copy of the device gives the bundle a later expiry.
+    pub expires_by: Time,
+    /// With the word for it. `None` for a cancellation, whose answer has the word.
+    pub copy: Option<(CopyId, State)>,
+}
+
 /// A copy that has no position yet.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Waiting {

@@ -11,9 +11,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::layouts::{
-    Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, HeldReceipt, Identity, InboxItem, Intent,
-    KnownNetwork, Label, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Rationing, Reach, Receiving,
-    Reminding, Repeatable, Run, Sending, SentBundle, Unaddressed, Waiting,
+    Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, GivingUp, HeldReceipt, Identity, InboxItem,
+    Intent, KnownNetwork, Label, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Rationing, Reach,
+    Receiving, Reminding, Repeatable, Run, Sending, SentBundle, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -136,9 +136,8 @@ tables! {
     cancel_refusals = b"R": Cancelled;
     /// By bundle and recipient: copies whose header has left alone, before such a request was answered.
     left_bare = b"&": ();
-    /// All that this store has given up with no fence was queued before this. The same for another copy, if that is later.
-    gave_up_at = b"!": Time;
-    rival_gave_up_at = b"$": Time;
+    /// By mark, until the custodians keep that.
+    giving_up = b"(": GivingUp;
     /// By grant and sequence number.
     claims = b"Q": Claim;
     /// By number.

@@ -386,28 +386,65 @@ fn bundles_that_were_read_between_many_expired_ones_end_as_delivered() {
     assert!(lasting.into_iter().all(|sent| alice.state(sent) == State::Delivered));
 }
 
+/// Answers as custodians that keep these marks, and have `room` for more.
+fn keep_marks(alice: &mut Phone, marks: &mut Vec<Vec<u8>>, room: bool) {
+    let frames = alice.wires.open.get_mut(&alice.link).unwrap();
+    for frame in Vec::from_iter(frames.extract_if(.., |it| matches!(it, Up::GiveUps(_)))) {
+        let Up::GiveUps(mut asked) = frame else { unreachable!() };
+        for give_up in &mut asked.give_ups {
+            marks.extend((room && give_up.until > 0).then(|| give_up.mark.to_vec()));
+            give_up.is_kept = marks.contains(&give_up.mark.to_vec());
+        }
+        alice.hear(Down::GiveUps(asked));
+    }
+}
+
 #[test]
 fn a_backup_does_not_send_what_its_original_has_given_up() {
     for is_given_up in [true, false] {
         let (mut authority, mut alice, _, _) = pair();
-        let carol = Phone::join(&mut authority, "carol");
+        let (carol, mut marks) = (Phone::join(&mut authority, "carol"), Vec::new());
+        authority.marks_ends = true;
         let sent = alice.send_for(&["carol"], b"go", HOUR);
         let backup = alice.store.snapshot();
         alice.wait(MINUTE);
         alice.connect(&authority, Mode::SendOnly);
-        let said =
-            alice.drain().into_iter().find_map(|it| if let Up::GaveUpAt(at) = it { Some(at) } else { None });
-        assert_eq!((alice.state(sent), said.is_some()), (State::NoGrant, true));
+        assert!(alice.state(sent) == State::Queued && alice.device.unfinished().is_some());
+        if is_given_up {
+            keep_marks(&mut alice, &mut marks, true);
+            assert_eq!((alice.state(sent), alice.device.unfinished()), (State::NoGrant, None));
+        }
         alice.set_mode(Mode::Offline);
         alice.wait(MINUTE);
         authority.grant(alice.device.id(), carol.device.id(), alice.time());
-        authority.gave_up_at = said.filter(|_| is_given_up).unwrap_or(0);
         alice.restore(backup);
         alice.wait(MINUTE);
         let later = alice.send_for(&["carol"], b"stay", HOUR);
-        alice.post(&authority);
+        alice.connect(&authority, Mode::SendOnly);
+        assert!(!alice.wires.open[&alice.link].iter().any(|it| matches!(it, Up::Submit(_))));
+        keep_marks(&mut alice, &mut marks, true);
+        alice.post_on_link();
         let first = if is_given_up { State::InDoubt } else { State::Accepted };
         assert_eq!([alice.state(sent), alice.state(later)], [first, State::Accepted]);
+    }
+}
+
+#[test]
+fn what_is_being_given_up_outlasts_a_restart_and_a_grant_and_is_unknown_past_the_limit() {
+    for (room, word) in [(true, State::NoGrant), (false, State::Unknown)] {
+        let (mut authority, mut alice, _, _) = pair();
+        let carol = Phone::join(&mut authority, "carol");
+        authority.marks_ends = true;
+        let sent = alice.send_for(&["carol"], b"go", HOUR);
+        alice.wait(MINUTE);
+        alice.connect(&authority, Mode::SendOnly);
+        alice.restart();
+        authority.grant(alice.device.id(), carol.device.id(), alice.time());
+        alice.connect(&authority, Mode::SendOnly);
+        assert!(alice.device.has_queued() && alice.device.outbox().unwrap().len() == 1);
+        keep_marks(&mut alice, &mut Vec::new(), room);
+        assert_eq!((alice.post_on_link().len(), alice.state(sent)), (0, word));
+        assert!(!alice.device.has_queued());
     }
 }
 
@@ -470,25 +507,32 @@ fn a_notice_that_comes_just_before_the_expiry_costs_no_fence() {
 }
 
 #[test]
-fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled() {
+fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled_but_every_other() {
     let (mut authority, mut alice, _, _) = members();
-    let (sent, backup) = (order(&mut alice), alice.store.snapshot());
+    let (sent, other, backup) = (order(&mut alice), order(&mut alice), alice.store.snapshot());
     alice.post(&authority);
+    let mut marks = Vec::new();
+    authority.marks_ends = true;
     cancel(&mut alice, sent);
     alice.connect(&authority, Mode::SendOnly);
-    alice.poll();
-    let said =
-        alice.drain().into_iter().find_map(|it| if let Up::GaveUpAt(at) = it { Some(at) } else { None });
+    answer(&mut alice, vouched(true));
+    assert_eq!((answer_of(&mut alice, sent), alice.state(sent)), (Cancelled::Pending, State::Accepted));
+    alice.wait(millis(1_000));
+    keep_marks(&mut alice, &mut marks, true);
+    answer(&mut alice, vouched(true));
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Yes);
     alice.set_mode(Mode::Offline);
     let carol = Phone::join(&mut authority, "carol");
     let grant = authority.grant(alice.device.id(), carol.device.id(), EPOCH);
     authority.name_missions(grant, &["ridge"]);
-    authority.gave_up_at = said.unwrap();
     alice.restore(backup);
     alice.wait(MINUTE);
-    alice.post(&authority);
-    let states = alice.device.deliveries(sent.id).unwrap().into_iter().map(|it| it.state);
-    assert_eq!(Vec::from_iter(states), [State::Accepted, State::InDoubt]);
+    alice.connect(&authority, Mode::SendOnly);
+    keep_marks(&mut alice, &mut marks, true);
+    alice.post_on_link();
+    let mut states =
+        |it: Sent| Vec::from_iter(alice.device.deliveries(it.id).unwrap().iter().map(|it| it.state));
+    assert_eq!([states(sent), states(other)], [[State::Accepted, State::InDoubt], [State::Accepted; 2]]);
 }
 
 #[test]

@@ -39,7 +39,8 @@ pub(crate) struct Authority {
     grants: BTreeMap<GrantId, pb::Grant>,
     number: u64,
     /// What its relays say in each Welcome.
-    pub gave_up_at: u64,
+    /// Its relays are of release 0.4.0 or later.
+    pub marks_ends: bool,
 }
 
 impl Authority {
@@ -196,7 +197,7 @@ impl Authority {
             signers: vec![signer.sign(key("root").public().network(), 0, &key("root"))],
             custodians: ZONES.map(contact).into(),
             serving: true,
-            gave_up_at: self.gave_up_at,
+            marks_ends: self.marks_ends,
             time_early: time.0,
             time_late: time.0,
             ..Default::default()
@@ -458,6 +459,9 @@ impl Phone {
         self.answer(Down::Welcome(pb::Welcome { salt: link.0, ..welcome }));
         self.answer_challenge(authority);
         self.hear(authority.directory());
+        if authority.marks_ends {
+            self.hear(Down::Synced(pb::Synced {}));
+        }
         self.answer_ping();
     }
 

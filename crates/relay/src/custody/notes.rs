@@ -1,17 +1,18 @@
-//! What a mailbox's custodians are told about it: which bundles are cancelled, when its device last gave any up, and how and when its device is woken.
+//! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_store::{Location, Room, Store};
-use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, Message, Partition, Time, WireError, pb};
 
 use super::record;
 use crate::work::counted;
 
 pub(crate) const NOTES_A_FRAME: usize = 1_000;
+/// What a device has given up is kept like a bundle that is cancelled on this edge. So relays of release 0.3.0 pass it on.
+pub(crate) const NO_GRANT: GrantId = GrantId([0; 16]);
 const REWRITTEN_AT_ONCE: usize = 256;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -21,8 +22,13 @@ enum Subject {
     WakeToken,
     WakeCall,
     WakePause,
-    GiveUp,
     Cancelled(GrantId, BundleId),
+}
+
+impl Subject {
+    fn is_give_up(self) -> bool {
+        matches!(self, Self::Cancelled(NO_GRANT, _))
+    }
 }
 
 /// A position among one mailbox's notes. The default is the first.
@@ -41,6 +47,8 @@ struct Note {
 struct Mailbox {
     partition: Partition,
     notes: BTreeMap<Subject, Note>,
+    /// How many of them are on [`NO_GRANT`].
+    give_ups: usize,
 }
 
 #[derive(Default)]
@@ -53,7 +61,6 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
     let subject = match note.grant.is_empty() {
         true if note.told_of != 0 => Subject::WakeCall,
         true if note.is_pause => Subject::WakePause,
-        true if note.is_give_up => Subject::GiveUp,
         true => Subject::WakeToken,
         false => Subject::Cancelled(GrantId::parse(&note.grant)?, BundleId::parse(&note.bundle)?),
     };
@@ -63,9 +70,7 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
 impl Note {
     fn to_wire(&self, device: DeviceId, partition: Partition, subject: Subject) -> pb::Note {
         let (grant, bundle) = match subject {
-            Subject::WakeToken | Subject::WakeCall | Subject::WakePause | Subject::GiveUp => {
-                Default::default()
-            }
+            Subject::WakeToken | Subject::WakeCall | Subject::WakePause => Default::default(),
             Subject::Cancelled(grant, bundle) => (grant.to_bytes(), bundle.to_bytes()),
         };
         let wake_token = self.wake_token.to_string();
@@ -79,7 +84,6 @@ impl Note {
             told_of: self.told_of,
             is_cancellation: self.is_cancellation,
             is_pause: subject == Subject::WakePause,
-            is_give_up: subject == Subject::GiveUp,
         }
     }
 
@@ -97,7 +101,7 @@ impl Notes {
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
         let has_room = match store.room() {
             Room::Plenty => true,
-            Room::Busy => matches!(subject, Subject::Cancelled(..) | Subject::GiveUp),
+            Room::Busy => matches!(subject, Subject::Cancelled(..)),
             Room::Full => false,
         };
         if known < Some((new.until, has_room, new.is_cancellation)) {
@@ -125,7 +129,7 @@ impl Notes {
 
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
-        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new() };
+        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0 };
         let note = Note {
             until: Time(new.until),
             wake_token: new.wake_token[..].into(),
@@ -133,7 +137,9 @@ impl Notes {
             is_cancellation: new.is_cancellation,
             at,
         };
-        let old = self.mailboxes.entry(device).or_insert_with(blank).notes.insert(subject, note);
+        let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
+        let old = mailbox.notes.insert(subject, note);
+        mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
         old.iter().for_each(|old| old.free(store));
         Ok(())
     }
@@ -164,8 +170,13 @@ impl Notes {
         self.mailboxes.get(&device).map_or(0, |mailbox| counted(mailbox.notes.range(first..=last)).count())
     }
 
-    pub(crate) fn gave_up_at(&self, device: DeviceId) -> Time {
-        self.get(device, Subject::GiveUp).map_or(Time(0), |note| note.until.before(VALIDITY_MAX))
+    pub(crate) fn count_give_ups(&self, device: DeviceId) -> usize {
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.give_ups)
+    }
+
+    /// How long the device's mark lasts.
+    pub(crate) fn give_up(&self, device: DeviceId, mark: BundleId) -> Option<Time> {
+        self.get(device, Subject::Cancelled(NO_GRANT, mark)).map(|note| note.until)
     }
 
     /// The token, which is empty once it is taken back, and how long it lasts.
@@ -190,7 +201,7 @@ impl Notes {
     /// A device waits for this, so it leaves out what has no bearing on releases.
     pub(crate) fn cancellations_for(&self, device: DeviceId) -> Vec<pb::Note> {
         let all = self.mailboxes.get(&device).into_iter().flat_map(|mailbox| mailbox.to_wire(device));
-        all.filter(|note| !note.grant.is_empty()).collect()
+        all.filter(|note| !note.grant.is_empty() && note.grant != NO_GRANT.0[..]).collect()
     }
 
     pub(crate) fn of_partition(&self, partition: Partition) -> Vec<pb::Note> {
@@ -215,7 +226,7 @@ impl Notes {
         NextNote(from): NextNote,
         picked: &dyn Fn(Location) -> bool,
     ) -> Option<NextNote> {
-        let Mailbox { partition, notes } = self.mailboxes.get_mut(&device)?;
+        let Mailbox { partition, notes, .. } = self.mailboxes.get_mut(&device)?;
         let mut notes = counted(notes.range_mut(from..));
         let some = notes.by_ref().take(REWRITTEN_AT_ONCE);
         for (subject, note) in some.filter(|(_, note)| note.at.is_some_and(picked)) {
@@ -240,8 +251,11 @@ impl Notes {
     }
 
     fn drop_if(&mut self, store: &mut Store, doomed: impl Fn(Partition, &Note) -> bool) {
-        self.mailboxes.retain(|_, Mailbox { partition, notes }| {
-            notes.extract_if(.., |_, note| doomed(*partition, note)).for_each(|(_, note)| note.free(store));
+        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups }| {
+            for (subject, note) in notes.extract_if(.., |_, note| doomed(*partition, note)) {
+                *give_ups -= usize::from(subject.is_give_up());
+                note.free(store);
+            }
             !notes.is_empty()
         });
     }

@@ -208,7 +208,6 @@ impl Delivering<'_> {
             pass: pass.unwrap_or_default(),
             directions: None,
             salt: served.map_or(0, |_| self.entropy.number()),
-            gave_up_at: served.map_or(0, |(device, _)| self.custody.notes().gave_up_at(device).0),
             time_early: time.early.0,
             time_late: time.late.0,
             unasked: !matches!(occasion, Occasion::Asked),

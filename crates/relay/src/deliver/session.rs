@@ -229,7 +229,7 @@ impl Delivering<'_> {
                 | FromDevice::Upload(_)
                 | FromDevice::Watch(_)
                 | FromDevice::Cancel(_)
-                | FromDevice::GaveUpAt(_)
+                | FromDevice::GiveUps(_)
                 | FromDevice::WakeToken(_)),
             ) => {
                 return Ok(Some((device, frame)));

@@ -341,27 +341,6 @@ impl Recording<'_> {
         }
     }
 
-    /// The device has taken bundles back that had no edge to be fenced on. A backup of it hears that in its Welcome.
-    /// It says so on each link until then, so nothing is answered.
-    pub(crate) fn take_give_up(&mut self, net: &mut Sockets, device: DeviceId, at: Time) -> Option<()> {
-        let partition = self.custody.directory().card(device)?.partition;
-        let at = at.min(self.view.gate.time(self.view.now)?.late);
-        self.replicas.get(partition)?;
-        if at <= self.custody.notes().gave_up_at(device)
-            || self.view.gate.revocations.is_device_revoked(device)
-            || !self.evidence.inquiries.ration.spend(device, INQUIRIES, self.view.now)
-        {
-            return None;
-        }
-        let (device, until) = (device.to_bytes(), (at + VALIDITY_MAX).0);
-        let note = pb::Note { device, partition, until, is_give_up: true, ..Default::default() };
-        self.custody.keep_note(&note).ok()?;
-        for co_custodian in self.view.co_custodians(partition) {
-            self.peers.tell(net, co_custodian, ToPeer::Notes(pb::Notes { notes: vec![note.clone()] }));
-        }
-        Some(())
-    }
-
     pub(crate) fn take_notes(&mut self, notes: &[pb::Note]) -> Result<(), WireError> {
         self.custody.merge_notes(notes, |partition| self.replicas.get(partition).is_some())
     }

@@ -4,6 +4,7 @@
 mod cancelling;
 mod clearing;
 mod edge;
+mod give_ups;
 mod giving;
 mod handed;
 mod numbers;
@@ -15,6 +16,7 @@ use postern_wire::{BootTime, DeviceId, Header, Partition, Time, pb};
 
 use self::cancelling::Inquiries;
 use self::clearing::Clearing;
+use self::give_ups::Polls;
 use self::handed::Handed;
 use self::testimony::Testifier;
 use crate::custody::Edge;
@@ -29,6 +31,7 @@ pub(crate) struct Evidence {
     handed: Handed,
     testifier: Testifier,
     inquiries: Inquiries,
+    polls: Polls,
 }
 
 impl Evidence {

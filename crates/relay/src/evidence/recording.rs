@@ -130,6 +130,7 @@ impl Recording<'_> {
         self.log_handovers(net, time.late, has_left);
         self.testify();
         self.tick_inquiries(net);
+        self.tick_polls(net);
     }
 
     /// Nobody waits for pages. A merge brings those that a peer has missed.

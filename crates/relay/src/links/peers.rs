@@ -63,6 +63,7 @@ pub(crate) struct Outbound {
     placement_epoch: u64,
     is_refusing: bool,
     is_full: bool,
+    keeps_give_ups: bool,
     usage: Option<pb::Usage>,
     has_skipped: bool,
 }
@@ -202,6 +203,11 @@ impl Peers {
         self.outbound(relay)?.usage.as_ref()
     }
 
+    /// `None` until the peer has answered.
+    pub(crate) fn keeps_give_ups(&self, relay: RelayId) -> Option<bool> {
+        self.outbound(relay).filter(|link| link.is_ready).map(|link| link.keeps_give_ups)
+    }
+
     pub(crate) fn is_full(&self, relay: RelayId) -> bool {
         self.outbound(relay).is_some_and(|link| link.is_full)
     }
@@ -286,6 +292,7 @@ impl Peers {
                 placement_epoch: 0,
                 is_refusing: false,
                 is_full: false,
+                keeps_give_ups: false,
                 usage: None,
                 has_skipped: true,
             });
@@ -397,6 +404,7 @@ impl Peers {
             placement_epoch: view.layout.epoch,
             refusing: view.accepting(custody).err().unwrap_or(Reason::Unspecified).into(),
             usage: Some(custody.mail().usage_by_sender()),
+            keeps_give_ups: true,
         };
         reply(net, link, Reply::Pong(pong));
     }
@@ -431,6 +439,7 @@ impl Peers {
         let known = if link.is_ready { link.round_trip } else { ROUND_TRIP_GUESS };
         link.round_trip = (now - link.pinged_at).min(known + known / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
+        link.keeps_give_ups = pong.keeps_give_ups;
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
         (link.usage, link.awaits_pong) = (pong.usage, false);

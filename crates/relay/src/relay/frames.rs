@@ -6,7 +6,7 @@ use postern_wire::pb::feed_request::Kind as FeedRequest;
 use postern_wire::pb::lease_reply::Kind as LeaseReply;
 use postern_wire::pb::peer_reply::Kind as PeerReply;
 use postern_wire::pb::peer_request::Kind as PeerRequest;
-use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, Time, WireError, pb};
+use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, WireError, pb};
 
 use super::Relay;
 use crate::fence::Sockets;
@@ -83,8 +83,8 @@ impl Relay {
             Some((device, pb::from_device::Kind::WakeToken(token))) => {
                 self.wake().take_token(net, device, token)
             }
-            Some((device, pb::from_device::Kind::GaveUpAt(at))) => {
-                self.record().take_give_up(net, device, Time(at));
+            Some((device, pb::from_device::Kind::GiveUps(asked))) => {
+                self.record().poll_custodians(net, link, device, asked.give_ups);
                 Ok(())
             }
             Some((sender, frame)) => self.accept().take_from_device(net, link, sender, frame),
@@ -125,6 +125,7 @@ impl Relay {
             PeerRequest::Clear(clear) => self.record().take_clear(caller, clear)?,
             PeerRequest::Logbooks(pages) => self.record().take_logbooks(&pages.logbooks)?,
             PeerRequest::Fence(fence) => self.record().take_fence(caller, &fence),
+            PeerRequest::GiveUps(asked) => _ = self.record().take_give_ups(Some(caller), asked),
             PeerRequest::Notes(part) => self.record().take_notes(&part.notes)?,
             PeerRequest::Woken(device) => self.wake().woken(DeviceId::parse(&device)?),
             PeerRequest::Placement(signed) => {
@@ -168,6 +169,7 @@ impl Relay {
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
             PeerReply::Statement(statement) => self.record().take_statement(peer, statement),
+            PeerReply::GiveUps(vote) => _ = self.record().take_vote(peer, vote),
             PeerReply::Lost(epoch) => {
                 self.peers.guide(net, self.ledger.view(self.now), &self.custody, peer, epoch)
             }

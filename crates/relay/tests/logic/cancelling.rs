@@ -396,19 +396,45 @@ fn a_position_whose_notice_was_taken_leaves_room_for_its_fence() {
     assert_eq!(whole_answer_to(&mut rig, SENDER, other).unwrap().refusal(), pb::Reason::QuotaExceeded);
 }
 
-#[test]
-fn every_custodian_tells_a_device_when_it_last_gave_bundles_up() {
-    let mut rig = Rig::new();
-    let (sender, at) = (rig.connect(0, SENDER), rig.start.0);
-    [at, at - 1].into_iter().for_each(|at| rig.send(sender, FromDevice::GaveUpAt(at)));
+/// Whether each is kept, if there is an answer. `until` 0 only asks.
+fn give_up(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, until: u64) -> Option<Vec<bool>> {
+    let sender = rig.connect(relay, SENDER);
+    let give_up = |mark: u128| pb::GiveUp { mark: mark.to_be_bytes().to_vec().into(), until, is_kept: false };
+    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(give_up).collect() }));
     rig.run(600);
+    rig.told(sender).iter().find_map(|frame| match frame {
+        ToDevice::GiveUps(answer) => Some(answer.give_ups.iter().map(|it| it.is_kept).collect()),
+        _ => None,
+    })
+}
+
+#[test]
+fn every_custodian_tells_a_device_what_it_has_given_up() {
+    let mut rig = Rig::new();
+    let until = rig.start.0 + 3_600_000;
+    assert_eq!(give_up(&mut rig, 0, 1..2, until), Some(vec![true]));
     for relay in 0..3 {
         restart(&mut rig, relay);
-        let sender = rig.connect(relay, SENDER);
-        rig.run(50);
-        let is_told = |frame: &ToDevice| matches!(frame, ToDevice::Welcome(it) if it.gave_up_at == at);
-        assert!(rig.told(sender).iter().any(is_told));
+        assert_eq!(give_up(&mut rig, relay, 1..3, 0), Some(vec![true, false]));
     }
+}
+
+#[test]
+fn a_custodian_that_is_alone_answers_nothing_about_what_was_given_up() {
+    let mut rig = Rig::new();
+    let until = rig.start.0 + 3_600_000;
+    rig.apart = vec![(0, 1), (0, 2)];
+    assert_eq!([give_up(&mut rig, 0, 1..2, until), give_up(&mut rig, 0, 2..3, 0)], [None, None]);
+}
+
+#[test]
+fn a_device_can_give_up_only_so_much() {
+    let mut rig = Rig::new();
+    let (until, limit) = (rig.start.0 + 3_600_000, postern_wire::limits::GIVE_UPS_MAX as u128);
+    for first in (0..limit).step_by(50) {
+        assert_eq!(give_up(&mut rig, 0, first..first + 50, until), Some(vec![true; 50]));
+    }
+    assert_eq!(give_up(&mut rig, 0, limit - 1..limit + 1, until), Some(vec![true, false]));
 }
 
 #[test]
