@@ -187,6 +187,13 @@ impl Parts {
         Ok(sound)
     }
 
+    /// A relay has sent all its papers.
+    pub(crate) fn end_directory(&mut self) -> Result<()> {
+        let has_lagged = self.directory.lags();
+        self.directory.end_series();
+        if has_lagged { self.follow_edges(&BTreeSet::new()) } else { Ok(()) }
+    }
+
     /// For after a Welcome, with the anchor from before it.
     pub(crate) fn follow_time(&mut self, old: Option<Anchor>) -> Result<()> {
         let anchors = self.directory.anchor().zip(old).filter(|(new, old)| new != old);

@@ -119,6 +119,11 @@ impl Directory {
         self.known_mut().directory = 0;
     }
 
+    /// A relay has sent all that it has.
+    pub(crate) fn end_series(&mut self) {
+        self.whole_through = self.told_through;
+    }
+
     /// Every card and grant up to this number has been taken.
     pub(crate) fn advance_to(&mut self, number: u64) {
         self.told_through = self.told_through.max(number);

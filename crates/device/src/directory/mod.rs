@@ -43,6 +43,8 @@ pub(crate) struct Directory {
     linked_by: Time,
     /// How far a relay has brought this process. The saved number may be a lost log's, and ahead.
     told_through: u64,
+    /// The same, as of the end of a series of papers. Midway, a grant may be missing that has since had a higher number.
+    whole_through: u64,
 }
 
 impl Directory {
@@ -65,6 +67,7 @@ impl Directory {
             checkpoint: (Time(0), 0),
             linked_by: Time(0),
             told_through: 0,
+            whole_through: 0,
         }
     }
 
@@ -198,7 +201,7 @@ impl Directory {
 
     /// Whether the newest checkpoint names cards or grants that may not have come yet.
     pub(crate) fn lags(&self) -> bool {
-        self.is_known_to_lag() || self.told_through < self.checkpoint.1
+        self.is_known_to_lag() || self.whole_through < self.checkpoint.1
     }
 
     pub(crate) fn is_known_to_lag(&self) -> bool {

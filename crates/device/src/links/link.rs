@@ -489,6 +489,9 @@ impl Link {
                 self.synced &= !self.marks_ends;
                 self.intake.take_grants(&update.grants);
                 let is_sound = parts.take_directory(&update)?;
+                if !self.marks_ends {
+                    parts.end_directory()?;
+                }
                 self.directory_through = parts.directory.through();
                 self.papers_under = Some(parts.directory.oldest_signer());
                 return Ok(is_sound);
@@ -496,6 +499,7 @@ impl Link {
             (Frame::Synced(_), _) => {
                 self.synced = true;
                 inbox.end_reminders(tx)?;
+                parts.end_directory()?;
             }
             (Frame::Answers(mut answers), _) => {
                 let is_too_new = |it: &&mut pb::Refusal| !self.marks_ends && it.reason() == Reason::Malformed;

@@ -472,6 +472,25 @@ fn a_backup_gives_nothing_up_under_a_checkpoint_that_its_original_may_have_outli
 }
 
 #[test]
+fn nothing_is_given_up_midway_through_a_directory() {
+    let (mut authority, mut alice, _, _) = pair();
+    let carol = Phone::join(&mut authority, "carol");
+    authority.marks_ends = true;
+    let sent = alice.send_for(&["carol"], b"go", HOUR);
+    alice.wait(MINUTE);
+    alice.set_mode(Mode::SendOnly);
+    let address = alice.wires.dialled[alice.link.0 as usize].clone();
+    alice.answer(Down::Welcome(authority.welcome(&address, alice.time())));
+    alice.hear(authority.directory());
+    // The grant is older than that checkpoint, and comes last since it has been signed anew.
+    authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+    alice.hear_all([authority.directory(), Down::Synced(pb::Synced {})]);
+    keep_marks(&mut alice, &mut Vec::new(), true);
+    alice.post_on_link();
+    assert_eq!(alice.state(sent), State::Accepted);
+}
+
+#[test]
 fn a_cancellation_is_asked_again_on_a_grant_that_has_come_meanwhile() {
     let (mut authority, mut alice, _, old) = pair();
     alice.wait(MINUTE);
