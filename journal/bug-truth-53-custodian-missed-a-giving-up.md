@@ -18,5 +18,5 @@ A cancelled bundle whose edge has ended gets a mark too. Relays of 0.3.0 would h
 
 **Dropped on paper.** Folding the marks past the limit into one time, which would bring truth-51 back for phones that were never restored.
 
-**Cost.** One more exchange with two custodians before those words, and before a bundle that was queued ahead of its grant or for a joiner. While only one custodian is whole, they wait.
+**Cost.** One more exchange with two custodians before those words, and before a bundle that was queued ahead of its grant or for a joiner. The words wait while only one custodian runs, and such a bundle while only one is whole.
 Past 4,000 marks a bundle ends as *unknown*, and an order's cancellation stays *pending*. A relay of 0.3.0 keeps no marks, and the first zone to be upgraded answers alone.

@@ -1,7 +1,8 @@
 //! Keeps the marks of what a device has given up, and tells a backup of it whether one is kept.
 //!
-//! The custodian that is asked polls the others, and answers once two whole ones have spoken. So a mark that was kept is
-//! on two zones' disks, and any later poll hears one of those. Nothing of a poll is stored, and the device asks again.
+//! The custodian that is asked polls the others, and answers once two have spoken. So a mark that was kept is on two
+//! zones' disks, and whoever seeks it hears one of those, which must be whole.
+//! Nothing of a poll is stored, and the device asks again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -85,7 +86,8 @@ impl Recording<'_> {
     pub(crate) fn take_give_ups(&mut self, asker: Option<Caller>, mut asked: pb::PeerGiveUps) -> Option<()> {
         let (view, device) = (self.view, DeviceId::parse(&asked.device).ok()?);
         let partition = self.custody.directory().card(device)?.partition;
-        let mut can_vote = self.replicas.get(partition)?.is_whole()
+        let only_keeps = asked.give_ups.iter().all(|it| it.until > 0);
+        let mut can_vote = (self.replicas.get(partition)?.is_whole() || only_keeps)
             && asked.epoch == view.layout.version(partition)
             && view.counts(partition, view.own)
             && asker.is_none_or(|asker| view.takes_from(partition, asker.relay))
