@@ -31,7 +31,9 @@ pub(super) fn keep_watch(world: &mut World) {
                 if relay.retired && world.trouble.is_over() {
                     // An invite that crossed a restore has given the host a second id under its name.
                     let name = world.name(host);
-                    status.relays.iter().filter(|it| it.name == name).for_each(|it| write_off(world, it));
+                    let is_its =
+                        |it: &&RelayInfo| it.name == name || listed.is_some_and(|own| own.id == it.id);
+                    status.relays.iter().filter(is_its).for_each(|it| write_off(world, it));
                     continue;
                 }
                 match listed {
