@@ -20,7 +20,7 @@ without a successor the wait went on.
 If the next start finds just those records, the disk has lost nothing since its note, and all mail can be put in order. An old copy fails that test and clears the mark, until the relay is whole again.
 
 The mark makes no relay whole, and phones are still told *delayed*. It knows only one host, so it lapses after a minute: the relay may have run elsewhere meanwhile. One that does so within the minute, and comes back on its first host's
-stale disk, passes. If the third custodian is dead too and the second missed a bundle, a restored sender's old branch can then come behind its new one, marked `late`. It costs one write to memory for each commit.
+stale disk, passes. If the third custodian is dead too and the second missed a bundle, a restored sender's old branch can then come behind its new one, marked `late`, as after a reboot. It says nothing of [cancellations](bug-custody-49-witness-vouched-for-cancellations.md). It costs one write to memory for each commit.
 The tests are in `two_survivors::`, and the scene `test_a_new_run_is_delivered_by_survivors_that_crashed_with_the_third`.
 
 **A reboot.** No rule can keep both the order and the mail here. Take two histories, each with west dead and north just rebooted. In the first, nothing else has happened. In the second, north and west had accepted a bundle,

@@ -88,9 +88,10 @@ impl Heard<'_> {
         // A custodian that is written off is not waited for, but neither has it told of any cancellation.
         let custodians = self.layout.custodians(self.partition).iter();
         let heard = custodians.filter(|custodian| self.coverage(custodian.relay).is_some()).count();
-        // Nor has an empty disk, such as its successor's. So two must have been whole, or one have lost nothing.
+        // Nor has an empty disk, such as its successor's. So two must have been whole, or one be so now.
+        // A witness is not enough: its relay may have run on another host since.
         let has_no_old_disk_alone = times.iter().filter(|time| **time > Time(0)).count() >= ZONES_NEEDED
-            || times.contains(&Time(u64::MAX));
+            || self.covered().next().is_some();
         let has_cancellations = heard >= ZONES_NEEDED && has_no_old_disk_alone && self.unheard().count() <= 1;
         times.into_iter().nth_back(ZONES_NEEDED - 1).filter(|_| has_cancellations)
     }

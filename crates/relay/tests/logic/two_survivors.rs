@@ -129,15 +129,19 @@ fn an_empty_disk_shows_neither_that_mail_is_in_order_nor_that_the_other_has_ever
 }
 
 #[test]
-fn beside_an_empty_disk_one_that_has_lost_nothing_gives_a_run_that_the_phone_has_begun() {
-    let mut rig = without_the_third();
-    rig.wipe(1);
-    restart_both_processes(&mut rig);
-    assert_eq!(ask(&mut rig, 0), (0, false));
-    let phone = rig.connect(0, EDGE);
-    rig.send(phone, acknowledge(EDGE, place(1)));
-    store(&mut rig, place(2));
-    assert_eq!(ask(&mut rig, 0), (1, false));
+fn beside_an_empty_disk_a_begun_run_is_given_by_a_whole_relay_but_not_on_a_witnesss_word() {
+    for has_restarted in [false, true] {
+        let mut rig = without_the_third();
+        let phone = rig.connect(0, EDGE);
+        rig.send(phone, acknowledge(EDGE, place(1)));
+        store(&mut rig, place(2));
+        rig.wipe(1);
+        if has_restarted {
+            rig.restart_process(0);
+        }
+        rig.run(1_500);
+        assert_eq!(ask(&mut rig, 0), (usize::from(!has_restarted), false));
+    }
 }
 
 #[test]
