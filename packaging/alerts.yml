@@ -74,6 +74,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The authority's wall clocks have stepped, and nothing is deleted until an operator confirms the time."
+      - alert: PosternAuthorityDiskFull
+        expr: postern_authority_disk_full == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} lives on its log's reserve, and exits once that is spent. Free space."
       - alert: PosternAuthorityDiskDamaged
         expr: postern_authority_damaged_files_total > 0
         labels: { severity: warning }

@@ -21,6 +21,10 @@ impl Error {
         matches!(self, Self::BadInput(_) | Self::BadFile { .. })
     }
 
+    pub(crate) fn is_for_lack_of_room(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::StorageFull)
+    }
+
     pub(crate) fn bad_file(path: &Path, problem: impl ToString) -> Self {
         Self::BadFile { path: path.to_owned(), problem: problem.to_string() }
     }

@@ -112,6 +112,7 @@ fn describe_raft(snapshot: &mut Snapshot, node: &Node) {
         .gauge("raft_term", "Rises with each election", term as f64)
         .gauge("raft_applied", "The index of the last log entry applied", applied as f64)
         .gauge("snapshot_bytes", "The size of the snapshot file", node.snapshots.bytes() as f64)
+        .gauge("disk_full", "1 while the disk has no room for a snapshot", (!node.has_room()).into())
         .counter("damaged_files", "Files found missing, damaged or cut short", node.damage.files())
         .counter(
             "probe_rounds",

@@ -112,13 +112,18 @@ impl Node {
         if changed == *roster {
             return Ok(());
         }
+        let has_same_nodes = Roster { number: roster.number, ..changed.clone() } == *roster;
         *roster = changed.clone();
         self.announce(changed);
         drop(roster);
         // A slow disk must not hold up those who only read it.
         block_in_place(|| {
             let _writing = self.roster_file.lock().expect(UNPOISONED);
-            write_roster(&self.dir, &self.roster())
+            match write_roster(&self.dir, &self.roster()) {
+                // The number rises with each placement, and an older one is as true.
+                Err(error) if has_same_nodes && error.is_for_lack_of_room() => Ok(()),
+                written => written,
+            }
         })
     }
 
@@ -174,6 +179,11 @@ impl Node {
 
     pub(crate) fn was_in_use(&self) -> bool {
         self.was_in_use.load(Ordering::Relaxed)
+    }
+
+    /// Until it has, it makes no snapshot, and its log lives on its reserve.
+    pub(crate) fn has_room(&self) -> bool {
+        block_in_place(|| crate::storage::has_room(&self.data, self.snapshots.bytes()))
     }
 
     /// Kept apart from the log, since it matters only once that is lost.

@@ -51,21 +51,31 @@ pub(crate) fn recall(dir: &Path, logic: &mut Authority) -> Result<(), Error> {
     Ok(())
 }
 
+/// Returns false if the disk is full. To exit would leave the note just as old, and stop deliveries too.
+fn write_if_room(path: &Path, heading: &str, note: &impl Serialize) -> Result<bool, Error> {
+    match block_in_place(|| write_toml(path, heading, note)) {
+        Err(error) if error.is_for_lack_of_room() => Ok(false),
+        written => written.map(|()| true),
+    }
+}
+
 pub(crate) async fn keep_up(node: Arc<Node>) -> Result<(), Error> {
     let mut noted = oldest_signer(&node.dir)?;
+    let mut unnoted = None;
     loop {
         let (oldest_signer, placement) =
             node.host.ask(|host| (host.logic.oldest_signer(), host.logic.take_placement_to_note())).await?;
         if oldest_signer > noted {
             node.host.run(move |host| host.logic.note_retirement(oldest_signer));
             let heading = "Signing keys with a lower epoch are retired. Do not remove.";
-            block_in_place(|| write_toml(&node.dir.join(RETIRED), heading, &Retired { oldest_signer }))?;
-            noted = oldest_signer;
+            if write_if_room(&node.dir.join(RETIRED), heading, &Retired { oldest_signer })? {
+                noted = oldest_signer;
+            }
         }
-        if let Some(signed) = placement {
+        if let Some(signed) = placement.or(unnoted.take()) {
             let (heading, note) =
                 ("The relays, for a restore. Do not remove.", Relays { placement: signed.encode_to_vec() });
-            block_in_place(|| write_toml(&node.dir.join(RELAYS), heading, &note))?;
+            unnoted = (!write_if_room(&node.dir.join(RELAYS), heading, &note)?).then_some(signed);
         }
         sleep(CHECK_INTERVAL).await;
     }

@@ -169,8 +169,11 @@ async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
             || node.log.bytes_after(metrics.snapshot) > SNAPSHOT_AFTER_BYTES.max(node.snapshots.bytes() / 2);
         // After a panic its metrics only stand still.
         raft.is_initialized().await.map_err(Error::stopped)?;
-        if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long() {
+        if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long() && node.has_room() {
             raft.trigger().snapshot().await.map_err(Error::stopped)?;
+        }
+        if round % 400 == 0 && !node.has_room() {
+            tracing::error!("the disk is full; the node exits once its log's reserve is spent");
         }
         tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
     }

@@ -8,6 +8,7 @@ mod log_file;
 mod log_writer;
 mod machine;
 mod record;
+mod room;
 mod snapshot_file;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ use self::log_file::{Change, Log};
 use self::log_writer::LogWriter;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::record::{read_record, write_record};
+pub(crate) use self::room::has_room;
 pub(crate) use self::snapshot_file::SnapshotFile;
 use crate::error::about;
 

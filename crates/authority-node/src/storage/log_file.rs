@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -122,6 +122,15 @@ pub(super) fn replace(data: &Path, log: &Log) -> io::Result<File> {
     write_format(&mut draft.as_file(), FORMAT, VERSION)?;
     append(draft.as_file(), log.changes())?;
     publish(draft, data, LOG)
+}
+
+/// In place of [`replace`], if the file is sound and holds just `log`.
+pub(super) fn reopen(data: &Path, log: &Log) -> Option<File> {
+    let outline = |log: &Log| (log.position(), log.purged, log.rejoining, log.entries.len());
+    let mut found = Log::default();
+    read(data, &mut found).ok().filter(|()| outline(&found) == outline(log))?;
+    let mut file = File::options().write(true).open(data.join(LOG)).ok()?;
+    file.seek(SeekFrom::End(0)).and_then(|_| file.sync_data()).ok().map(|()| file)
 }
 
 /// The changes are on the disk when this returns.

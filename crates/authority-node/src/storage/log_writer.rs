@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use super::damage::Damage;
 use super::files::{LOG, SNAPSHOT, Stamp, link_aside};
 use super::log_file::{self, Change, Log, Position};
+use super::room::reserve;
 use super::snapshot_file::SnapshotFile;
 use crate::error::about;
 
@@ -34,6 +35,8 @@ pub(super) struct Job {
 pub(super) struct LogWriter {
     data: PathBuf,
     file: File,
+    /// Up to here the file has its blocks.
+    reserved: u64,
     /// Of the file as this thread left it. Absent if it is not as this thread wrote it.
     stamp: Option<Stamp>,
     /// With every queued job applied.
@@ -44,8 +47,14 @@ pub(super) struct LogWriter {
 
 impl LogWriter {
     pub(super) fn new(data: PathBuf, log: Log, snapshots: SnapshotFile, damage: Damage) -> io::Result<Self> {
-        let file = log_file::replace(&data, &log)?;
-        Ok(Self { stamp: stamp(&file)?, data, file, log: Arc::new(Mutex::new(log)), snapshots, damage })
+        let file = match log_file::replace(&data, &log) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                log_file::reopen(&data, &log).ok_or(error)?
+            }
+            replaced => replaced?,
+        };
+        let (reserved, log) = (reserve(&file, 0), Arc::new(Mutex::new(log)));
+        Ok(Self { stamp: stamp(&file)?, data, file, reserved, log, snapshots, damage })
     }
 
     pub(super) fn log(&self) -> Arc<Mutex<Log>> {
@@ -99,12 +108,14 @@ impl LogWriter {
             return Ok(());
         }
         let outcome = log_file::append(&self.file, changes);
+        self.reserved = reserve(&self.file, self.reserved);
         self.stamp = stamp(&self.file)?;
         outcome
     }
 
     fn replace(&mut self, whole: &Log) -> io::Result<()> {
         self.file = log_file::replace(&self.data, whole)?;
+        self.reserved = reserve(&self.file, 0);
         self.stamp = stamp(&self.file)?;
         Ok(())
     }
