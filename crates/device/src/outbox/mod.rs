@@ -28,6 +28,7 @@ mod repeats;
 mod runs;
 mod settle;
 mod submit;
+mod unanswered;
 mod unconfirmed;
 mod unplaced;
 mod version1;

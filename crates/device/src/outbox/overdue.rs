@@ -7,7 +7,7 @@
 //!
 //! An answer can take every custodian, and one may be away for hours. A phone that only syncs has hung up long before its
 //! last ask, and starts over with each link. So a copy whose expiry is not recent is *unknown* after one ask in vain.
-//! The device goes on asking while the link lasts, and a late answer still makes that copy *expired*.
+//! The device [goes on asking](super::unanswered), and a late answer still makes that copy *expired*.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -21,6 +21,7 @@ use super::claims::{awaited_expiry, find_claim, unanswered_questions};
 use super::dating::{may_be_dated_twice, signed_time};
 use super::handovers::NOTHING_KNOWN;
 use super::repeats::first_attempt_after;
+use super::unanswered::Unanswered;
 use crate::directory::Directory;
 use crate::records::{self, CopyId, Entry, SentBundle};
 use crate::timing::{backoff, earliest};
@@ -192,6 +193,7 @@ pub(crate) struct OverdueWatcher {
     has_asked_about_old_claims: bool,
     /// How many of those questions await their answers, and until when a short connection waits for them.
     old_claims: Option<(usize, BootTime)>,
+    unanswered: Unanswered,
 }
 
 impl OverdueWatcher {
@@ -211,7 +213,8 @@ impl OverdueWatcher {
             questions.into_iter().for_each(|asked| uplink.send(Kind::Cancel(asked)));
         }
         self.old_claims.take_if(|(count, until)| *count == 0 || *until <= tx.now);
-        Ok(earliest(self.ask(tx, directory, outbox, uplink)?, self.old_claims.map(|(_, until)| until)))
+        let due = earliest(self.ask(tx, directory, outbox, uplink)?, self.old_claims.map(|(_, until)| until));
+        Ok(earliest(due, self.unanswered.pump(tx, uplink)?))
     }
 
     fn ask(
@@ -277,6 +280,9 @@ impl OverdueWatcher {
             at => !is_last && at > passed.before(RECENT),
         };
         for asked in Vec::from_iter(self.asked.iter().filter(|asked| !is_awaited(asked)).cloned()) {
+            if Time(asked.expires_at) <= passed && find_entry(tx, &asked)?.is_some() {
+                self.unanswered.note(tx, &asked)?;
+            }
             outbox.end_overdue(tx, directory, &asked, false)?;
             if Time(asked.expires_at) > passed {
                 self.decide_edge(tx, directory, outbox, &asked, NOTHING_KNOWN)?;
@@ -316,7 +322,16 @@ impl OverdueWatcher {
                 *count = count.saturating_sub(1);
             }
         }
-        let Some(index) = self.asked.iter().position(|asked| answers(answer, asked)) else { return Ok(()) };
+        let index = self.asked.iter().position(|asked| answers(answer, asked));
+        if let Some(asked) = answer.cancel.as_ref().filter(|_| !answer.is_pending)
+            && asked.expired_and_queued_after.is_some()
+            && find_entry(tx, asked)?.is_some()
+            && self.unanswered.take_answer(tx, asked)?
+            && index.is_none()
+        {
+            outbox.end_overdue(tx, directory, asked, answer.never_handed)?;
+        }
+        let Some(index) = index else { return Ok(()) };
         tracing::debug!("custodians have answered about an expired bundle");
         // The others may be on a slow link, or past the relay's pace. So this ask was not in vain.
         (self.asks, self.ask_again_at) = (0, self.ask_again_at.max(tx.now + ASK_AGAIN_MIN / 2));
@@ -350,6 +365,9 @@ impl OverdueWatcher {
 
     /// Whether first answers are still to be expected, which a short connection waits for.
     pub(crate) fn awaits_answers(&self) -> bool {
-        self.old_claims.is_some() || !self.unasked.is_empty() || !self.asked.is_empty() && self.asks <= 1
+        self.old_claims.is_some()
+            || !self.unasked.is_empty()
+            || !self.asked.is_empty() && self.asks <= 1
+            || self.unanswered.awaits_answers()
     }
 }

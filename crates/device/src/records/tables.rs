@@ -140,6 +140,8 @@ tables! {
     giving_up = b"(": GivingUp;
     /// By grant and sequence number.
     claims = b"Q": Claim;
+    /// By grant and sequence number: copies that are unknown only for want of an answer.
+    unanswered = b"5": (GrantId, u64);
     /// By number.
     outcomes = b"m": Outcome;
     /// By bundle and the name's hash.
@@ -309,7 +311,7 @@ impl Records {
     }
 
     pub(crate) fn delete_all(&mut self) -> Result<()> {
-        self.0.delete(b"0", &[u8::MAX])
+        self.0.delete(&[0], &[u8::MAX])
     }
 
     pub(crate) fn delete<T>(&mut self, prefix: &Key<T>) -> Result<()> {
@@ -332,4 +334,13 @@ fn encode(record: &impl Serialize) -> Vec<u8> {
 
 fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
     postcard::from_bytes(&bytes).map_err(Error::damaged)
+}
+
+#[test]
+fn deleting_all_spares_no_table() {
+    let mut records = Records::new(Box::new(crate::MemoryStore::new()));
+    records.0.begin().unwrap();
+    (b'!'..=b'~').for_each(|letter| records.0.put(&[letter, 1], vec![1]).unwrap());
+    records.delete_all().unwrap();
+    assert_eq!(records.0.range(&[0], &[u8::MAX], usize::MAX).unwrap().len(), 0);
 }

@@ -502,3 +502,36 @@ fn a_sender_hears_of_an_expiry_without_its_recipient() {
         assert_eq!(asked, vec![2; if never_handed.is_some() { 1 } else { 4 }]);
     }
 }
+
+#[test]
+fn a_sender_asks_again_about_an_expiry_until_it_is_answered() {
+    for (never_handed, dials_again) in [(true, true), (true, false), (false, true)] {
+        let (authority, mut alice, _, _) = pair();
+        let sent = alice.send_for(&["bob"], b"brief", millis(5_000));
+        alice.post(&authority);
+        let ask_for = |alice: &mut Phone, seconds| {
+            let mut asked = Vec::new();
+            for _ in 0..seconds {
+                alice.wait(millis(1_000));
+                let question = |frame| if let Up::Cancel(cancel) = frame { Some(cancel) } else { None };
+                asked.extend(alice.drain().into_iter().filter_map(question));
+            }
+            asked
+        };
+        let dial = |alice: &mut Phone| {
+            alice.restart();
+            alice.connect(&authority, Mode::SendOnly);
+        };
+        dial(&mut alice);
+        ask_for(&mut alice, 40);
+        assert_eq!(alice.state(sent), State::Unknown);
+        if dials_again {
+            dial(&mut alice);
+        }
+        let cancel = ask_for(&mut alice, if dials_again { 1 } else { 60 }).pop();
+        alice.hear(Down::CancelAnswer(pb::CancelAnswer { cancel, never_handed, ..Default::default() }));
+        assert_eq!(alice.state(sent), if never_handed { State::Expired } else { State::Unknown });
+        dial(&mut alice);
+        assert_eq!(ask_for(&mut alice, 70), []);
+    }
+}
