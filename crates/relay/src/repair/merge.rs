@@ -14,7 +14,7 @@ use super::Repairing;
 use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
-use crate::custody::{Acknowledged, Arrival, Kept, RECENT_RUNS, SignedKind};
+use crate::custody::{Acknowledged, Arrival, Kept, RECENT_RUNS, SignedKind, body_key};
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
 use crate::work::{self, Slice};
@@ -160,6 +160,8 @@ impl Repairing<'_> {
         let logbooks = if wants_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
         // The peer sends all pages of a logbook that is left out, which does no harm.
         let logbooks = FrameBudget::split(NODE_FRAME_BYTES_MAX / 4, logbooks).next().unwrap_or_default();
+        let is_filling = !more && !is_whole && matches!(purpose, Purpose::Partition { .. });
+        let held_bodies = if is_filling { self.merges.bodies.names(self.custody) } else { Vec::new() };
         let Unsent { merge, epoch, .. } = unsent;
         let summary = pb::Summary {
             merge,
@@ -171,6 +173,7 @@ impl Repairing<'_> {
             logbooks,
             wants_logbooks,
             wants_notes: true,
+            held_bodies,
         };
         link.ask(net, Request::Summary(summary));
         self.merges.unsent.extend(more.then_some(unsent));
@@ -207,6 +210,9 @@ impl Repairing<'_> {
                 self.keep_receipts(peer, merge.partition, &copies).map(|()| true)?
             }
             Some(Part::Chunk(chunk)) => {
+                if chunk.index == 0 {
+                    self.merges.bodies.note(body_key(&chunk)?);
+                }
                 has_room && self.custody.mail_mut().keep_chunk(self.view.now, &chunk).map(|()| true)?
             }
             Some(Part::Copy(copy)) => {

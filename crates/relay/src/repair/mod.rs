@@ -1,6 +1,7 @@
 //! Keeps a partition's copies together, with one exchange: `merge` asks, and `serve` answers. `schedule` decides
 //! when to ask, by what the replicas may lack, and `hand_off` lets go of a partition that has moved.
 
+mod bodies;
 mod hand_off;
 mod merge;
 mod milestones;
@@ -39,6 +40,7 @@ pub(crate) struct Merges {
     /// Summaries whose answers take more than a slice to plan.
     questions: VecDeque<Question>,
     hand_off: HandOff,
+    bodies: bodies::MergedBodies,
     milestones: milestones::Milestones,
     /// Bundles, since the boot.
     repaired: u64,

@@ -1,6 +1,6 @@
 //! Answering a peer's summary with what it lacks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use postern_store::Urgency;
@@ -10,6 +10,7 @@ use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::{DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, WireError, pb};
 
 use super::Repairing;
+use super::bodies::name_of;
 use crate::coverage::Coverage;
 use crate::custody::{
     BodyKey, Comparison, Custody, Edge, NOTES_A_FRAME, ReadAhead, Reader, RunKey, StoredBundle,
@@ -125,8 +126,8 @@ impl Repairing<'_> {
         };
         let is_for_custodian = self.view.layout.custodian(partition, asker).is_some();
         let coverage = self.replicas.coverage(self.view, partition).filter(|_| is_for_custodian);
-        let plan =
-            Plan { room: ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE), ..Plan::default() };
+        let room = ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE);
+        let plan = Plan { room, their_bodies: summary.held_bodies.drain(..).collect(), ..Plan::default() };
         let question = Question { link, summary, theirs, coverage, unplanned: grants.into_iter(), plan };
         self.plan_some(net, question, Slice::begin());
         Ok(())
@@ -396,6 +397,8 @@ struct Plan {
     times: Vec<Item>,
     /// The bodies of several chunks that are in it.
     bodies: IdSet<usize>,
+    /// Those that the asker has.
+    their_bodies: BTreeSet<Bytes>,
 }
 
 impl Plan {
@@ -416,7 +419,10 @@ impl Plan {
             self.room = self.room.saturating_sub(RECEIPT_BYTES_USUAL);
         }
         for (place, entry) in queue.missing_from(summary).filter(|_| !has_ended) {
-            let long_body = entry.body().filter(|_| custody.mail().small_body(&entry).is_none());
+            let long_body = entry.body().filter(|body| {
+                custody.mail().small_body(&entry).is_none()
+                    && !self.their_bodies.contains(&name_of(custody.mail().bodies().get(*body).key))
+            });
             // Envelopes that share a long body travel with it, or it would be sent again for each.
             if self.room == 0 && long_body.is_none_or(|body| !self.bodies.contains(&body)) {
                 self.more = true;

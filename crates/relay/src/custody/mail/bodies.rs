@@ -27,6 +27,11 @@ pub(crate) struct Body {
 }
 
 impl Body {
+    /// An envelope names it, and so it is complete.
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.envelopes > 0
+    }
+
     /// Only the last chunk of a body is short.
     pub(crate) fn can_grow(&self) -> bool {
         self.envelopes == 0
