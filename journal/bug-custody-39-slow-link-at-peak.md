@@ -11,4 +11,5 @@ Now they run as they first did, and again under that load, all at 1 s and with n
 that one to be slow, and what it has forwarded by then pays for the way there and for the copy's way on.
 
 **Not fixed.** A forwarder keeps nothing, so it cannot send a bundle a second way. Keeping them is work on speed, at a cost in memory, and was not tried.
-`so_does_a_slow_link_but_for_the_open_bug_custody_39` prints the late seeds, and fails on anything else.
+
+**Tests.** `a_slow_link_costs_others_under_a_second_in_the_open_bug_custody_39` holds 96 seeds to the bound, and is expected to fail. The one beside it fails on anything but lateness.

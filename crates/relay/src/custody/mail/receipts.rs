@@ -261,3 +261,20 @@ fn term((first, run): RunKey, seq: u64) -> u128 {
     let hash = Hash::of(&[&first.to_be_bytes(), &run.to_be_bytes(), &seq.to_be_bytes()]);
     u128::from_be_bytes(hash.first_half())
 }
+
+#[test]
+#[should_panic(expected = "in one turn")]
+fn a_comparison_of_many_receipts_fits_one_slice_in_the_open_bug_custody_53() {
+    use postern_store::{Config, MemoryDisk, Store};
+
+    let (mut store, _) = Store::open(Box::new(MemoryDisk::new(0)), Config::tiny(), |_, _| {}).unwrap();
+    let (at, mut receipts) = (store.append(1, &[b"x"]), Receipts::default());
+    for seq in 1..=100_000 {
+        receipts
+            .by_run
+            .insert((seq, seq), HeldReceipt { seq, serial: seq, at, fingerprint: None, spare_from: 0 });
+    }
+    let slice = crate::work::Slice::begin();
+    receipts.compare(&Receipts::default().summary(RECENT_RUNS));
+    assert!(!slice.is_over(), "all of an edge's receipts were looked at in one turn");
+}
