@@ -1,4 +1,4 @@
-# permit-47: a lag is not noted if the time was unknown when it was confirmed (open)
+# permit-47: a lag is not noted if the time was unknown when it was confirmed (open after a reboot)
 
 **Found by** an independent tester of the fix for permit-34.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The step is measured against the leader's running clock. With none, it is taken for an outage, in which nothing was stamped.
 
-**Not fixed, and no code was tried.** Without a reboot, the time that nodes and relays have carried on could serve in its place. After one, a lag cannot be told from an outage, and noting every such gap would keep good mail in quarantine after each long power cut.
+**Fix.** The step is now measured against the time that nodes or relays have carried on, though it has grown too wide to sign.
 
-**Test.** `test_a_lag_that_is_confirmed_while_the_time_is_unknown_frees_no_forgery` is expected to fail.
+**Still open.** If every machine has rebooted, all their logs and clocks are exactly those of a power cut of that length. Noting every such gap would keep good mail in quarantine after each long power cut, which is far more common.
+
+**Test.** `test_a_lag_that_is_confirmed_while_the_time_is_unknown_frees_no_forgery` failed before the fix. `test_a_lag_that_is_confirmed_after_a_reboot_frees_no_forgery` is expected to fail.

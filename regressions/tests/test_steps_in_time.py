@@ -29,10 +29,18 @@ def correct(net, machines, shift=0):
     net.settle()
 
 
-@open_bug("permit-47")
+@bug("permit-47")
 @pytest.mark.heavy
-@pytest.mark.parametrize("how", ["late", "reboot"])
-def test_a_lag_that_is_confirmed_while_the_time_is_unknown_frees_no_forgery(deploy, control, how):
+def test_a_lag_that_is_confirmed_while_the_time_is_unknown_frees_no_forgery(deploy, control):
+    assert_a_late_confirmation_frees_no_forgery(deploy, control, "late")
+
+
+@open_bug("permit-47")
+def test_a_lag_that_is_confirmed_after_a_reboot_frees_no_forgery(deploy, control):
+    assert_a_late_confirmation_frees_no_forgery(deploy, control, "reboot")
+
+
+def assert_a_late_confirmation_frees_no_forgery(deploy, control, how):
     net, machines = founded(deploy, -7200)
     net.pair("ana", "hq")
     time.sleep(3)

@@ -56,6 +56,15 @@ impl Timekeeping {
         self.clock.as_ref().map_or(guess, |clock| clock.at(turn.now))
     }
 
+    /// The time by which relays last stamped bundles, as running machines have carried it on, however doubtful it is.
+    /// `None` if all have rebooted since.
+    pub(super) fn carried_time(&self, turn: &Turn) -> Option<TimeBounds> {
+        let kept = turn.clocks.kept().filter(|_| turn.state.lead.has_leased);
+        let is_recent = |time: &TimeBounds| time.late >= turn.state.lead.time.early;
+        let own = self.clock.or(kept).map(|clock| clock.at(turn.now)).filter(is_recent);
+        own.or_else(|| median(self.carried.values().map(|reading| reading.at(turn.now))).filter(is_recent))
+    }
+
     /// Not the late bound, which can be lower in the next reign than it was in a lost one.
     pub(super) fn likeliest_time(&self, turn: &Turn) -> Time {
         let TimeBounds { early, late } = self.time(turn);

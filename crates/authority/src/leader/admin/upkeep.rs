@@ -27,8 +27,8 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
         ))
     })?;
     let step = (i128::from(time.early.0) - i128::from(call.time().early.0)) / 1000;
-    // After an outage the time was unknown, and nothing was stamped by it.
-    let lag = call.reign.timekeeping().clock().and_then(|old| Lag::between(old.at(call.turn.now), time));
+    // A gap that no running machine spans is taken for an outage, in which nothing was stamped.
+    let lag = call.reign.timekeeping().carried_time(call.turn).and_then(|old| Lag::between(old, time));
     let old = call.time();
     call.reign.set_clock(call.turn, clock);
     let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
