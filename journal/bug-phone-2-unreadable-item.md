@@ -36,4 +36,4 @@ and the scene `test_a_lost_page_of_the_store_stops_nothing_else`.
 
 **Cost.** Each write is two statements, and each batch is written twice. Opening reads every key three times. Mending needs twice the store's size free.
 
-**What is left.** The first page, which has SQLite's header, or two pages that hold a record and its spare. A key that changes while the store is open hides its record until the next start.
+**What is left.** [The first page](bug-phone-59-lost-first-page.md), or two pages that hold a record and its spare. A key that changes while the store is open hides its record until the next start.

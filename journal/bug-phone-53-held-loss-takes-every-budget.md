@@ -12,6 +12,6 @@ Held receipts are never thrown away: they wait in the store while a lost bundle 
 
 The same reading showed two more. A saved chunk that was lost during the second fetch made the device give the bundle up. And on a full disk the device paused until the application confirmed, which waited for the lost bundle.
 
-**Tests.** `test_budgets_fetch_lost_reports_after_a_hold`. `budgets::with_failover_every_report_is_handled_once_whatever_the_disk_loses` draws damage, suspensions, restored senders, budgets and crashes, and checks the rules.
+**Tests.** `test_budgets_fetch_lost_reports_after_a_hold`. `budgets::with_failover_every_report_is_handled_once_whatever_the_disk_loses` draws damage, suspensions, restored senders, budgets and crashes, and checks the rules. The other two are in `lost::`.
 
 **Cost.** With failover on, each label holds its bundle's header.

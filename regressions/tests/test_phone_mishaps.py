@@ -116,6 +116,16 @@ def test_a_lost_page_of_the_store_stops_nothing_else(net, control):
     assert heard.code == 0 and heard.texts == [*(text.decode() for text in texts), "later"], heard
 
 
+@open_bug("phone-59")
+def test_a_lost_first_page_of_the_store_is_mended(net, control):
+    net.team("hq", "ana")
+    net.send("hq", "ana", "later")
+    if not control:
+        with (net.home("ana") / "device.db").open("r+b") as store:
+            store.write(bytes(4096))
+    assert net.recv("ana").texts == ["later"]
+
+
 @heavy
 @bug("phone-5")
 @pytest.mark.parametrize("kind", ["expired", "cancelled", "unsent-expired"])

@@ -14,6 +14,7 @@ mod failover;
 mod held_receipts;
 mod histories;
 mod hubs;
+mod lost;
 mod old_leases;
 mod orders;
 mod progress;
