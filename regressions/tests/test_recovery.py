@@ -790,7 +790,7 @@ def test_a_write_off_does_not_spare_hearing_the_last_relay_with_a_revocation(sma
     assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
 
 
-@open_bug("restore-43")
+@bug("restore-43")
 def test_a_key_that_is_newer_than_the_backup_can_revoke_in_the_hearing(small, control):
     net, early = small, small.backup("early")
     kim = net.add_operator("kim", "admin")
@@ -803,6 +803,67 @@ def test_a_key_that_is_newer_than_the_backup_can_revoke_in_the_hearing(small, co
     need(net.op("revoke", "--device", "ben", "--yes", "--timeout", "8s", key=kim, must=False).code == 3, "not pending")
     net.nodes.start(*RELAYS[1:])
     net.settle()
+    assert not net.recv("ben").texts
+
+
+@bug("restore-53")
+@pytest.mark.parametrize(
+    ("fault", "text"),
+    [("restore", "device,notes\nben,left in a taxi\n"), ("restore", "ben"), ("restart", "Lost phones:\n- ben\n")],
+    ids=["notes", "no last line break", "title and bullet"],
+)
+def test_an_ordinary_list_is_kept_through_the_hearing(small, control, fault, text):
+    net, backup = small, small.backup()
+    net.send("ana", "ben", "last night's orders")
+    net.nodes.kill(*net.nodes.authorities, *RELAYS[1:])
+    if fault == "restore":
+        net.load_backup(backup)
+    net.nodes.start(*net.nodes.authorities)
+    time.sleep(10)
+    (net.root / "lost.csv").write_text("ben\n" if control else text)
+    done = net.op("revoke", "--file", net.root / "lost.csv", "--yes", "--timeout", "8s", must=False)
+    need(done.code == 3, "not pending")
+    net.nodes.start(*RELAYS[1:])
+    net.settle()
+    assert not net.recv("ben").texts
+
+
+@bug("restore-54")
+@pytest.mark.parametrize("verb", ["revoke", "suspend"])
+def test_a_revoked_name_does_not_void_a_list_during_a_restore(small, control, verb):
+    net = small
+    net.add("cy")
+    net.op("revoke", "--device", "cy", "--yes")
+    net.send("ana", "ben", "last night's orders")
+    backup = net.backup()
+    net.nodes.kill(RELAYS[2])
+    net.restore(backup)
+    time.sleep(12)
+    names = net.sheet("lost.txt", "ben", *([] if control else ["cy"]))
+    need(net.op(verb, "--file", names, "--yes", "--timeout", "8s", must=False).code in (0, 3), "it is refused")
+    net.nodes.start(RELAYS[2])
+    net.settle()
+    assert not net.recv("ben").texts
+
+
+@bug("restore-46")
+@heavy
+def test_a_revocation_is_kept_while_a_slow_relay_gives_back_what_it_has(small, control):
+    net = small
+    net.send("ana", "ben", "last night's orders")
+    paths, backup = route_to_authority(net, RELAYS[2]), net.backup()
+    net.grant_all(net.crowd(1000, 15))
+    net.settle()
+    for path in paths:
+        path.bytes_per_second = 64_000
+    if control:
+        net.nodes.stop(RELAYS[2])
+    net.restore(backup)
+    time.sleep(8)
+    need(net.op("revoke", "--device", "ben", "--yes", "--timeout", "8s", must=False).code == 3, "not pending")
+    if control:
+        net.nodes.start(RELAYS[2])
+    need(wait_for(lambda: "restoring" not in net.problems(), 200), "it stays closed")
     assert not net.recv("ben").texts
 
 

@@ -137,6 +137,9 @@ pub struct DeviceQuery {
     pub search: Option<String>,
     pub mission: Option<String>,
     pub state: Option<DeviceState>,
+    /// A leader that waits for relays answers too, from a log that may be old.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_old: bool,
     pub paging: Paging,
 }
 

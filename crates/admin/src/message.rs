@@ -225,6 +225,11 @@ impl Request {
         Self::RotateSigner { signer, retire_older: false, invite_keys }
     }
 
+    /// Whether a leader that still waits for relays logs it, and carries it out before the first delivery.
+    pub fn is_kept_through_hearing(&self) -> bool {
+        matches!(self, Self::Restrict(restrict) if !restrict.preview && restrict.action != Action::Resume)
+    }
+
     /// The id by which a repeat of it is known.
     pub fn id(&self) -> Option<RequestId> {
         match self {

@@ -72,6 +72,11 @@ struct Call<'a> {
     takes_lone_word: bool,
     /// What a leader has said of a key that it does not know yet.
     doubt: Option<Error>,
+    /// That leader, if the last search ended with most nodes confirming it.
+    doubter: Option<Contact>,
+    /// Whether such a leader may keep the request, and what it has said to that.
+    may_be_kept: bool,
+    answer_in_doubt: Option<Error>,
     /// How far the present attempt has come.
     stage: Option<Stage>,
     /// The furthest that any has come which the leader then gave up. To come as far again is no progress.
@@ -181,6 +186,7 @@ impl Client {
             release::check(self.release, needed)?;
         }
         let takes_lone_word = request == Request::Node(NodeRequest::List);
+        let may_be_kept = request.is_kept_through_hearing();
         let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames());
         let (began, left) = (Instant::now(), self.budget.as_ref().map(Budget::left));
         let deadline = began + left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
@@ -195,6 +201,9 @@ impl Client {
             refusal: None,
             takes_lone_word,
             doubt: None,
+            doubter: None,
+            may_be_kept,
+            answer_in_doubt: None,
             stage: None,
             given_up_at: None,
         };
@@ -213,6 +222,7 @@ impl Client {
                 if let Some(refusal) = call.refusal.take() {
                     return Err(refusal);
                 }
+                self.offer_to_doubter(call);
                 std::thread::sleep(RETRY_PAUSE);
                 continue;
             };
@@ -241,12 +251,24 @@ impl Client {
             may_be_half_done = goes_in_parts;
             std::thread::sleep(RETRY_PAUSE);
         }
-        if let Some(doubt) = call.doubt.take() {
+        if let Some(doubt) = call.answer_in_doubt.take().or(call.doubt.take()) {
             return Err(doubt);
         }
         let message =
             format!("not finished within {:.1?}, and safe to ask again: {}", self.timeout, call.trouble);
         Err(Error::new(ErrorKind::Unavailable, message))
+    }
+
+    /// Such a leader ends a link after one request, so this takes another. The request is repeated all the same.
+    fn offer_to_doubter(&self, call: &mut Call) {
+        let Some(contact) = call.doubter.take().filter(|_| call.may_be_kept) else { return };
+        let patience = call.deadline.saturating_duration_since(Instant::now()).max(REQUEST_TIME_LEAST);
+        if let Ok((_, Step::Finished(Err(error)))) =
+            ask_once(&contact, &self.profile.key(), &call.frames, patience)
+            && error.kind == ErrorKind::Unavailable
+        {
+            call.answer_in_doubt = Some(error);
+        }
     }
 
     /// Leaves in `self.leader` the link that is best for the next request, if any.
@@ -321,7 +343,7 @@ impl Client {
             |votes: &[Option<PublicKey>], key| votes.iter().filter(|vote| **vote == Some(key)).count();
         let mut unheard: BTreeSet<_> = self.voters.iter().copied().collect();
         let majority = self.voters.len() / 2 + 1;
-        let mut needed = majority;
+        let (mut needed, mut doubters) = (majority, Vec::new());
         while claims.iter().all(|(key, _)| count(&votes, *key) < needed) {
             // A claim that nobody has denied waits for every other node to answer or fail.
             let is_undenied =
@@ -350,6 +372,7 @@ impl Client {
                 }
                 Probed::Doubts(doubt) => {
                     call.doubt = Some(doubt);
+                    doubters.push(contact.clone());
                     Some(contact.key)
                 }
                 Probed::Follows(Some(leader)) if self.profile.replaced.contains(&leader.key) => {
@@ -379,13 +402,14 @@ impl Client {
             };
             // A node may be known at two addresses.
             votes.extend(unheard.remove(&contact.key).then_some(vote));
+            call.doubter = doubters.iter().find(|node| count(&votes, node.key) >= majority).cloned();
             // The one that is still out may be frozen, and the others about to elect.
             until = until.min(Instant::now() + SILENCE);
         }
         let (key, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed)?;
         let is_confirmed = count(&votes, key) >= majority;
         let (link, members) = outcome.map_err(|refusal| call.refusal = Some(refusal)).ok()?;
-        (self.doubted_since, call.doubt) = (None, None);
+        (self.doubted_since, call.doubt, call.doubter, call.answer_in_doubt) = (None, None, None, None);
         if is_confirmed {
             self.take_members(members);
         }
@@ -408,17 +432,25 @@ fn expected<T: Answer>(response: Response) -> Result<T, Error> {
         .ok_or_else(|| Error::new(ErrorKind::Refused, "the authority answered another kind of request"))
 }
 
+/// Connects, sends the frames, and reads the first of the answer.
+fn ask_once(
+    contact: &Contact,
+    key: &SigningKey,
+    frames: &[Vec<u8>],
+    patience: Duration,
+) -> io::Result<(postern_net::Client, Step)> {
+    let mut socket =
+        postern_net::Client::connect(Service::Admin, &contact.address, key, Some(contact.key), patience)?;
+    frames.iter().try_for_each(|frame| socket.send(frame))?;
+    let step = Exchange::default().take(&socket.receive()?)?;
+    Ok((socket, step))
+}
+
 fn probe(contact: &Contact, key: &SigningKey) -> io::Result<Probed> {
-    let mut socket = postern_net::Client::connect(
-        Service::Admin,
-        &contact.address,
-        key,
-        Some(contact.key),
-        PROBE_TIME_MAX,
-    )?;
     // A new leader answers this even while it waits for its witnesses.
-    Request::Node(NodeRequest::List).into_frames().iter().try_for_each(|frame| socket.send(frame))?;
-    Ok(match Exchange::default().take(&socket.receive()?)? {
+    let frames = Request::Node(NodeRequest::List).into_frames();
+    let (socket, step) = ask_once(contact, key, &frames, PROBE_TIME_MAX)?;
+    Ok(match step {
         Step::Redirect(leader) => Probed::Follows(leader),
         Step::Finished(Err(error)) if error.kind == ErrorKind::Forbidden => Probed::Claims(Err(error)),
         Step::Finished(Err(error)) if error.kind == ErrorKind::Unavailable => Probed::Doubts(error),

@@ -83,7 +83,12 @@ impl Client {
         };
         let search = name.split_whitespace().next().map(String::from);
         let request = |paging| {
-            Request::ListDevices(DeviceQuery { search: search.clone(), paging, ..Default::default() })
+            Request::ListDevices(DeviceQuery {
+                search: search.clone(),
+                may_be_old: true,
+                paging,
+                ..Default::default()
+            })
         };
         self.list(Paging::default(), request, |devices: Vec<DeviceInfo>| {
             let mut names = devices.into_iter().flat_map(|it| {

@@ -102,7 +102,7 @@ impl Leader {
         match service {
             Service::Lease => self.reign.lease_frame(turn, link, peer, frame),
             Service::Feed => self.reign.feed_frame(turn, link, peer, frame),
-            Service::Admin => self.sessions.frame(turn, &self.reign, link, peer, frame),
+            Service::Admin => self.sessions.frame(turn, &mut self.reign, link, peer, frame),
             Service::Device | Service::Peer | Service::Raft => turn.end(link),
         }
     }

@@ -8,6 +8,7 @@ mod dossiers;
 mod founding;
 mod holds;
 mod joinings;
+mod kept;
 mod members;
 mod savers;
 

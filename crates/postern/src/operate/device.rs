@@ -111,8 +111,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             out.result(&summary, text)
         }
         Command::List { search, mission, state, limit } => {
-            let query =
-                DeviceQuery { search: Some(search.join(" ")), mission, state, paging: Paging::default() };
+            let query = DeviceQuery { search: Some(search.join(" ")), mission, state, ..Default::default() };
             let request = move |paging| Request::ListDevices(DeviceQuery { paging, ..query.clone() });
             limit.print(context, request, DEVICE_HEADINGS, device_cells)
         }

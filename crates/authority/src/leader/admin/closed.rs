@@ -1,7 +1,8 @@
 //! What operators can do while a restored log is closed, and what they are told.
 
 use postern_admin::{
-    Action, Error, ErrorKind, NodeRequest, Request, Response, Restrict, Resumption, Role, Selection, Target,
+    Action, DeviceQuery, Error, ErrorKind, NodeRequest, Request, Response, Restrict, Resumption, Role,
+    Selection, Target,
 };
 
 use super::call::{Call, Outcome, done};
@@ -15,8 +16,10 @@ use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
 
 const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
     deliveries at once, so first cut off any phone that must not collect";
-const NOT_KEPT: &str =
-    "NOTHING of this is logged, and deliveries may start once they are, so cut a phone off with an older key";
+pub(super) const KEPT: &str =
+    "the request is kept, and is tried before the first delivery; repeat it afterwards to see the outcome";
+const NOT_KEPT: &str = "NOTHING of this is logged, and deliveries may start once they are, so cut a phone off with \
+    `revoke --yes`, or else with an older key";
 const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
 
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
@@ -38,6 +41,12 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         _ if needs_no_hearing(request) => false,
         // It is told why it cannot be served.
         _ if is_unfounded(turn) && turn.now >= expected_until => false,
+        // A list must be read before it can be kept. An old log shows a key only what that could see at the time.
+        Request::FindNames { .. } | Request::ListDevices(DeviceQuery { may_be_old: true, .. })
+            if is_held_up(turn, reign) =>
+        {
+            false
+        }
         Request::WriteOff(write_off) if write_off.preview || write_off.root_order.is_some() => false,
         Request::ConfirmClocks { .. } => !reign.opening().is_informed() && !reign.timekeeping().is_unknown(),
         // These need no cards or grants, and a seized relay must not hold them up with a long answer.
@@ -54,10 +63,10 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
     }
 }
 
-/// Whether the hearing goes on although every relay in reach has had its time.
+/// Whether relays are still waited for, although every one in reach has had its time.
 pub(super) fn is_held_up(turn: &Turn, reign: &Reign) -> bool {
     let opening = reign.opening();
-    !opening.is_informed()
+    (!opening.is_informed() || (turn.state.restore.is_closed && !reign.lacks_only_time(turn)))
         && !is_unfounded(turn)
         && turn.now >= opening.wait(turn.state).expects_relays_until()
 }
@@ -157,19 +166,16 @@ pub(super) fn qualify(call: &Call, error: Error) -> Error {
 }
 
 /// Until the hearing is over, the log may only have forgotten the caller's key or its renewal.
-pub(super) fn qualify_refusal(
-    state: &State,
-    reign: &Reign,
-    caller: Option<OperatorIndex>,
-    error: Error,
-) -> Error {
-    if reign.opening().is_informed()
-        || caller.is_some_and(|caller| state.operators.all[caller].revoked.is_some())
-    {
-        return error;
-    }
+pub(super) fn may_have_forgotten(state: &State, reign: &Reign, caller: Option<OperatorIndex>) -> bool {
+    !reign.opening().is_informed()
+        && caller.is_none_or(|caller| state.operators.all[caller].revoked.is_none())
+}
+
+/// For such a caller.
+pub(super) fn qualify_refusal(error: &Error, is_kept: bool) -> Error {
+    let fate = if is_kept { KEPT } else { NOT_KEPT };
     let message = format!(
-        "{}, unless the relays know better, who are yet to be heard; {NOT_KEPT}; {ROOT_HINT}",
+        "{}, unless the relays know better, who are yet to be heard; {fate}; {ROOT_HINT}",
         error.message
     );
     Error::new(ErrorKind::Unavailable, message)

@@ -1,16 +1,18 @@
-//! Keeps a revocation or a suspension that the hearing holds up, and carries it out before the first lease.
+//! Keeps a revocation or a suspension that the hearing or a restore holds up, and carries it out before the first lease.
 
-use postern_admin::{Action, Request};
+use postern_admin::{Error, ErrorKind, Request};
 use postern_wire::{Approach, Hash, LinkId, Network, PublicKey, RequestId, Service};
 
 use super::call::Call;
-use super::{Phase, Session, authorize, closed};
+use super::{Phase, Session, closed};
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
-use crate::state::{Change, DeferredRequest};
+use crate::state::{Change, DeferredRequest, State};
 
 const NO_LINK: LinkId = LinkId(u64::MAX);
+/// Anyone can send such a request, and the leader must decode it.
+const DOUBTED_BYTES_MAX: usize = 64 << 10;
 const NOTHING_DONE: &str = "a request that was kept through a hearing was refused, or had nothing left to do";
 
 /// Takes the answers to a request whose caller is gone.
@@ -38,26 +40,69 @@ impl Network for Nowhere {
     fn reset(&mut self, _: LinkId) {}
 }
 
-/// Logs the session's parked request, once, if it must outlast its link. It also stays parked.
-pub(super) fn defer(session: &mut Session, turn: &mut Turn, reign: &mut Reign) {
-    let (Phase::Parked(request @ Request::Restrict(restrict)), Some(operator)) =
-        (&session.phase, session.operator)
-    else {
-        return;
-    };
-    if restrict.preview
-        || restrict.action == Action::Resume
-        || !closed::is_held_up(turn, reign)
-        || session.deferred.replace(restrict.request) == Some(restrict.request)
-        || authorize(turn, reign, operator, request.role()).is_err()
-    {
-        return;
-    }
+/// The key's role and validity are checked at the replay, since the log may have lost a change to them.
+pub(super) fn to_keep(state: &State, key: PublicKey, request: &Request) -> Option<DeferredRequest> {
+    let id = request.id().filter(|_| request.is_kept_through_hearing())?;
     // It has no rows, so it is one frame.
     let frame = request.clone().into_frames().concat().into();
-    let request = DeferredRequest { id: restrict.request, operator, frame };
-    if turn.state.deferred.would_take(&request) {
+    Some(DeferredRequest { id, key, is_strangers: state.operators.by_key(key).is_none(), frame })
+}
+
+/// Logs the session's parked request, once, if it must outlast its link. It also stays parked.
+pub(super) fn defer(session: &mut Session, turn: &mut Turn, reign: &mut Reign) {
+    if let Phase::Parked(request) = &session.phase
+        && closed::is_held_up(turn, reign)
+        && session.deferred != request.id()
+        && let Some(request) = to_keep(turn.state, session.key, request)
+    {
+        session.deferred = Some(request.id);
+        if turn.state.deferred.would_take(&request) {
+            reign.log.propose(turn.now, vec![Change::Defer(request)]);
+        }
+    }
+}
+
+/// Logs a request that a closed log has had to turn away, and says so.
+pub(super) fn keep_refused(request: DeferredRequest, error: Error, turn: &Turn, reign: &mut Reign) -> Error {
+    let deferred = &turn.state.deferred;
+    if error.kind != ErrorKind::Unavailable || turn.state.revocations.number_of(request.id).is_some() {
+        return error;
+    } else if deferred.would_take(&request) {
         reign.log.propose(turn.now, vec![Change::Defer(request)]);
+    } else if !deferred.has(&request) {
+        return error;
+    }
+    Error { message: format!("{}; {}", error.message, closed::KEPT), ..error }
+}
+
+/// Keeps the requests of keys that the log does not accept, and that the relays may yet vouch for.
+#[derive(Default)]
+pub(super) struct Doubted {
+    /// One at a time, so that strangers can write no more to the log than it keeps.
+    proposed: Ticket,
+}
+
+impl Doubted {
+    /// Returns when the request is in the log, if it is kept.
+    pub(super) fn offer(
+        &mut self,
+        turn: &Turn,
+        reign: &mut Reign,
+        key: PublicKey,
+        frame: &[u8],
+    ) -> Option<Ticket> {
+        if frame.len() > DOUBTED_BYTES_MAX {
+            return None;
+        }
+        let request = to_keep(turn.state, key, &Request::decode(frame).ok()?)?;
+        if turn.state.deferred.has(&request) {
+            return Some(Ticket::default());
+        }
+        let has_room = reign.log.is_applied(self.proposed) && turn.state.deferred.would_take(&request);
+        (has_room && closed::is_held_up(turn, reign)).then(|| {
+            self.proposed = reign.log.propose(turn.now, vec![Change::Defer(request)]);
+            self.proposed
+        })
     }
 }
 
@@ -76,11 +121,16 @@ impl Replay {
         if !reign.log.is_applied(self.ended) {
             return true;
         }
-        if turn.state.revocations.number_of(trace_of(first)).is_some() {
+        let Some(operator) = turn.state.operators.by_key(first.key) else {
+            return self.end(turn, reign, None);
+        };
+        let role = turn.state.operators.all[operator].role;
+        let lacks_role = Request::decode(&first.frame).is_ok_and(|request| !role.covers(request.role()));
+        if lacks_role || turn.state.revocations.number_of(trace_of(first)).is_some() {
             return self.end(turn, reign, None);
         }
         let session = self.session.get_or_insert_with(|| {
-            let mut session = Session::of(Some(first.operator));
+            let mut session = Session::of(turn.state, first.key);
             session.frames.push(first.frame.clone());
             session
         });
@@ -99,8 +149,8 @@ impl Replay {
             return true;
         }
         tracing::warn!(request = %first.id, "{NOTHING_DONE}");
-        let may_act_later = turn.state.operators.all[first.operator].revoked.is_none();
-        let call = Call { turn, reign, link: NO_LINK, operator: first.operator, so_far: &mut session.so_far };
+        let may_act_later = turn.state.operators.all[operator].revoked.is_none();
+        let call = Call { turn, reign, link: NO_LINK, operator, so_far: &mut session.so_far };
         let trace = may_act_later.then(|| call.bare_order(trace_of(first), Vec::new(), NOTHING_DONE));
         self.end(turn, reign, trace.map(Change::Restrict))
     }

@@ -69,9 +69,9 @@ use super::proposer::Ticket;
 use super::reign::Reign;
 use super::turn::Turn;
 use crate::guide;
-use crate::state::{Change, OperatorIndex, State};
+use crate::state::{Change, DeferredRequest, OperatorIndex, State};
 use call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
-use deferral::Replay;
+use deferral::{Doubted, Replay};
 use dispatch::{RowsAhead, dispatch};
 use queue::Queue;
 
@@ -82,9 +82,11 @@ pub(super) struct Sessions {
     abandoned: Vec<u64>,
     node_requests: Vec<(LinkId, NodeRequest)>,
     replay: Replay,
+    doubted: Doubted,
 }
 
 struct Session {
+    key: PublicKey,
     operator: Option<OperatorIndex>,
     frames: Queue,
     phase: Phase,
@@ -94,6 +96,8 @@ struct Session {
     rows: Result<RowsAhead, Error>,
     /// The last request that was offered for deferral.
     deferred: Option<RequestId>,
+    /// The request under way, if it is to be kept should a closed log turn it away.
+    keepable: Option<DeferredRequest>,
 }
 
 enum Phase {
@@ -106,27 +110,36 @@ enum Phase {
     /// The key is no valid operator's. Its frames are dropped, and the link ends with this error after the next
     /// checkpoint, so that it costs no memory and no log entry.
     Refusing(Ticket, Error),
+    /// The log does not accept the key, but relays have yet to be heard. It waits for one frame, which may be kept.
+    Doubted(Error),
+    /// That frame is on its way into the log. The link then ends with this error.
+    Keeping(Ticket, Error),
 }
 
 impl Sessions {
     /// From here on the link ends when its key stops being valid.
     pub(super) fn open(&mut self, state: &State, link: LinkId, key: PublicKey) {
-        self.sessions.entry(link).or_insert_with(|| Session::of(state.operators.by_key(key)));
+        self.sessions.entry(link).or_insert_with(|| Session::of(state, key));
     }
 
     pub(super) fn frame(
         &mut self,
         turn: &mut Turn,
-        reign: &Reign,
+        reign: &mut Reign,
         link: LinkId,
         key: PublicKey,
         frame: Bytes,
     ) {
         self.open(turn.state, link, key);
         let Some(session) = self.sessions.get_mut(&link) else { return };
-        // The hearing may have brought the key back since the link was opened.
-        session.operator = session.operator.or_else(|| turn.state.operators.by_key(key));
-        let Some(operator) = session.vet(turn, reign) else { return };
+        let Some(operator) = session.vet(turn, reign) else {
+            if let Phase::Doubted(error) = &session.phase {
+                let kept = self.doubted.offer(turn, reign, key, &frame);
+                let error = closed::qualify_refusal(error, kept.is_some());
+                session.phase = Phase::Keeping(kept.unwrap_or_default(), error);
+            }
+            return;
+        };
         turn.net.trust(link);
         match queue::role_for_rows(&frame).map(|role| authorize(turn, reign, operator, role)) {
             Some(Err(error)) => session.rows = Err(error),
@@ -177,34 +190,43 @@ impl Sessions {
 }
 
 impl Session {
-    fn of(operator: Option<OperatorIndex>) -> Self {
+    fn of(state: &State, key: PublicKey) -> Self {
         Self {
-            operator,
+            key,
+            operator: state.operators.by_key(key),
             frames: Queue::default(),
             phase: Phase::Idle,
             so_far: SoFar::nothing(Role::Admin),
             for_node: None,
             rows: Ok(RowsAhead::default()),
             deferred: None,
+            keepable: None,
         }
     }
 
     /// The one check of who is calling. Returns the operator for as long as the key is valid.
     fn vet(&mut self, turn: &Turn, reign: &Reign) -> Option<OperatorIndex> {
-        if matches!(self.phase, Phase::Refusing(..)) {
-            return None;
+        match self.phase {
+            Phase::Refusing(..) | Phase::Keeping(..) => return None,
+            Phase::Doubted(_) => self.phase = Phase::Idle,
+            _ => {}
         }
+        // The hearing may have brought the key back since the link was opened.
+        self.operator = self.operator.or_else(|| turn.state.operators.by_key(self.key));
         let known = self.operator.ok_or_else(unknown_key);
         let Err(error) = known.and_then(|operator| authorize(turn, reign, operator, Role::Viewer)) else {
             return self.operator;
         };
+        let is_idle = matches!(self.phase, Phase::Idle) && self.frames.is_empty();
         (self.frames, self.rows) = (Queue::default(), Ok(RowsAhead::default()));
         // A change that was logged while the key was valid is still answered.
         if !(matches!(self.phase, Phase::Working(..)) && self.so_far.is_proven) {
-            self.phase = Phase::Refusing(
-                reign.log.next_ticket(),
-                closed::qualify_refusal(turn.state, reign, self.operator, error),
-            );
+            let ticket = reign.log.next_ticket();
+            self.phase = match closed::may_have_forgotten(turn.state, reign, self.operator) {
+                true if is_idle => Phase::Doubted(error),
+                true => Phase::Refusing(ticket, closed::qualify_refusal(&error, false)),
+                false => Phase::Refusing(ticket, error),
+            };
         }
         None
     }
@@ -238,7 +260,10 @@ impl Session {
             Phase::Refusing(ticket, error) if !reign.opening().is_open() || reign.log.is_applied(ticket) => {
                 return fail(turn, link, error);
             }
-            waiting @ (Phase::Proving(..) | Phase::Refusing(..)) => return self.phase = waiting,
+            Phase::Keeping(ticket, error) if reign.log.is_applied(ticket) => return fail(turn, link, error),
+            waiting @ (Phase::Proving(..) | Phase::Refusing(..) | Phase::Doubted(_) | Phase::Keeping(..)) => {
+                return self.phase = waiting;
+            }
         };
         if (is_behind_deferred && !closed::needs_no_hearing(&request))
             || closed::must_wait(&request, turn, reign)
@@ -263,6 +288,8 @@ impl Session {
         let is_proven =
             !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
         self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
+        let is_restoring = turn.state.restore.is_closed && !reign.lacks_only_time(turn);
+        self.keepable = is_restoring.then(|| deferral::to_keep(turn.state, self.key, &request)).flatten();
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
@@ -291,7 +318,7 @@ impl Session {
                 self.go_on(turn, reign, link, operator, outcome);
             }
             Err(error) if is_rows => self.rows = Err(error),
-            Err(error) => self.answer(turn, reign, link, Reply::Failed(error).encode()),
+            Err(error) => self.turn_away(turn, reign, link, error),
         }
     }
 
@@ -324,9 +351,16 @@ impl Session {
             Err(error) => {
                 let error =
                     closed::qualify(&Call { turn, reign, link, operator, so_far: &mut self.so_far }, error);
-                self.answer(turn, reign, link, Reply::Failed(error).encode());
+                self.turn_away(turn, reign, link, error);
             }
         }
+    }
+
+    fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, mut error: Error) {
+        if let Some(request) = self.keepable.take() {
+            error = deferral::keep_refused(request, error, turn, reign);
+        }
+        self.answer(turn, reign, link, Reply::Failed(error).encode());
     }
 
     fn answer(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, reply: Vec<u8>) {
