@@ -1,10 +1,16 @@
-# restore-19: `--retire-older` is two requests (open)
+# restore-19: a retirement that was cut short spared the key of a lost rotation
 
-**Found by** comparing the fix for [restore-5](bug-restore-5-retirement-never-finished.md) with its issue, and shown on the logic.
+**Found by** comparing the fix for [restore-5](bug-restore-5-retirement-never-finished.md) with its issue, and shown on the logic and on real processes.
 
-**How it shows.** A restore loses a rotation that only a seized node knew of. A retirement is then cut short after its first request, exits with 3, and is not repeated. The authority finishes it, but the lost key has the new key's epoch and stays in force.
+**How it showed.** A restore lost a rotation that only a seized node knew of. A retirement was then cut short after its first request, exited with 3, and was not repeated. The authority finished it, but the lost key had the new key's epoch and stayed in force.
 
-**Why one request cannot do it.** Say that a request carries `k` keys. A restore can lose all of it, while the node that took it keeps them. The next request then has the same `k` epochs, and retires only what is below its last.
-So the lost last key is spared, for any `k`. Only a second request, made once relays have saved the first, passes it. Epochs with gaps would end this, but release 0.3.0 cannot follow them.
+**Cause.** The first request took the next epoch that the authority knew of. The command passed the epoch in `FILE.epoch` only with further requests.
 
-**Test.** `one_request_retires_the_key_of_a_lost_rotation_too` is expected to fail. A command that exits with 0 has made both requests.
+**Fix.** The first request passes that epoch. It fills the gap with cards whose secrets are thrown away, so release 0.3.0's relays and phones still see no gap.
+
+**A wrong guess.** That one request cannot do it: whatever keys it carries, a lost request carried the same epochs. That holds only for a root key that remembers nothing, and since
+[restore-16](bug-restore-16-retirement-spares-lost-keys.md) it has the note. The second request stays, for a copy of the root key that lacks the note.
+
+**Tests.** `one_request_retires_the_key_of_a_lost_rotation_too`, and the scene `test_a_retirement_that_is_cut_short_covers_the_key_of_a_lost_rotation`.
+
+**Cost.** One field in `rotate_signer`. If a restore loses a request that skipped epochs, only a root key with its note retires that request's key.

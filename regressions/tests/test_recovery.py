@@ -658,6 +658,23 @@ def test_a_retirement_covers_keys_that_the_backup_and_all_relays_have_lost(small
     net.settle()
 
 
+@bug("restore-19")
+def test_a_retirement_that_is_cut_short_covers_the_key_of_a_lost_rotation(small, control):
+    net, backup = small, small.backup()
+    net.nodes.kill(*RELAYS)
+    if not control:
+        lost = net.op("authority", "rotate-key", "--root-key", net.root_key, "--timeout", "3s", must=False)
+        need(lost.code == 3, "the rotation is done")
+    net.restore(backup)
+    net.nodes.start(*RELAYS)
+    net.settle()
+    need(net.status()["signer"] == 1, "the rotation is not lost")
+    net.nodes.kill(*RELAYS[1:])
+    need(retire(net, "--timeout", "3s", must=False).code == 3, "the retirement is done")
+    net.nodes.start(*RELAYS[1:])
+    assert wait_for(lambda: net.status()["oldest_signer"] > (1 if control else 2), 60)
+
+
 def test_a_phone_takes_a_key_of_an_epoch_that_it_has_passed(small):
     """Two restores, each with all relays lost, give epoch 2 to one key, to another, and to the first again."""
     net, first = small, small.backup("first")

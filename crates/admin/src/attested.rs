@@ -1,6 +1,8 @@
 use std::marker::PhantomData;
 
-use postern_wire::{Hash, KeyRing, Message, NetworkId, PublicKey, Signable, SigningKey, WireError, pb};
+use postern_wire::{
+    Entropy, Hash, KeyRing, Message, NetworkId, PublicKey, Signable, SigningKey, WireError, pb,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +110,23 @@ impl NewSigner {
         }
         ring.add_signer(&signed)?;
         Ok((card.epoch, key))
+    }
+}
+
+/// The card of a key whose secret is thrown away. It stands for an epoch in which a lost log may have had a key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkippedSigner(#[serde(with = "hex")] Vec<u8>);
+
+impl SkippedSigner {
+    pub fn certify(root: &SigningKey, epoch: u32, entropy: &mut Entropy) -> Self {
+        Self(NewSigner::certify(root, epoch, &SigningKey::generate(entropy), false).card)
+    }
+
+    /// Checks it, adds it to the ring, and returns the card if the ring lacked its epoch.
+    pub fn open(&self, ring: &mut KeyRing) -> Result<Option<pb::Signed>, WireError> {
+        let signed = pb::Signed::decode(&self.0[..])?;
+        let is_next = pb::SignerCard::unverified(&signed)?.epoch == ring.complete_through() + 1;
+        Ok((is_next && ring.add_signer(&signed)?).then_some(signed))
     }
 }
 

@@ -21,7 +21,7 @@ mod response;
 mod revocation;
 mod status;
 
-pub use attested::{Attestable, Attested, InviteKeys, NewSigner};
+pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SkippedSigner};
 pub use device::*;
 pub use error::{Error, ErrorKind, RowError};
 pub use exchange::{Exchange, Step};

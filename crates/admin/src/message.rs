@@ -155,6 +155,9 @@ pub enum Request {
         retire_older: bool,
         #[serde(default)]
         invite_keys: InviteKeys,
+        /// In order, for the epochs between the authority's newest and this key's.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        skipped: Vec<SkippedSigner>,
     },
     /// `Done`. Only for the root key: the network is new, so the authority has no relays to wait for.
     /// It holds until the first placement, or until all nodes have stopped.
@@ -215,14 +218,19 @@ impl Request {
     pub fn rotate_signer(root: &SigningKey, epoch: u32, key: &SigningKey, retire_older: bool) -> Self {
         let (signer, invite_keys) =
             (NewSigner::certify(root, epoch, key, retire_older), InviteKeys::derive(root, epoch));
-        Self::RotateSigner { signer, retire_older, invite_keys }
+        Self::RotateSigner { signer, retire_older, invite_keys, skipped: Vec::new() }
     }
 
     /// Begins a retirement, which the authority finishes by itself. It is answered once the key is in use.
-    pub fn begin_retirement(root: &SigningKey, epoch: u32, key: &SigningKey) -> Self {
+    pub fn begin_retirement(
+        root: &SigningKey,
+        epoch: u32,
+        key: &SigningKey,
+        skipped: Vec<SkippedSigner>,
+    ) -> Self {
         let (signer, invite_keys) =
             (NewSigner::certify(root, epoch, key, true), InviteKeys::derive(root, epoch));
-        Self::RotateSigner { signer, retire_older: false, invite_keys }
+        Self::RotateSigner { signer, retire_older: false, invite_keys, skipped }
     }
 
     /// Whether a leader that still waits for relays logs it, and carries it out before the first delivery.

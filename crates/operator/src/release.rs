@@ -42,6 +42,11 @@ pub(crate) fn of_leader(status: &Status) -> Release {
     [(); 3].map(|()| numbers.next().unwrap_or(0))
 }
 
+/// An earlier leader takes signing keys only one epoch at a time.
+pub fn takes_skipped_signers(status: &Status) -> bool {
+    of_leader(status) >= [0, 4, 0]
+}
+
 pub(crate) fn check(leader: Release, needed: Release) -> Result<(), Error> {
     if leader >= needed {
         return Ok(());

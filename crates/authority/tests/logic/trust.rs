@@ -257,8 +257,12 @@ fn lose_a_rotation() -> Rig {
     let backup = rig.backup();
     rig.relays[..2].iter_mut().for_each(|relay| relay.silent = true);
     let signer = NewSigner::certify(&rig.root, 2, &SigningKey::generate(&mut rig.entropy), false);
-    let pending =
-        rig.ask(Request::RotateSigner { signer, retire_older: false, invite_keys: InviteKeys::default() });
+    let pending = rig.ask(Request::RotateSigner {
+        signer,
+        retire_older: false,
+        invite_keys: InviteKeys::default(),
+        skipped: Vec::new(),
+    });
     assert_eq!(pending.unwrap_err().kind, ErrorKind::Unavailable);
     rig.revoke(device("b"));
     rig.run(seconds(1));
@@ -551,13 +555,19 @@ fn a_seized_relay_and_a_key_in_force_cannot_name_the_nodes() {
     assert!(list.is_none(), "the forged list is believed");
 }
 
-/// Expected to fail: see `journal/bug-restore-19-retirement-is-two-requests.md`.
 #[test]
-#[should_panic(expected = "the lost key's epoch is in force")]
 fn one_request_retires_the_key_of_a_lost_rotation_too() {
     let mut rig = lose_a_rotation();
-    rig.rotate(true);
+    let (key, skipped) =
+        (SigningKey::generate(&mut rig.entropy), SkippedSigner::certify(&rig.root, 2, &mut rig.entropy));
+    let request = Request::begin_retirement(&rig.root, 3, &key, vec![skipped]);
+    (0..2).for_each(|_| assert_eq!(rig.ask(request.clone()), Ok(Response::Done)));
+    rig.relays[2].revocations.clear();
+    rig.relays[2].silent = false;
+    rig.run(seconds(30));
     assert!(rig.authority.oldest_signer() > 2, "the lost key's epoch is in force");
+    assert!(rig.relays.iter().all(|relay| relay.bulletin.oldest_signer == 3));
+    rig.await_ready();
 }
 
 /// Expected to fail: see `journal/bug-restore-20-one-copy-after-a-retirement.md`.

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Result;
-use postern_admin::{ErrorKind, OperatorInfo, Request};
-use postern_operator::Client;
+use postern_admin::{ErrorKind, OperatorInfo, Request, SkippedSigner};
+use postern_operator::{Client, takes_skipped_signers};
 use postern_wire::{Entropy, SigningKey};
 
 use crate::output::Output;
@@ -53,12 +53,17 @@ impl<'a> Certifier<'a> {
         if !retire_older {
             return self.add_key(admin, epoch, plain);
         }
-        // The first key retires all that the authority knows of, so the command may be cut short after that request.
-        epoch = self.add_key(admin, epoch, Request::begin_retirement)?;
-        while epoch < certified {
-            epoch = self.add_key(admin, epoch, Request::begin_retirement)?;
+        while epoch < certified && !takes_skipped_signers(&status) {
+            epoch = self.add_key(admin, epoch, plain)?;
         }
-        // A rotation that a restore lost may have left another key of that epoch.
+        // The first key retires all that the authority or the note knows of, so the command may be cut short after it.
+        let (mut entropy, lost) = (Entropy::from_os(), epoch + 1..=certified);
+        let skipped =
+            Vec::from_iter(lost.map(|epoch| SkippedSigner::certify(self.root, epoch, &mut entropy)));
+        epoch = self.add_key(admin, epoch.max(certified), |root, epoch, key| {
+            Request::begin_retirement(root, epoch, key, skipped.clone())
+        })?;
+        // A rotation that a restore lost, and that the note lacks, may have left another key of that epoch.
         self.add_key(admin, epoch, |root, epoch, key| Request::rotate_signer(root, epoch, key, true))
     }
 
@@ -99,7 +104,7 @@ impl<'a> Certifier<'a> {
 fn read_note(path: &Path) -> io::Result<u32> {
     match fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-        // No network has had more keys, and each epoch up to it costs a request.
+        // No network has had more keys, and each epoch up to it costs a card.
         text => text?.trim().parse::<u16>().map(u32::from).map_err(io::Error::other),
     }
 }

@@ -75,8 +75,8 @@ pub(super) fn dispatch(call: &mut Call, request: Request, rows: &mut RowsAhead) 
         Request::ChangeRelay { name, change } => relays::change(call, &name, change),
         Request::RevokeRelay { name, reason } => relays::revoke(call, &name, reason),
         Request::WriteOff(write_off) => write_off::write_off(call, write_off),
-        Request::RotateSigner { signer, retire_older, invite_keys } => {
-            upkeep::rotate_signer(call, signer, retire_older, invite_keys)
+        Request::RotateSigner { signer, retire_older, invite_keys, skipped } => {
+            upkeep::rotate_signer(call, signer, retire_older, invite_keys, skipped)
         }
         Request::Found => super::closed::found(call),
         Request::ResumeAuthority { agreed } => super::closed::resume(call, agreed),

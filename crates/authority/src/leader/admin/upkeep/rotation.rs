@@ -2,24 +2,27 @@
 
 use std::time::Duration;
 
-use postern_admin::{Error, ErrorKind, InviteKeys, NewSigner, Response};
+use postern_admin::{Error, ErrorKind, InviteKeys, NewSigner, Response, SkippedSigner};
 
 use crate::leader::admin::call::{Call, Outcome, done, when};
 use crate::leader::admin::check;
 use crate::leader::opening::MISLED;
 use crate::leader::rotation::{have_saved, patience};
+use crate::proto::Proto;
 use crate::state::{Change, NextKey};
 
 const MAJORITY_WAIT: Duration = Duration::from_secs(5);
 const TOO_FEW: &str = "too few relays are in reach to change the key; repeat this once they are back";
 
 /// No key is announced until most relays have the one before it. So a restore loses at most one announcement, and
-/// the second of two keys in a row has no twin that a retirement would spare.
+/// the second of two keys in a row has no twin that a retirement would spare. Only a command that has noted a later
+/// epoch than the log knows skips any, and its note then tells the next command of that.
 pub(in crate::leader::admin) fn rotate_signer(
     call: &mut Call,
     signer: NewSigner,
     retire_older: bool,
     invite_keys: InviteKeys,
+    skipped: Vec<SkippedSigner>,
 ) -> Outcome {
     if call.state().restore.is_misled {
         return Err(check::refused(MISLED));
@@ -28,21 +31,30 @@ pub(in crate::leader::admin) fn rotate_signer(
         !call.state().keys.is_announcing() && call.reign.relays().rotation.is_newest_card_saved(call.state())
     };
     call.await_relays(MAJORITY_WAIT, TOO_FEW, is_ready, move |call| {
-        announce(call, signer, retire_older, &invite_keys)
+        announce(call, signer, retire_older, &invite_keys, &skipped)
     })
 }
 
-fn announce(call: &mut Call, signer: NewSigner, retire_older: bool, invite_keys: &InviteKeys) -> Outcome {
+fn announce(
+    call: &mut Call,
+    signer: NewSigner,
+    retire_older: bool,
+    invite_keys: &InviteKeys,
+    skipped: &[SkippedSigner],
+) -> Outcome {
     let (keys, mut ring) = (&call.state().keys, call.state().keys.ring().clone());
     let unproven =
         |error| Error::new(ErrorKind::Forbidden, format!("the root key has not certified this key: {error}"));
+    let mut changes = Vec::new();
+    for card in skipped {
+        changes.extend(card.open(&mut ring).map_err(unproven)?.map(|card| Change::AdoptSigner(Proto(card))));
+    }
+    let next = ring.complete_through() + 1;
     let (epoch, key) = signer.open(&mut ring).map_err(unproven)?;
     // A retirement that a lost log had begun goes on under this key.
     let (public, outgoing_before) = (key.public(), ring.outgoing_before(epoch));
-    let mut changes = Vec::new();
     if keys.public() != public {
-        if !keys.may_rotate_to(&signer) {
-            let next = keys.newest() + 1;
+        if epoch != next && !(changes.is_empty() && keys.may_rotate_to(&signer)) {
             return Err(check::refused(format!(
                 "the next signing key must have epoch {next}, and this one has {epoch}"
             )));
