@@ -863,7 +863,7 @@ def test_a_revoked_name_does_not_void_a_list_during_a_restore(small, control, ve
     assert not net.recv("ben").texts
 
 
-@bug("restore-46")
+@bug("restore-55")
 @heavy
 def test_a_revocation_is_kept_while_a_slow_relay_gives_back_what_it_has(small, control):
     net = small
@@ -882,6 +882,29 @@ def test_a_revocation_is_kept_while_a_slow_relay_gives_back_what_it_has(small, c
         net.nodes.start(RELAYS[2])
     need(wait_for(lambda: "restoring" not in net.problems(), 200), "it stays closed")
     assert not net.recv("ben").texts
+
+
+@bug("restore-56")
+@heavy
+def test_a_restore_ends_over_slow_links(small, control):
+    net = small
+    net.send("ana", "ben", "orders")
+    paths = route_to_authority(net, *RELAYS)
+    net.grant_all(net.crowd(300, 15))
+    net.settle()
+    backup = net.backup()
+    for path in paths:
+        path.bytes_per_second = 32_000
+    if control:
+        net.nodes.restart(*net.nodes.authorities)
+    else:
+        net.restore(backup)
+    # Each relay's answer takes about 50 s.
+    time.sleep(25)
+    advice = net.advice()
+    assert wait_for(net.is_well, 170, 2)
+    assert "write-off" not in advice
+    assert net.recv("ben").texts == ["orders"]
 
 
 def start_rolled_back_relay(net, is_rebooted):

@@ -290,7 +290,8 @@ impl Relay {
     }
 
     pub(crate) fn lease_reply(&mut self, now: BootTime, frame: &[u8]) {
-        match pb::LeaseReply::decode(frame).unwrap().kind.unwrap() {
+        let Some(kind) = pb::LeaseReply::decode(frame).unwrap().kind else { return };
+        match kind {
             lease_reply::Kind::Lease(_) if self.misses_leases => {}
             lease_reply::Kind::Lease(lease) => {
                 let checkpoint = merkle::open_lease(&lease, self.key.public(), &self.ring).unwrap();

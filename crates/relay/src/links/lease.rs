@@ -121,6 +121,11 @@ impl Uplink {
         self.wait_until(now + PATIENCE);
     }
 
+    /// The leader is still reading this relay's answer, which a slow link may hold for minutes.
+    pub(crate) fn take_nod(&mut self, now: BootTime) {
+        self.wait_until(now + RECALL_PATIENCE);
+    }
+
     pub(crate) fn await_lease_after(&mut self, moment: BootTime) {
         self.awaited_after = self.awaited_after.max(Some(moment));
     }

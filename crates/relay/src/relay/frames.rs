@@ -185,7 +185,10 @@ impl Relay {
         if !matches!(reply.kind, Some(LeaseReply::AskTime(_))) {
             self.uplink.heard(self.now);
         }
-        let Some(reply) = reply.kind else { return Ok(()) };
+        let Some(reply) = reply.kind else {
+            self.uplink.take_nod(self.now);
+            return Ok(());
+        };
         match reply {
             LeaseReply::Lease(proof) => {
                 let answered = self.follow().answer(proof);

@@ -38,6 +38,8 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
     } else if view.now < wait.expects_relays_until() {
         // Relays that are on their way are no reason to act.
         (heard, None)
+    } else if wait.unheard().into_iter().any(|relay| view.reign.opening().is_sending(relay)) {
+        (format!("{heard}; answers are still coming in"), None)
     } else if has_majority(view) || !wait.unvouched().is_empty() {
         (format!("{heard}; start {them}, or go on without {them}"), Some(resume))
     } else {

@@ -19,6 +19,10 @@ use crate::state::Change;
 
 /// An answer that pauses for longer is on a dead link.
 const ANSWER_PAUSE_MAX: Duration = Duration::from_secs(3);
+/// A relay cannot see how much of its answer is still on the way, so it is told that the leader listens. Release 0.3.0
+/// expects more frames soon once it has had one, so a quick answer gets none.
+const FIRST_NOD_AFTER: Duration = Duration::from_secs(10);
+const NOD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A relay that has said Hello and is not yet served.
 pub(super) struct Applicant {
@@ -43,6 +47,7 @@ enum Stage {
     Recalling {
         is_for_everything: bool,
         answer: Box<pb::Recalled>,
+        nod_at: BootTime,
     },
     /// It has told a closed log of its keys and placement, and is looked up again once those are settled.
     Introduced,
@@ -50,6 +55,24 @@ enum Stage {
 }
 
 impl Applicant {
+    /// The relay, if bytes of its answer are still coming, however slowly.
+    fn sender(&self, turn: &Turn, link: LinkId) -> Option<RelayId> {
+        let last_byte_at = turn.net.heard_at(link).unwrap_or_default().max(self.active_at);
+        let is_sending =
+            matches!(self.stage, Stage::Recalling { .. }) && turn.now < last_byte_at + ANSWER_PAUSE_MAX;
+        (is_sending && is_known(turn, self)).then_some(self.relay)
+    }
+
+    fn nod(&mut self, turn: &mut Turn, link: LinkId) {
+        if let Stage::Recalling { nod_at, .. } = &mut self.stage {
+            if turn.now >= *nod_at {
+                *nod_at = turn.now + NOD_INTERVAL;
+                turn.net.send(link, &pb::LeaseReply::default().encode_to_vec());
+            }
+            turn.wake_at(*nod_at);
+        }
+    }
+
     /// Whether it is telling a closed log all that it has.
     pub(super) fn is_answering(&self, turn: &Turn) -> bool {
         matches!(self.stage, Stage::Recalling { is_for_everything: true, .. })
@@ -93,6 +116,7 @@ impl Admitting<'_> {
 
     /// Moves applicants on whose turn has come.
     pub(in crate::leader) fn admit(&mut self, turn: &mut Turn) {
+        self.opening.sending.clear();
         for (link, mut applicant) in std::mem::take(&mut self.opening.applicants) {
             let has_keys = !turn.state.restore.is_closed || self.opening.restoring.has_keys();
             let is_due = self.opening.hearing.is_settled(self.log)
@@ -115,6 +139,9 @@ impl Admitting<'_> {
             }
             if matches!(applicant.stage, Stage::Introduced | Stage::Heard) && is_known(turn, &applicant) {
                 self.keep_waiting(turn, link, &mut applicant);
+            } else if let Some(relay) = applicant.sender(turn, link) {
+                self.opening.sending.insert(relay);
+                applicant.nod(turn, link);
             }
             self.opening.applicants.insert(link, applicant);
         }
@@ -181,7 +208,11 @@ impl Admitting<'_> {
             Some(recall) => {
                 send(turn.net, link, ReplyKind::Recall(recall));
                 applicant.active_at = turn.now;
-                applicant.stage = Stage::Recalling { is_for_everything, answer: Box::default() };
+                applicant.stage = Stage::Recalling {
+                    is_for_everything,
+                    answer: Box::default(),
+                    nod_at: turn.now + FIRST_NOD_AFTER,
+                };
                 Ok(())
             }
             None => self.weigh(turn, link, applicant, false, pb::Recalled::default()),
@@ -295,7 +326,7 @@ impl Admitting<'_> {
     ) -> Result<(), &'static str> {
         let (is_known, by) = (is_known(turn, applicant), name(turn, applicant));
         applicant.active_at = turn.now;
-        let Stage::Recalling { is_for_everything, answer } = &mut applicant.stage else { return Err("") };
+        let Stage::Recalling { is_for_everything, answer, .. } = &mut applicant.stage else { return Err("") };
         let (is_last, directory) = (!part.more || !is_known, part.directory.take().unwrap_or_default());
         answer.revocations.append(&mut part.revocations);
         answer.clearances.append(&mut part.clearances);

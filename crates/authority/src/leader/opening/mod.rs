@@ -9,7 +9,7 @@ mod hearing;
 mod papers;
 mod restore;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_wire::{BootTime, LinkId, RelayId, TimeBounds, pb};
@@ -50,6 +50,8 @@ pub(super) struct Opening {
     /// Whether the log has skipped to numbers of its own while the time was unknown.
     has_stopgap_numbers: bool,
     applicants: BTreeMap<LinkId, Applicant>,
+    /// Those of them that are amid an answer.
+    sending: BTreeSet<RelayId>,
     hearing: Hearing,
     restoring: Restoring,
 }
@@ -61,6 +63,7 @@ impl Opening {
             phase: Phase::Hearing,
             has_stopgap_numbers: false,
             applicants: BTreeMap::new(),
+            sending: BTreeSet::new(),
             hearing: Hearing::default(),
             restoring: Restoring::new(now),
         }
@@ -80,6 +83,10 @@ impl Opening {
 
     pub(super) fn has_heard(&self, relay: RelayId) -> bool {
         self.hearing.has_heard(relay)
+    }
+
+    pub(super) fn is_sending(&self, relay: RelayId) -> bool {
+        self.sending.contains(&relay)
     }
 
     pub(super) fn witnesses_missing(&self, state: &State) -> usize {

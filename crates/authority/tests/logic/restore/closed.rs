@@ -296,3 +296,29 @@ fn a_backup_closes_its_leader_but_not_a_node_that_has_rejoined_live_ones() {
     rig.run(seconds(1));
     assert!(rig.has_problem("restoring"));
 }
+
+#[test]
+fn a_relay_with_a_slow_answer_hears_that_the_leader_listens_and_is_not_given_up() {
+    let mut rig = Rig::new(1);
+    let backup = rig.backup();
+    rig.add_devices("m", &["a"]);
+    rig.relays[2].dies_when_recalled = true;
+    rig.take_over(Some(&backup));
+    rig.run(seconds(2));
+    let link = rig.relays[2].lease_link.unwrap();
+    let part = pb::lease_request::Kind::Recalled(pb::Recalled { more: true, ..Default::default() });
+    let mut nods = |seconds_on: u64, is_sending: bool| {
+        rig.wires.frames.remove(&link);
+        for _ in 0..seconds_on / 2 {
+            if is_sending {
+                rig.deliver(link, pb::LeaseRequest { kind: Some(part.clone()) }.encode_to_vec());
+            }
+            rig.run(seconds(2));
+        }
+        (rig.wires.frames.get(&link).map_or(0, |frames| frames.len()), rig.advice())
+    };
+    nods(60, true);
+    assert!(matches!(nods(10, true), (5.., None)));
+    nods(15, false);
+    assert!(matches!(nods(10, false), (0, Some(_))));
+}

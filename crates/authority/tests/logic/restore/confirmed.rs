@@ -66,7 +66,9 @@ fn a_custodian_that_missed_a_change_does_not_speak_for_its_partition() {
 
     let by_mission = rig.restriction(Action::Revoke, vec![Target::Mission { line: 0, name: "m".into() }]);
     let by_name = rig.restriction(Action::Revoke, vec![device("late")]);
-    for request in [Request::Restrict(by_mission.clone()), Request::Restrict(by_name)] {
+    // Only previews, since the requests themselves would be kept.
+    for restrict in [by_mission.clone(), by_name] {
+        let request = Request::Restrict(Restrict { preview: true, ..restrict });
         assert_eq!(rig.ask(request).unwrap_err().kind, ErrorKind::Unavailable);
     }
     assert!(rig.has_problem("restoring"));

@@ -5,7 +5,7 @@ use postern_wire::PublicKey;
 
 use super::confirmed::silence;
 use crate::operators::add_operator;
-use crate::requests::{DAY_MS, device};
+use crate::requests::{DAY_MS, device, device_rows};
 use crate::rig::{Rig, seconds};
 
 fn network() -> Rig {
@@ -97,11 +97,12 @@ fn what_a_closed_log_cannot_select_yet_is_kept() {
         let number = rig.revoke(device("ben"));
         rig.await_commit(number);
         let backup = rig.backup();
+        rig.add_devices("other", &["cy"]);
         silence(&mut rig, &[0, 1]);
-        rig.ask(Request::AddDevices(crate::requests::device_rows("m", &["late"]))).unwrap_err();
+        rig.ask(Request::AddDevices(device_rows("m", &["late"]))).unwrap_err();
         restore(&mut rig, &backup, &[2]);
         let operator = rig.operator;
-        assert!(revoke_as(&mut rig, operator, targets));
+        assert!(revoke_as(&mut rig, operator, targets.clone()), "{targets:?}");
         assert_eq!(revocations_in_first_lease(&mut rig), 2);
         assert_eq!(rig.show("ana").device.state, DeviceState::Revoked);
     }

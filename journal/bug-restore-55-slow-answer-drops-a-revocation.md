@@ -1,4 +1,4 @@
-# restore-46: a revocation was dropped while a slow relay gave back what it had
+# restore-55: a revocation was dropped while a slow relay gave back what it had
 
 **Found by** an independent tester of the operator's tools.
 
