@@ -24,7 +24,7 @@ const STRIDE: usize = 104_729;
 /// The leader signs no checkpoint while it plans. After so many looks at a partition, the rest is left to the next plan.
 pub(crate) const LOOKS_MAX: usize = 1 << 20;
 
-/// Also relieves a full relay of what it cannot complete.
+/// Also relieves a full relay of what it cannot keep complete.
 pub(crate) fn drain(layout: &mut Layout) {
     let mut allowance = Allowance::left_in(layout);
     for partition in 0..layout.shares.len() {
@@ -33,7 +33,7 @@ pub(crate) fn drain(layout: &mut Layout) {
             if allowance.is_open()
                 && match layout.members[share.custodians[zone]].relay.duty {
                     Duty::Draining => true,
-                    Duty::Active => share.stuck_zone() == Some(zone),
+                    Duty::Active => share.is_too_much_for(zone),
                     _ => false,
                 }
                 && layout.is_settled(share)

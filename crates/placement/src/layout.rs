@@ -19,7 +19,7 @@ const BYTES_A_WEIGHT: u64 = 4 << 20;
 /// Keeps the sums of absurd reports from overflowing.
 const REPORTED_MAX: u64 = 1 << 44;
 /// How far a disk is filled, in eighths: with partitions that must go somewhere, and with those that could stay.
-const FILL_MAX: u64 = 7;
+pub(crate) const FILL_MAX: u64 = 7;
 const FILL_BY_CHOICE_MAX: u64 = 4;
 
 pub(crate) struct Member<'a> {
@@ -30,6 +30,10 @@ pub(crate) struct Member<'a> {
     pub incoming_bytes: u64,
 }
 
+fn usage(report: &pb::RelayReport) -> Option<&pb::Usage> {
+    report.usage.as_ref().filter(|usage| usage.disk_bytes > 0)
+}
+
 impl Member<'_> {
     pub(crate) fn is_gone(&self) -> bool {
         self.relay.duty.is_gone()
@@ -37,8 +41,7 @@ impl Member<'_> {
 
     /// Whether it would hold no more than so many eighths of what its disk can, with these bytes and all that are on their way.
     pub(crate) fn fits(&self, bytes: u64, eighths: u64) -> bool {
-        let usage = self.relay.report.and_then(|report| report.usage.as_ref()).filter(|it| it.disk_bytes > 0);
-        usage.is_none_or(|it| {
+        self.relay.report.and_then(usage).is_none_or(|it| {
             it.held_bytes.saturating_add(self.incoming_bytes + bytes) <= it.room_bytes / 8 * eighths
         })
     }
@@ -70,6 +73,8 @@ pub(crate) struct Share {
     pub paired: [bool; ZONES],
     /// By zone: reported as not whole, by a custodian that has no room to become so.
     out_of_room: [bool; ZONES],
+    /// By zone: its custodian is full, and lacks bundles that the others have taken since.
+    overflows: [bool; ZONES],
     pub bytes: u64,
     rate: u64,
     /// It has had bundles, and whether their rate is known, which takes a new leader some minutes.
@@ -99,6 +104,11 @@ impl Share {
         (0..ZONES).find(|stuck| {
             (0..ZONES).all(|zone| if zone == *stuck { self.out_of_room[zone] } else { self.whole[zone] })
         })
+    }
+
+    /// Whether the zone's custodian is too full to have all of it.
+    pub(crate) fn is_too_much_for(&self, zone: usize) -> bool {
+        self.overflows[zone] || self.stuck_zone() == Some(zone)
     }
 
     fn is_as_whole_as_can_be(&self) -> bool {
@@ -172,9 +182,12 @@ impl<'a> Layout<'a> {
                     share.whole[zone] && partition.paired && share.vacancy.is_some_and(knows_vacancy);
                 share.out_of_room[zone] =
                     report.disk_full && !partition.whole && report.placement_epoch >= share.newest();
+                share.overflows[zone] = report.disk_full && share.whole[zone] && !partition.in_step;
                 share.is_in_use |= partition.taken > 0;
                 share.is_measured |= is_measured;
-                share.bytes = share.bytes.max(partition.bundle_bytes.min(REPORTED_MAX));
+                // Releases before 0.4.0 count a body once for each recipient.
+                let held = usage(report).map_or(u64::MAX, |usage| usage.held_bytes);
+                share.bytes = share.bytes.max(partition.bundle_bytes.min(held).min(REPORTED_MAX));
             }
             let Ok(id) = RelayId::parse(&member.relay.card.relay) else { continue };
             for (partition, rate) in situation.traffic.rates(id) {
@@ -318,7 +331,7 @@ impl<'a> Layout<'a> {
         if let Some(vacancy) = share.vacancy.as_mut().filter(|vacancy| vacancy.zone as usize == zone) {
             vacancy.until.get_or_insert(self.epoch);
         }
-        (share.whole, share.paired, share.out_of_room) = Default::default();
+        (share.whole, share.paired, share.out_of_room, share.overflows) = Default::default();
         share.former.retain(|former| *former != receiver);
         if self.members[replaced].relay.duty != Duty::WrittenOff {
             share.former.push(replaced);

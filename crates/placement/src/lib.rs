@@ -13,15 +13,18 @@ mod peers;
 mod repair;
 mod traffic;
 mod trim;
+mod unplaced;
 mod vacancy;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::pb;
+use postern_wire::{RelayId, pb};
 
 use layout::Layout;
 pub use peers::PEERS_MAX;
 pub use traffic::Traffic;
+pub use unplaced::Unplaced;
 
 /// A custodian that the leader and its peers have missed for this long is replaced. So is one whose disk is stuck.
 pub const REPLACE_AFTER: Duration = Duration::from_secs(60);
@@ -85,13 +88,21 @@ pub struct Situation<'a> {
     pub invited_for: Option<Duration>,
 }
 
-/// The next placement, if anything should change. Call it a few times a second.
-pub fn plan(situation: &Situation) -> Option<pb::Placement> {
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Plan {
+    /// The next placement, if anything should change.
+    pub next: Option<pb::Placement>,
+    /// By the relay that has to keep them for now.
+    pub unplaced: BTreeMap<RelayId, Unplaced>,
+}
+
+/// Call it a few times a second.
+pub fn plan(situation: &Situation) -> Plan {
     let Some(present) = situation.placement else {
         let waiting = situation.invited_for.is_some_and(|waited| waited < INVITED_WAIT);
-        return if waiting { None } else { first::place(situation) };
+        return Plan { next: if waiting { None } else { first::place(situation) }, ..Plan::default() };
     };
-    let mut layout = Layout::read(situation, present)?;
+    let Some(mut layout) = Layout::read(situation, present) else { return Plan::default() };
     layout.forget_written_off();
     repair::replace_urgently(&mut layout);
     if !layout.is_catching_up() || situation.unchanged_for >= WAVE_WAIT {
@@ -107,5 +118,5 @@ pub fn plan(situation: &Situation) -> Option<pb::Placement> {
         && next.relays == present.relays
         && next.written_off == present.written_off
         && next.authorities == present.authorities;
-    (!same).then_some(next)
+    Plan { next: (!same).then_some(next), unplaced: unplaced::find(&layout) }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_placement::{Situation, Traffic, plan};
+use postern_placement::{Situation, Traffic, Unplaced, plan};
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, RelayId, Time, pb};
 
@@ -37,6 +37,8 @@ pub(super) struct RelayTracker {
     /// The placement epoch, the number of relays that could be placed, and when each last changed.
     epoch: (u64, BootTime),
     placeable: (usize, BootTime),
+    /// As of the last plan.
+    unplaced: BTreeMap<RelayId, Unplaced>,
 }
 
 impl RelayTracker {
@@ -53,6 +55,7 @@ impl RelayTracker {
             proposed: Ticket::default(),
             epoch: (0, now),
             placeable: (0, now),
+            unplaced: BTreeMap::new(),
         }
     }
 
@@ -92,6 +95,10 @@ impl RelayTracker {
         self.report(relay, now).filter(|(_, age)| *age < UP_WITHIN).map(|(report, _)| report)
     }
 
+    pub(super) fn unplaced(&self) -> &BTreeMap<RelayId, Unplaced> {
+        &self.unplaced
+    }
+
     pub(super) fn is_up(&self, relay: RelayId, now: BootTime) -> bool {
         self.heard.get(&relay).is_some_and(|heard| now - *heard < UP_WITHIN)
     }
@@ -110,6 +117,7 @@ impl RelayTracker {
             || state.roster.short_of_majority(|relay| self.is_up(relay, now)) > 0
         {
             self.since = now;
+            self.unplaced.clear();
         } else if log.is_applied(self.proposed)
             && turn.unlogged_members().is_none()
             && let Some(mut next) = self.plan(state, leases, now, time)
@@ -149,7 +157,7 @@ impl RelayTracker {
         let is_expected = |(id, relay): (&RelayId, &Relay)| {
             !is_placeable(id) && !relay.is_gone() && (relay.key.is_some() || time < relay.invite_expiry)
         };
-        plan(&Situation {
+        let planned = plan(&Situation {
             placement: roster.placement(),
             effective_epoch: roster.effective_epoch,
             unchanged_for: now - self.epoch.1.max(self.since),
@@ -158,7 +166,9 @@ impl RelayTracker {
             traffic: &self.traffic,
             partitions: state.directory.partitions(),
             invited_for: roster.relays.iter().any(is_expected).then(|| now - self.placeable.1),
-        })
+        });
+        self.unplaced = planned.unplaced;
+        planned.next
     }
 }
 

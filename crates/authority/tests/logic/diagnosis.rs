@@ -158,3 +158,18 @@ fn a_leaving_is_answered_by_its_commit_while_disks_are_full() {
     };
     rig.await_commit(left.revocation.unwrap());
 }
+
+#[test]
+fn all_is_not_well_while_a_drain_waits_for_room() {
+    let mut rig = Rig::new(2);
+    let usage =
+        pb::Usage { disk_bytes: 1 << 30, room_bytes: 1 << 30, held_bytes: 1 << 30, ..Default::default() };
+    let without_room = pb::RelayReport { usage: Some(usage), ..Default::default() };
+    live_on_with(&mut rig, 5, &without_room);
+    assert_eq!(advice(&mut rig), "");
+    rig.drain("r3");
+    live_on_with(&mut rig, 5, &without_room);
+    assert_eq!(rig.status().problems[0].code, "no_room");
+    live_on(&mut rig, 120);
+    assert_eq!(advice(&mut rig), "");
+}

@@ -345,6 +345,18 @@ fn a_small_newcomer_is_given_no_more_than_fits() {
     world.relays[0].duty = Duty::Draining;
     world.settle();
     assert!(world.counts()[3] == 5 && !world.has_formers());
+    assert_eq!(world.unplaced, 11);
+    world.add(0);
+    world.settle();
+    assert_eq!((world.counts()[0], world.unplaced), (0, 0));
+}
+
+#[test]
+fn a_relay_that_fills_while_it_is_whole_is_relieved() {
+    let mut world = World::new(2, 16);
+    world.relays[0].is_filled = true;
+    world.settle();
+    assert!(world.counts()[0] == 0 && !world.has_formers(), "{:?}", world.counts());
 }
 
 /// Each move takes a look at a thousand partitions, so their number in one plan shows the work.

@@ -18,6 +18,8 @@ pub(crate) struct Model {
     pub disk_bytes: Option<u64>,
     /// When its disk last finished a write, if it has been stuck since.
     pub stuck_at: Option<u64>,
+    /// Other files have filled its disk since it became whole.
+    pub is_filled: bool,
     heard: u64,
     missed: Option<u64>,
     report: Option<pb::RelayReport>,
@@ -30,6 +32,8 @@ pub(crate) struct World {
     pub bytes: Vec<u64>,
     pub rates: Vec<u64>,
     pub moves: usize,
+    /// The partitions for which the last plan found no room.
+    pub unplaced: usize,
     pub effective_after: u64,
     /// Survivors stay whole beside a dead custodian, and pair in its vacancy.
     pub has_survivors: bool,
@@ -63,6 +67,7 @@ impl World {
             reaches_authority: true,
             disk_bytes: None,
             stuck_at: None,
+            is_filled: false,
             heard,
             missed: None,
             report: None,
@@ -157,8 +162,10 @@ impl World {
             partitions: self.bytes.len() as u32,
             invited_for: None,
         };
-        let Some(next) = plan(&situation) else { return };
-        assert_eq!(plan(&situation).as_ref(), Some(&next), "the same situation gave another plan");
+        let planned = plan(&situation);
+        self.unplaced = planned.unplaced.values().map(|it| it.partitions).sum();
+        let Some(next) = planned.next else { return };
+        assert_eq!(plan(&situation).next.as_ref(), Some(&next), "the same situation gave another plan");
         self.check(&next, effective_epoch);
         self.placement = Some(next);
         self.epochs.push(self.now);
@@ -201,6 +208,8 @@ impl World {
                 report.usage =
                     Some(pb::Usage { disk_bytes, room_bytes: disk_bytes, held_bytes, ..Default::default() });
             }
+            report.disk_full |= relay.is_filled;
+            report.partitions.iter_mut().for_each(|it| it.in_step = it.whole && !relay.is_filled);
             report.sync_wait_ms = relay.stuck_at.map_or(0, |at| 1_000 * (self.now - at));
             if relay.alive && relay.reaches_authority {
                 let id = RelayId::parse(&relay.card.relay).unwrap();

@@ -57,7 +57,8 @@ impl Relay {
             placement_epoch: view.layout.epoch,
             checkpoint_age_ms: view.gate.lease().map(|lease| lease.age(now).as_millis() as u64),
             bundles: directory.shelves().map(|(_, shelf)| shelf.bundles - shelf.leftovers).sum(),
-            bundle_bytes: directory.shelves().map(|(_, shelf)| shelf.bytes).sum(),
+            bundle_bytes: directory.shelves().map(|(_, shelf)| shelf.bytes).sum::<u64>()
+                - self.custody.mail().bodies().repeated_bytes(),
             disk_bytes: self.custody.store().disk_bytes(),
             disk_full: self.custody.store().room() == Room::Full,
             usage: Some(self.custody.mail().usage_report()),

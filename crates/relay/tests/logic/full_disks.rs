@@ -4,7 +4,7 @@ use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{GrantId, Signable, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, grant, sign};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place};
+use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place};
 
 const EDGE: u8 = RECIPIENTS[0];
 const NEW_EDGES: u64 = 3_000;
@@ -86,4 +86,25 @@ fn a_caught_up_phone_gets_or_hears_of_the_mail_that_its_relay_has_turned_down() 
         };
         assert!(rig.told(phone).iter().any(is_news), "full: {is_full}");
     }
+}
+
+/// The planner looks for a disk with this much room.
+#[test]
+fn a_partition_counts_a_body_once_for_all_its_recipients() {
+    let (mut rig, body) = (Rig::new(), [7; 3_000]);
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &RECIPIENTS.map(|edge| envelope(edge, place(1), &body, NEXT_DAY)), &body);
+    let bodies_counted = |rig: &mut Rig| {
+        rig.run(100);
+        let report = rig.report(0);
+        assert_eq!(report.bundle_bytes, report.partitions[0].bundle_bytes);
+        report.bundle_bytes / body.len() as u64
+    };
+    for edge in RECIPIENTS {
+        assert_eq!(bodies_counted(&mut rig), 1);
+        let phone = rig.connect(0, edge);
+        rig.send(phone, acknowledge(edge, place(1)));
+    }
+    rig.run(100);
+    assert_eq!(rig.report(0).bundle_bytes, 0);
 }

@@ -62,6 +62,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             Condition::Unheard | Condition::OutOfService => {}
         }
     }
+    problems.extend(unplaced(view));
     problems.extend(saturated(view));
     problems.extend(stranded(view));
     problems.extend(wakes_failing(view));
@@ -94,6 +95,20 @@ pub(super) fn missed_copies(view: View, survey: &Survey) -> Option<Problem> {
     let message =
         format!("{}: fetching copies that were missed while a link was down or busy", subject(view, &behind));
     (!behind.is_empty()).then(|| problem("relay_merging", message, None))
+}
+
+fn unplaced(view: View) -> impl Iterator<Item = Problem> {
+    view.reign.relays().tracker.unplaced().iter().filter_map(move |(id, unplaced)| {
+        let zone = argument(&view.state.roster.relays.get(id)?.zone);
+        let message = format!(
+            "{}: {} of up to {} MiB cannot move, since no other running relay in {zone} has the room; enlarge a disk \
+             there or add a relay",
+            subject(view, &[*id]),
+            count(unplaced.partitions, "partition"),
+            unplaced.largest_bytes.div_ceil(1 << 20),
+        );
+        Some(problem("no_room", message, format!("postern relay add NAME --zone {zone} --address HOST:PORT")))
+    })
 }
 
 /// Apart from the conditions, since a relay that is catching up may be saturated too.

@@ -8,7 +8,7 @@ use postern_store::{Location, Store};
 use postern_wire::limits::{
     BODY_BYTES_MAX, CHUNK_BYTES, CHUNKS_MAX, LOOSE_UPLOAD_BYTES_MAX, LOOSE_UPLOAD_TIME_MAX,
 };
-use postern_wire::{BootTime, BundleId, DeviceId, IdMap};
+use postern_wire::{BootTime, BundleId, DeviceId, IdMap, Partition};
 use slab::Slab;
 
 use super::Free;
@@ -67,6 +67,10 @@ pub(crate) struct Bodies {
     by_key: BTreeMap<BodyKey, usize>,
     loose: BTreeMap<usize, Wait>,
     loose_chunks: IdMap<DeviceId, usize>,
+    /// How many envelopes of each partition name each body.
+    claims: BTreeMap<(usize, Partition), u32>,
+    /// What the partitions' totals count more than once, since several of them name one body.
+    repeated_bytes: u64,
     pub(super) accounts: Accounts,
 }
 
@@ -179,17 +183,44 @@ impl Bodies {
         }
     }
 
-    /// Counts one more envelope that names the body.
-    pub(super) fn claim(&mut self, index: usize) {
-        self.unloose(index);
-        self.all[index].envelopes += 1;
+    pub(crate) fn repeated_bytes(&self) -> u64 {
+        self.repeated_bytes
     }
 
-    pub(super) fn release(&mut self, store: &mut Store, free: Free, index: usize) {
-        self.all[index].envelopes -= 1;
-        if self.all[index].envelopes == 0 {
-            self.discard(store, free, index);
+    /// Counts one more envelope that names the body. Returns the bytes by which that makes the partition larger.
+    pub(super) fn claim(&mut self, index: usize, partition: Partition) -> u64 {
+        self.unloose(index);
+        let (body, claims) = (&mut self.all[index], self.claims.entry((index, partition)).or_default());
+        let added = if *claims == 0 { u64::from(body.bytes) } else { 0 };
+        self.repeated_bytes += if body.envelopes > 0 { added } else { 0 };
+        *claims += 1;
+        body.envelopes += 1;
+        added
+    }
+
+    /// Returns the bytes by which that makes the partition smaller.
+    pub(super) fn release(
+        &mut self,
+        store: &mut Store,
+        free: Free,
+        index: usize,
+        partition: Partition,
+    ) -> u64 {
+        let claims = self.claims.get_mut(&(index, partition)).expect("a release follows a claim");
+        let body = &mut self.all[index];
+        *claims -= 1;
+        body.envelopes -= 1;
+        if *claims > 0 {
+            return 0;
         }
+        self.claims.remove(&(index, partition));
+        let bytes = u64::from(body.bytes);
+        if body.envelopes == 0 {
+            self.discard(store, free, index);
+        } else {
+            self.repeated_bytes -= bytes;
+        }
+        bytes
     }
 
     /// Discards the loose bodies that `doomed` picks, by the body and its wait.

@@ -62,6 +62,7 @@ pub(crate) struct Device {
 pub(crate) struct Shelf {
     pub(crate) edges: Vec<GrantId>,
     pub(crate) bundles: u64,
+    /// What a relay needs in order to hold it.
     pub(crate) bytes: u64,
     pub(crate) taken: u64,
     pub(crate) receipts: usize,

@@ -25,7 +25,8 @@ mod write_off;
 use bytes::Bytes;
 use postern_store::{Location, Store, Subject};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, Envelope, GrantId, Place, Time, TimeBounds, WireError, chunk_count, pb,
+    BootTime, BundleId, DeviceId, Envelope, GrantId, Partition, Place, Time, TimeBounds, WireError,
+    chunk_count, pb,
 };
 
 use super::record::{self, BodyKey, Form};
@@ -272,19 +273,17 @@ impl MailWriter<'_> {
 
     /// The edge must be known, and the place free.
     fn index(&mut self, grant: GrantId, place: Place, entry: Entry, repeat: bool) {
-        let bytes = weight(&self.mail.bodies, &entry);
-        entry.body().into_iter().for_each(|body| self.mail.bodies.claim(body));
         let edge = self.mail.directory.edges.get_mut(&grant).expect("the caller has looked the edge up");
         let queue = edge.queue.get_or_insert_default();
         self.mail.usage.envelopes.charge(edge.terms.sender, entry.at);
         queue.insert(place, entry);
         queue.bundles += 1;
         queue.shrunk += u64::from(entry.is_shrunk());
-        queue.bytes += bytes;
+        queue.bytes += weight(&self.mail.bodies, &entry);
         self.mail.usage.queue_grew(grant, queue.bytes);
         let shelf = self.mail.directory.shelves.entry(edge.partition).or_default();
         shelf.bundles += 1;
-        shelf.bytes += bytes;
+        shelf.bytes += claim(&mut self.mail.bodies, &entry, edge.partition);
         shelf.taken += u64::from(!repeat);
     }
 
@@ -297,14 +296,12 @@ impl MailWriter<'_> {
         queue.expiry_due = queue.expiry_due.min(entry.expires_by());
         queue.shrunk = queue.shrunk + u64::from(entry.is_shrunk()) - u64::from(old.is_shrunk());
         let shelf = self.mail.directory.shelves.entry(edge.partition).or_default();
-        for bytes in [&mut queue.bytes, &mut shelf.bytes] {
-            *bytes = *bytes + weight(&self.mail.bodies, &entry) - weight(&self.mail.bodies, &old);
-        }
-        entry.body().into_iter().for_each(|body| self.mail.bodies.claim(body));
+        queue.bytes = queue.bytes + weight(&self.mail.bodies, &entry) - weight(&self.mail.bodies, &old);
+        shelf.bytes += claim(&mut self.mail.bodies, &entry, edge.partition);
         self.mail.usage.envelopes.charge(edge.terms.sender, entry.at);
         self.mail.usage.envelopes.refund(edge.terms.sender, old.at);
         self.store.free_secret(old.at, subject(grant));
-        old.body().into_iter().for_each(|body| self.mail.bodies.release(self.store, Store::free, body));
+        shelf.bytes -= release(&mut self.mail.bodies, self.store, Store::free, &old, edge.partition);
     }
 
     /// Frees the entries that `remove` takes out of the edge's queue, and returns how many.
@@ -332,7 +329,17 @@ impl MailWriter<'_> {
     }
 }
 
-/// What an entry counts for in quotas and reports.
+/// What an entry counts for on its edge, where it has its body to itself.
 fn weight(bodies: &Bodies, entry: &Entry) -> u64 {
     u64::from(entry.at.bytes()) + entry.body().map_or(0, |body| u64::from(bodies.get(body).bytes))
+}
+
+/// Returns what the entry adds to its partition, which holds a body once however many envelopes name it.
+fn claim(bodies: &mut Bodies, entry: &Entry, partition: Partition) -> u64 {
+    u64::from(entry.at.bytes()) + entry.body().map_or(0, |body| bodies.claim(body, partition))
+}
+
+/// Undoes [`claim`], and returns what the partition loses.
+fn release(bodies: &mut Bodies, store: &mut Store, free: Free, entry: &Entry, partition: Partition) -> u64 {
+    u64::from(entry.at.bytes()) + entry.body().map_or(0, |body| bodies.release(store, free, body, partition))
 }

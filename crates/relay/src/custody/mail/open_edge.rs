@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::directory::{Device, Directory, Shelf};
 use super::receipts::Receipts;
-use super::{Bodies, Edge, Entry, Free, Mail, MailWriter, Queue, Usage, subject, weight};
+use super::{Bodies, Edge, Entry, Free, Mail, MailWriter, Queue, Usage, release, subject, weight};
 
 pub(super) struct OpenEdge<'a> {
     pub(super) edge: &'a mut Edge,
@@ -73,21 +73,21 @@ impl OpenEdge<'_> {
         let Edge { queue: Some(queue), partition, terms, .. } = self.edge else {
             return 0;
         };
-        let (mut bundles, mut shrunk, mut bytes) = (0, 0, 0);
+        let (mut bundles, mut shrunk, mut bytes, mut shelf_bytes) = (0, 0, 0, 0);
         remove(queue, &mut |entry: Entry| {
             bundles += 1;
             shrunk += u64::from(entry.is_shrunk());
             bytes += weight(self.bodies, &entry);
             self.usage.envelopes.refund(terms.sender, entry.at);
             self.store.give_up_secret(entry.at, subject(terms.grant));
-            entry.body().into_iter().for_each(|body| self.bodies.release(self.store, free, body));
+            shelf_bytes += release(self.bodies, self.store, free, &entry, *partition);
         });
         queue.bundles -= bundles;
         queue.shrunk -= shrunk;
         queue.bytes -= bytes;
         let shelf = self.shelves.entry(*partition).or_default();
         shelf.bundles -= bundles;
-        shelf.bytes -= bytes;
+        shelf.bytes -= shelf_bytes;
         if queue.leftovers > 0 {
             // The expiry pass counts them again.
             shelf.leftovers -= std::mem::take(&mut queue.leftovers);
