@@ -64,8 +64,7 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
     }
     if !report.vouched {
         // Or a report could escape the rest by always pleading a fault.
-        let has_cause = edge.context.has_unrecorded_faults
-            || edge.context.timeline.faults.iter().any(|it| it.at <= report.at);
+        let has_cause = edge.context.timeline.faults.iter().any(|it| it.at <= report.at);
         return (!has_cause).then(|| "is not vouched for, though no node had failed".into());
     }
 

@@ -21,11 +21,8 @@ fn a_history_keeps_every_promise(release: Release, upgrade: fn(&Site)) {
 
     let output = run.wait_with_output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
-    let options = Options {
-        has_released_senders: release < Release::Third,
-        has_unrecorded_faults: true,
-        ..Options::default()
-    };
+    site.save_faults(&desk.path("out/history/upgrade.jsonl"));
+    let options = Options { has_released_senders: release < Release::Third, ..Options::default() };
     let report = check_folder(&desk.path("out/history"), &options).unwrap();
     assert!(report.passed() && report.accepted > 1_000, "{report}");
 }

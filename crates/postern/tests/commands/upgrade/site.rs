@@ -1,12 +1,13 @@
 //! A network that an earlier release made, and the changelog's steps to bring it up to date.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use postern_cluster::{Node, Role, ZONES};
 use postern_faults::Faults;
+use postern_history::{Event, Micros, Writer};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -28,6 +29,7 @@ pub(super) struct Site {
     /// Holds the installed program.
     bin: TempDir,
     installed: Cell<Release>,
+    faults: RefCell<Vec<Event>>,
 }
 
 /// Commands that list something, each with what it printed.
@@ -52,7 +54,7 @@ impl Site {
         let bin = tempfile::tempdir().unwrap();
         std::fs::copy(release.program("postern"), bin.path().join("postern")).unwrap();
         let desk = Desk::with_program(&bin.path().join("postern"), devices);
-        Self { desk, bin, installed: release.into() }
+        Self { desk, bin, installed: release.into(), faults: RefCell::default() }
     }
 
     /// That release's program, whichever is installed.
@@ -203,6 +205,9 @@ impl Site {
         let cluster = self.desk.cluster();
         let restart = || {
             nodes.iter().for_each(|node| cluster.kill(&node.name).unwrap());
+            for action in ["kill", "start"] {
+                nodes.iter().for_each(|node| self.record_fault(action, node));
+            }
             nodes.iter().for_each(|node| cluster.start(&node.name).unwrap());
         };
         for ms in KILLS_AFTER_MS {
@@ -210,6 +215,25 @@ impl Site {
             std::thread::sleep(Duration::from_millis(ms));
         }
         restart();
+    }
+
+    fn record_fault(&self, action: &str, node: &Node) {
+        let (at, target) = (UNIX_EPOCH.elapsed().unwrap().as_micros() as Micros, node.name.replace('-', ":"));
+        self.faults.borrow_mut().push(Event::Fault {
+            at,
+            t: 0.0,
+            action: action.into(),
+            target,
+            ms: None,
+            to: None,
+        });
+    }
+
+    /// Adds the restarts to a history.
+    pub(super) fn save_faults(&self, path: &Path) {
+        let mut writer = Writer::create(path).unwrap();
+        self.faults.borrow().iter().for_each(|fault| writer.write(fault).unwrap());
+        writer.flush().unwrap();
     }
 }
 
