@@ -767,7 +767,7 @@ def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
     assert may_have_been_read(net.revoke_and_report("ana")) >= len(got)
 
 
-@open_bug("truth-43")
+@bug("truth-43")
 def test_a_cancellation_is_answered_while_a_written_off_custodian_has_no_successor(net, control):
     net.pair("hq", "ana")
     bundle = net.send("hq", "ana", "order").last["id"]

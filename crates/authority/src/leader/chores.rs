@@ -53,8 +53,8 @@ impl Chores {
         self.testimonies.forget(link);
     }
 
-    pub(super) fn log_clearances(&mut self, turn: &mut Turn, log: &mut Proposer) {
-        self.clearances.poll(turn, log);
+    pub(super) fn log_clearances(&mut self, turn: &mut Turn, log: &mut Proposer, holders: &Holders) {
+        self.clearances.poll(turn, log, holders);
         self.testimonies.answer(turn);
     }
 

@@ -165,6 +165,12 @@ impl Holders {
         )
     }
 
+    /// Whether a lease from this leader or an earlier one may still let the relay release.
+    pub(super) fn may_hold_lease(&self, relay: RelayId, now: BootTime) -> bool {
+        now < self.takeover_ends
+            || self.boots(relay).flat_map(|it| &it.leases).any(|(_, ends, _)| *ends > now)
+    }
+
     fn boots(&self, relay: RelayId) -> impl Iterator<Item = &Holder> {
         self.holders
             .range((relay, BootId([0; 16]))..=(relay, BootId([u8::MAX; 16])))

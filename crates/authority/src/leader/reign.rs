@@ -192,7 +192,7 @@ impl Reign {
         holders.rank.claim(turn.state, log, turn.now);
         chores.commit(turn, log, holders, time);
         leases.propose(turn, log, holders, time);
-        chores.log_clearances(turn, log);
+        chores.log_clearances(turn, log, holders);
         tracker.place(turn, log, leases, time.late);
         chores.propose_bulk(turn, log);
         chores.enrol(turn, log, feeds, time.late);

@@ -13,9 +13,12 @@
 //! all three have spoken, since a restore of the authority can lose a revocation that is pending. Two are enough in the same
 //! way for a bundle that has surely expired.
 //!
+//! A custodian that is written off gets no lease again. Once the authority has waited its last one out, the other two
+//! speak for it in the same way on any edge, and its successor has the fence from them.
+//!
 //! Nothing of an inquiry is stored. One that cannot end is dropped, and the sender asks again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use postern_wire::limits::{EDGE_CANCELLED_MAX, EDGE_QUEUE_BUNDLES_MAX, VALIDITY_MAX};
@@ -64,6 +67,8 @@ struct Inquiry {
     ended_by: Option<u64>,
     /// No relay can hand the bundle over any more, fenced or not.
     is_over: bool,
+    /// A custodian that could release nothing any more when the inquiry began.
+    excused: Option<RelayId>,
     began: BootTime,
     statements: BTreeMap<RelayId, pb::Statement>,
 }
@@ -73,6 +78,8 @@ pub(super) struct Inquiries {
     open: BTreeMap<u64, Inquiry>,
     /// Those that two statements have not proven: when to answer all the same, and the authority's list.
     awaiting_third: VecDeque<(BootTime, pb::LoggedClearances)>,
+    /// Written-off relays whose last lease the authority has waited out.
+    leaseless: BTreeSet<RelayId>,
     count: u64,
     ration: Ration,
     /// This relay's statements, until its fence is on the disk, each with the link of the peer that asked.
@@ -81,7 +88,12 @@ pub(super) struct Inquiries {
 
 impl Inquiry {
     fn has_heard_all(&self, view: View) -> bool {
-        view.layout.custodians(self.partition).iter().all(|it| self.statements.contains_key(&it.relay))
+        self.unheard(view).next().is_none()
+    }
+
+    fn unheard(&self, view: View) -> impl Iterator<Item = RelayId> {
+        let custodians = view.layout.custodians(self.partition).iter().map(|it| it.relay);
+        custodians.filter(|it| !self.statements.contains_key(it) && self.excused != Some(*it))
     }
 
     /// The statements speak for every handover of what was queued from this time on.
@@ -194,6 +206,8 @@ impl Recording<'_> {
         let (inquiry, after_end) = (inquiries.count, ended_by.is_some());
         let fence = pb::Fence { inquiry, epoch, cancel: Some(cancel.clone()), until, after_end };
         let (began, statements) = (self.view.now, BTreeMap::new());
+        inquiries.leaseless.retain(|relay| self.view.layout.is_written_off(*relay));
+        let excused = self.view.co_custodians(partition).find(|it| inquiries.leaseless.contains(it));
         let inquiry = Inquiry {
             route,
             cancel,
@@ -203,6 +217,7 @@ impl Recording<'_> {
             queued_after,
             ended_by,
             is_over,
+            excused,
             began,
             statements,
         };
@@ -295,7 +310,9 @@ impl Recording<'_> {
         let Some(inquiry) = self.evidence.inquiries.open.get_mut(&request) else { return };
         inquiry.statements.insert(custodian, statement);
         // Only now, so that the log has whatever the boots before these were cleared for.
-        if inquiry.has_heard_all(self.view) || inquiry.is_over && inquiry.statements.len() >= ZONES_NEEDED {
+        let may_two_do =
+            inquiry.is_over || inquiry.unheard(self.view).all(|it| self.view.layout.is_written_off(it));
+        if inquiry.has_heard_all(self.view) || may_two_do && inquiry.statements.len() >= ZONES_NEEDED {
             let asked =
                 pb::LoggedClearances { request, device: inquiry.device.to_bytes(), ..Default::default() };
             self.effects.push_back(Effect::tell_authority(ToAuthority::ListClearances(asked)));
@@ -309,6 +326,15 @@ impl Recording<'_> {
     fn end_inquiry(&mut self, logged: &pb::LoggedClearances, may_wait: bool) -> Option<()> {
         let inquiries = &mut self.evidence.inquiries;
         let inquiry = inquiries.open.get(&logged.request)?;
+        let unheard = inquiry.unheard(self.view).next();
+        if let Some(lost) = unheard.filter(|_| !inquiry.is_over) {
+            // It may have been cleared between the statements and its lease's end, so they are taken anew.
+            if logged.leaseless.contains(&lost.to_bytes()) && inquiries.leaseless.insert(lost) {
+                let Inquiry { route, cancel, .. } = inquiries.open.remove(&logged.request)?;
+                self.effects.push_back(Effect::CancelAsked(route, Box::new(cancel)));
+            }
+            return None;
+        }
         let answer = inquiry.conclude(logged);
         if may_wait && !(answer.never_handed || answer.is_pending || inquiry.has_heard_all(self.view)) {
             inquiries.awaiting_third.push_back((self.view.now + THIRD_WAIT, logged.clone()));

@@ -396,6 +396,19 @@ fn a_position_whose_notice_was_taken_leaves_room_for_its_fence() {
     assert_eq!(whole_answer_to(&mut rig, SENDER, other).unwrap().refusal(), pb::Reason::QuotaExceeded);
 }
 
+#[test]
+fn two_custodians_answer_for_one_that_is_written_off_once_it_has_no_lease() {
+    for (until, never_handed) in [(0, true), (u64::MAX, false)] {
+        let (mut rig, order) = with_order();
+        (rig.apart, rig.authority.written_off) = (vec![(0, 2), (1, 2)], vec![2]);
+        rig.logged_clearances = vec![pb::Clearance { tenure: 7, until }];
+        rig.run(200);
+        assert_eq!(answer_to(&mut rig, SENDER, request(&order)), None);
+        rig.leaseless = vec![vec![2; 16].into()];
+        assert_eq!(answer_to(&mut rig, SENDER, request(&order)), Some(never_handed));
+    }
+}
+
 /// Whether each is kept, if there is an answer. `until` 0 only asks.
 fn give_up(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, until: u64) -> Option<Vec<bool>> {
     let sender = rig.connect(relay, SENDER);

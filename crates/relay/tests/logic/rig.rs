@@ -167,6 +167,7 @@ pub(crate) struct Rig {
     pub logged_clearances: Vec<pb::Clearance>,
     /// The authority stands in for a second zone when a relay asks it to.
     pub grants_clearances: bool,
+    pub leaseless: Vec<Bytes>,
     pub logs_testimony: bool,
     /// The revocations that the authority calls committed when it lists those.
     pub committed: u64,
@@ -216,6 +217,7 @@ impl Rig {
             summaries: 0,
             merge_bytes: 0,
             unreached: None,
+            leaseless: Vec::new(),
             unanswered: None,
             apart: Vec::new(),
             steps_at_once: 0,
@@ -545,6 +547,7 @@ impl Rig {
                     let logged = pb::LoggedClearances {
                         clearances: self.logged_clearances.clone(),
                         committed: self.committed,
+                        leaseless: self.leaseless.clone(),
                         ..asked.clone()
                     };
                     member.deliver(
