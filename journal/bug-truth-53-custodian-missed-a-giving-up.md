@@ -14,7 +14,7 @@ A cancelled bundle whose edge has ended gets a mark too. Relays of 0.3.0 would h
 **Tests.** The scenes `test_a_bundle_that_was_given_up_does_not_go_through_custodians_that_missed_it` and `test_a_cancelled_order_does_not_reach_a_joiner_through_a_custodian_that_missed_it`,
 `a_backup_does_not_send_what_its_original_has_given_up`, and `a_custodian_that_is_alone_answers_nothing_about_what_was_given_up`.
 
-**What failed.** The first version kept 10,000 marks and counted them for each frame. The tests of what one device can cost a relay refused both.
+**What failed.** The first version kept 10,000 marks and counted them for each frame. The tests of what one device can cost a relay refused both. It also dropped its open questions whenever another process wrote to the store, so a busy one could starve them.
 
 **Dropped on paper.** Folding the marks past the limit into one time, which would bring truth-51 back for phones that were never restored.
 

@@ -64,9 +64,9 @@ pub(super) struct GiveUps {
 }
 
 impl GiveUps {
-    /// The copies that still wait are decided again, and so ask again.
+    /// Questions stay open, or a process that writes more often than answers come would void them all.
     pub(super) fn reload(&mut self, stored: &[GivingUp]) {
-        (self.of_copies, self.of_cancellations, self.asking) = Default::default();
+        (self.of_copies, self.of_cancellations) = Default::default();
         stored.iter().for_each(|it| self.load(it));
     }
 

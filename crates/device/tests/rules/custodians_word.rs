@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use postern_device::{Cancelled, Mode, Reason, Sent, State, ToMission};
-use postern_wire::{GrantId, pb};
+use postern_device::{Cancelled, Config, Device, Mode, Reason, Sent, State, ToMission};
+use postern_wire::{Entropy, GrantId, pb};
 
 use crate::stage::*;
 
@@ -427,6 +427,22 @@ fn a_backup_does_not_send_what_its_original_has_given_up() {
         let first = if is_given_up { State::InDoubt } else { State::Accepted };
         assert_eq!([alice.state(sent), alice.state(later)], [first, State::Accepted]);
     }
+}
+
+#[test]
+fn an_answer_about_marks_counts_though_another_process_has_written_meanwhile() {
+    let (mut authority, mut alice, _, _) = pair();
+    let carol = Phone::join(&mut authority, "carol");
+    authority.marks_ends = true;
+    let sent = alice.send_for(&["carol"], b"go", HOUR);
+    authority.grant(alice.device.id(), carol.device.id(), alice.time());
+    alice.connect(&authority, Mode::SendOnly);
+    let (store, entropy) = (Box::new(alice.store.clone()), Entropy::from_seed(7));
+    let mut other = Device::open(store, Config::default(), entropy, clocks(alice.now)).unwrap();
+    other.set_failover(true).unwrap();
+    keep_marks(&mut alice, &mut Vec::new(), true);
+    alice.post_on_link();
+    assert_eq!(alice.state(sent), State::Accepted);
 }
 
 #[test]
