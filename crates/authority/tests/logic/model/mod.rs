@@ -132,9 +132,9 @@ fn play(mut dice: Dice, seed: u64, story: &mut String) {
         let outcome = |(mut history, order): (History, &Vec<(Act, Step)>)| {
             order.iter().try_for_each(|(act, step)| history.follow(*act, *step, network.preview.as_ref()))?;
             if let Turn::Overlapping(_) = turn {
-                for (from, to) in gates::granted_phones(&network) {
-                    history.model.note_unused_grant(from, to, step - turn.steps());
-                }
+                let (granted, since) = (gates::granted_phones(&network), step - turn.steps());
+                granted.iter().for_each(|(from, to)| history.model.note_unused_grant(*from, *to, since));
+                history.model.forget_unmade_edges(&granted, since);
             }
             history.mailboxes.judge(&network, &mut history.model, step - 1).map(|()| history)
         };
@@ -192,7 +192,7 @@ fn a_revocation_by_issuer_misses_no_renewal_that_is_under_way() {
 /// See the journal's files on permit-53 to permit-56.
 #[test]
 fn the_model_agrees_on_the_seeds_of_rare_overlaps_and_repeats() {
-    for seed in [338_624, 343_128, 353_824, 356_512, 356_668, 368_253, 406_869] {
+    for seed in [338_624, 343_128, 353_824, 356_512, 356_668, 368_253, 406_869, 413_610] {
         play(Dice::eventful(seed), seed, &mut String::new());
     }
 }

@@ -322,6 +322,15 @@ impl Model {
         }
     }
 
+    /// A roster's joiner who is taken out of a mission at once may never get the edges that would else be held.
+    pub(super) fn forget_unmade_edges(&mut self, granted: &BTreeSet<(PhoneId, PhoneId)>, since: Step) {
+        let is_joiner = |name| self.people[name].phones[0].issue.step >= since;
+        self.edges.retain(|&(from, to), edge| {
+            let was_made = granted.iter().any(|it| (it.0.0, it.1.0) == (from, to));
+            was_made || edge.held_since.is_none() || !(is_joiner(from) || is_joiner(to))
+        });
+    }
+
     fn has_phone(&self, (name, turn): PhoneId) -> bool {
         self.people.get(name).is_some_and(|it| turn < it.phones.len())
     }
