@@ -35,11 +35,15 @@ Of the seeds 200,000 to 209,999, eight disagreed, and of 300,000 to 319,999, fou
 | 201983, 202974, 311023 | The model: it did not hold a withdrawn edge that had lapsed, and changed a revoked one |
 | 205130, 206181, 206607 | Not traced. They agreed after the mending of the others |
 
-Of 320,000 to 324,999, one disagreed, and is [mended](bug-permit-35-issued-by-after-restores.md). Of 330,000 to 349,999, four did. [Two are mended](bug-permit-52-issued-by-missed-a-renewal-under-way.md), and [338624](bug-permit-53-release-outlives-repeated-leaving.md) and [343128](bug-permit-54-joining-amid-a-roster.md) disagree still.
+Of 320,000 to 324,999, one disagreed, and is [mended](bug-permit-35-issued-by-after-restores.md). Of 330,000 to 349,999, four did. [Two are mended](bug-permit-52-issued-by-missed-a-renewal-under-way.md), and [338624](bug-permit-53-release-outlives-repeated-leaving.md) and [343128](bug-permit-54-joining-amid-a-roster.md) were traced later.
 
-Of 350,000 to 369,999, four disagree still: [353824 and 356512](bug-permit-55-issued-by-finds-too-much.md), 356668, where the model itself panics on an index, and [368253](bug-permit-56-repeated-release-says-done.md).
+Of 350,000 to 369,999, four disagreed, and agree now: [353824 and 356512](bug-permit-55-issued-by-finds-too-much.md), 356668, where the model itself panicked on an index, and [368253](bug-permit-56-repeated-release-says-done.md).
 
-No run of 20,000 seeds has yet ended without a disagreement.
+Of 400,000 to 413,999, two disagreed, and the model was wrong on both. One was [406869](bug-permit-56-repeated-release-says-done.md).
+In 413610 a leaving fell amid the roster that added the leaver, so two of her edges were never made, where the model had them held and empty. A later preview then did not count them as reopened.
+The model now forgets a held edge of an overlap's joiner if no relay has a grant for it.
+
+The 20,000 seeds from 420,000 all agreed, on the model as it was before that last mending. With about one disagreement in 17,000 over both runs, further ones are to be expected.
 
 ## It finds the old bugs
 
