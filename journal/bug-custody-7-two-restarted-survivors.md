@@ -30,6 +30,9 @@ and a third durable write before each accept would let one dead relay stop accep
 We first chose the order, and so lost mail after every such power cut. Now mail goes once two custodians answer whose disks seem intact, and the third has been silent for 10 s. Neither becomes whole by that, and phones are still told *delayed*.
 In the second history the old bundle comes when west returns, and the recipient marks it `late`. That mark did not cover a name's earlier phone, and now does, so it is also on mail from quarantine that follows the next phone's.
 
+The same rule decides who may say that a bundle was not given up ([truth-53](bug-truth-53-custodian-missed-a-giving-up.md)). That first took two whole custodians, so in all these scenes the first bundle on an edge stayed queued.
+In the second history, a backup can now send what only north and west knew to be given up.
+
 A disk that the witness has shown to be old does not seem intact, and the note on it now says so for later starts. Beside such a disk, or an empty one, new runs still wait for the third or its write-off: a bundle is then likely to be out of reach.
 
 The tests are the scenes `…_from_a_power_cut_of_all_three`, `…_one_that_reboots_as_the_third_dies` and `…_comes_marked_as_late`, two more in `two_survivors::`, and `an_earlier_phones_mail_is_late_once_the_next_ones_has_come`.

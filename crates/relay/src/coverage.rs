@@ -29,6 +29,11 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
+    /// It was whole once, and is not known to have lost anything since.
+    pub(crate) fn seems_intact(self) -> bool {
+        self.whole_at > Time(0) && !self.is_old
+    }
+
     pub(crate) fn read(end: &pb::MergeEnd) -> Self {
         let pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at, is_old, .. } =
             *end;
@@ -101,7 +106,7 @@ impl Heard<'_> {
     pub(crate) fn has_two_that_seem_intact(&self) -> bool {
         let seems_intact = |custodian: &&Custodian| {
             self.covered().any(|covered| covered == *custodian)
-                || self.coverage(custodian.relay).is_some_and(|it| it.whole_at > Time(0) && !it.is_old)
+                || self.coverage(custodian.relay).is_some_and(Coverage::seems_intact)
         };
         self.layout.custodians(self.partition).iter().filter(seems_intact).count() >= ZONES_NEEDED
     }

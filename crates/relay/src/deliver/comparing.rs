@@ -13,8 +13,6 @@ use crate::effect::{Effect, MailboxCheck};
 
 /// How long a lone survivor waits for its next lease before it tells the device of a delay.
 const LEASE_PATIENCE: Duration = Duration::from_millis(1_500);
-/// How long new mail waits for a silent custodian, on the chance that one of the other two has an old disk.
-const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 /// As many as it can look through for branches in one step.
 const EDGES_ALONE_MAX: usize = 1 << 14;
 
@@ -130,7 +128,7 @@ impl Delivering<'_> {
     /// would lose that mail for certain. To go on can only bring a restored sender's earlier branch behind it, which
     /// the recipient then marks as late. No verdict rests on this.
     fn releasable_before(&self, heard: &Heard) -> Option<Time> {
-        let is_given_up = |peer| self.peers.silence(peer, self.view.now) >= ORDER_PATIENCE;
+        let is_given_up = |peer| self.peers.is_given_up(peer, self.view.now);
         let goes_on = heard.has_two_that_seem_intact() && heard.unheard().all(is_given_up);
         heard.complete_before().map(|time| if goes_on { Time(u64::MAX) } else { time })
     }

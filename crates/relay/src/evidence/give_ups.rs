@@ -1,7 +1,8 @@
 //! Keeps the marks of what a device has given up, and tells a backup of it whether one is kept.
 //!
 //! The custodian that is asked polls the others, and answers once two have spoken. So a mark that was kept is on two
-//! zones' disks, and whoever seeks it hears one of those, which must be whole.
+//! zones' disks, and whoever seeks it hears one of those, which must be whole. While the third custodian is away
+//! a restarted one cannot become so, and it is enough that its disk seems intact. Otherwise no new edge could be used.
 //! Nothing of a poll is stored, and the device asks again.
 
 use std::collections::BTreeMap;
@@ -87,7 +88,9 @@ impl Recording<'_> {
         let (view, device) = (self.view, DeviceId::parse(&asked.device).ok()?);
         let partition = self.custody.directory().card(device)?.partition;
         let only_keeps = asked.give_ups.iter().all(|it| it.until > 0);
-        let mut can_vote = (self.replicas.get(partition)?.is_whole() || only_keeps)
+        let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
+        let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(it, view.now));
+        let mut can_vote = (coverage.whole || only_keeps || coverage.seems_intact() && is_third_away)
             && asked.epoch == view.layout.version(partition)
             && view.counts(partition, view.own)
             && asker.is_none_or(|asker| view.takes_from(partition, asker.relay))

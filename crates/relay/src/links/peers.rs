@@ -20,6 +20,8 @@ const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_millis(300);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(5);
+/// How long new mail waits for a silent custodian, on the chance that one of the other two has an old disk.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 const ROUND_TRIP_GUESS: Duration = Duration::from_millis(150);
 /// Mail goes first to a custodian in the relay's own zone, often on a new link, and must not wait long for a dead one.
 const ROUND_TRIP_GUESS_IN_ZONE: Duration = Duration::from_millis(10);
@@ -185,9 +187,8 @@ impl Peers {
         link.is_some_and(|link| link.is_ready && link.overdue(now) < patience)
     }
 
-    /// For how long it has been asked, and has not answered.
-    pub(crate) fn silence(&self, relay: RelayId, now: BootTime) -> Duration {
-        self.all.get(&relay).map_or(Duration::ZERO, |peer| peer.silence(now))
+    pub(crate) fn is_given_up(&self, relay: RelayId, now: BootTime) -> bool {
+        self.all.get(&relay).is_some_and(|peer| peer.silence(now) >= GIVEN_UP_AFTER)
     }
 
     pub(crate) fn is_healthy(&self, relay: RelayId, now: BootTime) -> bool {
