@@ -10,3 +10,6 @@
 Believing the two would let them forge. The backup that the manual asks for after each change of key has those devices.
 
 **Test.** `a_device_outlasts_the_log_and_the_one_custodian_that_saw_a_retirement` is expected to fail.
+
+**What any other fix needs.** In a twin run the two custodians are seized, and their papers are forged with the retired key. The restored log and every other relay hold the same bytes in both runs.
+So only something that the retirement leaves with other relays could tell the two apart: the papers themselves, or a digest of each partition's. A digest fits only a custodian that had every change before the retirement. Neither was built.
