@@ -19,6 +19,8 @@ What is left is [restore-45](bug-restore-45-rollback-like-a-power-cut.md).
 
 **What was weighed.** Peers could pass the revocations themselves on. But after a restore two lists can differ, and a relay would then need a rule for whose to take. A checkpoint changes nothing in the relay that carries it.
 
+At first a relay that had restarted only answered its callers. If all three had restarted, nobody called, so such a relay now calls its peers itself.
+
 **Tests.** `restore::savers` in the logic tests, and the scenes `test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it` and
 `test_a_relay_that_finds_its_disk_old_has_the_leader_wait_for_the_other_saver`. The simulator now lets a restore meet any old disk that the witness exposes.
 

@@ -11,7 +11,6 @@ Every disk, clock and memory of the five running machines is the same in both. T
 
 - The nodes have no witness in memory. It would help where their folders are put back without a reboot, while the relay's host does reboot.
 - A relay leaves marks with its witness only once it has been whole.
-- Relays that have had no lease since they started dial no peers. If all have restarted, one that reaches only its peers counts as down.
 - A peer shows a checkpoint, and no revocation. That proves nothing if it is no later than the snapshot's: the relay was cut off within a second of the snapshot, or killed within 5 s.
 
 **Test.** The scene `test_a_revocation_outlasts_a_rollback_that_looks_like_a_power_cut` is expected to fail.

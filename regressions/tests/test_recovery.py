@@ -915,13 +915,13 @@ def start_rolled_back_relay(net, is_rebooted):
 
 
 @bug("restore-44")
-@pytest.mark.parametrize("third", ["cut off", "restarted and cut off"])
+@pytest.mark.parametrize("third", ["cut off", "restarted and cut off", "restarted with all"])
 def test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it(small, control, third):
     net = small
     with revocation_that_the_nodes_forget(net, relay_in_snapshot=[] if control else [RELAYS[1]]):
-        if third != "cut off":
-            net.nodes.kill(RELAYS[2])
-            net.nodes.start(RELAYS[2])
+        restarted = {"cut off": [], "restarted and cut off": RELAYS[2:], "restarted with all": RELAYS[::2]}[third]
+        net.nodes.kill(*restarted)
+        net.nodes.start(*restarted)
         start_rolled_back_relay(net, is_rebooted=True)
         assert not net.recv("ben", "30s").texts
     assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)

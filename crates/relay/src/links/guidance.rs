@@ -23,16 +23,8 @@ pub(crate) struct Guidance {
     leased_at: Option<BootTime>,
     /// What peers' latest placement names, after its key's epoch and its own.
     nodes: ((u32, u64), Vec<pb::Contact>),
-    /// The links of callers that this boot cannot serve yet.
-    kept: IdMap<LinkId, Kept>,
-}
-
-struct Kept {
-    link: ServerLink,
-    key: PublicKey,
-    since: BootTime,
-    /// A reset could overtake that.
-    has_reply: bool,
+    /// Links that are kept only for one frame, with the caller's key and when it called.
+    asked: IdMap<LinkId, (PublicKey, BootTime)>,
 }
 
 impl Guidance {
@@ -56,35 +48,25 @@ impl Guidance {
 
     /// For a caller that the relay cannot serve yet.
     pub(crate) fn ask_and_keep(&mut self, net: &mut Sockets, view: View, link: ServerLink, key: PublicKey) {
-        self.kept.insert(link.id(), Kept { link, key, since: view.now, has_reply: self.is_lost(view.now) });
+        self.asked.insert(link.id(), (key, view.now));
         self.ask(net, view, link);
     }
 
-    pub(crate) fn kept(&self, link: LinkId) -> Option<(ServerLink, PublicKey)> {
-        self.kept.get(&link).map(|kept| (kept.link, kept.key))
-    }
-
-    pub(crate) fn note_reply(&mut self, link: LinkId) {
-        self.kept.entry(link).and_modify(|kept| kept.has_reply = true);
-    }
-
-    /// A caller to which there is nothing to say had better try another relay.
-    pub(crate) fn end_if_idle(&mut self, net: &mut Sockets, link: LinkId) {
-        if self.kept.get(&link).is_some_and(|kept| !kept.has_reply) {
-            self.end(net, link);
-        }
+    pub(crate) fn kept(&self, link: LinkId) -> Option<PublicKey> {
+        self.asked.get(&link).map(|(key, _)| *key)
     }
 
     pub(super) fn end(&mut self, net: &mut Sockets, link: LinkId) {
-        if self.kept.remove(&link).is_some() {
+        if self.asked.remove(&link).is_some() {
             net.reset(link);
         }
     }
 
     pub(super) fn poll(&mut self, net: &mut Sockets, view: View) {
         self.leased_at.get_or_insert(view.now);
-        let is_over = |kept: &Kept| view.now - kept.since >= ANSWER_TIME || view.gate.lease().is_some();
-        let over = Vec::from_iter(self.kept.values().filter(|kept| is_over(kept)).map(|kept| kept.link.id()));
+        let is_over = |asked_at: BootTime| view.now - asked_at >= ANSWER_TIME || view.gate.lease().is_some();
+        let over =
+            Vec::from_iter(self.asked.iter().filter(|(_, (_, at))| is_over(*at)).map(|(link, _)| *link));
         over.into_iter().for_each(|link| self.end(net, link));
     }
 

@@ -12,6 +12,7 @@ use super::feed::Feed;
 use super::followed::Followed;
 use super::guidance::Guidance;
 use super::hearsay::Hearsay;
+use super::peers::Peers;
 use super::trust::Trust;
 use crate::custody::{Custody, SignedKind};
 use crate::effect::Effects;
@@ -95,6 +96,10 @@ pub(crate) struct Following<'a> {
 impl Uplink {
     pub(crate) fn is_lease(&self, link: LinkId) -> bool {
         self.lease.as_ref().is_some_and(|lease| lease.link.id() == link)
+    }
+
+    pub(crate) fn is_call_to_peer(&self, link: LinkId) -> bool {
+        self.hearsay.is_call(link)
     }
 
     pub(crate) fn has_given_lease(&self) -> bool {
@@ -250,7 +255,7 @@ impl Following<'_> {
         self.uplink.lease.iter_mut().for_each(|link| link.has_given_lease = true);
         self.uplink.slow_answers_passed = 0;
         self.uplink.guidance.note_lease(self.view.now);
-        self.uplink.hearsay = Hearsay::default();
+        self.uplink.hearsay.note_lease(net);
         self.ask_for_lease(net);
     }
 
@@ -275,8 +280,17 @@ impl Following<'_> {
         }
     }
 
-    /// For peers, while the authority does not serve this relay.
-    pub(crate) fn to_show(&self) -> Option<pb::Shown> {
+    /// While the authority does not serve this relay, its peers are shown its checkpoint.
+    pub(crate) fn tick_showing(&mut self, net: &mut Sockets, peers: &mut Peers) {
+        let (view, shown) = (self.view, self.to_show());
+        if let Some(shown) = shown.as_ref().filter(|_| view.gate.lease().is_none()) {
+            let co_custodians = self.replicas.iter().flat_map(|(partition, _)| view.co_custodians(partition));
+            self.uplink.hearsay.call(net, view, co_custodians, shown);
+        }
+        peers.show(shown);
+    }
+
+    fn to_show(&self) -> Option<pb::Shown> {
         let checkpoint = self.uplink.hearsay.checkpoint().or(self.ledger.checkpoint());
         let checkpoint = checkpoint.filter(|_| !self.uplink.has_given_lease())?;
         Some(pb::Shown { signers: self.view.keys.signers_after(0), checkpoint: Some(checkpoint.clone()) })
@@ -359,6 +373,7 @@ impl Following<'_> {
     pub(crate) fn reset(&mut self, net: &mut Sockets, link: LinkId) {
         self.uplink.parting.take_if(|parting| *parting == link);
         self.uplink.guidance.end(net, link);
+        self.uplink.hearsay.end_call(net, link);
         if self.uplink.is_lease(link) {
             self.reset_lease(net);
         } else if self.uplink.is_feed(link) {

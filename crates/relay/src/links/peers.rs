@@ -260,7 +260,7 @@ impl Peers {
         co_custodians.iter().for_each(|relay| self.all.entry(*relay).or_default().is_co_custodian = true);
     }
 
-    pub(crate) fn show(&mut self, shown: Option<pb::Shown>) {
+    pub(super) fn show(&mut self, shown: Option<pb::Shown>) {
         self.shown = shown;
     }
 

@@ -10,8 +10,7 @@ use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, WireE
 
 use super::Relay;
 use crate::fence::Sockets;
-use crate::links::{Caller, reply};
-use crate::route::ServerLink;
+use crate::links::Caller;
 use crate::work::steps_taken;
 
 impl Relay {
@@ -31,7 +30,7 @@ impl Relay {
             self.lease_reply(net, Message::decode(frame)?)
         } else if self.uplink.is_feed(link) {
             self.feed_reply(net, Message::decode(frame)?)
-        } else if let Some((link, key)) = self.uplink.guidance.kept(link) {
+        } else if let Some(key) = self.uplink.guidance.kept(link) {
             self.request_before_lease(net, link, key, Message::decode(frame)?)
         } else {
             Ok(())
@@ -42,23 +41,23 @@ impl Relay {
     fn request_before_lease(
         &mut self,
         net: &mut Sockets,
-        link: ServerLink,
+        link: LinkId,
         key: PublicKey,
         request: pb::PeerRequest,
     ) -> Result<(), WireError> {
+        let awaits_guidance =
+            self.uplink.guidance.is_lost(self.now) && !matches!(request.kind, Some(PeerRequest::Guidance(_)));
         match request.kind {
             Some(PeerRequest::Guidance(told)) => {
-                self.uplink.guidance.take(self.ledger.view(self.now), key, &told);
-                self.follow().reset(net, link.id());
+                _ = self.uplink.guidance.take(self.ledger.view(self.now), key, &told)
             }
             Some(PeerRequest::Shown(shown)) if self.view().member_with(key).is_some() => {
-                self.take_shown(net, shown)?;
-                if let Some(own) = self.follow().to_show() {
-                    reply(net, link, PeerReply::Shown(own));
-                }
-                self.uplink.guidance.note_reply(link.id());
+                self.take_shown(net, shown)?
             }
-            _ => self.uplink.guidance.end_if_idle(net, link.id()),
+            _ => {}
+        }
+        if !awaits_guidance {
+            self.follow().reset(net, link);
         }
         Ok(())
     }
@@ -157,8 +156,8 @@ impl Relay {
         peer: RelayId,
         reply: pb::PeerReply,
     ) -> Result<(), WireError> {
-        // A peer that says only these serves nobody.
-        if !matches!(reply.kind, Some(PeerReply::Lost(_) | PeerReply::Shown(_))) {
+        // A peer that says only this serves nobody.
+        if !matches!(reply.kind, Some(PeerReply::Lost(_))) {
             self.peers.heard(self.now, peer);
         }
         let Some(reply) = reply.kind else { return Ok(()) };
@@ -173,7 +172,6 @@ impl Relay {
             PeerReply::Lost(epoch) => {
                 self.peers.guide(net, self.ledger.view(self.now), &self.custody, peer, epoch)
             }
-            PeerReply::Shown(shown) => self.take_shown(net, shown)?,
             PeerReply::Retirement(told) => self.apply().take_retirement(net, &told)?,
         }
         Ok(())

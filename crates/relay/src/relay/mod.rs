@@ -211,8 +211,8 @@ impl Relay {
     fn tick(&mut self, net: &mut Sockets) {
         self.next_tick = self.now + TICK;
         self.sync_wait.follow(self.custody.store(), self.now);
-        let shown = self.follow().to_show();
-        self.peers.show(shown);
+        let (mut following, peers) = self.following_and_peers();
+        following.tick_showing(net, peers);
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);
@@ -302,7 +302,8 @@ impl Node for Relay {
                 self.fence.open(link);
                 self.sessions.open(link, peer, net.caller(link), now);
             }
-            (Service::Peer, _) if self.peers.dialled(link).is_some() => {}
+            (Service::Peer, _) if self.peers.dialled(link).is_some() || self.uplink.is_call_to_peer(link) => {
+            }
             (Service::Peer, Some(link))
                 if self.ledger.booted_by().is_none()
                     && (self.uplink.guidance.is_lost(now) || self.view().member_with(peer).is_some()) =>

@@ -5,7 +5,7 @@ use crate::accept::Accepting;
 use crate::deliver::{Delivering, Sessions};
 use crate::evidence::Recording;
 use crate::ledger::Applying;
-use crate::links::Following;
+use crate::links::{Following, Peers};
 use crate::repair::Repairing;
 use crate::view::View;
 use crate::wake::Waking;
@@ -54,7 +54,11 @@ impl Relay {
     }
 
     pub(super) fn follow(&mut self) -> Following<'_> {
-        Following {
+        self.following_and_peers().0
+    }
+
+    pub(super) fn following_and_peers(&mut self) -> (Following<'_>, &mut Peers) {
+        let following = Following {
             uplink: &mut self.uplink,
             view: self.ledger.view(self.now),
             identity: &self.identity,
@@ -63,7 +67,8 @@ impl Relay {
             custody: &mut self.custody,
             entropy: &mut self.entropy,
             effects: &mut self.effects,
-        }
+        };
+        (following, &mut self.peers)
     }
 
     pub(super) fn apply(&mut self) -> Applying<'_> {
