@@ -15,6 +15,8 @@ use crate::support::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
 const PEERS: [&str; 3] = ["a", "b", "c"];
+/// The edges to these are closed now and then. They never collect, so their receipts stay owed.
+const ABSENT: [&str; 4] = ["w", "x", "y", "z"];
 /// The greeting, and one chunk.
 const OVERSHOOT_BYTES_MAX: u64 = (3 << 10) + CHUNK_BYTES as u64;
 const PAYLOAD_BYTES: [u64; 5] = [40, 400, 3_000, 16_000, 150_000];
@@ -135,17 +137,41 @@ fn sync_wholly(peer: &Client) -> Vec<Vec<u8>> {
         .collect()
 }
 
+/// Closes some of the edges to those who are absent, with mail on each. Some of that expires, and leaves its header in
+/// line. Returns the edges, as an operator names them, and how many bundles and chunks wait on them.
+fn strand_mail(site: &Site, handset: &mut Handset) -> (Vec<String>, usize) {
+    let names = &ABSENT[..handset.dice.below(5) as usize];
+    let edges = Vec::from_iter(names.iter().map(|name| format!("handset:{name}")));
+    if !edges.is_empty() {
+        site.operate(&format!("suspend --yes --edge {}", edges.join(" ")));
+    }
+    let (mut pieces, mut wait) = (0, Duration::ZERO);
+    for name in names {
+        let (to, payload) = (&[name.to_string()], &handset.payload());
+        let valid_for = if handset.dice.below(6) == 0 { Duration::from_secs(1) } else { HOUR };
+        let outgoing = Outgoing { to, payload, valid_for, idempotency_key: None };
+        handset.device.send(BootTime::now(), outgoing).unwrap();
+        pieces += 1 + payload.len() / CHUNK_BYTES;
+        wait = if valid_for < HOUR { valid_for } else { wait };
+    }
+    std::thread::sleep(wait);
+    (edges, pieces)
+}
+
 #[test]
 fn every_bundle_gets_through_in_a_bounded_number_of_syncs() {
     let site = Site::launch();
-    let mut handset = Handset::join(&site, "handset", &PEERS);
+    ABSENT.iter().for_each(|name| _ = Handset::join(&site, name, &[]));
+    let mut handset = Handset::join(&site, "handset", &[&PEERS[..], &ABSENT].concat());
     let peers = [&site.a, &site.b, &site.c].map(Phone::open);
     eventually("its peers know it", || {
         peers.iter().all(|peer| sync_wholly(peer).is_empty() && peer.can_reach("handset"))
     });
     for seed in 0..seed_count() {
-        handset.dice = Entropy::from_seed(seed);
+        handset.dice = Entropy::from_seed(!seed);
         handset.store.leave_free(None);
+        let (closed, stranded_pieces) = strand_mail(&site, &mut handset);
+        handset.dice = Entropy::from_seed(seed);
         let (mut outgoing, mut incoming) = (<[Vec<Vec<u8>>; 3]>::default(), <[Vec<Vec<u8>>; 3]>::default());
         for _ in 0..handset.dice.below(14) {
             let (payload, first) = (handset.payload(), handset.dice.below(3) as usize);
@@ -184,7 +210,7 @@ fn every_bundle_gets_through_in_a_bounded_number_of_syncs() {
         // A sync moves at least a bundle or a chunk. A few only bring receipts, or find that something does not fit.
         let pieces =
             outgoing.iter().chain(&incoming).flatten().map(|payload| 1 + payload.len() / CHUNK_BYTES);
-        let syncs_max = 10 + 4 * pieces.sum::<usize>();
+        let syncs_max = 10 + 4 * (pieces.sum::<usize>() + closed.len());
         for count in 1.. {
             if handset.dice.below(3) == 0 {
                 handset.restart();
@@ -203,6 +229,18 @@ fn every_bundle_gets_through_in_a_bounded_number_of_syncs() {
         }
         assert!(std::mem::take(&mut handset.collected) == incoming, "seed {seed}: it lacks mail");
         assert!(peers.each_ref().map(sync_wholly) == outgoing, "seed {seed}: its peers lack mail");
+
+        if !closed.is_empty() {
+            site.operate(&format!("resume --yes --edge {}", closed.join(" ")));
+        }
+        let mut syncs_left = 10 + 4 * stranded_pieces;
+        eventually(&format!("seed {seed}: the edges that were closed flow again"), || {
+            while !handset.sync(Some(budget)) {
+                syncs_left =
+                    syncs_left.checked_sub(1).unwrap_or_else(|| panic!("seed {seed}: it stands still"));
+            }
+            !handset.device.has_queued()
+        });
     }
 }
 
