@@ -296,10 +296,11 @@ impl Link {
                 self.receipts_through = self.uplink.sent_bytes();
             }
             // Asking for receipts can use up any budget, and leave nothing done.
-            if !has_budget || self.submitter.is_done(outbox) {
+            if !has_budget || self.submitter.can_yield(outbox) {
                 due =
                     earliest(due, self.watcher.pump(tx, directory, outbox, &mut self.uplink, self.serving)?);
             }
+            self.submitter.awaits_outcomes = self.watcher.awaited_bytes() > 0 || self.overdue.awaits_batch();
             if self.has_to_confirm.is_none() {
                 self.has_to_confirm = Some(outbox.has_unconfirmed(tx)?);
             }
@@ -320,9 +321,11 @@ impl Link {
         // Questions about a body can use up the budget before the outbox has had its turn.
         let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.is_over_budget();
         let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);
-        self.submitter.save_ration(tx, outbox, is_spent)?;
-        let awaits_answer =
-            self.submitter.awaits_answer() || self.canceller.awaits_batch() || self.give_ups.awaits_answer();
+        self.submitter.save_turns(tx, outbox, is_spent, self.has_outcomes(outbox))?;
+        let awaits_answer = self.submitter.awaits_answer()
+            || self.canceller.awaits_batch()
+            || self.overdue.awaits_batch()
+            || self.give_ups.awaits_answer();
         self.has_spent = is_spent
             && self.uplink.is_settled()
             && !awaits_answer
@@ -362,6 +365,11 @@ impl Link {
         Ok(due)
     }
 
+    /// Whether a short connection has nothing more to ask about what became of bundles.
+    pub(super) fn has_outcomes(&self, outbox: &Outbox) -> bool {
+        !outbox.is_fetching() && !self.canceller.awaits_answers(outbox) && !self.overdue.awaits_answers()
+    }
+
     /// How much mail the relay may send. Under a budget, sending gets as much.
     fn share_for_mail(&self, outbox: &Outbox) -> u64 {
         let affordable = self.uplink.budget_left().div_ceil(MAIL_COST);
@@ -369,7 +377,7 @@ impl Link {
             0
         } else if !self.uplink.has_budget() {
             u64::MAX
-        } else if self.submitter.is_done(outbox) && !self.canceller.awaits_answers(outbox) {
+        } else if self.submitter.can_yield(outbox) && !self.canceller.awaits_answers(outbox) {
             affordable
         } else {
             self.credit.outstanding().clamp(affordable.div_ceil(2), affordable)

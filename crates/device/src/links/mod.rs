@@ -458,10 +458,8 @@ impl Links {
         let is_done = self.is_synced()
             && link.submitter.is_done(&parts.outbox)
             && !parts.outbox.needs_checkpoint()
-            && !parts.outbox.is_fetching()
             && !link.give_ups.has_requests(&parts.outbox)
-            && !link.canceller.awaits_answers(&parts.outbox)
-            && !link.overdue.awaits_answers();
+            && link.has_outcomes(&parts.outbox);
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))
     }
 

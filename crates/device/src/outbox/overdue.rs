@@ -262,6 +262,11 @@ impl OverdueWatcher {
         if self.asked.is_empty() {
             return self.ask(tx, directory, outbox, uplink);
         }
+        // Answers that decide nothing would keep a spent budget's link up, and the questions going.
+        if self.asks == 0 && uplink.is_over_budget() {
+            self.unasked.extend(self.asked.drain(..));
+            return Ok(None);
+        }
         self.asked.iter().for_each(|asked| uplink.send(Kind::Cancel(asked.clone())));
         let wait = backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.asks);
         (self.asks, self.ask_again_at) = (self.asks + 1, tx.now + wait + 2 * uplink.link_handshake());
@@ -365,8 +370,12 @@ impl OverdueWatcher {
 
     /// Whether first answers are still to be expected, which a short connection waits for.
     pub(crate) fn awaits_answers(&self) -> bool {
+        self.awaits_batch() || !self.unasked.is_empty()
+    }
+
+    /// The same of the questions that it has put.
+    pub(crate) fn awaits_batch(&self) -> bool {
         self.old_claims.is_some()
-            || !self.unasked.is_empty()
             || !self.asked.is_empty() && self.asks <= 1
             || self.unanswered.awaits_answers()
     }

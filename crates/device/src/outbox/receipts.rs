@@ -62,9 +62,7 @@ impl Lap {
         unwatched.sort();
         let ahead = next.map_or(0, |(next, _)| unwatched.partition_point(|grant| *grant <= next));
         unwatched.rotate_left(ahead);
-        let now = tx.clock.counted(tx.now);
-        let is_recent = |at: Time| (now - at).max(at - now) <= LAP_PAUSE_MAX;
-        let is_stale = next.is_some_and(|(_, at)| !at.is_some_and(is_recent));
+        let is_stale = next.is_some_and(|(_, at)| !is_in_a_row(tx, at));
         Ok(Self { passed: if ahead == 0 { 0 } else { left - ahead }, left, is_stale })
     }
 
@@ -271,6 +269,12 @@ impl ReceiptWatcher {
         (self.rounds, self.unwatched, self.due, self.fetching) = (1, Vec::new(), Some(now), None);
         self.inquiries.start_over();
     }
+}
+
+/// Whether a budget that ended then speaks for this one.
+pub(super) fn is_in_a_row(tx: &Transaction, at: Option<Time>) -> bool {
+    let now = tx.clock.counted(tx.now);
+    at.is_some_and(|at| (now - at).max(at - now) <= LAP_PAUSE_MAX)
 }
 
 fn is_early(tx: &Transaction, outbox: &Outbox, receipt: &Receipt) -> bool {

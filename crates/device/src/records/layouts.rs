@@ -407,13 +407,14 @@ pub(crate) struct Reminding {
     pub from: (GrantId, u64),
 }
 
-/// What one byte budget hands on to the next, so that nothing waits for ever.
+/// What one link hands on to the next, so that nothing in the outbox waits for ever.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Rationing {
-    /// Collecting has used it up, and nothing was sent.
-    pub sends_first: bool,
-    /// The edges on which relays have refused bundles, the latest last. They go after the others.
-    pub turned_away: Vec<GrantId>,
+pub(crate) struct Turns {
+    /// The edges on which relays refuse bundles, the latest last, each with whether it was found closed just now.
+    pub turned_away: Vec<(GrantId, bool)>,
+    /// On how many links in a row short bundles, long ones and retries have been passed over.
+    pub waits: [u8; 3],
+    pub at: Option<Time>,
 }
 
 impl SentBundle {

@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, GivingUp, HeldReceipt, Identity, InboxItem,
-    Intent, KnownNetwork, Label, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Rationing, Reach,
-    Receiving, Reminding, Repeatable, Run, Sending, SentBundle, Unaddressed, Waiting,
+    Intent, KnownNetwork, Label, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Reach, Receiving,
+    Reminding, Repeatable, Run, Sending, SentBundle, Turns, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -169,7 +169,9 @@ tables! {
     roll_call = b"{": Vec<u8>;
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
-    rationing = b"G": Rationing;
+    turns = b"G": Turns;
+    /// Collecting has used up the last budget, and nothing was sent.
+    sends_first = b"=": bool;
     /// The edge whose receipts were next to be asked for when a budget ended, and when that was, unless the lap is stale.
     next_watched = b"+": (GrantId, Option<Time>);
     /// By the number of the inbox that must be confirmed first, grant and run.

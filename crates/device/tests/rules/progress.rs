@@ -89,7 +89,8 @@ fn an_edge_that_is_refused_does_not_take_every_budget() {
     for name in ["bob", "carol"] {
         alice.send_for(&[name], &[7; 12_000], HOUR);
     }
-    for grant in [to_bob, to_carol] {
+    // Two calls in a row have tried both edges, and the next two begin anew.
+    for grant in [to_bob, to_carol, to_bob, to_carol] {
         alice.restart();
         alice.device.set_budget(Some(5_000));
         alice.connect(&authority, Mode::SendOnly);
@@ -98,7 +99,8 @@ fn an_edge_that_is_refused_does_not_take_every_budget() {
         assert_eq!(alice.device.mode(), Mode::SendOnly, "it has not waited for the answer");
         alice.refuse(&submits[0], Reason::Suspended, 0);
         alice.drain();
-        assert!(alice.device.cut_short_by().is_some());
+        assert_eq!(alice.device.cut_short_by().is_some(), grant == to_bob);
+        assert_eq!(alice.device.unfinished().is_none(), grant == to_carol);
     }
 }
 

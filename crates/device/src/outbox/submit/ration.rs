@@ -1,13 +1,12 @@
 //! Which submissions a byte budget pays for. Each budget must leave something done that the next need not repeat.
 
-use std::collections::BTreeMap;
-
 use postern_wire::GrantId;
 use postern_wire::limits::CHUNK_BYTES;
 
+use super::turns::Work;
 use super::{Outbox, Submitter};
 use crate::Result;
-use crate::records::{self, Rationing};
+use crate::records;
 use crate::transaction::Transaction;
 use crate::uplink::{RECEIPT_BYTES, Uplink};
 
@@ -18,29 +17,21 @@ const GRANT_BYTES: u64 = 18;
 const PROBING_SHARE: u64 = 4;
 
 /// What a link that has a budget knows besides.
+#[derive(Default)]
 pub(super) struct Ration {
-    stored: Rationing,
-    is_changed: bool,
-    /// Of the edges in `stored.turned_away`, from 1.
-    ranks: BTreeMap<GrantId, usize>,
-    /// Something has been sent that is no mere question, or the relay has refused it.
-    pub has_had_turn: bool,
+    /// Collecting has used up the last budget, and nothing was sent.
+    sends_first: bool,
+    /// Something has been stored, or sent that is neither a mere question nor a retry.
+    pub has_moved: bool,
+    pub has_retried: bool,
     /// A long body is being asked about or uploaded. Questions about others would use up the budget.
     pub is_uploading: bool,
+    pub is_spent: bool,
 }
 
 impl Ration {
-    pub(super) fn rank(&self, grant: GrantId) -> usize {
-        self.ranks.get(&grant).copied().unwrap_or(0)
-    }
-
-    pub(super) fn note_refusal(&mut self, grant: GrantId) {
-        self.has_had_turn = true;
-        if self.stored.turned_away.last() != Some(&grant) {
-            self.stored.turned_away.retain(|other| *other != grant);
-            self.stored.turned_away.push(grant);
-            self.is_changed = true;
-        }
+    fn has_had_turn(&self) -> bool {
+        self.has_moved || self.has_retried
     }
 }
 
@@ -55,44 +46,51 @@ impl Submitter {
         if !is_limited {
             self.ration = None;
         } else if self.ration.is_none() {
-            let mut stored = tx.records.find(&records::rationing())?.unwrap_or_default();
-            stored.turned_away.retain(|grant| outbox.unaccepted.contains(grant));
-            let ranks = stored.turned_away.iter().copied().zip(1..).collect();
-            self.ration =
-                Some(Ration { stored, is_changed: false, ranks, has_had_turn: false, is_uploading: false });
+            let sends_first = tx.records.find(&records::sends_first())?.unwrap_or_default();
+            self.ration = Some(Ration { sends_first, ..Ration::default() });
         }
-        Ok(())
+        self.rota.load(tx, outbox, is_limited)
     }
 
     /// Whether collecting has to wait, since it used up the last budget while something was to be sent.
     pub(crate) fn goes_first(&self, outbox: &Outbox) -> bool {
-        self.ration.as_ref().is_some_and(|it| it.stored.sends_first && !it.has_had_turn)
-            && !self.is_done(outbox)
+        self.ration.as_ref().is_some_and(|it| it.sends_first && !it.has_had_turn()) && !self.can_yield(outbox)
     }
 
-    /// For the end of each turn.
-    pub(crate) fn save_ration(
+    /// Whether only retries are left, which take what others leave of a budget.
+    pub(crate) fn can_yield(&self, outbox: &Outbox) -> bool {
+        !self.rota.owes_a_retry() && outbox.unaccepted.iter().all(|grant| self.rota.is_turned_away(*grant))
+    }
+
+    /// For the end of each turn. The sync `has_outcomes` once it has nothing more to ask.
+    pub(crate) fn save_turns(
         &mut self,
         tx: &mut Transaction,
         outbox: &Outbox,
         is_spent: bool,
+        has_outcomes: bool,
     ) -> Result<()> {
-        let is_done = self.is_done(outbox);
-        let Some(Ration { stored, is_changed, has_had_turn, .. }) = &mut self.ration else { return Ok(()) };
-        let sends_first = (stored.sends_first || is_spent) && !*has_had_turn && !is_done;
-        if (std::mem::replace(&mut stored.sends_first, sends_first) != sends_first)
-            | std::mem::take(is_changed)
-        {
-            tx.records.put(&records::rationing(), stored)?;
+        let can_yield = self.can_yield(outbox);
+        if let Some(ration) = &mut self.ration {
+            ration.is_spent = is_spent;
+            let sends_first = (ration.sends_first || is_spent) && !ration.has_had_turn() && !can_yield;
+            if std::mem::replace(&mut ration.sends_first, sends_first) != sends_first {
+                tx.records.put(&records::sends_first(), &sends_first)?;
+            }
         }
-        Ok(())
+        if has_outcomes && self.is_done(outbox) {
+            self.rota.end_round();
+        }
+        self.rota.save(tx)
     }
 
     /// Those of the lanes at one bundle that are to be served now.
-    pub(super) fn affordable(&self, uplink: &mut Uplink, group: &[GrantId]) -> Vec<GrantId> {
+    pub(super) fn affordable(&self, uplink: &mut Uplink, group: &[GrantId], work: Work) -> Vec<GrantId> {
         let Some(ration) = &self.ration else { return group.into() };
         let (head, left) = (self.head(group[0]), uplink.budget_left());
         let count = head.chunks_to_upload();
+        // A refusal is no progress, and so takes from nothing else its right to cross the limit.
+        let has_moved = if work == Work::Retry { ration.has_had_turn() } else { ration.has_moved };
         let mut lanes =
             Vec::from_iter(group.iter().copied().filter(|it| count == 0 || self.head(*it).chunk.is_some()));
         let copy_bytes = head.envelope.bytes().len() as u64 + TICKET_BYTES + RECEIPT_BYTES;
@@ -102,8 +100,7 @@ impl Submitter {
         } else if lanes.is_empty() {
             return lanes;
         } else if lanes.iter().any(|grant| self.head(*grant).chunk.is_some_and(|next| next < count)) {
-            let is_paid =
-                uplink.pays_for(CHUNK_BYTES as u64 + GRANT_BYTES * group.len() as u64, ration.has_had_turn);
+            let is_paid = uplink.pays_for(CHUNK_BYTES as u64 + GRANT_BYTES * group.len() as u64, has_moved);
             return if is_paid { lanes } else { Vec::new() };
         } else if count == 0 && head.envelope.wrapped_key().is_some() {
             let body_bytes = head.envelope.header().body_bytes.into();
@@ -111,8 +108,8 @@ impl Submitter {
         } else {
             (0, left)
         };
-        lanes.sort_by_key(|grant| ration.rank(*grant));
-        let is_paid = uplink.pays_for(body_bytes + copy_bytes, ration.has_had_turn);
+        lanes.sort_by_key(|grant| self.rota.rank(*grant));
+        let is_paid = uplink.pays_for(body_bytes + copy_bytes, has_moved);
         lanes.truncate(if is_paid { (for_copies / copy_bytes).max(1) as usize } else { 0 });
         lanes
     }
