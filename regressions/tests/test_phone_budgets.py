@@ -118,3 +118,30 @@ def test_each_sync_on_a_small_disk_gets_the_room_that_was_confirmed(net, control
             ana.confirm(items[-1].number)
             left -= len(items)
     assert left == 0
+
+
+@bug("phone-64")
+@pytest.mark.parametrize("case", ["plain", "restored", "expired"])
+def test_receipts_keep_to_a_budget(net, control, case):
+    net.pair("ana", "hq")
+    net.recv("ana")
+    net.copy("ana", "backup")
+    sent = []
+    # An application that starts for each report makes a run of each, and each run has a receipt.
+    for number in range(3 if control else 250):
+        ana = load(net, "ana")
+        sent.append(ana.send(["hq"], b"position", seconds(5) if case == "expired" and number == 0 else HOUR))
+        accepted(ana, sent[-1])
+        ana.close()
+    net.recv("hq")
+    time.sleep(7)
+    ana = load(net, "backup" if case == "restored" else "ana")
+    ana.send(["hq"], b"hq has yet to collect this", HOUR)
+    for _ in range(100):
+        synced, cost = metered_sync(ana, 2_000)
+        assert cost < 2_000 + 3_000
+        if synced.is_done():
+            break
+    else:
+        pytest.fail("never done")
+    assert case == "restored" or {ana.deliveries(it.id)[0].state.name for it in sent[1:]} == {"DELIVERED"}

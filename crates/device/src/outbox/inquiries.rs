@@ -53,6 +53,10 @@ impl Inquiries {
         self.open.clear();
     }
 
+    pub(super) fn is_open(&self, request: u32) -> bool {
+        self.open.contains_key(&request)
+    }
+
     /// Returns the number for its Watch.
     pub(super) fn begin(&mut self, now: BootTime, endings: BTreeMap<GrantId, bool>) -> u32 {
         (self.last_request, self.heard_at) = (self.last_request + 1, now);

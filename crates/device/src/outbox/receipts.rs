@@ -39,7 +39,7 @@ pub(crate) struct ReceiptWatcher {
     /// How far budgets have got, if one has begun that round.
     lap: Option<Lap>,
     inquiries: Inquiries,
-    /// How many edges the last request of that round has named.
+    /// How many receipts the last request of that round can bring.
     asked: usize,
     /// Receipts that came ahead of the answers that accept their positions.
     early: BTreeMap<GrantId, Vec<(Receipt, Bytes)>>,
@@ -53,6 +53,12 @@ struct Lap {
     left: usize,
     /// It has paused, so receipts may have come for the edges that it has passed. Another lap follows.
     is_stale: bool,
+    /// For each edge that has more receipts than one request could pay for, the `seq` from which the next goes on.
+    /// What is settled would not do, since the receipts of another branch settle nothing.
+    cuts: BTreeMap<GrantId, u64>,
+    /// The edges of the last request, and those of them that its answers have cut short.
+    asked: Vec<GrantId>,
+    new_cuts: BTreeMap<GrantId, u64>,
 }
 
 impl Lap {
@@ -63,11 +69,46 @@ impl Lap {
         let ahead = next.map_or(0, |(next, _)| unwatched.partition_point(|grant| *grant <= next));
         unwatched.rotate_left(ahead);
         let is_stale = next.is_some_and(|(_, at)| !is_in_a_row(tx, at));
-        Ok(Self { passed: if ahead == 0 { 0 } else { left - ahead }, left, is_stale })
+        let (passed, cuts) =
+            (if ahead == 0 { 0 } else { left - ahead }, tx.records.find(&records::watched_in_part())?);
+        Ok(Self {
+            passed,
+            left,
+            is_stale,
+            cuts: cuts.unwrap_or_default(),
+            asked: Vec::new(),
+            new_cuts: BTreeMap::new(),
+        })
+    }
+
+    /// Has the answer keep to what the budget has left.
+    fn limit(&mut self, watch: &mut pb::Watch, grants: Vec<GrantId>, uplink: &Uplink) {
+        watch.receipts_max = receipts_max(grants.len(), uplink);
+        for (after, grant) in watch.after.iter_mut().zip(&grants) {
+            *after = self.cuts.get(grant).map_or(*after, |cut| *cut.max(after));
+        }
+        self.asked = grants;
+    }
+
+    /// For when the last request is answered. The edges that it has left unfinished come next.
+    fn take_cuts(&mut self, tx: &mut Transaction, unwatched: &mut Vec<GrantId>) -> Result<()> {
+        let mut is_changed = false;
+        for grant in std::mem::take(&mut self.asked) {
+            let earlier = self.cuts.remove(&grant);
+            if let Some(cut) = self.new_cuts.remove(&grant).filter(|cut| Some(*cut) > earlier) {
+                self.cuts.insert(grant, cut);
+                unwatched.push(grant);
+                // So that the next budget begins here, though as many edges may be left as before.
+                self.left = usize::MAX;
+            }
+            is_changed |= earlier.is_some() || self.cuts.contains_key(&grant);
+        }
+        if is_changed { tx.records.put(&records::watched_in_part(), &self.cuts) } else { Ok(()) }
     }
 
     /// For when all but these have been answered for. Returns whether the lap has ended.
-    fn advance(&mut self, tx: &mut Transaction, unwatched: &[GrantId]) -> Result<bool> {
+    fn advance(&mut self, tx: &mut Transaction, unwatched: &mut Vec<GrantId>) -> Result<bool> {
+        self.take_cuts(tx, unwatched)?;
         if unwatched.len() <= self.passed && std::mem::take(&mut self.is_stale) {
             self.passed = 0;
         }
@@ -123,7 +164,7 @@ impl ReceiptWatcher {
             self.lap = uplink.has_budget().then(|| Lap::resume(tx, &mut self.unwatched)).transpose()?;
         }
         let has_lapped = match &mut self.lap {
-            Some(lap) if self.inquiries.is_idle() => lap.advance(tx, &self.unwatched)?,
+            Some(lap) if self.inquiries.is_idle() => lap.advance(tx, &mut self.unwatched)?,
             _ => false,
         };
         let mut ration = if is_serving {
@@ -141,8 +182,12 @@ impl ReceiptWatcher {
         {
             let (request, grants) =
                 (self.inquiries.begin(tx.now, BTreeMap::new()), self.take_ration(ration, uplink));
-            self.asked = grants.len();
-            uplink.send(Kind::Watch(pb::Watch { request, ..outbox.watch(&grants) }));
+            let (mut watch, count) = (pb::Watch { request, ..outbox.watch(&grants) }, grants.len());
+            if let Some(lap) = self.lap.as_mut().filter(|_| uplink.has_budget()) {
+                lap.limit(&mut watch, grants, uplink);
+            }
+            self.asked = count * watch.receipts_max.max(1) as usize;
+            uplink.send(Kind::Watch(watch));
             ration *= usize::from(is_serving);
         }
         let is_done =
@@ -151,6 +196,9 @@ impl ReceiptWatcher {
             (outbox.fetches.done, self.due) = (wanted, None);
             if tx.records.find(&records::next_watched())?.is_some() {
                 tx.records.delete(&records::next_watched())?;
+            }
+            if tx.records.find(&records::watched_in_part())?.is_some() {
+                tx.records.delete(&records::watched_in_part())?;
             }
         }
         Ok(is_done)
@@ -192,7 +240,10 @@ impl ReceiptWatcher {
         }
         let grants = self.take_ration(if is_first { FIRST_RATION } else { RATION }, uplink);
         if !grants.is_empty() {
-            uplink.send(Kind::Watch(outbox.watch(&grants)));
+            // The rest are for the next request of the application, which goes through them all.
+            let is_limited = uplink.has_budget() && self.fetching.is_some();
+            let receipts_max = if is_limited { receipts_max(grants.len(), uplink) } else { 0 };
+            uplink.send(Kind::Watch(pb::Watch { receipts_max, ..outbox.watch(&grants) }));
         }
         self.due = None;
         self.repeat(tx, outbox, uplink, is_serving)
@@ -246,6 +297,11 @@ impl ReceiptWatcher {
         outbox: &mut Outbox,
         answer: &pb::Watched,
     ) -> Result<()> {
+        if let Some(lap) = self.lap.as_mut().filter(|_| self.inquiries.is_open(answer.request)) {
+            let cuts =
+                answer.cuts.iter().filter_map(|cut| Some((GrantId::parse(&cut.grant).ok()?, cut.after)));
+            lap.new_cuts.extend(cuts.filter(|(grant, _)| lap.asked.contains(grant)));
+        }
         self.inquiries.take_answer(tx, directory, outbox, answer)
     }
 
@@ -269,6 +325,11 @@ impl ReceiptWatcher {
         (self.rounds, self.unwatched, self.due, self.fetching) = (1, Vec::new(), Some(now), None);
         self.inquiries.start_over();
     }
+}
+
+/// For each of that many edges.
+fn receipts_max(edges: usize, uplink: &Uplink) -> u32 {
+    (uplink.budget_left() / RECEIPT_BYTES / edges as u64).clamp(1, RATION as u64) as u32
 }
 
 /// Whether a budget that ended then speaks for this one.

@@ -174,6 +174,8 @@ tables! {
     sends_first = b"=": bool;
     /// The edge whose receipts were next to be asked for when a budget ended, and when that was, unless the lap is stale.
     next_watched = b"+": (GrantId, Option<Time>);
+    /// The edges of that lap which have had only some of their receipts, each with the `seq` that those reach.
+    watched_in_part = b">": BTreeMap<GrantId, u64>;
     /// By the number of the inbox that must be confirmed first, grant and run.
     held_receipts = b"7": HeldReceipt;
     /// By grant and bundle.

@@ -85,11 +85,11 @@ impl Senders {
 }
 
 impl Accepting<'_> {
-    /// Sends the edge's future receipts along `route`, and, if `with_stored`, those above `after` that are here.
-    pub(super) fn watch_for(&mut self, route: Route, grant: GrantId, with_stored: bool, after: u64) {
+    /// Sends the edge's future receipts along `route`, and, of those that are here, the `stored`.
+    pub(super) fn watch_for(&mut self, route: Route, grant: GrantId, stored: Option<Wanted>) {
         self.accepts.ends.entry(grant).or_default().watcher = Some(route);
-        if with_stored {
-            self.accepts.senders.owe_receipt(route, grant, Wanted { above_seq: after, ..Wanted::default() });
+        if let Some(wanted) = stored {
+            self.accepts.senders.owe_receipt(route, grant, wanted);
         }
     }
 

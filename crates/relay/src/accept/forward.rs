@@ -10,6 +10,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, Envelope, GrantId, Lane, LinkId, RelayId, WireError};
 
 use super::Accepting;
+use crate::custody::Wanted;
 use crate::effect::Effect;
 use crate::fence::Sockets;
 use crate::route::{Route, ServerLink};
@@ -224,7 +225,14 @@ impl Accepting<'_> {
         match self.way_to(net, route, sender, grant) {
             Ok(Some(relay)) => self.forward(net, relay, route, sender, FromDevice::Cancel(cancel)),
             Ok(None) if !is_barred && self.view.gate.open(self.view.now).is_ok() => {
-                self.watch_for(route, grant, cancel.seq > 0, cancel.seq.saturating_sub(1));
+                // A receipt for a later position matters only if the bundle may have that number too.
+                let queue = self.custody.directory().queue(grant).filter(|_| cancel.has_one_number);
+                let cut = queue.and_then(|queue| queue.receipts.cut_behind(cancel.seq));
+                self.watch_for(
+                    route,
+                    grant,
+                    cancel.seq.checked_sub(1).map(|after| Wanted::between(after, cut)),
+                );
                 self.effects.push_back(Effect::CancelAsked(route, Box::new(cancel)));
             }
             _ => {}

@@ -11,7 +11,7 @@ use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Header, Partition, Rel
 
 use super::Accepting;
 use super::admit::Write;
-use crate::custody::{Arrival, Kept, NotKept};
+use crate::custody::{Arrival, Kept, NotKept, Wanted};
 use crate::fence::Sockets;
 use crate::route::Route;
 use crate::work;
@@ -90,8 +90,7 @@ impl Accepting<'_> {
                     self.watch_for(
                         route,
                         envelope.header().grant,
-                        kept == Kept::Known,
-                        envelope.header().place.seq - 1,
+                        (kept == Kept::Known).then(|| Wanted::between(envelope.header().place.seq - 1, None)),
                     );
                     if kept != Kept::Known {
                         self.charge_for_order(envelope.header());

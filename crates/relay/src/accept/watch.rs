@@ -5,6 +5,7 @@ use postern_wire::{DeviceId, GrantId, RelayId, WireError, pb};
 
 use super::Accepting;
 use super::forward::Split;
+use crate::custody::Wanted;
 use crate::fence::Sockets;
 use crate::route::Route;
 
@@ -17,13 +18,18 @@ impl Accepting<'_> {
         sender: DeviceId,
         watch: pb::Watch,
     ) -> Result<(), WireError> {
-        let pb::Watch { grants, after, request, everywhere, answers } = watch;
-        let mut split = Split(Vec::new());
+        let pb::Watch { grants, after, request, everywhere, answers, receipts_max } = watch;
+        let (mut split, mut cuts) = (Split(Vec::new()), Vec::new());
         for (bytes, after) in grants.into_iter().zip(after.into_iter().chain(std::iter::repeat(0))) {
             let grant = GrantId::parse(&bytes)?;
             let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
             match nearest {
-                None => self.watch_for(route, grant, true, after),
+                None => {
+                    let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
+                    let cut = queue.and_then(|queue| queue.receipts.cut_after(after, receipts_max as usize));
+                    cuts.extend(cut.map(|after| pb::Cut { grant: bytes.clone(), after }));
+                    self.watch_for(route, grant, Some(Wanted::between(after, cut)));
+                }
                 Some(_) => split.add(nearest, (bytes.clone(), after)),
             }
             if everywhere && route.via.is_none() {
@@ -37,11 +43,11 @@ impl Accepting<'_> {
         let answers = if route.via.is_some() { answers } else { 1 + split.0.len() as u32 };
         for (relay, items) in split.0.into_iter().filter_map(|(to, items)| Some((to?, items))) {
             let (grants, after) = items.into_iter().unzip();
-            let part = pb::Watch { grants, after, request, everywhere, answers };
+            let part = pb::Watch { grants, after, request, everywhere, answers, receipts_max };
             self.forward(net, relay, route, sender, FromDevice::Watch(part));
         }
         if request != 0 {
-            self.answer_watch(route, pb::Watched { request, answers });
+            self.answer_watch(route, pb::Watched { request, answers, cuts });
         }
         Ok(())
     }

@@ -17,22 +17,35 @@ pub(crate) struct Wanted {
     pub(crate) from: RunKey,
     pub(crate) through: RunKey,
     pub(crate) above_seq: u64,
+    pub(crate) through_seq: u64,
     pub(crate) above_serial: Option<u64>,
 }
 
 impl Default for Wanted {
     fn default() -> Self {
-        Self { from: (0, 0), through: (u64::MAX, u64::MAX), above_seq: 0, above_serial: None }
+        Self {
+            from: (0, 0),
+            through: (u64::MAX, u64::MAX),
+            above_seq: 0,
+            through_seq: u64::MAX,
+            above_serial: None,
+        }
     }
 }
 
 impl Wanted {
+    pub(crate) fn between(above_seq: u64, through_seq: Option<u64>) -> Self {
+        let through_seq = through_seq.unwrap_or(u64::MAX);
+        Self { through: (through_seq, u64::MAX), above_seq, through_seq, ..Self::default() }
+    }
+
     pub(crate) fn only(receipt: &Receipt) -> Self {
         let Receipt { place, serial, .. } = *receipt;
         Self {
             from: run_key(&place),
             through: run_key(&place),
             above_seq: place.seq - 1,
+            through_seq: u64::MAX,
             above_serial: serial.checked_sub(1),
         }
     }
@@ -59,6 +72,7 @@ impl ReceiptFeed {
         wanted.from = wanted.from.min(more.from);
         wanted.through = wanted.through.max(more.through);
         wanted.above_seq = wanted.above_seq.min(more.above_seq);
+        wanted.through_seq = wanted.through_seq.max(more.through_seq);
         wanted.above_serial = wanted.above_serial.min(more.above_serial);
     }
 
@@ -104,6 +118,7 @@ impl ReceiptFeed {
             let mut runs = later
                 .take_while(|(run, _)| *run <= wanted.through)
                 .filter(|(_, held)| held.seq > wanted.above_seq && Some(held.serial) > wanted.above_serial)
+                .filter(|(_, held)| held.seq <= wanted.through_seq)
                 .map(|(run, _)| (grant, run));
             picked.extend(runs.by_ref().take(count_max - picked.len()));
             self.edges.extend(runs.next().map(|(_, from)| (grant, Wanted { from, ..wanted })));

@@ -1,7 +1,7 @@
 //! One edge's receipts, one for each run. None is dropped while a bundle can still need it as proof that its
 //! predecessor was collected. Their bytes stay on disk, but for those of the highest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -88,6 +88,32 @@ impl Receipts {
 
     pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (RunKey, &HeldReceipt)> {
         self.iter_from((0, 0))
+    }
+
+    /// The `seq` of the last of the `count` lowest receipts above `after`, unless none is higher.
+    ///
+    /// A list is cut by `seq`, since a receipt that settles a position makes its sender blind to a rival's for it.
+    pub(crate) fn cut_after(&self, after: u64, count: usize) -> Option<u64> {
+        let (mut lowest, mut highest) = (BinaryHeap::new(), 0);
+        for ((first, _), held) in self.iter_from(self.first_run_above(after)).filter(|(_, it)| it.seq > after)
+        {
+            highest = held.seq.max(highest);
+            if lowest.len() == count && lowest.peek().is_some_and(|last| first > *last) {
+                break;
+            }
+            lowest.push(held.seq);
+            if lowest.len() > count {
+                lowest.pop();
+            }
+        }
+        lowest.pop().filter(|last| *last < highest)
+    }
+
+    /// The same for a list that has every receipt which can cover the position.
+    pub(crate) fn cut_behind(&self, seq: u64) -> Option<u64> {
+        let after = seq.checked_sub(1)?;
+        let begun = self.iter_from(self.first_run_above(after)).take_while(|((first, _), _)| *first <= seq);
+        Some(begun.map(|(_, held)| held.seq).fold(self.cut_after(after, 1)?, u64::max))
     }
 
     /// Those skips of a run's receipt that reach into the run.
