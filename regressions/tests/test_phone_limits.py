@@ -46,6 +46,20 @@ def test_a_token_that_is_set_in_a_suspension_outlasts_restarts(net, control):
     assert wait_for(calls.qsize, 40)
 
 
+@bug("phone-65")
+def test_mail_that_came_while_the_token_was_taken_back_causes_a_call(net, control):
+    calls = wake_calls(net)
+    net.pair("hq", "ana")
+    if not control:
+        net.dev("ana", "settings", "--wake-token", "one")
+        time.sleep(7)
+        net.dev("ana", "settings", "--no-wake-token")
+    net.send("hq", "ana", "hold the bridge")
+    time.sleep(2)
+    net.dev("ana", "settings", "--wake-token", "two")
+    assert wait_for(calls.qsize, 60)
+
+
 def fill(folder):
     with (folder / "other").open("ab", buffering=0) as file:
         for size in (1 << 24, 1 << 20, 1 << 12):
@@ -73,6 +87,21 @@ def test_a_long_inbox_is_confirmed_on_a_full_disk(net, control):
     ana.confirm(last)
     time.sleep(2)
     ana.send(["hq"], b"all well", HOUR)
+
+
+@bug("phone-67")
+def test_an_inbox_is_confirmed_on_a_disk_that_is_full_for_the_second_time(net, control):
+    _, ana = long_inbox(net, 200)
+    items = bundles(ana)
+    if not control:
+        fill(net.home("ana"))
+        ana.confirm(items[0].number)
+        time.sleep(3)
+        (net.home("ana") / "other").unlink()
+    need(ana.sync(seconds(20)).is_done(), "no sync")
+    time.sleep(2)
+    fill(net.home("ana"))
+    ana.confirm(items[-1].number)
 
 
 CONFIRMS_AND_DIES = """

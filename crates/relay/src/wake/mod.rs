@@ -116,8 +116,12 @@ impl Waking<'_> {
     pub(crate) fn bundle_kept(&mut self, grant: GrantId) {
         if !self.custody.notes().is_empty()
             && let Some(edge) = self.custody.directory().edge(grant)
-            && token(self.custody, edge.terms.recipient).is_some()
         {
+            if token(self.custody, edge.terms.recipient).is_none() {
+                // A token may be set again before the next round, which must then take the mailbox for unseen.
+                self.wakes.held.remove(&edge.terms.recipient);
+                return;
+            }
             self.wakes.looks.entry(edge.terms.recipient).and_modify(|(look, _)| look.note_arrival(grant));
             self.note_mail(edge.terms.recipient, edge.partition);
         }
@@ -131,11 +135,11 @@ impl Waking<'_> {
     }
 
     fn continue_round(&mut self, slice: Slice) {
-        let (notes, Wakes { held, unreviewed, round_at, .. }) = (self.custody.notes(), &mut *self.wakes);
+        let Wakes { held, unreviewed, round_at, .. } = &mut *self.wakes;
         if unreviewed.is_empty() && self.view.now >= *round_at {
             *round_at = self.view.now + ROUND_INTERVAL;
-            held.retain(|device, _| notes.wake_token(*device).is_some());
-            unreviewed.extend(notes.devices());
+            held.retain(|device, _| token(self.custody, *device).is_some());
+            unreviewed.extend(self.custody.notes().devices());
         }
         for _ in 0..REVIEWS_A_STEP {
             let Some(device) = self.wakes.unreviewed.pop_if(|_| !slice.is_over()) else { break };
