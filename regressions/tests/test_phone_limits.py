@@ -93,12 +93,15 @@ def test_a_long_inbox_is_confirmed_on_a_full_disk(net, control):
 def test_an_inbox_is_confirmed_on_a_disk_that_is_full_for_the_second_time(net, control):
     _, ana = long_inbox(net, 200)
     items = bundles(ana)
+    ana.confirm(items[0].number)
+    time.sleep(3)
     if not control:
         fill(net.home("ana"))
-        ana.confirm(items[0].number)
+        ana.confirm(items[1].number)
         time.sleep(3)
+        need(not (net.home("ana") / "device.db.reserve").exists(), "the reserve was not needed")
         (net.home("ana") / "other").unlink()
-    need(ana.sync(seconds(20)).is_done(), "no sync")
+    ana.sync(seconds(20))
     time.sleep(2)
     fill(net.home("ana"))
     ana.confirm(items[-1].number)

@@ -390,6 +390,8 @@ impl Table {
         // A wipe holds the same lock, so none can come between this look and the commit.
         self.disk.check_files()?;
         begun?;
+        // Whoever had filled the disk may have made room since the last scrub. Writes do not depend on it.
+        self.disk.renew_reserve().ok();
         let free_bytes = self.disk.free_bytes()?;
         let is_tight = free_bytes < self.total_bytes()? + 2 * MARGIN_BYTES;
         if is_tight != self.is_tight {
