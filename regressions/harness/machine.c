@@ -50,6 +50,11 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
     return ((__typeof__(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);
 }
 
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    while (setting("reads-hang")) usleep(100000);
+    return ((__typeof__(&pread64))dlsym(RTLD_NEXT, "pread64"))(file, bytes, count, offset);
+}
+
 static int slowly(const char *call, int file) {
     sleep(setting("sync"));
     return ((int (*)(int))dlsym(RTLD_NEXT, call))(file);

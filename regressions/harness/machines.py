@@ -31,6 +31,9 @@ class Machines:
     def delay_syncs(self, seconds: int) -> None:
         self._set("sync", seconds)
 
+    def hang_reads(self) -> None:
+        self._set("reads-hang", 1)
+
     def delay_look_ups(self, seconds: int) -> None:
         """Of names such as `named-127.0.0.1`, which no name server is asked for."""
         self._set("look-up", seconds)

@@ -8,6 +8,7 @@ import pytest
 from harness.command import MIB, need, wait_for
 from harness.deployment import ZONES
 from harness.library import HOUR, accepted, load, seconds
+from harness.machines import Machines
 
 bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
 RELAYS = [f"{zone}-{index}" for zone in ZONES for index in range(2)]
@@ -68,3 +69,53 @@ def test_a_relay_that_fills_while_it_runs_is_relieved(deploy, control):
     if control:
         net.nodes.restart("north-0")
     assert wait_for(lambda: sum(net.relay(f"north-{n}")["bundles"] for n in range(2)) >= 144, 100, 1)
+
+
+def give_own_machine(net, relay):
+    machine = Machines(net, relay)
+    net.nodes.restart(relay)
+    time.sleep(2)
+    net.settle()
+    return machine
+
+
+def hang_disk(machine, control):
+    """Control: only its syncs hang."""
+    machine.delay_syncs(3_600)
+    if not control:
+        machine.hang_reads()
+
+
+@bug("custody-60")
+def test_a_hung_disk_does_not_stop_its_own_repair(deploy, control):
+    net = deploy(partitions=64, per_zone=2)
+    machine = give_own_machine(net, "north-0")
+    hq, phones = hq_and_phones(net, 80)
+    for sent in [hq.send([name], os.urandom(30_000), HOUR) for name in phones * 10]:
+        accepted(hq, sent)
+    hq.close()
+    time.sleep(3)
+    hang_disk(machine, control)
+    net.add("ben")
+    need(wait_for(lambda: copies(net, "north-1")[1] == 64, 150, 1), "it was not replaced")
+    assert wait_for(lambda: copies(net, "north-1") == (64, 64), 120, 1)
+
+
+@bug("custody-62")
+def test_a_sender_leaves_a_hung_disk(deploy, control):
+    net = deploy(partitions=4)
+    machine = give_own_machine(net, "north-0")
+    net.pair("hq", "ana", zone="north")
+    for number in range(12):
+        net.send("hq", "ana", f"order {number}")
+    need(len(net.recv("ana").texts) == 12, "not delivered")
+    # Other traffic, so that those receipts are no longer in the relay's memory.
+    net.pair("cy", "di")
+    for _ in range(3):
+        net.send_bytes("cy", "di", 12_000_000)
+    time.sleep(3)
+    hang_disk(machine, control)
+    hq = load(net, "hq")
+    results = [hq.sync(seconds(30)) for _ in range(3)]
+    assert results[-1].is_done() and len(hq.outcomes()) == 12
+    assert wait_for(lambda: "disk_stuck" in net.problems(), 30) and "relay_unreachable" not in net.problems()

@@ -99,7 +99,7 @@ pub enum Condition {
     CutFromPeers,
     /// It reaches its peers, but none of them reaches it.
     Unreachable,
-    /// Its disk finishes no sync, so it stores nothing and helps no revocation to commit.
+    /// Its disk finishes no sync, or hangs in a read, so it counts as failed.
     DiskStuck,
     /// It has no fresh checkpoint.
     Stale,

@@ -105,6 +105,14 @@ impl Fence {
         }
     }
 
+    pub(crate) fn reset_all(&mut self, net: &mut Sockets, effects: &mut Effects) {
+        self.links().into_iter().for_each(|link| self.reset(net, link, effects));
+    }
+
+    pub(crate) fn links(&self) -> Vec<LinkId> {
+        self.outlets.keys().copied().collect()
+    }
+
     /// Must end each turn, since the turn's frames leave after it. A relay that freezes is then killed before its
     /// lease, or anything in its sockets, runs out.
     pub(crate) fn set_dead_man(&mut self, now: BootTime, gate: &Gate) {

@@ -336,6 +336,26 @@ impl Peers {
         self.all.retain(|relay, _| view.layout.members.contains_key(relay));
     }
 
+    /// Ends the links that peers have dialled.
+    pub(crate) fn reset_callers(&mut self, net: &mut Sockets, now: BootTime, effects: &mut Effects) {
+        for link in Vec::from_iter(self.inbound.keys().copied()) {
+            self.reset(net, now, link, effects);
+        }
+    }
+
+    /// Ends this relay's link to the peer, and with it all that the peer has been asked.
+    pub(crate) fn hang_up(
+        &mut self,
+        net: &mut Sockets,
+        now: BootTime,
+        relay: RelayId,
+        effects: &mut Effects,
+    ) {
+        if let Some(link) = self.outbound(relay).map(|link| link.socket.id()) {
+            self.reset(net, now, link, effects);
+        }
+    }
+
     /// Ends the link, if it is a peer's.
     pub(crate) fn reset(&mut self, net: &mut Sockets, now: BootTime, id: LinkId, effects: &mut Effects) {
         if let Some(inbound) = self.inbound.remove(&id) {

@@ -35,6 +35,8 @@ use crate::work::{Slice, steps_taken};
 
 /// How often timeouts, expiries and exposed connections are looked at.
 const TICK: Duration = Duration::from_millis(50);
+/// A disk that has had one read for this long hangs. One that is merely overloaded is given less at a time.
+const READ_HANGS_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Relay {
     identity: Identity,
@@ -48,6 +50,8 @@ pub struct Relay {
     /// The places that could not be read at the boot.
     damaged_at_boot: u64,
     sync_wait: SyncWait,
+    /// See [`Self::withdraw_while_disk_hangs`].
+    is_withdrawn: bool,
     effects: Effects,
 
     accepts: Accepts,
@@ -92,6 +96,7 @@ impl Relay {
             last_to_save: SyncPoint::default(),
             damaged_at_boot: recovered.found.damaged,
             sync_wait: SyncWait::default(),
+            is_withdrawn: false,
             damage: Damage::default(),
             effects: Effects::new(),
             fence: Fence::new(dead_man),
@@ -142,12 +147,13 @@ impl Relay {
     }
 
     pub fn releasing(&self, now: BootTime) -> Result<(), Reason> {
-        self.ledger.view(now).gate.open(now).map(|_| ())
+        self.ledger.view(now).gate.open(now)?;
+        if self.is_withdrawn { Err(Reason::Busy) } else { Ok(()) }
     }
 
     /// Whether this relay itself can take new bundles.
     pub fn accepting(&self) -> Result<(), Reason> {
-        self.view().accepting(&self.custody)
+        if self.is_withdrawn { Err(Reason::Busy) } else { self.view().accepting(&self.custody) }
     }
 
     /// The relay only passes it on to the authority, which needs it after every machine has rebooted.
@@ -208,9 +214,27 @@ impl Relay {
         readers.into_iter().for_each(|(reader, token)| self.record_arrived(net, reader, token, &None));
     }
 
+    /// Whoever waits for a write has two other custodians at work. But whoever waits for a read has asked this relay
+    /// alone, and would stay for as long as pings are answered. So to phones and peers a relay that cannot read is
+    /// down, which they all know how to handle. It keeps its links to the authority, to say why.
+    fn withdraw_while_disk_hangs(&mut self, net: &mut Sockets) {
+        let hangs = self.read_load().delay >= READ_HANGS_AFTER;
+        match (std::mem::replace(&mut self.is_withdrawn, hangs), hangs) {
+            (false, true) => {
+                tracing::warn!("the disk does not finish a read; phones and peers are turned away");
+                self.fence.reset_all(net, &mut self.effects);
+                self.peers.reset_callers(net, self.now, &mut self.effects);
+                self.pass_on_effects(net);
+            }
+            (true, false) => tracing::info!("the disk reads again"),
+            _ => {}
+        }
+    }
+
     fn tick(&mut self, net: &mut Sockets) {
         self.next_tick = self.now + TICK;
         self.sync_wait.follow(self.custody.store(), self.now);
+        self.withdraw_while_disk_hangs(net);
         let (mut following, peers) = self.following_and_peers();
         following.tick_showing(net, peers);
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
@@ -298,11 +322,12 @@ impl Node for Relay {
         self.now = now;
         match (service, ServerLink::opened(link, service)) {
             _ if self.failure.is_some() => net.reset(link),
+            (Service::Peer, _) if self.peers.dialled(link).is_some() || self.uplink.is_call_to_peer(link) => {
+            }
+            (Service::Device | Service::Peer, _) if self.is_withdrawn => net.reset(link),
             (Service::Device, _) => {
                 self.fence.open(link);
                 self.sessions.open(link, peer, net.caller(link), now);
-            }
-            (Service::Peer, _) if self.peers.dialled(link).is_some() || self.uplink.is_call_to_peer(link) => {
             }
             (Service::Peer, Some(link))
                 if self.ledger.booted_by().is_none()

@@ -42,10 +42,12 @@ impl Relay {
         };
         let (view, durable) = (self.ledger.view(now), self.custody.store().durable());
         let longest_wait = self.sessions.longest_wait().max(self.read_load().delay);
+        let sync_wait = self.sync_wait.0.map_or(Duration::ZERO, |(_, since)| now - since);
+        let read_wait = if self.is_withdrawn { self.read_load().delay } else { Duration::ZERO };
         pb::RelayReport {
             drains_waiting: self.sessions.drains_waiting() as u64,
             longest_wait_ms: longest_wait.as_millis() as u64,
-            sync_wait_ms: self.sync_wait.0.map_or(0, |(_, since)| (now - since).as_millis() as u64),
+            sync_wait_ms: sync_wait.max(read_wait).as_millis() as u64,
             stranded: self.sessions.devices_stranded(now) as u64,
             saturated: longest_wait >= SATURATED_AFTER,
             signer_saved: self.uplink.signer_saved(durable),

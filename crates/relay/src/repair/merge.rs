@@ -22,6 +22,8 @@ use crate::work::{self, Slice};
 const SUMMARY_FRAME_BYTES: usize = 256 << 10;
 /// How many times more receipts are listed for an edge whose older ones differ.
 const LISTING_GROWTH: usize = 32;
+/// A peer whose disk hangs ends its links long before this. One of an earlier release does not.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Purpose {
@@ -39,12 +41,27 @@ pub(super) struct Merge {
     pub(super) partition: Partition,
     pub(super) purpose: Purpose,
     pub(super) began: BootTime,
-    /// The epoch that was in effect then.
+    /// When it was last asked for, or something came for it.
+    stirred_at: BootTime,
+    /// The epoch that was in effect when it began.
     pub(super) effective_epoch: u64,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
     /// The edges of which more than the recent receipts are listed, and how many.
     listed: IdMap<GrantId, usize>,
+}
+
+/// A peer answers for mailboxes one after another, and likewise for partitions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Line {
+    peer: RelayId,
+    is_for_mailboxes: bool,
+}
+
+impl Merge {
+    fn line(&self) -> Line {
+        Line { peer: self.peer, is_for_mailboxes: matches!(self.purpose, Purpose::Mailbox(_)) }
+    }
 }
 
 /// The part of a summary that has yet to be sent.
@@ -88,6 +105,7 @@ impl Repairing<'_> {
                 partition,
                 purpose,
                 began: self.view.now,
+                stirred_at: self.view.now,
                 effective_epoch: self.view.effective_epoch(),
                 is_spoiled: false,
                 listed: IdMap::default(),
@@ -112,7 +130,7 @@ impl Repairing<'_> {
         };
         let merge = self.merges.next_id;
         self.merges.next_id += 1;
-        self.merges.asked.insert(merge, asked);
+        self.merges.asked.insert(merge, Merge { stirred_at: self.view.now, ..asked });
         self.send_summary_frame(net, Unsent { merge, epoch, grants: grants.into_iter() });
         true
     }
@@ -189,6 +207,9 @@ impl Repairing<'_> {
         let Some(merge) = self.merges.asked.get(&merged.merge).filter(|merge| merge.peer == peer) else {
             return Ok(());
         };
+        if matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_) | Part::Receipts(_))) {
+            self.merges.moved_at.insert(merge.line(), self.view.now);
+        }
         // What a peer holds may have been accepted, so any space at all will do.
         let has_room =
             self.custody.store().room() != Room::Full && self.replicas.get(merge.partition).is_some();
@@ -247,6 +268,7 @@ impl Repairing<'_> {
         }
         if let Some(merge) = self.merges.asked.get_mut(&merged.merge) {
             merge.is_spoiled |= !is_kept;
+            merge.stirred_at = self.view.now;
         }
         Ok(())
     }
@@ -352,7 +374,20 @@ impl Repairing<'_> {
         }
     }
 
+    /// A partition has one merge at a time, so a peer that answers only pings would keep the others from being asked.
+    pub(super) fn leave_mute_peers(&mut self, net: &mut Sockets) {
+        let is_long_ago = |at: &BootTime| self.view.now - *at >= ANSWER_PATIENCE;
+        let is_stalled = |merge: &&Merge| {
+            is_long_ago(&merge.stirred_at) && self.merges.moved_at.get(&merge.line()).is_none_or(is_long_ago)
+        };
+        if let Some(peer) = self.merges.asked.values().find(is_stalled).map(|merge| merge.peer) {
+            tracing::warn!(?peer, "a peer leaves a merge unanswered");
+            self.peers.hang_up(net, self.view.now, peer, self.effects);
+        }
+    }
+
     pub(super) fn abandon_merges_from(&mut self, peer: RelayId) {
+        self.merges.moved_at.retain(|line, _| line.peer != peer);
         self.merges.forged.remove(&peer);
         let abandoned: Vec<_> = self.merges.asked.extract_if(.., |_, merge| merge.peer == peer).collect();
         abandoned.into_iter().for_each(|(_, merge)| self.conclude_merge(merge, None));

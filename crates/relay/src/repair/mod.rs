@@ -11,10 +11,10 @@ mod serve;
 use std::collections::{BTreeMap, VecDeque};
 
 use postern_wire::GrantId;
-use postern_wire::{DeviceId, Entropy, IdMap, Partition, RelayId};
+use postern_wire::{BootTime, DeviceId, Entropy, IdMap, Partition, RelayId};
 
 use self::hand_off::HandOff;
-use self::merge::{Merge, Unsent};
+use self::merge::{Line, Merge, Unsent};
 use self::schedule::Schedule;
 use self::serve::{Question, Serving};
 use crate::custody::Custody;
@@ -30,6 +30,8 @@ pub(crate) struct Merges {
     next_id: u64,
     asked: BTreeMap<u64, Merge>,
     unsent: VecDeque<Unsent>,
+    /// When each line of answers last brought a record.
+    moved_at: BTreeMap<Line, BootTime>,
     /// The mailboxes that are being compared with each peer, and the latest check that waits for that to end.
     comparing: BTreeMap<(RelayId, DeviceId), Option<MailboxCheck>>,
     /// The forged receipts that each peer holds, as pairs of run and sequence number. Summaries to that peer list them,
@@ -75,6 +77,7 @@ impl Merges {
 impl Repairing<'_> {
     pub(crate) fn tick(&mut self, net: &mut Sockets) {
         self.merges.wake();
+        self.leave_mute_peers(net);
         self.ask_for_receipts_if_full(net);
         self.hand_off(net);
         self.note_milestone();

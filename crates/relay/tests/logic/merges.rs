@@ -171,3 +171,39 @@ fn a_relay_whose_disk_is_behind_stops_fetching_a_mailbox_and_tells_its_device_so
     rig.run(300);
     assert!(is_caught_up(&rig.told(recipient), 1) && rig.is_whole(0));
 }
+
+#[test]
+fn no_merge_waits_for_ever_for_a_peer_that_answers_only_pings() {
+    let mut rig = filled();
+    rig.wipe(2);
+    rig.unanswered = Some(2);
+    rig.run(200);
+    rig.unanswered = None;
+    rig.run(2_000);
+    assert!(!rig.is_whole(2));
+    rig.run(1_500);
+    assert!(rig.is_whole(2));
+}
+
+#[test]
+fn a_relay_whose_disk_hangs_in_a_read_turns_phones_and_peers_away_until_it_reads_again() {
+    let mut rig = filled();
+    rig.restart(0);
+    rig.run(200);
+    rig.members[0].disk.stall(true);
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(900);
+    assert!(rig.is_connected(phone) && rig.report(1).in_touch.len() == 2);
+    rig.run(200);
+    let next = rig.open(0, EDGE);
+    rig.run(1);
+    assert!(!rig.is_connected(phone) && !rig.is_connected(next));
+    assert!(rig.report(1).in_touch.len() == 1 && rig.report(0).sync_wait_ms >= 10_000);
+
+    rig.members[0].disk.stall(false);
+    rig.run(300);
+    let phone = rig.connect(0, EDGE);
+    rig.run(100);
+    assert!(rig.is_connected(phone) && rig.report(1).in_touch.len() == 2);
+}

@@ -58,6 +58,10 @@ impl Conditions {
                     of_absent(view, id, (!peers.is_empty()).then_some(is_missed))
                 }
                 Some(_) if tracker.runs(id).is_some_and(|runs| runs.has_twin()) => Condition::Cloned,
+                // One that cannot read turns its peers away.
+                Some(report) if Duration::from_millis(report.sync_wait_ms) >= STUCK_AFTER => {
+                    Condition::DiskStuck
+                }
                 Some(_) if all(&|peer| cuts.contains(&(id, peer))) && peers.len() > 1 => {
                     Condition::CutFromPeers
                 }
@@ -112,7 +116,7 @@ impl Conditions {
 
     /// The cuts that the condition of neither end explains.
     pub(super) fn other_cuts(&self) -> impl Iterator<Item = (RelayId, RelayId)> {
-        let is_blamed = |id| self.of(id) <= Condition::Unreachable;
+        let is_blamed = |id| self.of(id) <= Condition::DiskStuck;
         self.cuts.iter().copied().filter(move |(from, to)| !is_blamed(*from) && !is_blamed(*to))
     }
 }
@@ -153,9 +157,7 @@ fn of_absent(view: View, id: RelayId, is_missed: Option<bool>) -> Condition {
 }
 
 fn of_report(report: &pb::RelayReport, lacks_copies: bool) -> Condition {
-    if Duration::from_millis(report.sync_wait_ms) >= STUCK_AFTER {
-        Condition::DiskStuck
-    } else if !is_fresh(report) {
+    if !is_fresh(report) {
         Condition::Stale
     } else if report.disk_full {
         Condition::DiskFull

@@ -40,7 +40,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             Condition::Unreachable => problems.extend(each(unreachable)),
             Condition::DiskStuck => problems.extend(all(
                 "disk_stuck",
-                "the disk finishes no write, so storing nothing and helping no revocation to commit; mend the disk; after a minute, any other relays in its zone take over",
+                "the disk finishes no write, or hangs in a read, so counting as failed; mend the disk; after a minute, any other relays in its zone take over",
             )),
             Condition::Stale => problems.extend(all(
                 "relay_stale",
