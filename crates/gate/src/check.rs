@@ -306,8 +306,9 @@ impl Gate {
     /// for him, and that relay's disk is lost with the authority's. Another relay has the second copy, under a grant that
     /// does not list `ridge`. So an order that its grant does not list waits until that grant is known to be the latest,
     /// and ends as a notice if that lists all of the recipient's missions, or the order is from before a restore. If the
-    /// grant is too short to tell, such an order goes on waiting. What an operator has released is exempt, since the
-    /// grant of a sender that is gone lists nothing.
+    /// grant is too short to tell, such an order goes on waiting. What an operator has released then goes, since the
+    /// grant of a sender that is gone lists nothing. It too waits for the latest grant, by which its recipient tells
+    /// whether it is a member's order.
     ///
     /// `is_from_member` is what [`Missions::shows_members`] said when the order was admitted. Every later edition says
     /// so too, however short, until one end leaves. One that does not has lost the joining of either end.
@@ -331,10 +332,12 @@ impl Gate {
             true => (missions.joined().any(is_its_mission), pb::Listing::All),
             false => (missions.listed().any(is_its_mission), missions.listing),
         };
-        if is_released || is_listed {
+        if is_listed {
             Verdict::Release(permit)
         } else if !(is_current && is_settled) {
             Verdict::Wait(Reason::DirectoryBehind)
+        } else if is_released {
+            Verdict::Release(permit)
         } else {
             match (listing, stamp.received_at < missions.restored_at) {
                 // Another custodian may have admitted it under an edition that only the next checkpoint names.
