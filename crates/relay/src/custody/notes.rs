@@ -1,7 +1,7 @@
 //! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_store::{Location, Room, Store};
@@ -54,6 +54,8 @@ struct Mailbox {
 #[derive(Default)]
 pub(crate) struct Notes {
     mailboxes: IdMap<DeviceId, Mailbox>,
+    /// The mailboxes with cancellations that their devices' sockets have yet to be checked for.
+    newly_fenced: BTreeSet<DeviceId>,
     prune_at: BootTime,
 }
 
@@ -98,6 +100,9 @@ impl Notes {
         let (device, subject) = parse(new)?;
         let known =
             self.get(device, subject).map(|known| (known.until.0, known.at.is_some(), known.is_cancellation));
+        if known.is_none() && matches!(subject, Subject::Cancelled(..)) {
+            self.newly_fenced.insert(device);
+        }
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
         let has_room = match store.room() {
             Room::Plenty => true,
@@ -109,6 +114,10 @@ impl Notes {
             self.insert(store, new, at)?;
         }
         Ok(self.get(device, subject).is_some_and(|note| note.at.is_some()))
+    }
+
+    pub(super) fn take_newly_fenced(&mut self) -> BTreeSet<DeviceId> {
+        std::mem::take(&mut self.newly_fenced)
     }
 
     pub(super) fn recover(

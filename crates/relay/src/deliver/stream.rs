@@ -598,6 +598,7 @@ impl Stream {
                     context.net,
                     context.view.now,
                     context.link,
+                    envelope.header().bundle(),
                     permit.parcel(&envelope, body, rank),
                 );
             }
@@ -608,17 +609,18 @@ impl Stream {
                     self.partials.insert(bundle, index + 1);
                 }
                 let download = permit.download(bundle, index, chunk_data(&record));
-                context.fence.hand_over(context.net, context.view.now, context.link, download);
+                context.fence.hand_over(context.net, context.view.now, context.link, bundle, download);
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
+                let id = bundle.envelope.header().bundle();
                 let notice = if is_cancelled {
-                    let (notes, id) = (context.custody.notes(), bundle.envelope.header().bundle());
+                    let notes = context.custody.notes();
                     let is_wished = notes.is_cancellation(edge.terms.recipient, piece.grant, id);
                     permit.cancellation(&bundle.envelope, is_wished, rank)
                 } else {
                     permit.parcel(&bundle.envelope, bundle.body, rank)
                 };
-                context.fence.hand_over(context.net, context.view.now, context.link, notice);
+                context.fence.hand_over(context.net, context.view.now, context.link, id, notice);
                 is_done = true;
             }
             (Verdict::Wait(Reason::Quarantined), Some(bundle), _) => {

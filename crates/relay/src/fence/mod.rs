@@ -7,7 +7,7 @@ mod sockets;
 
 use postern_gate::{EXPIRY_MARGIN, Gate, Lease, Permitted};
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{BootTime, IdMap, LinkId, Time, pb};
+use postern_wire::{BootTime, BundleId, GrantId, IdMap, LinkId, Time, pb};
 
 use self::outlet::Outlet;
 use crate::custody::Directory;
@@ -77,10 +77,11 @@ impl Fence {
         net: &mut Sockets,
         now: BootTime,
         link: LinkId,
+        bundle: BundleId,
         permitted: Permitted<'_>,
     ) {
         if let Some(outlet) = self.outlets.get_mut(&link) {
-            outlet.hand_over(net, now, permitted);
+            outlet.hand_over(net, now, bundle, permitted);
             self.exposed_until = self.exposed_until.into_iter().chain(outlet.deadline()).min();
         }
     }
@@ -102,6 +103,19 @@ impl Fence {
         if self.outlets.remove(&link).is_some() {
             net.reset(link);
             effects.push_back(Effect::SessionEnded(link));
+        }
+    }
+
+    /// Ends the link if its socket still holds a bundle that is picked. The gate knows nothing of single bundles.
+    pub(crate) fn take_back(
+        &mut self,
+        net: &mut Sockets,
+        link: LinkId,
+        is_picked: impl Fn(GrantId, BundleId) -> bool,
+        effects: &mut Effects,
+    ) {
+        if self.outlets.get_mut(&link).is_some_and(|outlet| outlet.holds(net, is_picked)) {
+            self.reset(net, link, effects);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_gate::{Gate, Permitted, Stamp, Verdict};
 use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{Abridger, BootTime, GrantId, LinkId, Packer, Time, pb};
+use postern_wire::{Abridger, BootTime, BundleId, GrantId, LinkId, Packer, Time, pb};
 
 use super::sockets::Sockets;
 use crate::custody::Directory;
@@ -24,6 +24,7 @@ struct Exposure {
     /// Its end, counted in the link's bytes.
     end: u64,
     grant: GrantId,
+    bundle: BundleId,
     stamp: Stamp,
     /// `None` for a notice.
     until: Option<Time>,
@@ -121,6 +122,16 @@ impl Outlet {
         is_permitted
     }
 
+    /// Whether the socket may hold more than a notice of a bundle that is picked.
+    pub(super) fn holds(&mut self, net: &Sockets, is_picked: impl Fn(GrantId, BundleId) -> bool) -> bool {
+        let is_of_picked =
+            |exposure: &Exposure| exposure.until.is_some() && is_picked(exposure.grant, exposure.bundle);
+        self.exposures.iter().any(is_of_picked) && {
+            self.forget_what_has_left(net);
+            self.exposures.iter().any(is_of_picked)
+        }
+    }
+
     /// For frames that carry nothing of a bundle.
     pub(super) fn tell(&mut self, net: &mut Sockets, frame: ToDevice) {
         let is_of_bundle = matches!(frame, ToDevice::Parcel(_) | ToDevice::Packed(_) | ToDevice::Download(_));
@@ -128,7 +139,13 @@ impl Outlet {
         self.write(net, frame);
     }
 
-    pub(super) fn hand_over(&mut self, net: &mut Sockets, now: BootTime, permitted: Permitted<'_>) {
+    pub(super) fn hand_over(
+        &mut self,
+        net: &mut Sockets,
+        now: BootTime,
+        bundle: BundleId,
+        permitted: Permitted<'_>,
+    ) {
         let (permit, mut frame) = permitted.into_parts();
         if self.exposures.is_empty() {
             self.forget_at = now + FORGET_INTERVAL;
@@ -150,6 +167,7 @@ impl Outlet {
         self.exposures.push_back(Exposure {
             end: if is_packed { UNWRITTEN } else { self.written },
             grant: permit.grant(),
+            bundle,
             stamp: permit.stamp(),
             until: permit.until(),
         });

@@ -103,6 +103,7 @@ impl Relay {
             }
             Effect::PlacementChanged { old } => {
                 self.repair().take_up_replicas();
+                self.take_back_moved(net);
                 self.peers.drop_strangers(net, self.ledger.view(self.now), &mut self.effects);
                 let layout = self.view().layout;
                 let moved: Vec<_> =

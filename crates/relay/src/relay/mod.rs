@@ -260,6 +260,30 @@ impl Relay {
         }
     }
 
+    /// Must come before this relay's statements leave: after *maybe*, no socket may send the bundle again.
+    fn take_back_cancelled(&mut self, net: &mut Sockets) {
+        for device in self.custody.take_newly_fenced() {
+            let is_cancelled = |grant, bundle| self.custody.notes().is_cancelled(device, grant, bundle);
+            for link in self.sessions.links_of(device) {
+                self.fence.take_back(net, *link, is_cancelled, &mut self.effects);
+            }
+        }
+        self.pass_on_effects(net);
+    }
+
+    /// A replaced custodian hears of no cancellation, so it leaves nothing in its sockets.
+    fn take_back_moved(&mut self, net: &mut Sockets) {
+        let has_moved = |grant, _| {
+            self.custody
+                .directory()
+                .edge(grant)
+                .is_none_or(|edge| self.replicas.get(edge.partition).is_none())
+        };
+        for link in self.fence.links() {
+            self.fence.take_back(net, link, has_moved, &mut self.effects);
+        }
+    }
+
     /// Sessions with news and drains that have waited in line each get a slice. Returns whether any is left over.
     fn serve_sessions(&mut self, net: &mut Sockets) -> bool {
         let slice = Slice::begin();
@@ -395,6 +419,7 @@ impl Node for Relay {
         accepting.send_third_copies(net);
         accepting.send_signals(net);
         accepting.send_answers(net);
+        self.take_back_cancelled(net);
         self.record().answer_synced_clearances(net);
         let stored = self.accepts.stored();
         self.repair().run_merges(net, stored);

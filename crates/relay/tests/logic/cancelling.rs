@@ -458,3 +458,17 @@ fn a_suspended_sender_is_not_refused_what_is_blocked_already() {
     rig.run(100);
     assert_eq!(answer_to(&mut rig, SENDER, request(&order)), Some(true));
 }
+
+#[test]
+fn a_cancelled_bundle_is_taken_back_from_a_socket_that_still_holds_it() {
+    for (relay, steps_on_the_way) in [(0, 1_000), (2, 1_000), (0, 1)] {
+        let (mut rig, order) = with_order();
+        let recipient = rig.connect(relay, EDGE);
+        rig.set_distance(recipient, steps_on_the_way);
+        rig.send(recipient, collect(1));
+        rig.run(100);
+        assert!(rig.report(relay).handed == 1 && rig.is_connected(recipient));
+        assert_eq!(cancel(&mut rig, SENDER, &order), Some(false));
+        assert_eq!(rig.is_connected(recipient), steps_on_the_way == 1);
+    }
+}
