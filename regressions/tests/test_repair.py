@@ -3,11 +3,13 @@
 import os
 import time
 
+import postern
 import pytest
 
 from harness.command import MIB, need, wait_for
 from harness.deployment import ZONES
-from harness.library import HOUR, accepted, load, seconds
+from harness.library import HOUR, accepted, bundles, load, seconds
+from harness.links import Proxy
 from harness.machines import Machines
 
 bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
@@ -119,3 +121,48 @@ def test_a_sender_leaves_a_hung_disk(deploy, control):
     results = [hq.sync(seconds(30)) for _ in range(3)]
     assert results[-1].is_done() and len(hq.outcomes()) == 12
     assert wait_for(lambda: "disk_stuck" in net.problems(), 30) and "relay_unreachable" not in net.problems()
+
+
+@bug("custody-64")
+def test_bundles_that_expired_unread_end_as_expired(net, control):
+    """Brief and lasting bundles take turns. Control: fewer than 1,024 of each."""
+    count = 1_500 if control else 6_000
+    net.pair("hq", "ana")
+    hq = load(net, "hq")
+    hq.sync(seconds(10))
+    lives = [seconds(15) if n % 2 else HOUR for n in range(count)]
+    sent = hq.send_all([postern.Outgoing(to=["ana"], payload=b"x", valid_for=life) for life in lives])
+    accepted(hq, sent[-2])
+    hq.close()
+    time.sleep(20)
+    ana = load(net, "ana")
+    ana.sync(seconds(60))
+    need(len(bundles(ana)) == count // 2, "not delivered")
+    time.sleep(6)
+    hq = load(net, "hq")
+    hq.follow()
+
+    def states():
+        return {hq.deliveries(it.id)[0].state.name for it in sent[1::2]}
+
+    wait_for(lambda: states() <= {"EXPIRED", "UNKNOWN"}, 90, 2)
+    assert states() == {"EXPIRED"}
+
+
+@open_bug("custody-65")
+def test_one_large_bundle_breaks_no_link_between_zones(deploy, control):
+    """Links of 2 MB/s between relays. Control: 1 MiB in the place of 15."""
+    net, size = deploy(partitions=4), (1 if control else 15) * MIB
+    for relay in net.nodes.relays:
+        others = [net.nodes[other].address for other in net.nodes.relays if other != relay]
+        with net.nodes[relay].settings.open("a") as file:
+            file.write("\n[routes]\n" + "".join(f'"{to}" = "{Proxy(to, 0, 2_000_000).address}"\n' for to in others))
+        net.nodes.restart(relay)
+        time.sleep(1)
+        net.settle()
+    net.pair("hq", "ana", zone="north")
+    hq = load(net, "hq")
+    hq.sync(seconds(10))
+    sent = hq.send(["ana"], os.urandom(size), HOUR)
+    need(hq.wait_accepted(sent.id, seconds(120))[0].state.name == "ACCEPTED", "not accepted")
+    assert hq.status().traffic_bytes < 1.5 * size

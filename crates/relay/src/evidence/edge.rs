@@ -187,10 +187,9 @@ impl Examined {
     ) -> (pb::EdgeEvidence, Tally) {
         let Settling { settled, highest, .. } = self.settling;
         let mut evidence = pb::EdgeEvidence { settled: Some(settled), highest, ..Default::default() };
-        let mut numbers = numbers.cloned().unwrap_or_default();
-        numbers.coarsen(scope.stretches_max);
+        let ranges = numbers.into_iter().flat_map(|numbers| numbers.ranges(scope.stretches_max));
         evidence.skips = Some(pb::SkipEvidence {
-            handed: numbers.ranges().map(|(from, to)| stretch(0, from, to)).collect(),
+            handed: ranges.map(|(from, to)| stretch(0, from, to)).collect(),
             claimed: self.settling.claimed.iter().copied().collect(),
         });
         self.add_receipts(queue, scope.stretches_max, &mut evidence);

@@ -3,16 +3,65 @@
 //! No receipt takes one away, since a recipient can sign that it never had what it has read. An edge whose bundles
 //! all leave by one relay has a single range.
 
+use std::collections::BTreeMap;
+
+use postern_wire::limits::EDGE_QUEUE_BUNDLES_MAX;
 use smallvec::SmallVec;
 
-const RANGES_MAX: usize = 1_024;
+use crate::work::counted;
 
-/// Sorted ranges that do not touch, with both ends included.
-#[derive(Default, Clone)]
-pub(super) struct Numbers(SmallVec<[(u64, u64); 1]>);
+const RANGES_MAX: usize = 1_024;
+const WORD: u64 = u64::BITS as u64;
+
+#[derive(Default)]
+pub(super) struct Numbers {
+    ranges: Ranges,
+    /// The numbers between ranges that had to be joined, a bit each, as far back as one queue can be long. Where brief
+    /// and lasting bundles take turns, there is a range for every other number.
+    gaps: BTreeMap<u64, u64>,
+}
 
 impl Numbers {
     pub(super) fn add(&mut self, seq: u64) {
+        self.gaps.entry(seq / WORD).and_modify(|bits| *bits &= !(1 << (seq % WORD)));
+        self.ranges.add(seq);
+        if self.ranges.0.len() > RANGES_MAX {
+            self.note_gap(self.ranges.0[0].1 + 1, self.ranges.0[1].0 - 1);
+            self.ranges.coarsen(RANGES_MAX);
+        }
+    }
+
+    fn note_gap(&mut self, from: u64, to: u64) {
+        let oldest = to.saturating_sub(EDGE_QUEUE_BUNDLES_MAX);
+        let from = from.max(oldest);
+        for word in counted(from / WORD..=to / WORD) {
+            let (low, high) = (from.saturating_sub(word * WORD), (to - word * WORD).min(WORD - 1));
+            *self.gaps.entry(word).or_default() |= (u64::MAX << low) & (u64::MAX >> (WORD - 1 - high));
+        }
+        while let Some(first) = self.gaps.first_entry().filter(|first| *first.key() < oldest / WORD) {
+            first.remove();
+        }
+    }
+
+    pub(super) fn contains(&self, seq: u64) -> bool {
+        self.ranges.contains(seq)
+            && self.gaps.get(&(seq / WORD)).is_none_or(|bits| (bits >> (seq % WORD)) & 1 == 0)
+    }
+
+    /// At most so many ranges, which include all the numbers.
+    pub(super) fn ranges(&self, ranges_max: usize) -> impl Iterator<Item = (u64, u64)> + use<> {
+        let mut ranges = self.ranges.clone();
+        ranges.coarsen(ranges_max);
+        ranges.0.into_iter()
+    }
+}
+
+/// They are sorted and do not touch, with both ends included.
+#[derive(Default, Clone)]
+struct Ranges(SmallVec<[(u64, u64); 1]>);
+
+impl Ranges {
+    fn add(&mut self, seq: u64) {
         let index = self.0.partition_point(|(_, to)| to + 1 < seq);
         match self.0.get_mut(index) {
             Some((from, to)) if *from <= seq + 1 => (*from, *to) = (seq.min(*from), seq.max(*to)),
@@ -21,23 +70,18 @@ impl Numbers {
         if self.0.get(index + 1).is_some_and(|(from, _)| *from == seq + 1) {
             self.0[index].1 = self.0.remove(index + 1).1;
         }
-        self.coarsen(RANGES_MAX);
     }
 
-    pub(super) fn contains(&self, seq: u64) -> bool {
+    fn contains(&self, seq: u64) -> bool {
         self.0.get(self.0.partition_point(|(_, to)| *to < seq)).is_some_and(|(from, _)| *from <= seq)
     }
 
     /// Joins the oldest ranges, so that the numbers between them count as handed over too.
-    pub(super) fn coarsen(&mut self, ranges_max: usize) {
+    fn coarsen(&mut self, ranges_max: usize) {
         if let Some(spare @ 1..) = self.0.len().checked_sub(ranges_max) {
             self.0[spare].0 = self.0[0].0;
             self.0.drain(..spare);
         }
-    }
-
-    pub(super) fn ranges(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.0.iter().copied()
     }
 }
 
@@ -49,9 +93,16 @@ mod tests {
     fn ranges_join_in_any_order_and_coarsening_forgets_no_number() {
         let mut numbers = Numbers::default();
         [5, 1, 9, 3, 2, 4, 12, 8, 5, 14].into_iter().for_each(|seq| numbers.add(seq));
-        assert_eq!(Vec::from_iter(numbers.ranges()), [(1, 5), (8, 9), (12, 12), (14, 14)]);
+        assert_eq!(Vec::from_iter(numbers.ranges(4)), [(1, 5), (8, 9), (12, 12), (14, 14)]);
         assert!(numbers.contains(8) && !numbers.contains(7) && !numbers.contains(15));
-        numbers.coarsen(2);
-        assert_eq!(Vec::from_iter(numbers.ranges()), [(1, 12), (14, 14)]);
+        assert_eq!(Vec::from_iter(numbers.ranges(2)), [(1, 12), (14, 14)]);
+    }
+
+    #[test]
+    fn numbers_stay_exact_beyond_the_ranges_that_are_kept() {
+        let is_handed = |seq: &u64| seq % 2 == 1 && seq % 1_000 < 700 || *seq == 100;
+        let mut numbers = Numbers::default();
+        (1..20_000).filter(|seq| *seq != 100).filter(is_handed).chain([100]).for_each(|seq| numbers.add(seq));
+        assert!((0..20_000).all(|seq| numbers.contains(seq) == is_handed(&seq)));
     }
 }
