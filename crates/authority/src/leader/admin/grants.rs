@@ -94,8 +94,6 @@ struct Plan {
     /// The late bound on the time at `added.at`.
     latest_start: Time,
     new: Vec<Planned>,
-    /// The latest when the first row was checked.
-    revocation: u64,
     /// The last revocation that closed an edge which is now granted again.
     last_reopened: u64,
     /// Those of the recipients, of unchanged edges too: an earlier attempt may still be pending.
@@ -135,7 +133,6 @@ pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outco
         dry_run,
         added,
         latest_start: call.time().late,
-        revocation: call.state().revocations.latest(),
         ..Default::default()
     };
     repeat(move |call| {
@@ -420,11 +417,10 @@ impl Plan {
             changes.append(&mut reopening);
         }
         let answer = move |call: &mut Call| {
-            let checked = if call.state().revocations.latest() == self.revocation { Vec::new() } else { new };
             let gathered = (added, Reopening::default());
             in_steps(
                 call,
-                (checked, ROWS_A_STEP),
+                (new, ROWS_A_STEP),
                 gathered,
                 overtaken::take_out,
                 move |call, _, (mut added, late)| {

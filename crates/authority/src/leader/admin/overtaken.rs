@@ -1,4 +1,4 @@
-//! Finishes a request for grants, some of whose rows a revocation, a leaving or a hold has overtaken.
+//! Finishes a request for grants, some of whose rows a revocation, a change of members or a hold has overtaken.
 
 use postern_admin::{ChangeKind, GrantsAdded, RowError};
 

@@ -171,3 +171,23 @@ fn a_long_renewal_passes_no_sync_that_comes_in_its_middle() {
     assert!(refusal.message.contains("stopped after 32 of 200 edges"), "{refusal}");
     assert!(matches!(rig.obey(renewal()), Response::GrantsRenewed(it) if it.renewed == 0));
 }
+
+#[test]
+fn a_row_that_a_joining_has_overtaken_is_not_called_renewed() {
+    for joining_place in 0..2 {
+        let mut rig = ridge();
+        rig.add_devices("dam", &["eve"]);
+        rig.obey(regroup("ana", None, Some(("harbour", false))));
+        rig.obey(Request::AddGrants(rows_for(&[("eve", "ana")], 1_000)));
+        rig.obey(regroup("ana", Some("ridge"), None));
+        rig.run(seconds(5));
+        let mut requests = vec![Request::AddGrants(grant_rows(&[("eve", "ana")]))];
+        requests.insert(joining_place, regroup("eve", None, Some(("ridge", false))));
+        let links = Vec::from_iter(requests.into_iter().map(|request| rig.send(rig.operator, request)));
+        let answer = rig.answer(links[1 - joining_place], seconds(30));
+        let Some(Step::Finished(Ok(Response::GrantsAdded(added)))) = answer else { panic!("{answer:?}") };
+        rig.run(seconds(2));
+        let expected = if rig.is_open("eve", "ana") { (1, 0) } else { (0, 1) };
+        assert_eq!((added.renewed, added.skipped_count), expected);
+    }
+}
