@@ -772,7 +772,7 @@ def test_a_rollback_does_not_turn_a_kept_revocation_against_the_new_phone(small,
 
 
 @contextlib.contextmanager
-def revocation_that_the_nodes_forget(net, relay_in_snapshot=(), kills_third=False):
+def revocation_that_the_nodes_forget(net, relay_in_snapshot=(), killed=(), restarted=()):
     """The first relay misses it, and the second is left dead. The third has it, and is unheard until the block ends."""
     lagging, late = route_to_authority(net, RELAYS[0]), route_to_authority(net, RELAYS[2])
     net.send("ana", "ben", "last night's orders")
@@ -782,13 +782,13 @@ def revocation_that_the_nodes_forget(net, relay_in_snapshot=(), kills_third=Fals
     net.nodes.snapshot(*relay_in_snapshot)
     net.nodes.snapshot(*net.nodes.authorities)
     net.op("revoke", "--device", "ben", "--yes")
-    net.nodes.kill(*net.nodes.authorities, RELAYS[1], *([RELAYS[2]] if kills_third else []))
+    net.nodes.kill(*net.nodes.authorities, RELAYS[1], *killed, *restarted)
     net.nodes.put_back(*net.nodes.authorities, *relay_in_snapshot)
     for path in late:
         path.cut()
     for path in lagging:
         path.mend()
-    net.nodes.start(*net.nodes.authorities)
+    net.nodes.start(*net.nodes.authorities, *restarted)
     time.sleep(10)
     yield
     for path in late:
@@ -915,22 +915,20 @@ def start_rolled_back_relay(net, is_rebooted):
 
 
 @bug("restore-44")
-@pytest.mark.parametrize("third", ["cut off", "restarted and cut off", "restarted with all"])
-def test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it(small, control, third):
+@pytest.mark.parametrize("restarted", [[], RELAYS[2:], RELAYS[::2]], ids=["none", "third", "all"])
+def test_a_revocation_outlasts_the_rollback_of_the_nodes_and_of_one_relay_that_saved_it(small, control, restarted):
     net = small
-    with revocation_that_the_nodes_forget(net, relay_in_snapshot=[] if control else [RELAYS[1]]):
-        restarted = {"cut off": [], "restarted and cut off": RELAYS[2:], "restarted with all": RELAYS[::2]}[third]
-        net.nodes.kill(*restarted)
-        net.nodes.start(*restarted)
+    with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], restarted=restarted):
         start_rolled_back_relay(net, is_rebooted=True)
         assert not net.recv("ben", "30s").texts
+        assert "restoring" in net.problems()
     assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
 
 
 @bug("restore-44")
 def test_a_relay_that_finds_its_disk_old_has_the_leader_wait_for_the_other_saver(small, control):
     net = small
-    with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], kills_third=True):
+    with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], killed=RELAYS[2:]):
         start_rolled_back_relay(net, is_rebooted=False)
         time.sleep(5)
         net.nodes.kill(RELAYS[1])
@@ -943,7 +941,7 @@ def test_a_relay_that_finds_its_disk_old_has_the_leader_wait_for_the_other_saver
 @open_bug("restore-45")
 def test_a_revocation_outlasts_a_rollback_that_looks_like_a_power_cut(small, control):
     net = small
-    with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], kills_third=True):
+    with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], killed=RELAYS[2:]):
         start_rolled_back_relay(net, is_rebooted=True)
         assert not net.recv("ben", "30s").texts
 
