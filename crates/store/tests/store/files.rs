@@ -18,6 +18,8 @@ fn open(folder: &Path) -> Result<(FileDisk, mpsc::Receiver<()>), OpenError> {
 fn finish(owner: &mut Owner, woken: &mpsc::Receiver<()>) {
     owner.turn();
     while owner.store.durable() < owner.store.sync_point() || !owner.reads.is_empty() {
+        // The turn may have left its appends for later, before the sync point asked for them.
+        owner.store.commit();
         woken.recv_timeout(Duration::from_secs(60)).unwrap();
         owner.turn();
     }
