@@ -12,7 +12,7 @@ from harness.library import HOUR, accepted, bundles, load, seconds
 from harness.links import Proxy
 from harness.machines import Machines
 
-bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+bug = pytest.mark.bug
 RELAYS = [f"{zone}-{index}" for zone in ZONES for index in range(2)]
 
 
@@ -149,7 +149,7 @@ def test_bundles_that_expired_unread_end_as_expired(net, control):
     assert states() == {"EXPIRED"}
 
 
-@open_bug("custody-65")
+@bug("custody-65")
 def test_one_large_bundle_breaks_no_link_between_zones(deploy, control):
     """Links of 2 MB/s between relays. Control: 1 MiB in the place of 15."""
     net, size = deploy(partitions=4), (1 if control else 15) * MIB

@@ -62,6 +62,11 @@ impl Senders {
         self.unanswered.remove(&session);
     }
 
+    /// Any answer, though it names no ticket, tells the sender that this relay is at work.
+    pub(super) fn reassure(&mut self, route: Route) {
+        self.answers.entry(route).or_default();
+    }
+
     pub(super) fn confirm(&mut self, route: Route, ticket: u64) {
         self.answers.entry(route).or_default().stored.push(ticket);
     }

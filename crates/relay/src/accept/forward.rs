@@ -196,7 +196,7 @@ impl Accepting<'_> {
         }
         for (to, grants) in split.0 {
             match to {
-                None => self.accept_chunk(net, sender, &upload, &grants)?,
+                None => self.accept_chunk(net, route, sender, &upload, &grants)?,
                 Some(relay) => self.forward(
                     net,
                     relay,

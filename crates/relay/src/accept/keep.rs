@@ -196,6 +196,7 @@ impl Accepting<'_> {
     pub(super) fn accept_chunk(
         &mut self,
         net: &mut Sockets,
+        route: Route,
         sender: DeviceId,
         upload: &pb::Upload,
         grants: &[GrantId],
@@ -222,6 +223,7 @@ impl Accepting<'_> {
         for co_custodian in co_custodians {
             if let Some(link) = self.peers.link_for_copies(net, co_custodian) {
                 link.ask(net, Request::Chunk(chunk.clone()));
+                self.accepts.transits.entry(co_custodian).or_default().note_sent(route, self.view.now);
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, WireE
 
 use super::Relay;
 use crate::fence::Sockets;
-use crate::links::Caller;
+use crate::links::{Caller, reply};
 use crate::work::steps_taken;
 
 impl Relay {
@@ -112,7 +112,10 @@ impl Relay {
             PeerRequest::Shown(shown) => self.take_shown(net, shown)?,
             PeerRequest::Forward(forward) => self.forwarded(net, caller, forward)?,
             PeerRequest::Copy(copy) => self.accept().take_copy(net, caller, copy)?,
-            PeerRequest::Chunk(chunk) => self.accept().take_chunk_copy(&chunk)?,
+            PeerRequest::Chunk(chunk) => {
+                self.accept().take_chunk_copy(&chunk)?;
+                reply(net, caller.link, PeerReply::ChunkTaken(true));
+            }
             PeerRequest::Receipts(copies) => self.deliver().take_receipt_copies(caller.relay, copies)?,
             PeerRequest::Summary(summary) => self.repair().take_summary(net, caller, summary)?,
             PeerRequest::Enough(_) => self.repair().cut_answers_short(net, caller.link),
@@ -164,6 +167,7 @@ impl Relay {
         match reply {
             PeerReply::Pong(pong) => self.peers.take_pong(self.now, peer, pong, &mut self.effects),
             PeerReply::Signal(signal) => self.accept().take_signal(peer, &signal)?,
+            PeerReply::ChunkTaken(_) => self.accept().chunk_arrived_at(peer),
             PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, forwarded),
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
