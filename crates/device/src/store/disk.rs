@@ -12,6 +12,8 @@ use crate::{Error, Result};
 /// What is never filled with bundles, so that the transactions that free space can still be written.
 pub(super) const MARGIN_BYTES: u64 = 256 << 10;
 const RESERVE_BYTES: u64 = 2 * MARGIN_BYTES;
+/// The unit of `st_blocks`.
+const BLOCK_BYTES: u64 = 512;
 pub(super) const OWNER_ONLY: u32 = 0o600;
 
 pub(super) struct Disk {
@@ -66,8 +68,23 @@ impl Disk {
         &self.store
     }
 
+    /// With the room that it holds beyond its end.
     pub(super) fn store_bytes(&self) -> io::Result<u64> {
-        Ok(self.store.metadata()?.len())
+        let file = self.store.metadata()?;
+        Ok(file.len().max(file.blocks() * BLOCK_BYTES))
+    }
+
+    /// Makes the store's file hold the room to grow to `bytes`. Its length stays, and SQLite's next cut ends the hold.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    pub(super) fn hold_room_to_grow(&self, bytes: u64) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).open(&self.store)?;
+        let length = file.metadata()?.len().min(bytes);
+        Ok(rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, length, bytes - length)?)
+    }
+
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    pub(super) fn hold_room_to_grow(&self, _bytes: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     /// Gives up the reserve if the disk is full.

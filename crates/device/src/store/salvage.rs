@@ -9,7 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rusqlite::backup::{Backup, StepResult};
-use rusqlite::{Connection, OpenFlags, OptionalExtension, Row};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, ToSql};
 
 use super::disk::{OWNER_ONLY, remove};
 use super::guard::checked;
@@ -24,6 +24,15 @@ struct Stored {
     value: Vec<u8>,
     guard: Option<Vec<u8>>,
     side_file: Option<i64>,
+}
+
+impl Stored {
+    fn whole_under(&self, key: &[u8]) -> Option<Self> {
+        let guard = self.guard.as_ref()?;
+        let value = checked(key, self.value.clone(), guard)?;
+        let side_file = self.side_file.filter(|_| spares::is_place(key, &value, guard));
+        Some(Self { key: key.to_vec(), value, guard: Some(guard.clone()), side_file })
+    }
 }
 
 /// Replaces every page of `store` in one transaction, so other processes can keep it open, and a crash changes nothing.
@@ -72,9 +81,10 @@ fn copy_rows(from: &Connection, to: &Connection) -> Result<()> {
         let Some(id) = lists.into_iter().flatten().flatten().min() else { return Ok(()) };
         last = id;
         if lists.into_iter().flatten().filter(|next| *next != Some(id)).count() < 2 {
-            let row = best_row(from, id, index.get(&id))?;
-            has_unguarded_rows |= row.guard.is_none();
-            insert(to, &row)?;
+            for row in best_rows(from, id, index.get(&id))? {
+                has_unguarded_rows |= row.guard.is_none();
+                insert(to, &row)?;
+            }
         }
     }
 }
@@ -96,36 +106,41 @@ fn next_id(from: &Connection, table: &str, last: i64) -> Result<Option<Option<i6
         .filter(|next| next.is_none_or(|id| last < id && id < i64::MAX)))
 }
 
-/// The value that its guard bears out, under whichever key does.
-fn best_row(from: &Connection, id: i64, indexed_key: Option<&Vec<u8>>) -> Result<Stored> {
+/// Each value that its guard bears out, under whichever key does. A damaged id leads to another record's, which then
+/// comes after this id's own.
+fn best_rows(from: &Connection, id: i64, indexed_key: Option<&Vec<u8>>) -> Result<Vec<Stored>> {
     let row = read(from, "SELECT key, value, guard, side_file FROM records WHERE rowid = ?", id)?;
     let spare = read(from, "SELECT key, value, guard, NULL FROM spares WHERE id = ?", id)?;
     let bare = read(from, "SELECT key, NULL, NULL, NULL FROM records WHERE rowid = ?", id)?;
     let bare_spare = read(from, "SELECT key, NULL, NULL, NULL FROM spares WHERE id = ?", id)?;
     let [own_key, spare_key] = [&bare, &bare_spare].map(|it| Some(&it.as_ref()?.key));
-    let keys = || [indexed_key, own_key, spare_key].into_iter().flatten();
-    for Stored { value, guard, side_file, .. } in row.iter().chain(&spare) {
-        for key in keys() {
-            if let Some(value) = guard.as_ref().and_then(|guard| checked(key, value.clone(), guard)) {
-                return Ok(Stored { key: key.clone(), value, guard: guard.clone(), side_file: *side_file });
-            }
-        }
+    let keys = Vec::from_iter([indexed_key, own_key, spare_key].into_iter().flatten());
+    let mut rows = Vec::from_iter(
+        row.iter().chain(&spare).filter_map(|copy| keys.iter().find_map(|key| copy.whole_under(key))),
+    );
+    // An earlier release's rows have no guard, and no spare.
+    if spare_key.is_none() || ![indexed_key, own_key].contains(&spare_key) {
+        rows.extend(row.filter(|it| it.guard.is_none()));
     }
-    let key = keys().next().ok_or_else(|| Error::damaged("a record has lost its key"))?.clone();
-    Ok(row.filter(|it| it.guard.is_none()).unwrap_or(Stored {
-        key,
-        guard: Some(Vec::new()),
-        ..Stored::default()
-    }))
+    let agreed_key = keys.iter().find(|key| keys.iter().filter(|other| other == key).count() > 1);
+    let key = agreed_key.copied().or(rows.first().map(|it| &it.key)).or(keys.first().copied());
+    let key = key.ok_or_else(|| Error::damaged("a record has lost its key"))?.clone();
+    rows.sort_by_key(|it| it.key != key);
+    if rows.first().is_none_or(|it| it.key != key) {
+        let by_key = "SELECT key, value, guard, side_file FROM records NOT INDEXED WHERE key = ?";
+        let strayed = read(from, by_key, &key)?.and_then(|it| it.whole_under(&key));
+        rows.insert(0, strayed.unwrap_or(Stored { key, guard: Some(Vec::new()), ..Stored::default() }));
+    }
+    Ok(rows)
 }
 
-fn read(from: &Connection, select: &str, id: i64) -> Result<Option<Stored>> {
+fn read(from: &Connection, select: &str, wanted: impl ToSql) -> Result<Option<Stored>> {
     let stored = |row: &Row| -> rusqlite::Result<Stored> {
         let column = |index| row.get_ref(index).map(|it| it.as_bytes().ok().map(<[u8]>::to_vec));
         let (key, value) = (column(0)?.unwrap_or_default(), column(1)?.unwrap_or_default());
         Ok(Stored { key, value, guard: column(2)?, side_file: row.get_ref(3)?.as_i64().ok() })
     };
-    let row = from.prepare_cached(select)?.query_row([id], stored).optional();
+    let row = from.prepare_cached(select)?.query_row([wanted], stored).optional();
     Ok(unless_damaged(row.map_err(Error::from))?.flatten())
 }
 

@@ -18,6 +18,11 @@ pub(super) fn is_spared(key: &[u8], value_bytes: usize) -> bool {
     value_bytes <= SPARED_PAYLOAD_BYTES_MAX || !is_payload(key)
 }
 
+/// Whether a whole value is a place in a side file. Only its guard is to say so, as none covers the file's number.
+pub(super) fn is_place(key: &[u8], value: &[u8], guard: &[u8]) -> bool {
+    has_parity(guard) && is_spared(key, value.len())
+}
+
 /// For after its row is written.
 pub(super) fn put(connection: &Connection, key: &[u8], value: &[u8], guard: &[u8]) -> Result<()> {
     let (value, guard) = (!has_parity(guard)).then_some((value, guard)).unzip();

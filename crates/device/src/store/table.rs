@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, Nonce, RandomizedNonceKey};
 use bytes::Bytes;
 use rusqlite::config::DbConfig;
+use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
@@ -32,6 +33,8 @@ const SHRINK_PAGES: std::ops::RangeInclusive<u64> = 8..=4_096;
 const REWRITE_BYTES_MAX: u64 = 64 << 20;
 /// With this much room, no estimate is close enough to matter.
 const AMPLE_BYTES: u64 = 1 << 30;
+/// The reserve has room for the file to grow by this much, and for the writes that empty it.
+const UNHELD_GROWTH_BYTES_MAX: u64 = MARGIN_BYTES / 4;
 /// A store that has taken this much since the last scrub is about to use its free pages again.
 const INFLOW_BYTES: u64 = 1 << 20;
 pub(crate) const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
@@ -66,7 +69,7 @@ pub(super) struct Table {
     room_left: u64,
     bytes_since_scrub: u64,
     owes_shrinking: bool,
-    /// Not before it has this release's format, nor again once that has failed.
+    /// Not before it has this release's format, nor once too much has proved to be lost.
     may_mend: bool,
     has_met_bad_page: Cell<bool>,
 }
@@ -149,26 +152,30 @@ impl Table {
     }
 
     fn mend(&mut self) -> Result<()> {
+        self.disk.check_files()?;
         let mut attempt = || {
-            self.disk.check_files()?;
-            // For the copy, and for the same again in the log.
-            if self.disk.free_bytes()? < 2 * self.total_bytes()? + MARGIN_BYTES {
-                return Err(Error::DiskFull);
-            }
+            self.check_room_to_mend()?;
             let (flags, vfs) = (OpenFlags::SQLITE_OPEN_READ_WRITE, postern_sys::erasing_vfs());
             let reader = Connection::open_with_flags_and_vfs(self.disk.store(), flags, vfs)?;
             salvage(&mut self.connection, &reader, &self.side_files.scratch_path()?, &schema())
         };
         let mended = attempt();
         tracing::warn!(failure = ?mended.as_ref().err(), "the device's store is damaged, and is written anew");
-        self.may_mend = matches!(mended, Ok(()) | Err(Error::Busy));
+        self.may_mend = !matches!(mended, Err(Error::Damaged(_)));
         mended.inspect(|()| _ = self.empty_log())
     }
 
-    /// Nobody is to take a record for lost, while the next `roll_back` may bring it back.
+    /// For the copy, and for the same again in the log.
+    fn check_room_to_mend(&self) -> Result<()> {
+        let is_enough = self.disk.free_bytes()? >= 2 * self.total_bytes()? + MARGIN_BYTES;
+        if is_enough { Ok(()) } else { Err(Error::DiskFull) }
+    }
+
+    /// Nobody is to take a record for lost, while a `roll_back` may bring it back, now or once there is room.
     fn watching<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         match work() {
             Err(error) if self.may_mend && is_malformed(&error) => {
+                self.check_room_to_mend()?;
                 self.has_met_bad_page.set(true);
                 Err(Error::mending())
             }
@@ -234,6 +241,24 @@ impl Table {
 
     fn total_bytes(&self) -> Result<u64> {
         Ok(self.number("PRAGMA page_count")? * PAGE_BYTES)
+    }
+
+    /// What the file has yet to take from the disk, before the log can be emptied.
+    fn growth_bytes(&self) -> Result<u64> {
+        Ok(self.total_bytes()?.saturating_sub(self.disk.store_bytes()?))
+    }
+
+    /// Another program could take that room, and then nothing could be deleted any more.
+    fn hold_room_to_grow(&self) -> Result<()> {
+        let growth = self.growth_bytes()?;
+        if growth > UNHELD_GROWTH_BYTES_MAX {
+            // An attempt that fails may keep all that it got.
+            if self.disk.free_bytes()? < growth + MARGIN_BYTES {
+                return Err(Error::DiskFull);
+            }
+            self.disk.hold_room_to_grow(self.total_bytes()?)?;
+        }
+        Ok(())
     }
 
     fn unused_bytes(&self) -> Result<u64> {
@@ -307,14 +332,19 @@ impl Table {
     /// For a row that starts with its value, its guard and its side file.
     fn value(&self, key: &[u8], row: &Row) -> Result<Bytes> {
         let value = match guarded_value(key, row) {
-            Ok(value) => decrypt(self.cipher.as_ref(), key, value)?,
+            Ok(value) => value,
             Err(error) => {
                 return decrypt(self.cipher.as_ref(), key, spares::get(&self.connection, key)?.ok_or(error)?);
             }
         };
-        match row.get_ref(2)?.as_i64_or_null().map_err(Error::damaged)? {
-            Some(number) => self.side_files.read(number, &value),
-            None => Ok(value),
+        let side_file = row.get_ref(2)?;
+        let is_place =
+            bytes(row, 1).map_or(side_file != ValueRef::Null, |guard| spares::is_place(key, &value, guard));
+        let value = decrypt(self.cipher.as_ref(), key, value)?;
+        if is_place {
+            self.side_files.read(side_file.as_i64().map_err(Error::damaged)?, &value)
+        } else {
+            Ok(value)
         }
     }
 }
@@ -445,9 +475,14 @@ impl Table {
 
     pub(super) fn commit(&mut self) -> Result<()> {
         self.side_files.sync()?;
+        let is_room_held = self.hold_room_to_grow().is_ok();
         self.run("COMMIT", [])?;
         // Nothing but a wipe takes the lock before it removes files.
         self.disk.check_files()?;
+        if !is_room_held {
+            // The file takes it now, where it cannot hold it.
+            self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").ok();
+        }
         // Before a new value takes over a page that was not zeroed.
         if self.is_tight && self.has_deleted && self.unused_bytes().is_ok_and(|bytes| bytes > 0) {
             self.scrub();
@@ -554,8 +589,7 @@ impl Table {
         if self.room_left >= AMPLE_BYTES {
             return Ok(self.room_left);
         }
-        let growth = self.total_bytes()?.saturating_sub(self.disk.store_bytes()?);
-        let free = self.disk.free_bytes()?.saturating_sub(MARGIN_BYTES + 2 * growth);
+        let free = self.disk.free_bytes()?.saturating_sub(MARGIN_BYTES + 2 * self.growth_bytes()?);
         let pages = free.min(free.midpoint(self.unused_bytes()?));
         self.room_left = pages - pages / 8;
         Ok(self.room_left)

@@ -437,3 +437,41 @@ fn a_damaged_store_with_another_key_is_not_touched() {
     assert_eq!(open(folder.path(), Some(&[2; 32])).err(), Some(Error::WrongKey));
     assert!(std::fs::read(folder.path().join("db")).unwrap() == file);
 }
+
+/// Where each row of a table's leaf starts.
+fn cells(file: &[u8]) -> Vec<usize> {
+    const TABLE_LEAF: u8 = 13;
+    let number = |at: usize| usize::from(u16::from_be_bytes([file[at], file[at + 1]]));
+    let leaves = (PAGE_BYTES..file.len()).step_by(PAGE_BYTES).filter(|page| file[*page] == TABLE_LEAF);
+    Vec::from_iter(
+        leaves.flat_map(|page| (0..number(page + 3)).map(move |it| page + number(page + 8 + 2 * it))),
+    )
+}
+
+#[test]
+fn a_flipped_bit_in_a_rows_header_costs_at_most_its_own_long_payload() {
+    let folder = tempfile::tempdir().unwrap();
+    let key = |number: u8| [&b"x"[..], &u64::from(number).to_be_bytes()].concat();
+    let value = |number: u8| vec![number; if number % 3 == 1 { 600 } else { 100 }];
+    let mut store = open(folder.path(), None).unwrap();
+    store.begin().unwrap();
+    (0..4).for_each(|number| store.put(&key(number), value(number)).unwrap());
+    store.commit().unwrap();
+    drop(store);
+    let file = std::fs::read(folder.path().join("db")).unwrap();
+    assert_eq!(cells(&file).len(), 10);
+    for (cell, bit) in cells(&file).into_iter().flat_map(|cell| (0..72).map(move |bit| (cell, bit))) {
+        let (copy, mut damaged) = (tempfile::tempdir().unwrap(), file.clone());
+        damaged[cell + bit / 8] ^= 1 << (bit % 8);
+        std::fs::write(copy.path().join("db"), damaged).unwrap();
+        let place = format!("bit {bit} of the row at {cell}");
+        let mut store = open(copy.path(), None).unwrap_or_else(|error| panic!("{place}: {error}"));
+        for number in 0..4 {
+            match store.get(&key(number)) {
+                Err(Error::Damaged(_)) if number == 1 && file[cell..][..40].ends_with(&[1; 10]) => {}
+                read => assert_eq!(read, Ok(Some(value(number).into())), "{place}"),
+            }
+        }
+        assert!(open(copy.path(), None).is_ok(), "{place}");
+    }
+}
