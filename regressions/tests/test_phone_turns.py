@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.command import need
 from harness.library import HOUR, events, load, seconds
 from harness.links import Paths
 
@@ -121,3 +122,17 @@ def test_outcomes_of_expired_bundles_come_on_a_budget(net, control, budget):
     # Each call has the answer for at least one of the 72 copies.
     assert sync_until_done(hq, budget, 100)
     assert not any(it.waits_for == "custodians" for it in hq.outbox())
+
+
+@bug("phone-68")
+@pytest.mark.parametrize("budget", [1, 3_000])
+def test_small_budgets_get_done_though_cancellations_have_no_answer(net, control, budget):
+    net.team("hq", "ana")
+    hq = load(net, "hq")
+    sent = [hq.send(["ana"], b"move at dawn", HOUR) for _ in range(10)]
+    need(hq.sync(seconds(20)).is_done(), "not accepted")
+    net.nodes.stop(next(iter(net.nodes.relays)))
+    for each in sent:
+        hq.cancel(each.id, seconds(0))
+    hq.go_offline()
+    assert sync_until_done(hq, None if control else budget, 25)

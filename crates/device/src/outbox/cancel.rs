@@ -18,6 +18,7 @@ use super::bundles::sent_bundle;
 use super::dating::latest_expiry;
 use super::orders::{take_no_joiners, takes_joiners};
 use super::overdue::{EXCHANGE_BYTES, answers, find_entry, is_open, question};
+use super::receipts::is_in_a_row;
 use super::repeats::{first_attempt_after, may_have_reached_earlier_phone};
 use super::unplaced::waiting_list;
 use crate::directory::Directory;
@@ -290,6 +291,8 @@ pub(crate) struct Canceller {
     due: Option<BootTime>,
     /// Since the last answer, or the last new request.
     rounds_in_vain: u32,
+    /// The copies that this budget and those just before it have asked about since the last answer.
+    asked_in_vain: BTreeSet<CopyId>,
 }
 
 impl Canceller {
@@ -301,8 +304,18 @@ impl Canceller {
         outbox: &mut Outbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
+        if self.seen.is_none() && uplink.has_budget() && outbox.has_cancellations {
+            let earlier =
+                tx.records.find(&records::cancelled_in_vain())?.filter(|(_, at)| is_in_a_row(tx, Some(*at)));
+            self.asked_in_vain = earlier.map(|(copies, _)| copies).unwrap_or_default();
+        }
         let has_news = self.seen.replace(outbox.cancel_requests) != Some(outbox.cancel_requests);
         let is_due = self.due.take_if(|at| *at <= tx.now).is_some();
+        if is_due && uplink.has_budget() && !self.asked.is_empty() {
+            self.asked_in_vain.extend(self.asked.values().map(|request| request.copy));
+            let at = tx.clock.counted(tx.now);
+            tx.records.put(&records::cancelled_in_vain(), &(self.asked_in_vain.clone(), at))?;
+        }
         if is_due && self.unasked.is_empty() {
             (self.asked, self.rounds_in_vain) = (BTreeMap::new(), self.rounds_in_vain + 1);
             self.look(tx, directory, outbox, uplink.has_budget())?;
@@ -314,6 +327,10 @@ impl Canceller {
         }
         // Half of a budget is left for the outbox, in case these get no answer. Any budget pays for one.
         let affordable = (uplink.budget_left() / 2).div_ceil(EXCHANGE_BYTES).max(has_news.into());
+        // No small budget pays for the rounds after which a short connection ends, so calls in a row share one.
+        if is_due && affordable == 0 && self.unasked.iter().all(|it| self.asked_in_vain.contains(&it.copy)) {
+            self.rounds_in_vain = self.rounds_in_vain.max(AWAITED_ROUNDS);
+        }
         self.unanswered = self.unasked.len().min(affordable.min(ASKED_AT_ONCE_MAX as u64) as usize);
         uplink.set_aside(self.unanswered as u64 * EXCHANGE_BYTES / 2);
         for request in self.unasked.drain(..self.unanswered) {
@@ -348,6 +365,7 @@ impl Canceller {
             let start = tx.entropy.below(requests.len() as u64);
             requests.rotate_left(start as usize);
         }
+        requests.sort_by_key(|request| self.asked_in_vain.contains(&request.copy));
         (self.unasked, self.is_any_waiting) = (requests.into(), is_any_waiting);
         Ok(())
     }
@@ -384,6 +402,9 @@ impl Canceller {
                     return Ok(());
                 }
                 (self.unanswered, self.rounds_in_vain) = (self.unanswered.saturating_sub(1), 0);
+                if !std::mem::take(&mut self.asked_in_vain).is_empty() {
+                    tx.records.delete(&records::cancelled_in_vain())?;
+                }
                 outbox.take_cancel_answer(tx, asked.remove(), answer)
             }
             _ => Ok(()),

@@ -1,6 +1,6 @@
 //! Where each kind of record is kept, and typed access to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::time::Duration;
 
@@ -176,6 +176,8 @@ tables! {
     next_watched = b"+": (GrantId, Option<Time>);
     /// The edges of that lap which have had only some of their receipts, each with the `seq` that those reach.
     watched_in_part = b">": BTreeMap<GrantId, u64>;
+    /// The copies whose cancellation budgets have asked for with no answer, and when the last did.
+    cancelled_in_vain = b"?": (BTreeSet<CopyId>, Time);
     /// By the number of the inbox that must be confirmed first, grant and run.
     held_receipts = b"7": HeldReceipt;
     /// By grant and bundle.
