@@ -67,6 +67,7 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     tx.records.delete(&records::inherited().id(&bundle.0))?;
     tx.records.delete(&records::cancel_refusals().id(&bundle.0))?;
     tx.records.delete(&records::left_bare().id(&bundle.0))?;
+    tx.records.delete(&records::left_behind().id(&bundle.0))?;
     tx.records.delete(&records::after_replacement().id(&bundle.0))?;
     tx.records.delete(&records::lapsed().id(&bundle.0))?;
     tx.records.delete(&records::deadlines().id(&bundle.0))?;
@@ -80,6 +81,10 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
 impl CopyId {
     pub(super) fn key(self) -> records::Key<Addressee> {
         records::addressees().id(&self.bundle.0).number(self.index)
+    }
+
+    pub(super) fn left_behind_key(self) -> records::Key<()> {
+        records::left_behind().id(&self.bundle.0).number(self.index)
     }
 
     pub(super) fn inherited_key(self) -> records::Key<()> {

@@ -116,6 +116,10 @@ impl Outbox {
         let mut question = question(tx, grant, recalled.map_or((0, 0), |it| (it.run, it.seq)), waiting.copy)?;
         // In every other case the expiry or the edge's end stops the bundle.
         question.take_back = state == State::NotMember && self.can_send_on(directory, grant);
+        if question.take_back {
+            // The block stands even if its answer is lost, so a return to the mission must not revive the copy.
+            tx.records.put(&waiting.copy.left_behind_key(), &())?;
+        }
         self.doubts.insert(waiting.copy, Doubt { grant, question, never_handed: None });
         self.endings.extend(recalled.map(|_| grant));
         self.unvouched.insert(grant);

@@ -205,10 +205,11 @@ impl Outbox {
         if bar.is_none() {
             note_earlier_phone(tx, directory, sent, (waiting.copy, &waiting.name))?;
         }
+        let is_left_behind = mission.is_some() && tx.records.find(&waiting.copy.left_behind_key())?.is_some();
         Ok(match bar {
             Some(state) => Decision::GiveUp(state),
             None if directory.lags() && has_left(tx, grant, mission)? => Decision::AwaitCheckpoint,
-            None if has_left(tx, grant, mission)? => {
+            None if is_left_behind || has_left(tx, grant, mission)? => {
                 Decision::Stop(if waiting.was_submitted { State::Unknown } else { State::NotMember })
             }
             None if directory.is_held(grant) => Decision::AwaitReopening,

@@ -136,6 +136,8 @@ tables! {
     cancel_refusals = b"R": Cancelled;
     /// By bundle and recipient: copies whose header has left alone, before such a request was answered.
     left_bare = b"&": ();
+    /// By bundle and recipient: an order's waiting copies that custodians may have blocked, since the recipient had left.
+    left_behind = b")": ();
     /// By mark, until the custodians keep that.
     giving_up = b"(": GivingUp;
     /// By grant and sequence number.
