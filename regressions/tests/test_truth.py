@@ -789,8 +789,8 @@ def take_over(net, until):
     return "--idempotency-key", "order-17", "--valid-until", utc(time.time() + until)
 
 
-def standby_cancels(net, keyed):
-    repeat = net.send("standby", "ana", "attack", *keyed).last["id"]
+def standby_cancels(net, keyed, is_accepted=True):
+    repeat = net.send("standby", "ana", "attack", *keyed, must=is_accepted).last["id"]
     return net.dev("standby", "cancel", repeat, "--timeout", "10s", must=False).last["state"]
 
 
@@ -820,7 +820,8 @@ def test_a_standby_does_not_hear_cancelled_of_an_order_that_a_replaced_phone_has
         net.replace_phone("ana", "ana2")
         time.sleep(4)
     net.recv("standby")
-    assert standby_cancels(net, keyed) != "cancelled"
+    # A repeat does not go to a phone that came after the first attempt.
+    assert standby_cancels(net, keyed, is_accepted=control) != "cancelled"
 
 
 ORDERS = """

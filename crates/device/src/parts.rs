@@ -226,12 +226,13 @@ impl Parts {
         let claims = tx.records.all(&records::claims())?;
         let cancellations = tx.records.between(&records::cancelling(), &records::cancelling(), 1)?;
         let giving_up = tx.records.all(&records::giving_up())?;
+        let attempts = tx.records.all(&records::attempts())?;
         let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
         let lost = tx.records.all(&records::lost_items())?;
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, waiting, &orders, outcomes);
-        outbox.load_questions(&claims, !cancellations.is_empty(), &giving_up);
+        outbox.load_questions(&claims, !cancellations.is_empty(), &giving_up, attempts);
         inbox.reload(are_all);
         inbox.load_lost(lost);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));

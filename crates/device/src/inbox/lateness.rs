@@ -2,14 +2,15 @@
 //!
 //! That takes a restored sender. Its backup may hold an order that the lost phone has since overruled, and nothing can
 //! put that order back in its place once the later one is delivered. To drop it would lose an accepted bundle. So it is
-//! delivered, and marked. A line holds its bundles in order, so only other branches count.
+//! delivered, and marked. A line holds its bundles in order, so only other branches count,
+//! but for a standby's repeat, which has the time of the first attempt.
 //!
 //! A name's earlier phone is such a branch too. Its mail comes behind its successor's if it was in quarantine, or out of reach.
 
 use postern_wire::{GrantId, Header, Time};
 
 use super::Inbox;
-use super::tally::leaves_line;
+use super::tally::{QUEUED_AT_ERROR, leaves_line};
 use crate::directory::Directory;
 use crate::records::{Lateness, Receiving};
 use crate::transaction::Transaction;
@@ -18,6 +19,16 @@ use crate::transaction::Transaction;
 impl Inbox {
     pub(super) fn is_late(&self, header: &Header) -> bool {
         header.queued_after < elsewhere(self.receiving.get(header.grant), header)
+    }
+
+    /// For a bundle that may be a repeat. One that was queued in its turn has a close time, or none well before the last.
+    pub(super) fn is_out_of_line(&self, header: &Header) -> bool {
+        header.queued_at().is_none()
+            && header.queued_after + QUEUED_AT_ERROR < self.receiving.get(header.grant).lateness.newest
+    }
+
+    pub(super) fn has_branched(&self, grant: GrantId) -> bool {
+        self.receiving.get(grant).lateness.elsewhere > Time(0)
     }
 
     pub(super) fn note_queueing(&mut self, header: &Header) {

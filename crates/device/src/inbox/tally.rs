@@ -13,7 +13,7 @@ use crate::records::{Receiving, Tally};
 use crate::transaction::Transaction;
 
 /// A sender that calls its time close is within 2 s, before rounding.
-const QUEUED_AT_ERROR: Duration = Duration::from_millis(2002);
+pub(super) const QUEUED_AT_ERROR: Duration = Duration::from_millis(2002);
 
 /// How many bundles a notice stands for.
 #[derive(Clone, Copy)]

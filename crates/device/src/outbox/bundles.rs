@@ -56,6 +56,7 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     if let Some(hash) = sent.idempotency {
         tx.records.delete(&records::idempotency().id(&hash.0))?;
         tx.records.delete(&records::intents().id(&bundle.0))?;
+        tx.records.delete(&records::repeated().id(&bundle.0))?;
         if let Some(hash) = tx.records.find(&records::order_keys().id(&bundle.0))? {
             tx.records.delete(&records::idempotency().id(&hash.0))?;
             tx.records.delete(&records::order_keys().id(&bundle.0))?;

@@ -35,7 +35,7 @@ const AWAITED_ROUNDS: u32 = 2;
 /// A mark, there and back.
 const EXCHANGE_BYTES: u64 = 64;
 
-type Mark = [u8; 16];
+pub(super) type Mark = [u8; 16];
 
 /// It tells relays neither the bundle nor the name. No name stands for an order's joiners.
 fn mark(tx: &Transaction, bundle: BundleId, name: &str) -> Mark {
@@ -140,7 +140,7 @@ impl GiveUps {
             .map(lasting)
             .chain(sought.map(|mark| (*mark, 0)))
             .chain(self.of_copies.iter().map(lasting));
-        all.map(|(mark, until)| pb::GiveUp { mark: mark.to_vec().into(), until, is_kept: false })
+        all.map(|(mark, until)| pb::GiveUp { mark: mark.to_vec().into(), until, ..Default::default() })
     }
 }
 
@@ -197,6 +197,7 @@ impl Outbox {
         let is_stored = |marks: &BTreeMap<Mark, Time>| marks.contains_key(&mark);
         let GiveUps { of_copies, of_cancellations, .. } = &self.give_ups;
         Ok(!is_stored(of_copies)
+            && !self.awaits_first_attempt(&sent)
             && !is_stored(of_cancellations)
             && !self.give_ups.may_reach_joiners(tx, copy.bundle))
     }
@@ -217,6 +218,7 @@ impl Outbox {
 
     /// A revoked device can ask nobody.
     pub(super) fn stop_giving_up(&mut self, tx: &mut Transaction) -> Result<()> {
+        self.end_all_attempts(tx)?;
         let stored = tx.records.all(&records::giving_up())?;
         stored.into_iter().try_for_each(|it| self.end_give_up(tx, it.mark, false))
     }
@@ -282,16 +284,27 @@ impl GiveUpAsker {
             self.rounds_in_vain = 0;
             return Ok(self.offer_again_at);
         }
-        let requests = outbox.give_ups.requests(&self.refused);
+        let count = match is_outdated {
+            true => usize::MAX,
+            false if uplink.is_over_budget() => return Ok(None),
+            false => {
+                (uplink.budget_left() / 2 / EXCHANGE_BYTES).clamp(2, GIVE_UPS_A_FRAME_MAX as u64) as usize
+            }
+        };
+        // Half each, so that neither kind waits for the other's backlog.
+        let attempts = outbox.attempt_requests(tx, count / 2)?;
+        let requests = attempts.into_iter().chain(outbox.give_ups.requests(&self.refused)).take(count);
         if is_outdated {
             let give_ups = requests.map(|it| pb::GiveUp { is_kept: it.until > 0, ..it }).collect();
             self.take_answer(tx, directory, outbox, &pb::GiveUps { give_ups })?;
             return Ok(self.has_requests(outbox).then_some(tx.now));
-        } else if uplink.is_over_budget() {
-            return Ok(None);
         }
-        let count = (uplink.budget_left() / 2 / EXCHANGE_BYTES).clamp(2, GIVE_UPS_A_FRAME_MAX as u64);
-        uplink.send(Kind::GiveUps(pb::GiveUps { give_ups: requests.take(count as usize).collect() }));
+        let give_ups = Vec::from_iter(requests);
+        if give_ups.is_empty() {
+            // Those attempts had expired.
+            return Ok(Some(tx.now));
+        }
+        uplink.send(Kind::GiveUps(pb::GiveUps { give_ups }));
         let wait = backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.rounds_in_vain);
         self.due = Some(tx.now + wait + 2 * uplink.link_handshake());
         Ok(self.due)
@@ -306,7 +319,10 @@ impl GiveUpAsker {
     ) -> Result<()> {
         (self.due, self.rounds_in_vain) = (None, 0);
         let mut sought = BTreeMap::new();
-        for pb::GiveUp { mark, until, is_kept } in &answer.give_ups {
+        outbox.take_first_attempts(tx, &answer.give_ups)?;
+        for pb::GiveUp { mark, until, is_kept, .. } in
+            answer.give_ups.iter().filter(|it| it.attempted_after == 0)
+        {
             let Ok(mark) = Mark::try_from(&mark[..]) else { continue };
             let is_cancellation =
                 outbox.give_ups.of_cancellations.get(&mark).is_some_and(|at| *at > tx.clock.passed(tx.now));
@@ -326,7 +342,7 @@ impl GiveUpAsker {
     }
 
     pub(crate) fn has_requests(&self, outbox: &Outbox) -> bool {
-        outbox.give_ups.requests(&self.refused).next().is_some()
+        !outbox.attempts.is_empty() || outbox.give_ups.requests(&self.refused).next().is_some()
     }
 
     /// Whether the last frame may yet be answered in time.

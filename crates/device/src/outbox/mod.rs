@@ -1,5 +1,6 @@
 //! Sending. A bundle is queued, gets a position on each edge, is submitted, accepted and at last settled.
 
+mod attempts;
 mod bundles;
 mod cancel;
 mod claims;
@@ -35,7 +36,7 @@ mod version1;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_wire::{GrantId, Time};
+use postern_wire::{BundleId, GrantId, Time};
 
 pub(crate) use bundles::{deliveries, sent};
 pub(crate) use cancel::Canceller;
@@ -94,6 +95,8 @@ pub(crate) struct Outbox {
     has_unconfirmed: Option<bool>,
     first_expiry: Option<Time>,
     give_ups: GiveUps,
+    /// By number: the bundles that may be repeats, for all that the custodians have said so far.
+    attempts: BTreeMap<u64, BundleId>,
 }
 
 impl Outbox {
@@ -118,7 +121,9 @@ impl Outbox {
         claims: &[Claim],
         has_cancellations: bool,
         giving_up: &[GivingUp],
+        attempts: Vec<(u64, BundleId)>,
     ) {
+        self.attempts = attempts.into_iter().collect();
         self.give_ups.reload(giving_up);
         self.has_cancellations = has_cancellations;
         self.unvouched.extend(claims.iter().filter(|claim| !claim.was_asked).map(|claim| claim.grant));

@@ -40,7 +40,7 @@ impl Outbox {
         if meant_for.is_some() {
             note_earlier_phone(tx, directory, sent, (copy, name))?;
         }
-        let is_next = !self.unplaced.contains(name) && !self.awaits_members(sent.number);
+        let is_next = !self.unplaced.contains(name) && !self.is_unready(sent);
         if let Some(grant) =
             meant_for.filter(|grant| is_next && tx.clock.can_date() && !directory.is_held(*grant))
             && self.place(tx, directory, sent, (copy, State::Queued), grant)?
@@ -57,6 +57,11 @@ impl Outbox {
             sent,
             Waiting { copy, name: name.into(), meant_for, known_dead, was_submitted: false, recalled: None },
         )
+    }
+
+    /// Whether nothing can be decided yet about any of its copies.
+    fn is_unready(&self, sent: &SentBundle) -> bool {
+        self.awaits_members(sent.number) || self.awaits_first_attempt(sent)
     }
 
     /// Places or gives up the copies that wait, if anything has happened that could decide one.
@@ -81,7 +86,7 @@ impl Outbox {
                 let is_first = !self.unplaced.contains(&name);
                 let is_own = self.unplaced.own.contains(&sent.number);
                 let has_expired = sent.expires_at <= passed;
-                if self.awaits_members(sent.number) && !has_expired && !directory.is_revoked() {
+                if self.is_unready(&sent) && !has_expired && !directory.is_revoked() {
                     self.unplaced.keep(name.clone());
                     self.unplaced.expect_expiry(sent.expires_at);
                     continue;

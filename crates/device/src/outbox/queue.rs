@@ -71,6 +71,7 @@ impl Outbox {
             let undated = (tx.clock.moment(tx.now), outgoing.valid_for);
             tx.records.put(&records::undated().id(&bundle.0), &undated)?;
         }
+        self.begin_attempt(tx, &sent)?;
         if let Some(mission) = mission {
             self.begin_order(tx, sent.summary(), mission)?;
         }

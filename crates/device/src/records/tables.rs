@@ -138,6 +138,10 @@ tables! {
     left_bare = b"&": ();
     /// By bundle and recipient: an order's waiting copies that custodians may have blocked, since the recipient had left.
     left_behind = b")": ();
+    /// By the bundle's number, with failover: keyed bundles, until the custodians have said when they were first queued.
+    attempts = b"-": (u64, BundleId);
+    /// By bundle: those that another copy of this device had queued first.
+    repeated = b",": ();
     /// By mark, until the custodians keep that.
     giving_up = b"(": GivingUp;
     /// By grant and sequence number.

@@ -1,4 +1,4 @@
-//! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up, and how and when its device is woken.
+//! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up or first sent when, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,8 @@ use crate::work::counted;
 pub(crate) const NOTES_A_FRAME: usize = 1_000;
 /// What a device has given up is kept like a bundle that is cancelled on this edge. So relays of release 0.3.0 pass it on.
 pub(crate) const NO_GRANT: GrantId = GrantId([0; 16]);
+/// So is the first attempt at a bundle that a standby may repeat, on this one.
+pub(crate) const ATTEMPTS: GrantId = GrantId([u8::MAX; 16]);
 const REWRITTEN_AT_ONCE: usize = 256;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -29,6 +31,10 @@ impl Subject {
     fn is_give_up(self) -> bool {
         matches!(self, Self::Cancelled(NO_GRANT, _))
     }
+
+    fn is_attempt(self) -> bool {
+        matches!(self, Self::Cancelled(ATTEMPTS, _))
+    }
 }
 
 /// A position among one mailbox's notes. The default is the first.
@@ -40,6 +46,7 @@ struct Note {
     wake_token: Box<str>,
     told_of: u64,
     is_cancellation: bool,
+    attempted_after: u64,
     /// `None` if the disk had no room.
     at: Option<Location>,
 }
@@ -49,6 +56,8 @@ struct Mailbox {
     notes: BTreeMap<Subject, Note>,
     /// How many of them are on [`NO_GRANT`].
     give_ups: usize,
+    /// And on [`ATTEMPTS`].
+    attempts: usize,
 }
 
 #[derive(Default)]
@@ -69,7 +78,16 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
     Ok((DeviceId::parse(&note.device)?, subject))
 }
 
+/// Decides between notes that last as long. The earlier attempt wins, but a relay of release 0.3.0 passes on no time.
+fn weight(is_cancellation: bool, attempted_after: u64) -> (bool, u64) {
+    (is_cancellation, attempted_after.wrapping_neg())
+}
+
 impl Note {
+    fn weight(&self) -> (bool, u64) {
+        weight(self.is_cancellation, self.attempted_after)
+    }
+
     fn to_wire(&self, device: DeviceId, partition: Partition, subject: Subject) -> pb::Note {
         let (grant, bundle) = match subject {
             Subject::WakeToken | Subject::WakeCall | Subject::WakePause => Default::default(),
@@ -85,6 +103,7 @@ impl Note {
             wake_token,
             told_of: self.told_of,
             is_cancellation: self.is_cancellation,
+            attempted_after: self.attempted_after,
             is_pause: subject == Subject::WakePause,
         }
     }
@@ -99,8 +118,8 @@ impl Notes {
     pub(super) fn keep(&mut self, store: &mut Store, new: &pb::Note) -> Result<bool, WireError> {
         let (device, subject) = parse(new)?;
         let known =
-            self.get(device, subject).map(|known| (known.until.0, known.at.is_some(), known.is_cancellation));
-        if known.is_none() && matches!(subject, Subject::Cancelled(..)) {
+            self.get(device, subject).map(|known| (known.until.0, known.at.is_some(), known.weight()));
+        if known.is_none() && matches!(subject, Subject::Cancelled(..)) && !subject.is_attempt() {
             self.newly_fenced.insert(device);
         }
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
@@ -109,7 +128,7 @@ impl Notes {
             Room::Busy => matches!(subject, Subject::Cancelled(..)),
             Room::Full => false,
         };
-        if known < Some((new.until, has_room, new.is_cancellation)) {
+        if known < Some((new.until, has_room, weight(new.is_cancellation, new.attempted_after))) {
             let at = has_room.then(|| record::append_note(store, &new.encode_to_vec()));
             self.insert(store, new, at)?;
         }
@@ -128,7 +147,8 @@ impl Notes {
     ) -> Result<(), WireError> {
         let (device, subject) = parse(found)?;
         if self.get(device, subject).is_some_and(|known| {
-            (known.until.0, known.is_cancellation) >= (found.until, found.is_cancellation)
+            (known.until.0, known.weight())
+                >= (found.until, weight(found.is_cancellation, found.attempted_after))
         }) {
             store.free(at);
             return Ok(());
@@ -138,17 +158,19 @@ impl Notes {
 
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
-        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0 };
+        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0, attempts: 0 };
         let note = Note {
             until: Time(new.until),
             wake_token: new.wake_token[..].into(),
             told_of: new.told_of,
             is_cancellation: new.is_cancellation,
+            attempted_after: new.attempted_after,
             at,
         };
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
         let old = mailbox.notes.insert(subject, note);
         mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
+        mailbox.attempts += usize::from(old.is_none() && subject.is_attempt());
         old.iter().for_each(|old| old.free(store));
         Ok(())
     }
@@ -170,8 +192,9 @@ impl Notes {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)
     }
 
+    /// Without its attempts, of which a server makes many, and none concerns its mail.
     pub(crate) fn count(&self, device: DeviceId) -> usize {
-        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len())
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len() - mailbox.attempts)
     }
 
     pub(crate) fn count_cancelled(&self, device: DeviceId, grant: GrantId) -> usize {
@@ -186,6 +209,16 @@ impl Notes {
     /// How long the device's mark lasts.
     pub(crate) fn give_up(&self, device: DeviceId, mark: BundleId) -> Option<Time> {
         self.get(device, Subject::Cancelled(NO_GRANT, mark)).map(|note| note.until)
+    }
+
+    pub(crate) fn count_attempts(&self, device: DeviceId) -> usize {
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.attempts)
+    }
+
+    /// After when the bundle with this mark was first queued.
+    pub(crate) fn first_attempt(&self, device: DeviceId, mark: BundleId) -> Option<u64> {
+        let note = self.get(device, Subject::Cancelled(ATTEMPTS, mark))?;
+        Some(note.attempted_after).filter(|time| *time > 0)
     }
 
     /// The token, which is empty once it is taken back, and how long it lasts.
@@ -210,7 +243,10 @@ impl Notes {
     /// A device waits for this, so it leaves out what has no bearing on releases.
     pub(crate) fn cancellations_for(&self, device: DeviceId) -> Vec<pb::Note> {
         let all = self.mailboxes.get(&device).into_iter().flat_map(|mailbox| mailbox.to_wire(device));
-        all.filter(|note| !note.grant.is_empty() && note.grant != NO_GRANT.0[..]).collect()
+        all.filter(|note| {
+            !note.grant.is_empty() && note.grant != NO_GRANT.0[..] && note.grant != ATTEMPTS.0[..]
+        })
+        .collect()
     }
 
     pub(crate) fn of_partition(&self, partition: Partition) -> Vec<pb::Note> {
@@ -260,9 +296,10 @@ impl Notes {
     }
 
     fn drop_if(&mut self, store: &mut Store, doomed: impl Fn(Partition, &Note) -> bool) {
-        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups }| {
+        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups, attempts }| {
             for (subject, note) in notes.extract_if(.., |_, note| doomed(*partition, note)) {
                 *give_ups -= usize::from(subject.is_give_up());
+                *attempts -= usize::from(subject.is_attempt());
                 note.free(store);
             }
             !notes.is_empty()

@@ -1,4 +1,5 @@
 //! Keeps the marks of what a device has given up, and tells a backup of it whether one is kept.
+//! In the same way it keeps when a bundle was first queued, and tells a standby that repeats it.
 //!
 //! The custodian that is asked polls the others, and answers once two have spoken. So a mark that was kept is on two
 //! zones' disks, and whoever seeks it hears one of those, which must be whole. While the third custodian is away
@@ -8,12 +9,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::limits::{GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX};
+use postern_wire::limits::{FIRST_ATTEMPTS_MAX, GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX};
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, BundleId, DeviceId, LinkId, Pace, Partition, RelayId, Time, pb};
 
 use super::Recording;
-use crate::custody::NO_GRANT;
+use crate::custody::{ATTEMPTS, NO_GRANT};
 use crate::effect::Effect;
 use crate::fence::Sockets;
 use crate::layout::ZONES_NEEDED;
@@ -34,6 +35,7 @@ struct Poll {
     partition: Partition,
     epoch: u64,
     began: BootTime,
+    asked: Vec<pb::GiveUp>,
     votes_needed: usize,
     votes: BTreeMap<RelayId, Vec<pb::GiveUp>>,
 }
@@ -69,9 +71,10 @@ impl Recording<'_> {
         let votes_needed = if has_new_peer == Some(false) { 1 } else { ZONES_NEEDED };
         let (epoch, votes) = (view.layout.version(partition), BTreeMap::new());
         polls.count += 1;
-        polls
-            .open
-            .insert(polls.count, Poll { session, partition, epoch, began: view.now, votes_needed, votes });
+        polls.open.insert(
+            polls.count,
+            Poll { session, partition, epoch, began: view.now, asked: give_ups.clone(), votes_needed, votes },
+        );
         let asked = pb::PeerGiveUps { request: polls.count, device: device.to_bytes(), epoch, give_ups };
         // Its own first: a peer that answers and then loses its disk gets the marks back from here.
         self.take_give_ups(None, asked.clone())?;
@@ -87,7 +90,7 @@ impl Recording<'_> {
     pub(crate) fn take_give_ups(&mut self, asker: Option<Caller>, mut asked: pb::PeerGiveUps) -> Option<()> {
         let (view, device) = (self.view, DeviceId::parse(&asked.device).ok()?);
         let partition = self.custody.directory().card(device)?.partition;
-        let only_keeps = asked.give_ups.iter().all(|it| it.until > 0);
+        let only_keeps = asked.give_ups.iter().all(|it| it.until > 0 && it.attempted_after == 0);
         let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
         let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(it, view.now));
         let mut can_vote = (coverage.whole || only_keeps || coverage.seems_intact() && is_third_away)
@@ -98,6 +101,11 @@ impl Recording<'_> {
         let latest = view.gate.time(view.now)?.late + 2 * VALIDITY_MAX;
         let mut room = GIVE_UPS_MAX.saturating_sub(self.custody.notes().count_give_ups(device));
         for give_up in &mut asked.give_ups {
+            if give_up.attempted_after > 0 {
+                give_up.until = give_up.until.min(latest.0);
+                can_vote &= self.keep_attempt(device, partition, give_up)?;
+                continue;
+            }
             let known = self.custody.notes().give_up(device, BundleId::parse(&give_up.mark).ok()?);
             give_up.is_kept = known.is_some() || give_up.until > 0 && room > 0;
             if give_up.is_kept && give_up.until > 0 {
@@ -119,18 +127,45 @@ impl Recording<'_> {
         Some(())
     }
 
+    /// Turns the request into this relay's vote. Returns whether it may be cast: what it calls kept is on its way to the disk.
+    fn keep_attempt(
+        &mut self,
+        device: DeviceId,
+        partition: Partition,
+        attempt: &mut pb::GiveUp,
+    ) -> Option<bool> {
+        let notes = self.custody.notes();
+        let first = notes.first_attempt(device, BundleId::parse(&attempt.mark).ok()?);
+        attempt.is_kept = first.is_some() || notes.count_attempts(device) < FIRST_ATTEMPTS_MAX;
+        attempt.attempted_after = first.unwrap_or(attempt.attempted_after);
+        let note = pb::Note {
+            device: device.to_bytes(),
+            partition,
+            until: attempt.until,
+            grant: ATTEMPTS.to_bytes(),
+            bundle: attempt.mark.clone(),
+            attempted_after: attempt.attempted_after,
+            ..Default::default()
+        };
+        Some(!attempt.is_kept || self.custody.keep_note(&note).ok()?)
+    }
+
     pub(crate) fn take_vote(&mut self, custodian: RelayId, vote: pb::PeerGiveUps) -> Option<()> {
         let open = &mut self.evidence.polls.open;
         let poll = open.get_mut(&vote.request)?;
-        poll.votes.insert(custodian, vote.give_ups.clone());
+        poll.votes.insert(custodian, vote.give_ups);
         if poll.votes.len() < poll.votes_needed || poll.epoch != self.view.layout.version(poll.partition) {
             return None;
         }
-        let Poll { session, votes, .. } = open.remove(&vote.request)?;
-        let mut answer = vote.give_ups;
+        let Poll { session, asked, votes, .. } = open.remove(&vote.request)?;
+        let mut answer = asked;
         for (index, give_up) in answer.iter_mut().enumerate() {
             let keepers = votes.values().filter(|vote| vote.get(index).is_some_and(|it| it.is_kept)).count();
             give_up.is_kept = if give_up.until > 0 { keepers == votes.len() } else { keepers > 0 };
+            // A custodian that had missed the first attempt has taken this one for it.
+            let attempts = votes.values().filter_map(|vote| Some(vote.get(index)?.attempted_after));
+            let other = attempts.filter(|time| *time > 0 && *time != give_up.attempted_after).min();
+            give_up.attempted_after = other.unwrap_or(give_up.attempted_after);
         }
         self.effects.push_back(Effect::GiveUpsAnswered(session, answer));
         Some(())

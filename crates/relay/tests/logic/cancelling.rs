@@ -412,7 +412,8 @@ fn two_custodians_answer_for_one_that_is_written_off_once_it_has_no_lease() {
 /// Whether each is kept, if there is an answer. `until` 0 only asks.
 fn give_up(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, until: u64) -> Option<Vec<bool>> {
     let sender = rig.connect(relay, SENDER);
-    let give_up = |mark: u128| pb::GiveUp { mark: mark.to_be_bytes().to_vec().into(), until, is_kept: false };
+    let give_up =
+        |mark: u128| pb::GiveUp { mark: mark.to_be_bytes().to_vec().into(), until, ..Default::default() };
     rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(give_up).collect() }));
     rig.run(600);
     rig.told(sender).iter().find_map(|frame| match frame {
@@ -471,4 +472,47 @@ fn a_cancelled_bundle_is_taken_back_from_a_socket_that_still_holds_it() {
         assert_eq!(cancel(&mut rig, SENDER, &order), Some(false));
         assert_eq!(rig.is_connected(recipient), steps_on_the_way == 1);
     }
+}
+
+/// What the custodians answer to an attempt at each mark.
+fn attempt(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, attempted_after: u64) -> Vec<u64> {
+    let (sender, until) = (rig.connect(relay, SENDER), rig.start.0 + 3_600_000);
+    let attempt = |mark: u128| pb::GiveUp {
+        mark: mark.to_be_bytes().to_vec().into(),
+        until,
+        attempted_after,
+        is_kept: false,
+    };
+    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(attempt).collect() }));
+    rig.run(600);
+    let times = |frame: &ToDevice| match frame {
+        ToDevice::GiveUps(answer) => answer.give_ups.iter().map(|it| it.attempted_after).collect(),
+        _ => Vec::new(),
+    };
+    rig.told(sender).iter().flat_map(times).collect()
+}
+
+#[test]
+fn a_custodian_that_missed_the_first_attempt_tells_of_it_all_the_same() {
+    for repeated_after in [400, 600] {
+        let mut rig = Rig::new();
+        rig.apart = vec![(0, 2), (1, 2)];
+        assert_eq!(attempt(&mut rig, 0, 1..2, 500), [500]);
+        rig.apart.clear();
+        restart(&mut rig, 0);
+        restart(&mut rig, 1);
+        assert_eq!(attempt(&mut rig, 2, 1..3, repeated_after), [500, repeated_after]);
+    }
+}
+
+#[test]
+fn first_attempts_are_limited_and_leave_room_for_what_is_given_up() {
+    let mut rig = Rig::new();
+    let (until, limit) = (rig.start.0 + 3_600_000, postern_wire::limits::FIRST_ATTEMPTS_MAX as u128);
+    for first in (0..=limit).step_by(50) {
+        assert_eq!(attempt(&mut rig, 0, first..first + 50, 500), [500; 50]);
+    }
+    assert_eq!(attempt(&mut rig, 0, limit - 1..limit + 1, 600), [500, 600]);
+    assert_eq!(give_up(&mut rig, 0, 1..2, 0), Some(vec![false]));
+    assert_eq!(give_up(&mut rig, 0, 1..2, until), Some(vec![true]));
 }

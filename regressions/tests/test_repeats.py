@@ -1,0 +1,138 @@
+"""A standby repeats a keyed order, as in step 4 of a takeover. A control repeats it on the primary."""
+
+import time
+
+import pytest
+
+from harness.command import need, utc
+from harness.library import load, seconds
+
+bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+
+
+def make_standby(net):
+    """Returns what gives the flags for a key."""
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    net.copy("hq", "standby")
+    until = utc(time.time() + 3600)
+    return lambda key: ("--idempotency-key", key, "--valid-until", until)
+
+
+def take_over(net, control):
+    time.sleep(4)
+    server = "hq" if control else "standby"
+    net.recv(server)
+    return server
+
+
+def regrant(net):
+    net.op("grant", "add", "hq", "ana", "--regrant")
+
+
+def in_time(got):
+    return [text for text, it in zip(got.texts, got.bundles, strict=True) if not it.get("late")]
+
+
+@bug("truth-68")
+@pytest.mark.parametrize("overruled_by", ["primary", "standby"])
+def test_a_standbys_repeat_is_not_a_joiners_last_word(net, control, overruled_by):
+    net.team("hq", "ana")
+    key = make_standby(net)
+    net.order("hq", "ridge", "blow the bridge", *key("17"))
+    net.add("ben")
+    time.sleep(2)
+    if overruled_by == "primary":
+        net.order("hq", "ridge", "do NOT blow the bridge", *key("18"))
+    server = take_over(net, control)
+    if overruled_by == "standby":
+        net.order(server, "ridge", "do NOT blow the bridge", *key("18"))
+    net.order(server, "ridge", "blow the bridge", *key("17"))
+    net.order(server, "ridge", "do NOT blow the bridge", *key("18"))
+    assert in_time(net.recv("ben"))[-1] == "do NOT blow the bridge"
+    assert in_time(net.recv("ana")) == ["blow the bridge", "do NOT blow the bridge"]
+
+
+@bug("truth-68")
+@pytest.mark.parametrize(
+    ("to", "then"),
+    [("ridge", "joiner"), ("ridge", "new_phone"), ("ridge", "regrant"), ("ana", "new_phone"), ("ana", "regrant")],
+)
+def test_a_standbys_repeat_does_not_deliver_what_was_cancelled(net, control, to, then):
+    net.team("hq", "ana")
+    key, send = make_standby(net), net.order if to == "ridge" else net.send
+    order = send("hq", to, "blow the bridge", *key("17")).last["id"]
+    need(net.dev("hq", "cancel", order).last["state"] == "cancelled", "not cancelled")
+    if then == "joiner":
+        net.add("ben")
+    elif then == "new_phone":
+        net.replace_phone("ana", "ben", "--broken")
+    else:
+        net.op("revoke", "--edge", "hq:ana", "--yes")
+        regrant(net)
+    server = take_over(net, control)
+    send(server, to, "blow the bridge", *key("17"), must=False)
+    # A new order goes at once, though it expires with the old one.
+    send(server, to, "hold the bridge", *key("18"))
+    got = net.recv("ana" if then == "regrant" else "ben")
+    assert got.texts == in_time(got) == ["hold the bridge"]
+
+
+@bug("truth-68")
+@pytest.mark.parametrize("primary_hears", [True, False])
+def test_a_standbys_repeat_does_not_revive_what_was_withheld(net, control, primary_hears):
+    net.pair("hq", "ana")
+    key = make_standby(net)
+    order = net.send("hq", "ana", "blow the bridge", *key("17")).last["id"]
+    net.op("revoke", "--edge", "hq:ana", "--yes")
+    if primary_hears:
+        net.outcomes("hq", order)
+    regrant(net)
+    server = take_over(net, control)
+    net.send(server, "ana", "blow the bridge", *key("17"), must=False)
+    net.send(server, "ana", "hold the bridge", *key("18"))
+    assert net.recv("ana").texts == ["hold the bridge"]
+
+
+@bug("truth-67")
+def test_a_cancelled_order_that_a_standby_repeats_is_counted_once(net, control):
+    net.pair("hq", "ana")
+    key = make_standby(net)
+    order = net.send("hq", "ana", "blow the bridge", *key("17")).last["id"]
+    net.dev("hq", "cancel", order)
+    server = take_over(net, control)
+    net.send(server, "ana", "this is the standby")
+    net.send(server, "ana", "blow the bridge", *key("17"), must=False)
+    notices = [it for it in net.recv("ana").of("skipped") if it["reason"] == "cancelled"]
+    assert sum(it["count"] for it in notices) == 1, notices
+
+
+@open_bug("truth-71")
+def test_a_standbys_cancellation_covers_a_member_who_is_away(net, control):
+    net.team("hq", "ana", "ben")
+    key = make_standby(net)
+    net.order("hq", "ridge", "blow the bridge", *key("17"))
+    net.op("mission", "leave", "ridge", "ben", "--yes")
+    server = take_over(net, control)
+    order = net.order(server, "ridge", "blow the bridge", *key("17"), must=False).last["id"]
+    net.dev(server, "cancel", order)
+    net.op("mission", "join", "ridge", "ben")
+    time.sleep(2)
+    assert not net.recv("ben").texts
+
+
+@open_bug("truth-72")
+def test_a_busy_servers_standby_does_not_revive_what_was_withheld(net, control):
+    net.pair("hq", "ana")
+    key = make_standby(net)
+    hq = load(net, "hq")
+    hq.sync(seconds(20))
+    for number in range(3_000 if control else 4_000):
+        hq.send_until(["ana"], b"stand by", hq.time() + 3_600_000, f"routine-{number}")
+    hq.sync(seconds(120))
+    hq.close()
+    net.send("hq", "ana", "blow the bridge", *key("17"))
+    net.op("revoke", "--edge", "hq:ana", "--yes")
+    regrant(net)
+    net.send(take_over(net, False), "ana", "blow the bridge", *key("17"), must=False)
+    assert not net.recv("ana").texts
