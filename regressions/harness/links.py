@@ -92,18 +92,25 @@ class Paths(dict[str, Proxy]):
         return sum(proxy.bytes for proxy in self.values())
 
 
+def route(net: Deployment, relay: str, targets: list[str]) -> list[Proxy]:
+    """Restarts the relay with a proxy on its path to each of those nodes."""
+    paths = {net.nodes[name].address: Proxy(net.nodes[name].address) for name in targets}
+    with net.nodes[relay].settings.open("a") as settings:
+        settings.write("\n[routes]\n" + "".join(f'"{to}" = "{via.address}"\n' for to, via in paths.items()))
+    net.nodes.restart(relay)
+    time.sleep(1)
+    net.settle()
+    return list(paths.values())
+
+
 def route_to_authority(net: Deployment, *relays: str) -> list[Proxy]:
-    """Restarts those relays with a proxy on each path to the authority."""
-    made: list[Proxy] = []
-    for relay in relays:
-        paths = {net.nodes[name].address: Proxy(net.nodes[name].address) for name in net.nodes.authorities}
-        with net.nodes[relay].settings.open("a") as settings:
-            settings.write("\n[routes]\n" + "".join(f'"{to}" = "{via.address}"\n' for to, via in paths.items()))
-        net.nodes.restart(relay)
-        time.sleep(1)
-        net.settle()
-        made += paths.values()
-    return made
+    return [path for relay in relays for path in route(net, relay, list(net.nodes.authorities))]
+
+
+def isolate(net: Deployment, relay: str) -> list[Proxy]:
+    """The paths whose cut leaves the relay to its phones."""
+    inward = [path for peer in net.nodes.relays if peer != relay for path in route(net, peer, [relay])]
+    return inward + route(net, relay, [name for name in net.nodes if name != relay])
 
 
 def wake_calls(

@@ -609,6 +609,7 @@ impl Link {
     pub(super) fn trouble(&self, parts: &Parts) -> Option<Reason> {
         let lacks_checkpoint = self.is_stale()
             && (parts.outbox.needs_checkpoint()
+                || parts.outbox.is_cancelling()
                 || self.submitter.awaits_lease()
                 || self.has_to_confirm == Some(true));
         match self.delay() {

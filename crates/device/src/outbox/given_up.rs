@@ -187,8 +187,12 @@ impl Outbox {
         copy: CopyId,
     ) -> Result<bool> {
         let Some(Addressee { name, .. }) = tx.records.find(&copy.key())? else { return Ok(true) };
+        // An order's own mark keeps a backup from every member too.
+        let has_orders_mark = self.give_ups.may_reach_joiners(tx, copy.bundle)
+            || self.give_ups.kept.contains(&mark(tx, copy.bundle, ""));
         let (sent, mark) = (sent_bundle(tx, copy.bundle)?, mark(tx, copy.bundle, &name));
-        if !self.give_ups.kept.contains(&mark)
+        if !has_orders_mark
+            && !self.give_ups.kept.contains(&mark)
             && !self.give_ups.of_copies.contains_key(&mark)
             && let Some(expires_by) = self.mark_needed_until(tx, directory, &sent, &name)?
         {
