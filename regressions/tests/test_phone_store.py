@@ -9,7 +9,7 @@ import pytest
 from postern import Device, Outgoing, PosternError
 
 from harness.command import need
-from harness.library import HOUR, events, load, seconds
+from harness.library import HOUR, bundles, events, load, seconds
 
 bug = pytest.mark.bug
 
@@ -153,3 +153,19 @@ def test_a_full_phone_still_empties_its_inbox(net, control, mib):
     (home / "photos").unlink()
     print("with room again:", len(net.recv("ana").bundles), "bundles")
     assert not heard.code and not heard.bundles and not left
+
+
+@bug("phone-74")
+def test_a_disk_without_room_to_send_2_mib_still_takes_many_bundles_a_sync(net, control):
+    net.mount(net.home("ana"), 16 if control else 5)
+    net.team("hq", "ana")
+    hq, ana, left = load(net, "hq"), load(net, "ana"), 600
+    hq.send_all([Outgoing(to=["ana"], payload=os.urandom(200), valid_for=HOUR)] * left)
+    need(hq.sync(seconds(20)).is_done(), "not accepted")
+    for _ in range(12):
+        ana.sync(seconds(20))
+        if items := bundles(ana):
+            ana.confirm(items[-1].number)
+            left -= len(items)
+        print(len(items))
+    assert left == 0

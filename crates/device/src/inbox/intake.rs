@@ -33,6 +33,8 @@ pub(crate) struct Intake {
     promised: Option<BTreeMap<GrantId, u64>>,
     /// What is left of the room that was measured at that time.
     measured: Option<(BootTime, u64)>,
+    /// What is kept for sending, on a disk that lacks [`SENDING_BYTES`] even with the inbox empty.
+    lesser_sending_bytes: Option<u64>,
     paused: bool,
     has_admitted: bool,
 }
@@ -64,7 +66,7 @@ impl Intake {
             return Ok(false);
         }
         let bytes = Downloads::room_needed(tx, &header)?;
-        if self.take_room(tx, bytes, SENDING_BYTES)? {
+        if self.take_room(tx, bytes, 0)? {
             if chunk_count(body_bytes) > 1 {
                 self.coming.insert(grant, chunk_count(body_bytes));
                 self.promised(tx)?.insert(grant, bytes);
@@ -131,7 +133,7 @@ impl Intake {
             let has_expired = header.body_bytes > 0 && tx.clock.has_expired(tx.now, header.expires_at);
             let bytes = Downloads::room_needed(tx, &header)?;
             // Each rewind wastes what is on the way, so it waits for room for more than one.
-            if has_expired || directory.edge(grant).revoked || self.take_room(tx, bytes, 4 * SENDING_BYTES)? {
+            if has_expired || directory.edge(grant).revoked || self.take_room(tx, bytes, 3 * SENDING_BYTES)? {
                 uplink.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));
             } else {
                 self.refuse(tx, inbox, header)?;
@@ -179,7 +181,8 @@ impl Intake {
         Ok(self.promised.insert(promised))
     }
 
-    fn take_room(&mut self, tx: &mut Transaction, body_bytes: u64, spare: u64) -> Result<bool> {
+    /// Unless the inbox is empty, `extra` must be left beside the room for sending.
+    fn take_room(&mut self, tx: &mut Transaction, body_bytes: u64, extra: u64) -> Result<bool> {
         let bytes = body_bytes + if tx.settings.failover { 2 * RECORDS_BYTES } else { RECORDS_BYTES };
         // A short bundle does not wait for a long one that may not be coming.
         let (is_short, coming) = (body_bytes <= CHUNK_BYTES as u64, std::mem::take(&mut self.coming));
@@ -187,9 +190,16 @@ impl Intake {
         let needed = bytes + promised.map(|(_, bytes)| bytes).sum::<u64>();
         self.coming = coming;
         let room = match self.measured.take() {
-            Some((at, room)) if at == tx.now && room >= needed + spare => room,
+            Some((at, room)) if at == tx.now && room >= needed + extra + SENDING_BYTES => room,
             _ => tx.records.0.room()?,
         };
+        if room >= SENDING_BYTES {
+            self.lesser_sending_bytes = None;
+        } else if is_inbox_empty(tx)? {
+            // Otherwise each call would bring one bundle.
+            self.lesser_sending_bytes = Some(room - room / 8);
+        }
+        let spare = extra + self.lesser_sending_bytes.unwrap_or(SENDING_BYTES);
         let fits = room >= needed + spare || room >= needed && is_inbox_empty(tx)?;
         self.measured = fits.then(|| (tx.now, room - bytes));
         Ok(fits)
