@@ -1,12 +1,15 @@
-"""Cancellations that stand still."""
+"""Cancellations, and the marks that keep a backup from undoing them."""
 
+import sys
 import time
 
 import pytest
 
 from harness.command import need, wait_for
+from harness.deployment import ZONES
 from harness.links import isolate
 from harness.machines import Machines
+from harness.radio import Radio
 
 bug = pytest.mark.bug
 
@@ -57,3 +60,36 @@ def test_a_few_cancelled_orders_leave_room_for_marks(net, control):
     later = net.order("hq", "ridge", "y").last["id"]
     assert net.dev("hq", "cancel", later, must=False).last["state"] == "cancelled"
     assert net.send("hq", "nobody", "x", must=False).last["state"] == "no_grant"
+
+
+WRITE_DURING_A_DOWNLOAD = """
+import sys, time, postern
+from datetime import timedelta
+device = postern.Device.load(sys.argv[1])
+device.follow()
+began, sent, relays, has_come = time.time(), 0, set(), False
+while not has_come and time.time() - began < 105:
+    if time.time() - began > 3 + 6 * sent:
+        device.send([sys.argv[2]], b"report", timedelta(hours=1))
+        sent += 1
+    relays |= {device.status().relay} - {None}
+    has_come = any(event.is_bundle() for event in device.next_events(timedelta(seconds=0.2)))
+print(has_come, len(relays))
+device.close()
+"""
+
+
+@pytest.mark.heavy
+@bug("truth-78")
+def test_a_bundle_without_a_grant_does_not_disturb_a_slow_transfer(deploy, control):
+    net = deploy(init=False)
+    radio = Radio(net, 0.3)
+    net.init()
+    net.found()
+    net.first_relays([f"{zone}-0" for zone in ZONES])
+    net.team("hq", "ana", "bo")
+    net.send_bytes("ana", "hq", 80_000)
+    radio.bytes_per_second = 2_000
+    to = "bo" if control else "nobody"
+    app = net.spawn("hq", *radio.there, sys.executable, "-c", WRITE_DURING_A_DOWNLOAD, net.home("hq"), to)
+    assert app.communicate(timeout=120)[0].split() == [b"True", b"1"]

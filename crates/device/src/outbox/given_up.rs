@@ -262,6 +262,8 @@ impl Outbox {
 pub(crate) struct GiveUpAsker {
     /// While a frame has no answer: when to ask again.
     due: Option<BootTime>,
+    /// The link's bytes up to the end of this round's first frame.
+    asked_through: u64,
     rounds_in_vain: u32,
     refused: BTreeSet<Mark>,
     offer_again_at: Option<BootTime>,
@@ -283,7 +285,10 @@ impl GiveUpAsker {
         if self.due.is_some_and(|at| at > tx.now) {
             return Ok(self.due);
         }
-        self.rounds_in_vain += u32::from(self.due.take().is_some());
+        // The answer may be waiting behind a transfer. A round is over only once a pong has come the same way.
+        let is_overdue = self.due.take().is_some();
+        let is_same_round = is_overdue && uplink.arrived_bytes() < self.asked_through;
+        self.rounds_in_vain += u32::from(is_overdue && !is_same_round);
         if !self.has_requests(outbox) {
             self.rounds_in_vain = 0;
             return Ok(self.offer_again_at);
@@ -309,6 +314,12 @@ impl GiveUpAsker {
             return Ok(Some(tx.now));
         }
         uplink.send(Kind::GiveUps(pb::GiveUps { give_ups }));
+        if !is_same_round {
+            self.asked_through = uplink.sent_bytes();
+        }
+        if is_overdue && uplink.silent_since().is_none() {
+            uplink.ping();
+        }
         let wait = backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.rounds_in_vain);
         self.due = Some(tx.now + wait + 2 * uplink.link_handshake());
         Ok(self.due)
