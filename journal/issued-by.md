@@ -16,9 +16,9 @@ That must hold after `resume --issued-by` too, and through restores, new phones 
 | A revocation or a discard | Nothing brings that mail back. `device replace` and `--regrant` bring the edges back |
 
 **Why it kept breaking.** A grant recorded who had issued it, but not what each issue had added. So each fix covered one more way to add something.
-Now a grant keeps who began its explicit term, and where that ended before its last extensions. Grants, syncs and renewals all note that.
+Now a grant keeps who began its explicit term, and where that ended before each operator's last two extensions. Grants, syncs and renewals all note that.
 
 **The check.** After each `revoke --issued-by`, the model asks of the whole history, and not of what the authority keeps, whether a phone, a term or a release is left that only the key had given (`left_in_force`).
 The model revokes no keys and has no untagged mail, so scripted tests cover those.
 
-**What is left.** Resumptions are not taken back by the command. A good key's `mission set --talk` or later `--until` makes a thief's rule its own.
+**What is left.** Resumptions are not taken back by the command (permit-73). A good key's `mission set --talk` or later `--until` makes a thief's rule its own.

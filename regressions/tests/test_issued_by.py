@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.command import released, utc
+from harness.command import need, released, utc
 from harness.machines import Machines
 
 bug, heavy = pytest.mark.bug, pytest.mark.heavy
@@ -145,3 +145,102 @@ def test_a_relay_on_0_3_0_stops_at_a_release_that_is_taken_back(deploy, control)
     net.op("operator", "revoke", "kim", "--yes")
     assert net.op("revoke", "--issued-by", "kim", "--yes").last["state"] == "committed"
     assert net.recv("ben", "8s").texts == []
+
+
+def moment_of_loss():
+    time.sleep(2)
+    lost = time.time()
+    time.sleep(2)
+    return lost
+
+
+def select_kim(net, verb, lost):
+    return net.op(verb, "--issued-by", "kim", "--since", utc(lost), "--yes", plain=True, must=False)
+
+
+def undo_kim(net, lost):
+    net.op("operator", "revoke", "kim", "--yes")
+    need(select_kim(net, "revoke", lost).code == 0, "the key is not undone")
+    select_kim(net, "resume", lost)
+
+
+def ana_gets_new_mail(net):
+    net.recv("hq", "5s")
+    net.send("hq", "ana", "probe", "--timeout", "5s", must=False)
+    return "probe" in net.recv("ana", "8s").texts
+
+
+@bug("permit-63")
+def test_routine_renewals_do_not_hide_a_revived_edge(net, control):
+    net.add("hq", "ana")
+    kim = net.add_operator("kim", "issuer")
+    net.grant("hq", "ana", "5s")
+    time.sleep(6)
+    lost = moment_of_loss()
+    net.op("grant", "renew", "--expiring", "--for", "1d", key=kim)
+    for days in ["4d"] if control else ["4d", "5d"]:
+        net.op("grant", "renew", "--expiring", "--skip-lapsed", "--for", days)
+    undo_kim(net, lost)
+    assert not ana_gets_new_mail(net)
+
+
+@heavy
+@bug("permit-64")
+def test_a_long_renewal_does_not_undo_a_revocation_by_issuer(deploy, control):
+    net = deploy(partitions=8)
+    net.add("hq", "ana")
+    kim = net.add_operator("kim", "issuer")
+    net.grant("hq", "ana", "3s")
+    net.grant_all(net.crowd(800, 15), "2d")
+    lost = moment_of_loss()
+    net.op("grant", "renew", "--expiring", "1h", "--for", "1d", key=kim)
+    net.op("operator", "revoke", "kim", "--yes")
+    words = ("grant", "renew", "--expiring", "--skip-lapsed", "--for", "90d", "--timeout", "100s")
+    job = net.spawn("operator", net.nodes.program, "--admin", net.admin, *words)
+    job.wait() if control else time.sleep(1)
+    need(select_kim(net, "revoke", lost).code == 0 and (control or job.poll() is None), "no overlap")
+    need(job.wait() == 0, "the renewal has stopped")
+    select_kim(net, "resume", lost)
+    assert not ana_gets_new_mail(net)
+
+
+@bug("permit-65")
+def test_a_good_edge_is_not_cut_back_to_its_first_end(net, control):
+    net.add("hq", "ana")
+    kim = net.add_operator("kim", "issuer")
+    net.grant("hq", "ana", "10s")
+    net.grant("hq", "ana", "10d")
+    time.sleep(10)
+    lost = moment_of_loss()
+    net.op("grant", "add", "hq", "ana", "--for", "11d", key=kim)
+    if not control:
+        net.grant("hq", "ana", "12d")
+    undo_kim(net, lost)
+    assert ana_gets_new_mail(net)
+
+
+@pytest.mark.parametrize(
+    "extension",
+    [
+        pytest.param(("renew", "--expiring"), marks=bug("permit-66"), id="renew"),
+        pytest.param(("add", "hq", "ana", "--for", "90d"), marks=pytest.mark.open_bug("permit-72"), id="add"),
+    ],
+)
+def test_an_edge_that_the_key_extended_before_the_upgrade_keeps_its_mail(deploy, control, extension):
+    net = deploy(released("0.3.0"), partitions=8)
+    net.pair("hq", "ana")
+    kim = net.add_operator("kim", "issuer")
+    net.send("hq", "ana", "order")
+    if control:
+        net.upgrade(RELAYS)
+        net.settle()
+    lost = moment_of_loss()
+    net.op("grant", *extension, key=kim)
+    if not control:
+        net.upgrade(RELAYS)
+        net.settle()
+    undo_kim(net, lost)
+    if not control:
+        assert not net.recv("ana").texts
+        net.op("grant", "add", "hq", "ana", "--for", "30d", "--regrant")
+    assert net.recv("ana").texts == ["order"]

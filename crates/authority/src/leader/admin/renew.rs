@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use postern_admin::{GrantsRenewed, RenewGrants, Reply, Response};
+use postern_wire::Time;
 
 use super::call::{Call, Outcome, Step, done, repeat, when};
 use super::check;
@@ -12,8 +13,10 @@ use super::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::proposer::Ticket;
 use crate::leader::tending::RENEWALS_AN_ENTRY;
-use crate::state::{Change, GrantIndex, Issue, Part};
+use crate::state::{Change, GrantIndex, Issue, Part, State};
 
+/// In the audit trail.
+pub(super) const ACTION: &str = "grant renew";
 /// A few milliseconds of look-ups.
 const GRANTS_A_STEP: GrantIndex = 16_384;
 
@@ -51,7 +54,7 @@ pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
             if is_due && !is_held && directory.departed_end(grant.sender, grant.recipient).is_some() {
                 answer.parted += 1;
             } else if is_due {
-                chosen.push(index);
+                chosen.push(Chosen { grant: index, term: term_of_edge(call.state(), index), has_lapsed });
                 answer.lapsed += usize::from(has_lapsed);
             }
         }
@@ -64,16 +67,29 @@ pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
             return done(Response::GrantsRenewed(answer));
         }
         let subject = format!("{} until {}", check::count(chosen.len(), "edge"), check::date(expires_at));
-        let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit("grant renew", subject)));
+        let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit(ACTION, subject)));
         let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
         Renewal { left, issue: call.issue(), last_sync, answer }.log(call, audit)
     })
 }
 
+struct Chosen {
+    grant: GrantIndex,
+    /// Where its edge's explicit term ended at the time.
+    term: Time,
+    has_lapsed: bool,
+}
+
+fn term_of_edge(state: &State, index: GrantIndex) -> Time {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let latest = directory.edges().latest_grant(grant.sender, grant.recipient);
+    directory.grants().explicit_until(latest.unwrap_or(index))
+}
+
 /// It may take minutes, and no withdrawal is to wait for that. So it has its lane only for one entry at a time, and
 /// never while it waits for its turn.
 struct Renewal {
-    left: Vec<GrantIndex>,
+    left: Vec<Chosen>,
     issue: Issue,
     /// When the grants were chosen.
     last_sync: Ticket,
@@ -93,7 +109,7 @@ impl Renewal {
             )));
         }
         call.send(&Reply::Progress { done: done as u64, total: total as u64 });
-        let grants = self.left.split_off(self.left.len().saturating_sub(RENEWALS_AN_ENTRY));
+        let grants = self.take_next(call.state());
         call.reign.tending.pace.spend(grants.len(), call.turn.now);
         changes.push(Change::Renew { grants, not_after: self.answer.expires_at, issue: self.issue });
         call.log(changes, move |call| {
@@ -106,6 +122,16 @@ impl Renewal {
                 |_| Call::enter_lane(Lane::Grants, |call| self.log(call, Vec::new())),
             )
         })
+    }
+
+    /// Whatever has cut a term since it was chosen counts as coming after the renewal, so the term stays as it is.
+    fn take_next(&mut self, state: &State) -> Vec<GrantIndex> {
+        let next = self.left.split_off(self.left.len().saturating_sub(RENEWALS_AN_ENTRY));
+        let (cut, whole): (Vec<_>, Vec<_>) =
+            next.into_iter().partition(|it| term_of_edge(state, it.grant) < it.term);
+        self.answer.renewed -= cut.len();
+        self.answer.lapsed -= cut.iter().filter(|it| it.has_lapsed).count();
+        whole.into_iter().map(|it| it.grant).collect()
     }
 
     fn finish(self, call: &mut Call) -> Outcome {

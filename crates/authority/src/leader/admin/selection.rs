@@ -9,7 +9,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Partition, Time, pb};
 
 use super::check::{self, Faults};
-use super::lost;
+use super::{lost, renew};
 use crate::state::{
     Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, Lag, MissionIndex, Restriction, State, subjects,
 };
@@ -82,7 +82,10 @@ impl Selected {
         let cut = |grant: GrantIndex| {
             let until = match directory.explicit_origin(grant).is_some_and(|it| is_hit(&it)) {
                 true => None,
-                false => Some(directory.extensions(grant).iter().find(|it| is_hit(&it.issue))?.earlier_end),
+                false => {
+                    let added = directory.extensions(grant).iter().filter(|it| is_hit(&it.issue));
+                    Some(added.map(|it| it.earlier_end).min()?)
+                }
             };
             Some(Cut { grant, until, only_if_withdrawn: false })
         };
@@ -298,7 +301,11 @@ impl Selected {
         let edges = grants
             .map(|(index, _)| index)
             .filter(|it| hits(*it).any(|hit| hit) && directory.edges().is_latest(*it));
-        let (own, shared): (Vec<_>, Vec<_>) = edges.partition(|it| hits(*it).all(|hit| hit));
+        // A renewal makes no grant. So if it is the first issue, a release before 0.4.0 has forgotten an earlier one.
+        let renewals = dates_of_renewals(state);
+        let is_traced = |index| directory.issues(index).next().is_some_and(|it| !renewals.contains(&it.at));
+        let (own, shared): (Vec<_>, Vec<_>) =
+            edges.partition(|it| hits(*it).all(|hit| hit) && is_traced(*it));
         // Building a set from sorted rows is many times faster than inserting each.
         self.devices.append(&mut devices.map(|(index, _)| index).collect());
         self.edges.append(&mut own.into_iter().collect());
@@ -314,6 +321,15 @@ impl Selected {
         }
         Ok(())
     }
+}
+
+/// Those at which edges were renewed, and nothing else was done.
+fn dates_of_renewals(state: &State) -> BTreeSet<Time> {
+    let acts =
+        |are_renewals| state.audit.as_logged().filter(move |it| (it.action == renew::ACTION) == are_renewals);
+    let mut dates = BTreeSet::from_iter(acts(true).map(|it| it.at));
+    acts(false).for_each(|it| _ = dates.remove(&it.at));
+    dates
 }
 
 pub(super) fn cause_of_mission(state: &State, mission: MissionIndex) -> Bytes {

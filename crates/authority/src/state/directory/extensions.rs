@@ -1,7 +1,7 @@
 //! Where an explicit term ended before operators made it longer, so that what a stolen key has added can be taken back.
 //!
-//! A grant keeps only two extensions. The older stands for all before it too, so one who extends a term again and
-//! again gains nothing: it is then taken back further than he has moved it.
+//! A grant keeps each operator's last two extensions. The older stands for all of that operator's before it, so one who
+//! extends a term again and again gains nothing, and nobody's extensions hide or enlarge another's.
 
 use postern_wire::{Time, pb};
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::issuers::row;
 use super::{Directory, GrantIndex};
 use crate::state::operators::{Issue, Operators};
-
-const EXTENSIONS_MAX: usize = 2;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Extension {
@@ -38,9 +36,10 @@ impl Directory {
         }
         let is_in_force = |it: &Extension| it.earlier_end < new.earlier_end;
         let mut all = Vec::from_iter(self.extensions(grant).iter().copied().filter(is_in_force).chain([new]));
-        if all.len() > EXTENSIONS_MAX {
-            all[1].earlier_end = all[0].earlier_end;
-            all.remove(0);
+        let own = Vec::from_iter((0..all.len()).filter(|at| all[*at].issue.by == new.issue.by));
+        if let [oldest, next, _, ..] = own[..] {
+            all[next].earlier_end = all[oldest].earlier_end;
+            all.remove(oldest);
         }
         self.set_extensions(grant, all);
     }

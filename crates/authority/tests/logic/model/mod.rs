@@ -17,7 +17,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use postern_admin::{Action, EdgesChanged, Error, ErrorKind};
 use rayon::prelude::*;
 
-use command::{Command, Dice, FIRST, LIMITED, Name, Selector, Step, Turn};
+use command::{Command, Dice, Edges, FIRST, LIMITED, Name, Selector, Step, Turn};
 use gates::Mailboxes;
 pub(crate) use gates::terms;
 use network::Network;
@@ -60,6 +60,7 @@ impl History {
             && let Selector::IssuedBy { operator, since } = selectors[0]
         {
             agree(model.left_in_force(operator, since), Vec::new(), || "the key is not undone".into())?;
+            agree(model.cut_too_far(&before, operator, since), Vec::new(), || "good terms are cut".into())?;
         }
         if let Some(preview) = preview.filter(|_| answer.is_ok()) {
             let (before, after) = (before.held_edges(), model.held_edges());
@@ -194,6 +195,27 @@ fn a_revocation_by_issuer_misses_no_renewal_that_is_under_way() {
 fn the_model_agrees_on_the_seeds_of_rare_overlaps_and_repeats() {
     for seed in [338_624, 343_128, 353_824, 356_512, 356_668, 368_253, 406_869, 413_610] {
         play(Dice::eventful(seed), seed, &mut String::new());
+    }
+}
+
+/// Random commands seldom extend one edge so often. See the journal's files on permit-63 and permit-65.
+#[test]
+fn the_models_checks_hold_for_a_term_that_is_extended_again_and_again() {
+    let sync =
+        |until_day| Command::Grant { edges: Edges::Sync(vec![("ana", "ben")]), until_day, regrant: false };
+    let renew = |until_day| Command::Renew { within_days: 60, until_day };
+    let revived =
+        [(FIRST, Command::Outage { days: 2 }), ("ivy", renew(5)), (FIRST, renew(6)), (FIRST, renew(7))];
+    let extended = [(FIRST, sync(10)), (FIRST, renew(11)), ("ivy", renew(12)), (FIRST, renew(13))];
+    for story in [revived, extended] {
+        let start =
+            [Command::AddDevices(vec![("ana", "red"), ("ben", "red")]), sync(1)].map(|it| (FIRST, it));
+        let undoing =
+            Command::Restrict(Action::Revoke, vec![Selector::IssuedBy { operator: "ivy", since: None }]);
+        let mut history = History { model: Model::new(), mailboxes: Mailboxes::default() };
+        for ((operator, command), step) in start.into_iter().chain(story).chain([(FIRST, undoing)]).zip(1..) {
+            history.follow((operator, &command, &Ok(())), step, None).unwrap();
+        }
     }
 }
 

@@ -82,10 +82,20 @@ struct Edge {
     issues: Vec<Issue>,
     /// The one that gave it an explicit term when it had none.
     explicit_origin: Issue,
-    /// The last two issues that made that term longer, each with its end before. The older stands for all before it.
+    /// Each operator's last two issues that made that term longer, with its end before. The older stands for its earlier ones.
     extensions: Vec<(Issue, u64)>,
     /// Every explicit term that it was given. No command's outcome depends on these.
-    terms: Vec<(Issue, u64)>,
+    terms: Vec<Term>,
+}
+
+#[derive(Clone, Copy)]
+struct Term {
+    issue: Issue,
+    until_day: u64,
+    /// The end that it replaced.
+    earlier_day: u64,
+    /// The day of a renewal that found the term running. With `--skip-lapsed`, it owes all to those before it.
+    carried_on: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -188,20 +198,22 @@ impl Edge {
             issues: vec![issue],
             explicit_origin: issue,
             extensions: Vec::new(),
-            terms: vec![(issue, explicit_day)],
+            terms: vec![Term { issue, until_day: explicit_day, earlier_day: 0, carried_on: None }],
             issue,
         }
     }
 
-    fn extend(&mut self, until_day: u64, issue: Issue) {
+    fn extend(&mut self, until_day: u64, issue: Issue, renewed_on: Option<u64>) {
         let earlier = std::mem::replace(&mut self.explicit_day, until_day);
         (self.until_day, self.issue) = (self.until_day.max(until_day), issue);
-        self.terms.push((issue, until_day));
+        let carried_on = renewed_on.filter(|day| *day < earlier);
+        self.terms.push(Term { issue, until_day, earlier_day: earlier, carried_on });
         self.extensions.retain(|(_, day)| *day < earlier);
         self.extensions.push((issue, earlier));
-        if self.extensions.len() > 2 {
-            self.extensions[1].1 = self.extensions[0].1;
-            self.extensions.remove(0);
+        let own = (0..self.extensions.len()).filter(|at| self.extensions[*at].0.by == issue.by);
+        if let [oldest, next, _] = Vec::from_iter(own)[..] {
+            self.extensions[next].1 = self.extensions[oldest].1;
+            self.extensions.remove(oldest);
         }
     }
 
@@ -401,8 +413,11 @@ impl Model {
         let phones = self.phones().filter(|(_, it)| is_hit(it.issue) && !it.status.is_revoked());
         let edges = self.edges.iter().filter(|&(&ends, edge)| {
             let ruled = self.missions.permit(ends).filter(|it| !is_hit(it.1) || self.has_revoked_phone(ends));
-            let given = edge.terms.iter().filter(|it| !is_hit(it.0)).map(|it| it.1).max().unwrap_or(0);
-            let given = given.max(self.today);
+            let add = |end: u64, it: &Term| match it.carried_on {
+                Some(day) if end <= day => end,
+                _ => end.max(it.until_day),
+            };
+            let given = edge.terms.iter().filter(|it| !is_hit(it.issue)).fold(0, add).max(self.today);
             let lasts_longer = edge.explicit_day > given
                 || (!edge.is_closed() && edge.until_day > given.max(ruled.map_or(0, |it| it.0)));
             lasts_longer && !edge.is_withdrawn && !edge.status.is_revoked()
@@ -419,6 +434,17 @@ impl Model {
         let bundles = bundles.map(|(_, it)| format!("the release of {:?}", (it.from, it.to, it.sent)));
         let edges = edges.map(|(ends, _)| format!("the term of {ends:?}"));
         phones.map(|(id, _)| format!("{id:?}")).chain(edges).chain(bundles).collect()
+    }
+
+    /// The terms that the key had extended once, and that `revoke --issued-by` has cut by more than that.
+    pub(super) fn cut_too_far(&self, before: &Self, operator: Name, since: Option<Step>) -> Vec<Ends> {
+        let is_short = |(ends, edge): &(&Ends, &Edge)| {
+            let hits = Vec::from_iter(edge.terms.iter().filter(|it| it.issue.is_by(operator, since)));
+            let ([only], Some(was)) = (&hits[..], before.edges.get(*ends)) else { return false };
+            !edge.explicit_origin.is_by(operator, since)
+                && edge.explicit_day < only.earlier_day.min(was.explicit_day)
+        };
+        self.edges.iter().filter(is_short).map(|(ends, _)| *ends).collect()
     }
 
     /// The edges on which what is sent now must arrive, each with its last day.
@@ -605,7 +631,7 @@ impl Model {
                     let is_own = both.iter().all(|end| self.missions.of(end).contains(&MISSIONS[0]))
                         && both.iter().any(|end| !self.missions.of(end).contains(&MISSIONS[1]));
                     if is_due && is_in_use && (is_own || issue.by != LIMITED) {
-                        self.edges.get_mut(&ends).unwrap().extend(*until_day, issue);
+                        self.edges.get_mut(&ends).unwrap().extend(*until_day, issue, Some(self.today));
                         let own = self.bundles.iter_mut().filter(|it| (it.from.0, it.to.0) == ends);
                         own.for_each(|it| it.released_until = it.released_until.max(*until_day));
                     }
@@ -733,7 +759,7 @@ impl Model {
                 Some(edge) if edge.explicit_day >= until_day => edge,
                 Some(mut edge) => {
                     let has_none = edge.explicit_day <= self.today;
-                    edge.extend(until_day, issue);
+                    edge.extend(until_day, issue, None);
                     if has_none {
                         (edge.explicit_origin, edge.extensions) = (issue, Vec::new());
                     }
@@ -792,7 +818,7 @@ impl Model {
                         } else if !edge.status.is_revoked() {
                             shared.push((*ends, cause(*selector)));
                             let extended =
-                                edge.extensions.iter().find(|it| is_hit(it.0)).map(|it| Some(it.1));
+                                edge.extensions.iter().filter(|it| is_hit(it.0)).map(|it| Some(it.1)).min();
                             let cut = if is_hit(edge.explicit_origin) { Some(None) } else { extended };
                             cuts.extend(
                                 cut.filter(|_| edge.has_explicit_term(self.today)).map(|it| (*ends, it)),

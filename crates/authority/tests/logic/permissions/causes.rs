@@ -275,3 +275,14 @@ fn resuming_a_mission_resumes_those_who_have_moved_since_or_names_them() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "permit-75")]
+fn a_mission_that_all_have_left_can_be_resumed() {
+    let (mut rig, mission) = (ridge(), || Target::Mission { line: 0, name: "dam".into() });
+    rig.add_devices("dam", &["eve"]);
+    rig.restrict(Action::Suspend, mission());
+    rig.obey(regroup("eve", Some("dam"), Some(("ridge", false))));
+    let resumption = rig.restriction(Action::Resume, vec![mission()]);
+    rig.ask(Request::Restrict(resumption)).expect("permit-75");
+}

@@ -75,3 +75,19 @@ fn its_end_takes_back_the_releases_to_the_members_of_every_part() {
     rig.set(rule("huge", Talk::None));
     assert_eq!(reports.map(|it| rig.hands_over(it)), [false; 2]);
 }
+
+#[test]
+#[should_panic(expected = "permit-76")]
+fn a_later_end_reopens_every_part_after_a_restore() {
+    let mut rig = huge_mission();
+    let until = Some(rig.true_time() + seconds(20));
+    rig.set(SetMissions { until, ..of("huge") });
+    let backup = rig.backup();
+    rig.run(seconds(40));
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    let until = Some(rig.true_time() + seconds(86_400));
+    rig.set(SetMissions { until, ..of("huge") });
+    assert!(rig.is_open("d229", "d228"));
+    assert!(rig.is_open("d0", "d1"), "permit-76");
+}

@@ -37,6 +37,13 @@ fn grant_for(millis: u64) -> Request {
     Request::AddGrants(rows_for(&[("hq", "ana")], millis))
 }
 
+fn renewal_of_running(days: u64) -> Request {
+    let Request::RenewGrants(all) = renewal() else { unreachable!() };
+    let validity = Validity::ForMs(days * DAY_MS);
+    let expiring_within_ms = days * DAY_MS;
+    Request::RenewGrants(RenewGrants { skip_lapsed: true, expiring_within_ms, validity, ..all })
+}
+
 #[test]
 fn what_a_key_has_added_to_a_good_term_is_taken_back() {
     for (times, mishap) in (1..5).flat_map(|times| ["none", "restore", "new phone"].map(|it| (times, it))) {
@@ -173,4 +180,81 @@ fn a_renewal_does_not_make_it_wait_for_the_rules_renewals() {
     rig.run(seconds(1) / 10);
     rig.select_key(Action::Revoke).unwrap();
     assert_eq!(rig.end_of("d118", "d119"), unrenewed, "it has waited for the last of them");
+}
+
+#[test]
+fn routine_renewals_do_not_hide_an_edge_that_a_key_has_revived() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.obey(grant_for(1_000));
+    rig.obey_thief(key, renewal());
+    (0..4).for_each(|turn| _ = rig.obey(renewal_of_running(40 + turn)));
+    rig.undo_key();
+    assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_term_ends_as_before_the_key_extended_it_whatever_others_did_before_and_after() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    (1..5).for_each(|days| _ = rig.obey(grant_for(days * DAY_MS)));
+    let end = rig.end_of("hq", "ana");
+    rig.obey_thief(key, grant_for(5 * DAY_MS));
+    (6..9).for_each(|days| _ = rig.obey(grant_for(days * DAY_MS)));
+    rig.undo_key();
+    assert_eq!(rig.end_of("hq", "ana"), end);
+}
+
+#[test]
+fn a_long_renewal_passes_over_the_terms_that_are_cut_in_its_middle() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.obey(grant_for(1_000));
+    rig.obey_thief(key, renewal());
+    let names = Vec::from_iter((0..200).map(|it| format!("d{it}")));
+    rig.add_devices("ridge", &names);
+    rig.grant(&Vec::from_iter(names.iter().map(|name| ("hq", name.as_str()))));
+    let mut undoing = rig.restriction(Action::Revoke, Vec::new());
+    undoing.selection.issued_by = Some("kim".into());
+    rig.stuck = true;
+    let links = [renewal_of_running(40), Request::Restrict(undoing)].map(|request| {
+        let link = rig.send(rig.operator, request);
+        rig.run(seconds(1) / 2);
+        link
+    });
+    rig.stuck = false;
+    let [renewed, undone] = links.map(|link| rig.answer(link, seconds(30)));
+    assert!(matches!(undone, Some(Step::Finished(Ok(_)))), "{undone:?}");
+    rig.select_key(Action::Resume).unwrap();
+    assert!(!rig.is_open("hq", "ana"));
+    let Some(Step::Finished(Ok(Response::GrantsRenewed(done)))) = renewed else { panic!("{renewed:?}") };
+    assert_eq!(done.renewed, names.len());
+    assert!(names.iter().all(|name| rig.end_of("hq", name) == done.expires_at));
+}
+
+#[test]
+#[should_panic(expected = "permit-73")]
+fn a_keys_resumption_is_taken_back() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.obey(grant_for(DAY_MS));
+    let mail = rig.mail("hq", "ana");
+    let suspension = rig.restriction(Action::Suspend, vec![device("ana")]);
+    rig.obey(Request::Restrict(suspension));
+    let resumption = rig.restriction(Action::Resume, vec![device("ana")]);
+    rig.obey_thief(key, Request::Restrict(resumption));
+    _ = rig.select_key(Action::Revoke);
+    assert!(!rig.hands_over(mail), "permit-73");
+}
+
+#[test]
+#[should_panic(expected = "permit-74")]
+fn a_huge_missions_rule_is_taken_back_in_parts() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.add_devices("huge", &Vec::from_iter((0..230).map(|at| format!("d{at}"))));
+    rig.obey_thief(key, Request::SetMissions(rule("huge", Talk::All)));
+    let before = rig.status().revocation;
+    rig.select_key(Action::Revoke).unwrap();
+    assert!(rig.status().revocation > before + 1, "permit-74");
 }
