@@ -54,17 +54,39 @@ def test_a_relay_that_is_back_from_a_second_host_brings_no_cancelled_bundle(depl
     assert net.recv("ana", "60s").texts == ["after"]
 
 
-@bug("custody-50")
-def test_deliveries_and_revocations_go_on_while_the_authoritys_disks_are_full(deploy, control):
+def with_small_disks_at_the_authority(deploy):
     net = deploy(partitions=16, start=False)
-    nodes = net.nodes.authorities
-    for name in nodes:
+    for name in net.nodes.authorities:
         net.mount(net.nodes[name].folder, 60)
         shutil.copytree(net.root / "offline" / name, net.nodes[name].folder, dirs_exist_ok=True)
     net.found()
     net.first_relays(RELAYS)
     net.pair("hq", "ana")
     net.add("stolen")
+    return net
+
+
+@bug("custody-70")
+def test_a_node_with_a_full_disk_starts_after_a_torn_write(deploy, control):
+    net = with_small_disks_at_the_authority(deploy)
+    nodes = net.nodes.authorities
+    for name in nodes:
+        net.fill_disk(name)
+    net.nodes.kill(*nodes)
+    for name in [] if control else nodes[:2]:
+        with (net.nodes[name].data / "log").open("ab") as log:
+            log.write(bytes(3))
+    net.nodes.start(*nodes)
+    assert net.op("revoke", "--device", "stolen", "--yes", "--timeout", "60s", must=False).code == 0
+    net.send("hq", "ana", "order")
+    assert net.recv("ana").texts == ["order"]
+    assert [metric(net, name, "authority_disk_full") for name in nodes] == [True] * 3
+
+
+@bug("custody-50")
+def test_deliveries_and_revocations_go_on_while_the_authoritys_disks_are_full(deploy, control):
+    net = with_small_disks_at_the_authority(deploy)
+    nodes = net.nodes.authorities
     for name in [] if control else nodes:
         net.fill_disk(name)
     edges, data = net.crowd(2_000, 10), net.nodes[nodes[0]].data

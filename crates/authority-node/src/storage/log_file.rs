@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -108,12 +108,32 @@ impl Log {
 pub(super) fn read(data: &Path, log: &mut Log) -> io::Result<()> {
     // The first change clears this, unless the file was cut before it.
     log.rejoining = true;
-    let mut file = BufReader::new(File::open(data.join(LOG))?);
-    read_format(&mut file, FORMAT, VERSION)?;
+    let mut file = open_at_changes(data)?;
     while let Some(change) = read_value(&mut file)? {
         log.apply(change)?;
     }
     Ok(())
+}
+
+fn open_at_changes(data: &Path) -> io::Result<BufReader<File>> {
+    let mut file = BufReader::new(File::open(data.join(LOG))?);
+    read_format(&mut file, FORMAT, VERSION)?;
+    Ok(file)
+}
+
+/// What the file holds before any torn or damaged record, and where that ends.
+fn read_sound_part(data: &Path) -> io::Result<(Log, u64)> {
+    let (mut file, mut log) = (open_at_changes(data)?, Log::default());
+    loop {
+        let end = file.stream_position()?;
+        match read_value(&mut file).and_then(|change| change.map(|change| log.apply(change)).transpose()) {
+            Ok(Some(())) => {}
+            Err(error) if !matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidData) => {
+                return Err(error);
+            }
+            _ => return Ok((log, end)),
+        }
+    }
 }
 
 /// Writes the file anew in one step, and returns it for [`append`].
@@ -124,13 +144,19 @@ pub(super) fn replace(data: &Path, log: &Log) -> io::Result<File> {
     publish(draft, data, LOG)
 }
 
-/// In place of [`replace`], if the file is sound and holds just `log`.
+/// In place of [`replace`], if the sound part of the file holds just `log`.
+///
+/// The rest is overwritten with changes that change nothing. To cut it off would free the reserve, perhaps for good.
 pub(super) fn reopen(data: &Path, log: &Log) -> Option<File> {
-    let outline = |log: &Log| (log.position(), log.purged, log.rejoining, log.entries.len());
-    let mut found = Log::default();
-    read(data, &mut found).ok().filter(|()| outline(&found) == outline(log))?;
+    let outline = |log: &Log| (log.position(), log.purged, log.entries.len());
+    let (_, end) = read_sound_part(data).ok().filter(|(found, _)| outline(found) == outline(log))?;
     let mut file = File::options().write(true).open(data.join(LOG)).ok()?;
-    file.seek(SeekFrom::End(0)).and_then(|_| file.sync_data()).ok().map(|()| file)
+    let mut filler = Vec::new();
+    write_value(&mut filler, &Change::Rejoining(log.rejoining)).ok()?;
+    let unsound_bytes = file.metadata().ok()?.len().saturating_sub(end) as usize;
+    file.seek(SeekFrom::Start(end)).ok()?;
+    file.write_all(&filler.repeat(unsound_bytes / filler.len() + 1)).ok()?;
+    file.sync_data().ok().map(|()| file)
 }
 
 /// The changes are on the disk when this returns.

@@ -112,6 +112,27 @@ async fn every_flipped_bit_and_every_cut_is_noticed() {
 }
 
 #[tokio::test]
+async fn a_log_that_cannot_be_written_anew_goes_on_in_place_behind_a_torn_or_damaged_end() {
+    let (dir, expected) = used().await;
+    let (path, vote) = (dir.path().join(LOG), Vote::new(Term(4), 2));
+    let sound = fs::read(&path).unwrap();
+    let mut record = Vec::new();
+    write_record(&mut record, &[7; 100]).unwrap();
+    let torn = (0..record.len()).map(|bytes| (&record[..bytes], false));
+    for (end, is_damage) in torn.chain([(&[0; 4096][..], true)]) {
+        fs::write(&path, [&sound, end].concat()).unwrap();
+        let mut log = Log::default();
+        assert_eq!(log_file::read(dir.path(), &mut log).is_ok(), end.is_empty());
+        log.rejoining = is_damage;
+        log_file::append(&log_file::reopen(dir.path(), &log).unwrap(), [Change::Vote(vote)]).unwrap();
+
+        let Opened { mut log, damage, .. } = open(dir.path(), root().public()).unwrap();
+        assert_eq!((damage.files(), log.is_rejoining(), log.position().vote), (0, is_damage, Some(vote)));
+        assert_eq!(ids(&mut log).await, expected);
+    }
+}
+
+#[tokio::test]
 async fn a_missing_file_means_rejoining() {
     for name in [LOG, SNAPSHOT] {
         let (dir, _) = used().await;
