@@ -145,6 +145,26 @@ fn beside_an_empty_disk_a_begun_run_is_given_by_a_whole_relay_but_not_on_a_witne
 }
 
 #[test]
+fn beside_an_empty_disk_a_run_not_yet_begun_waits_even_at_a_whole_relay_and_however_long_the_third_is_silent()
+{
+    for has_restarted in [false, true] {
+        let mut rig = without_the_third();
+        rig.wipe(1);
+        if has_restarted {
+            rig.restart_process(0);
+        }
+        rig.run(200);
+        store(&mut rig, run_of(2));
+        for steps in [400, 1_500] {
+            rig.run(steps);
+            assert_eq!(rig.is_whole(0), !has_restarted);
+            // The other had vouched for the first run before it lost its disk, which a restart forgets.
+            assert_eq!(ask(&mut rig, 0), (usize::from(!has_restarted), false));
+        }
+    }
+}
+
+#[test]
 fn the_last_custodian_says_caught_up_once_when_both_others_are_written_off() {
     let mut rig = without_the_third();
     rig.apart.push((0, 1));
