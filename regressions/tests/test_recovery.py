@@ -938,6 +938,52 @@ def test_a_relay_that_finds_its_disk_old_has_the_leader_wait_for_the_other_saver
     assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
 
 
+def revokes_and_delivers(net):
+    code = net.op("revoke", "--device", "ana", "--yes", "--timeout", "60s", must=False).code
+    return code == 0 and net.recv("ben", "30s").texts == ["first"]
+
+
+@bug("restore-57")
+def test_one_bad_bit_does_not_keep_the_authority_shut_while_a_relay_is_dead(small, control):
+    net = small
+    net.add("hq")
+    net.grant("hq", "ben")
+    net.send("hq", "ben", "first")
+    net.nodes.kill(RELAYS[2])
+    time.sleep(20)
+    net.nodes.kill(*net.nodes)
+    if not control:
+        with min(net.nodes[RELAYS[0]].data.glob("*.log")).open("r+b") as log:
+            log.seek(300)
+            byte = log.read(1)[0]
+            log.seek(300)
+            log.write(bytes([byte ^ 1]))
+    Machines(net, *net.nodes).boot("later")
+    net.nodes.start(*net.nodes.authorities, *RELAYS[:2])
+    assert revokes_and_delivers(net)
+
+
+@bug("restore-58")
+@heavy
+def test_a_relay_that_comes_back_from_another_host_with_its_data_is_a_witness(small, control):
+    net, moved = small, RELAYS[0]
+    net.add("hq")
+    net.grant("hq", "ben")
+    net.nodes.stop(moved)
+    (net.root / "other-host").mkdir()
+    if not control:
+        net.nodes.environments[moved] = {"RUNTIME_DIRECTORY": str(net.root / "other-host")}
+    net.nodes.start(moved)
+    net.settle()
+    net.send("hq", "ben", "first")
+    net.nodes.kill(RELAYS[2])
+    time.sleep(65)
+    net.nodes.stop(moved, *net.nodes.authorities)
+    net.nodes.environments.pop(moved, None)
+    net.nodes.start(moved, *net.nodes.authorities)
+    assert revokes_and_delivers(net)
+
+
 @open_bug("restore-45")
 def test_a_revocation_outlasts_a_rollback_that_looks_like_a_power_cut(small, control):
     net = small

@@ -12,6 +12,8 @@ use crate::{Config, Location, Mark, SegmentId};
 
 /// Index files that are being read while an earlier one is gone through. On a cold disk the reading takes as long as the rest.
 const READ_AHEAD: usize = 8;
+/// An offset behind every record.
+const SEGMENT_END: u32 = u32::MAX;
 
 impl From<JobError> for OpenError {
     fn from(error: JobError) -> Self {
@@ -24,6 +26,8 @@ pub struct Recovery {
     pub records: u64,
     /// Files found damaged, cut off or missing. Damage inside an indexed segment shows only when it is read.
     pub damaged: u64,
+    /// The last place where that damage may have taken records. A bad index takes none.
+    pub last_gap: Option<Location>,
     /// Segments whose last write a crash left incomplete.
     pub torn: u64,
     /// A witness shows that nothing durable has been lost since [`crate::Store::start_marking`] was called, in the
@@ -101,10 +105,18 @@ pub(crate) fn recover(
         mark.records == records_witnessed
             && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
     };
-    recovery.is_old = witnessed.is_some_and(|it| !is_reached(it.mark));
+    let last = segments.values().rfind(|segment| segment.records > 0);
+    // On another host the store has gone on from the mark, and may have retired the mark's segment.
+    let is_passed = |mark: Mark| {
+        mark != Mark::LOSS
+            && !segments.contains_key(&mark.segment)
+            && last.is_some_and(|last| last.stem.id > mark.segment)
+    };
+    recovery.is_old =
+        witnessed.is_some_and(|it| !is_reached(it.mark) && (it.is_fresh || !is_passed(it.mark)));
     recovery.is_unbroken =
         recovery.damaged == 0 && !recovery.is_old && witnessed.is_some_and(|it| it.is_fresh);
-    let mark = segments.values().rfind(|segment| segment.records > 0).map(|last| Mark {
+    let mark = last.map(|last| Mark {
         segment: last.stem.id,
         salt: last.stem.salt,
         end: last.end,
@@ -140,10 +152,16 @@ impl Opener<'_> {
         self.recovery.damaged += 1;
     }
 
+    fn report_gap(&mut self, stem: Stem, offset: u32, problem: &str) {
+        self.report(Name::Log(stem), problem);
+        let gap = Location { segment: stem.id, offset, bytes: 0 };
+        self.recovery.last_gap = self.recovery.last_gap.max(Some(gap));
+    }
+
     fn tidy(&mut self, listing: &Listing) -> Result<(), JobError> {
         let mut ops: Vec<_> = listing.litter.iter().map(|name| Op::Shred { file: name.file() }).collect();
         for &stem in listing.indexes.keys().filter(|stem| !listing.logs.contains_key(stem)) {
-            self.report(Name::Log(stem), "it is missing");
+            self.report_gap(stem, SEGMENT_END, "it is missing");
             ops.push(Op::Shred { file: Name::Index(stem).file() });
         }
         if !listing.versioned {
@@ -195,7 +213,7 @@ impl Opener<'_> {
             }
         }
         if let Some(rebuilt) = rebuilt {
-            self.report(Name::Log(segment.stem), "its end is cut off");
+            self.report_gap(segment.stem, SEGMENT_END, "its end is cut off");
             segment.unwritten_index = Some(rebuilt.finish(segment.stem, file_bytes));
         }
     }
@@ -210,10 +228,10 @@ impl Opener<'_> {
         let data = self.run(vec![Op::Sync { file: file.clone() }, Op::Uncache { file }, read])?;
 
         let mut index = Builder::default();
-        let (mut position, mut settled, mut first_hole) = (0, 0, None);
+        let (mut position, mut settled, mut holes) = (0, 0, Vec::new());
         while let Some(frame) = record::find(&data, segment.stem.salt, position) {
             if !frame.intact || frame.offset as usize > position {
-                first_hole.get_or_insert(position);
+                holes.push(position);
             }
             settled = settled.max(frame.header.settled as usize);
             position = frame.body().end;
@@ -228,11 +246,13 @@ impl Opener<'_> {
         }
         segment.unwritten_index = Some(index.finish(segment.stem, segment.file_bytes));
 
+        // The last crash cannot have torn a segment that had an index.
+        let is_damage = |hole: &&usize| **hole < settled || segment.index_bytes > 0;
         if segment.file_bytes < segment.stem.capacity.into() {
-            self.report(Name::Log(segment.stem), "its end is cut off");
-        } else if first_hole.is_some_and(|hole| hole < settled) {
-            self.report(Name::Log(segment.stem), "a record fails its checksum");
-        } else if first_hole.is_some() {
+            self.report_gap(segment.stem, SEGMENT_END, "its end is cut off");
+        } else if let Some(&hole) = holes.iter().rfind(is_damage) {
+            self.report_gap(segment.stem, hole as u32, "a record fails its checksum");
+        } else if !holes.is_empty() {
             self.recovery.torn += 1;
         }
         Ok(())

@@ -31,7 +31,7 @@ pub struct Recalled {
 
 impl Mark {
     /// No disk reaches it.
-    const LOSS: Self = Self { segment: SegmentId(0), salt: 0, end: 0, records: u64::MAX };
+    pub(crate) const LOSS: Self = Self { segment: SegmentId(0), salt: 0, end: 0, records: u64::MAX };
 
     pub(crate) fn covers(&self, at: Location) -> bool {
         at.segment == self.segment && at.end() <= self.end

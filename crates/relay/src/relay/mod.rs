@@ -116,7 +116,7 @@ impl Relay {
             relay.failure =
                 Some(format!("the store was written by a newer release, or for another network: {error}"));
         } else {
-            relay.apply().recall_loss(recovered.found);
+            relay.apply().recall_loss(recovered.found, recovered.checkpoints_past_gap);
             relay.repair().take_up_replicas();
             relay.repair().recall_milestone(recovered.found);
             relay.record().summon_again(recovered.found.damaged > 0);

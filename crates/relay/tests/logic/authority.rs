@@ -155,6 +155,10 @@ impl Authority {
         }));
     }
 
+    pub(crate) fn last_revocation(&self) -> &pb::Signed {
+        self.revocations.last().unwrap()
+    }
+
     fn revocation_hash(&self) -> Hash {
         self.revocations.last().map_or_else(Hash::default, |signed| Hash::of(&[&signed.payload]))
     }

@@ -31,3 +31,4 @@ mod stopping;
 mod testimony;
 mod two_survivors;
 mod waking;
+mod witnesses;

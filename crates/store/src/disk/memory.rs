@@ -25,7 +25,7 @@ struct State {
     capacity: u64,
     volume: Volume,
     /// It is no part of the files.
-    mark: Option<Mark>,
+    mark: Option<Recalled>,
 }
 
 impl MemoryDisk {
@@ -86,7 +86,12 @@ impl MemoryDisk {
         state.mark = None;
     }
 
-    /// As when the host reboots in good order, or the store stays closed for long.
+    /// As when the store stays closed for long.
+    pub fn age_mark(&self) {
+        self.state().mark.iter_mut().for_each(|recalled| recalled.is_fresh = false);
+    }
+
+    /// As when the host reboots in good order.
     pub fn forget_mark(&self) {
         self.state().mark = None;
     }
@@ -191,11 +196,11 @@ impl State {
 
 impl Disk for MemoryDisk {
     fn recall_mark(&mut self) -> Option<Recalled> {
-        self.state().mark.map(|mark| Recalled { mark, is_fresh: true })
+        self.state().mark
     }
 
     fn leave_mark(&mut self, mark: Option<Mark>) {
-        self.state().mark = mark;
+        self.state().mark = mark.map(|mark| Recalled { mark, is_fresh: true });
     }
 
     fn volume(&self) -> Volume {

@@ -70,6 +70,19 @@ fn a_cut_costs_only_the_records_behind_it() {
 }
 
 #[test]
+fn a_bad_index_leaves_no_gap_unless_its_segment_is_damaged_too() {
+    for kinds in [&[".index"][..], &[".index", ".log"]] {
+        let (disk, _) = filled(1);
+        for kind in kinds {
+            let (file, _) = disk.files().into_iter().find(|(name, _)| name.ends_with(kind)).unwrap();
+            disk.edit(&file, |data| data[100] ^= 4);
+        }
+        let found = Owner::on(&disk).recovery;
+        assert_eq!((found.damaged, found.last_gap.is_some()), (kinds.len() as u64, kinds.len() == 2));
+    }
+}
+
+#[test]
 fn the_scrub_finds_damage_that_nobody_reads() {
     for (kind, loss) in [(".log", 1), (".index", 0)] {
         let (disk, mut owner) = filled(1);

@@ -1,0 +1,119 @@
+//! A relay tells the leader that it has lost data if it may have lost a revocation, and only then.
+
+use postern_store::MemoryDisk;
+use postern_wire::Message;
+
+use crate::authority::{RECIPIENTS, SENDER};
+use crate::rig::{NEXT_DAY, Rig, envelope, place};
+
+const ORDER: &[u8] = b"an order whose bytes are easy to find";
+/// Steps in which a relay saves four checkpoints.
+const LONG: u64 = 2_100;
+
+fn store_order(rig: &mut Rig) {
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[envelope(RECIPIENTS[0], place(1), ORDER, NEXT_DAY)], ORDER);
+    rig.run(200);
+}
+
+/// Returns the revocation's bytes.
+fn revoke(rig: &mut Rig) -> Vec<u8> {
+    rig.authority.revoke_edge(RECIPIENTS[1]);
+    rig.run(200);
+    rig.authority.last_revocation().encode_to_vec()
+}
+
+/// Calls `harm` with the log that holds these bytes, and their offset.
+fn harm_at(disk: &MemoryDisk, bytes: &[u8], harm: impl Fn(&mut Vec<u8>, usize)) {
+    let strike =
+        |data: &mut Vec<u8>| data.windows(bytes.len()).position(|it| it == bytes).map(|at| harm(data, at));
+    let logs = disk.files().into_iter().filter(|(name, _)| name.ends_with(".log"));
+    assert_eq!(logs.filter_map(|(name, _)| disk.edit(&name, strike)?).count(), 1);
+}
+
+fn flip(disk: &MemoryDisk, bytes: &[u8]) {
+    harm_at(disk, bytes, |data, at| data[at] ^= 1);
+}
+
+fn has_lost_data(rig: &mut Rig) -> bool {
+    rig.members[0].is_cut_from_authority = true;
+    rig.run(100);
+    rig.members[0].hello.as_ref().unwrap().has_lost_data
+}
+
+fn reboots_on_damage_with_a_loss(rig: &mut Rig) -> bool {
+    rig.restart(0);
+    assert!(rig.report(0).damaged > 0);
+    let is_lost = has_lost_data(rig);
+    rig.restart(0);
+    assert_eq!(has_lost_data(rig), is_lost);
+    is_lost
+}
+
+#[test]
+fn damage_is_no_loss_once_later_checkpoints_show_that_it_hides_no_revocation() {
+    for (steps, is_lost) in [(0, true), (LONG, false)] {
+        let mut rig = Rig::new();
+        revoke(&mut rig);
+        store_order(&mut rig);
+        rig.run(steps);
+        flip(&rig.disk(0), ORDER);
+        assert_eq!(reboots_on_damage_with_a_loss(&mut rig), is_lost);
+    }
+}
+
+#[test]
+fn a_damaged_revocation_is_a_loss_however_old_it_is() {
+    for steps in [0, LONG] {
+        let mut rig = Rig::new();
+        let revocation = revoke(&mut rig);
+        rig.run(steps);
+        flip(&rig.disk(0), &revocation);
+        assert!(reboots_on_damage_with_a_loss(&mut rig));
+    }
+}
+
+#[test]
+fn a_cut_off_end_is_a_loss_also_behind_harmless_damage() {
+    let mut rig = Rig::new();
+    store_order(&mut rig);
+    rig.run(LONG);
+    let revocation = revoke(&mut rig);
+    flip(&rig.disk(0), ORDER);
+    harm_at(&rig.disk(0), &revocation, |data, at| data.truncate(at));
+    assert!(reboots_on_damage_with_a_loss(&mut rig));
+}
+
+#[test]
+fn an_old_disk_is_a_loss_after_a_long_stop_too() {
+    let mut rig = Rig::new();
+    let old = rig.disk(0).snapshot();
+    rig.restart_process(0);
+    revoke(&mut rig);
+    rig.run(400);
+    rig.disk(0).roll_back(&old);
+    for _ in 0..2 {
+        rig.disk(0).age_mark();
+        rig.restart_process(0);
+        assert!(has_lost_data(&mut rig));
+    }
+}
+
+#[test]
+fn a_disk_that_has_gone_on_at_another_host_is_no_loss() {
+    let mut rig = Rig::new();
+    rig.run(400);
+    let first_host = rig.disk(0);
+    let logs = Vec::from_iter(
+        first_host.files().into_iter().filter(|(name, _)| name.ends_with(".index") || name.ends_with(".log")),
+    );
+    rig.members[0].disk = first_host.snapshot();
+    rig.restart(0);
+    rig.run(7_000);
+    first_host.roll_back(&rig.disk(0));
+    assert!(!first_host.files().contains(&logs[0]));
+    first_host.age_mark();
+    rig.members[0].disk = first_host;
+    rig.restart_process(0);
+    assert!(!has_lost_data(&mut rig));
+}
