@@ -52,6 +52,7 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
 
 ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
     while (setting("reads-hang")) usleep(100000);
+    if (setting("read-us")) usleep(setting("read-us"));
     return ((__typeof__(&pread64))dlsym(RTLD_NEXT, "pread64"))(file, bytes, count, offset);
 }
 

@@ -31,6 +31,9 @@ class Machines:
     def delay_syncs(self, seconds: int) -> None:
         self._set("sync", seconds)
 
+    def delay_reads(self, seconds: float) -> None:
+        self._set("read-us", int(seconds * 1e6))
+
     def hang_reads(self) -> None:
         self._set("reads-hang", 1)
 

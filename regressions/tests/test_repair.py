@@ -166,3 +166,31 @@ def test_one_large_bundle_breaks_no_link_between_zones(deploy, control):
     sent = hq.send(["ana"], os.urandom(size), HOUR)
     need(hq.wait_accepted(sent.id, seconds(120))[0].state.name == "ACCEPTED", "not accepted")
     assert hq.status().traffic_bytes < 1.5 * size
+
+
+@pytest.mark.heavy
+@pytest.mark.open_bug("custody-71")
+def test_a_disk_that_turns_slow_is_not_taken_for_hung(deploy, control):
+    net = deploy(partitions=8)
+    relays, phones = list(net.nodes.relays), [f"p{n}" for n in range(24)]
+    machines = Machines(net, *relays)
+    for relay in relays:
+        net.nodes.restart(relay)
+        time.sleep(2)
+        net.settle()
+    net.join(net.import_devices(*(f"{name},t-{name}" for name in ["hq", *phones])))
+    net.grant_all(("hq", name) for name in phones)
+    hq = load(net, "hq")
+    hq.sync(seconds(20))
+    for sent in [hq.send([name], os.urandom(30_000), HOUR) for name in phones * 150][-24:]:
+        accepted(hq, sent)
+    hq.close()
+    time.sleep(3)
+    machines.delay_reads(0.3 if control else 0)
+    files = {name: net.root / f"{name}.out" for name in phones}
+    drains = [net.spawn_dev(name, "recv", "--timeout", "60s", out=file.open("w")) for name, file in files.items()]
+    wait_for(lambda: control or sum(file.stat().st_size for file in files.values()) > 10e6, 30, 0.02)
+    machines.delay_reads(0.3)
+    for drain in drains:
+        drain.wait(90)
+    assert not [relay for relay in relays if "does not finish a read" in net.nodes.log(relay).read_text()]
