@@ -1,0 +1,279 @@
+"""What earlier fixes have left open: steps in time, a dead custodian, budgets, and senders that go back."""
+
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from postern import Outgoing
+
+from harness.command import MIB, need, utc, wait_for
+from harness.library import HOUR, accepted, load, seconds
+from harness.links import Paths, Proxy, route
+from harness.machines import Machines, let_hours_pass
+
+open_bug, heavy = pytest.mark.open_bug, pytest.mark.heavy
+
+RELAYS = ["north-0", "south-0", "west-0"]
+
+
+def founded_ahead(deploy, shift):
+    """Gives the network, and a function that corrects its time."""
+    net = deploy(partitions=8, start=False)
+    machines = Machines(net, *net.nodes, *RELAYS)
+    machines.shift_clocks(shift)
+    net.found()
+    net.first_relays(RELAYS)
+
+    def correct():
+        machines.shift_clocks(0)
+        time.sleep(7)
+        net.op("authority", "confirm-time")
+        time.sleep(12)
+        net.settle()
+
+    return net, correct
+
+
+@open_bug("permit-80")
+def test_a_grant_lasts_no_longer_for_a_late_correction_of_the_time(deploy, control):
+    net, correct = founded_ahead(deploy, 0 if control else 20)
+    net.pair("hq", "ana")
+    a_day_later = time.time() + 86_400
+    time.sleep(20)
+    correct()
+    assert net.op("grant", "list").last["expires_at"] / 1000 < a_day_later + 5
+
+
+@open_bug("restore-80")
+def test_a_restore_does_not_forget_that_the_time_was_set_back(deploy, control):
+    net, correct = founded_ahead(deploy, 5 * 3600)
+    net.add("ana", "ben", "cy")
+    net.grant("ana", "ben", "5d")
+    net.grant("cy", "ana", "5d")
+    net.send("cy", "ana", "report", "--valid-for", "2d")
+    before = net.backup()
+    correct()
+    net.restore(net.backup("later") if control else before)
+    time.sleep(8)
+    net.settle()
+    net.replace_phone("cy", "cy2", "--broken")
+    net.op("mission", "move", "ridge", "dam", "ben", "--yes")
+    assert (net.recv("ana").texts, net.op("grant", "renew", "--expiring", "7d").last["parted"]) == (["report"], 1)
+
+
+@open_bug("restore-81")
+def test_since_spares_what_was_issued_earlier_while_the_time_was_ahead(deploy, control):
+    net, correct = founded_ahead(deploy, 0 if control else 5 * 3600)
+    net.add("ana", key=net.add_operator("laptop", "admin"))
+    correct()
+    lost = time.time()
+    net.op("operator", "revoke", "laptop", "--yes")
+    assert net.op("revoke", "--issued-by", "laptop", "--since", utc(lost), "--dry-run").last["device_names"] == []
+
+
+@open_bug("restore-82")
+def test_a_release_frees_what_was_sent_while_the_time_was_ahead(deploy, control):
+    net, correct = founded_ahead(deploy, 0 if control else 5 * 3600)
+    net.pair("ana", "hq")
+    net.send("ana", "hq", "report", "--valid-for", "2d")
+    correct()
+    net.op("revoke", "--device", "ana", "--yes")
+    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes")
+    assert net.recv("hq").texts == ["report"]
+
+
+@open_bug("custody-80")
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_new_mail_comes_beside_a_dead_relay_and_one_that_has_lost_data(net, control, disk):
+    net.pair("hq", "ana")
+    net.nodes.snapshot("north-0")
+    net.settle()
+    net.send("hq", "ana", "before")
+    need(net.recv("ana").texts == ["before"], "not delivered")
+    net.nodes.kill(*RELAYS)
+    if not control:
+        (net.nodes.put_back if disk == "old" else net.nodes.wipe)("north-0")
+    net.nodes.start("north-0", "south-0")
+    time.sleep(5)
+    net.send("hq", "ana", "after")
+    assert net.recv("ana", "25s").texts == ["after"]
+
+
+@heavy
+@open_bug("custody-80")
+@pytest.mark.parametrize("restarted", ["north-0", "north-1"], ids=["former", "newcomer"])
+def test_new_mail_comes_after_a_death_and_a_restart_during_a_move(deploy, control, restarted):
+    net = deploy(partitions=1)
+    net.pair("hq", "ana")
+    net.send_bytes("hq", "ana", 8 * MIB)
+    # The newcomer's links are slow at first, so that the move lasts.
+    paths = {net.nodes[name].address: Proxy(net.nodes[name].address, 0, 20_000) for name in RELAYS}
+    with net.invite_relay("north-1").settings.open("a") as settings:
+        settings.write("\n[routes]\n" + "".join(f'"{to}" = "{via.address}"\n' for to, via in paths.items()))
+    net.nodes.start("north-1")
+    time.sleep(3)
+    net.op("relay", "drain", "north-0", "--timeout", "5s", must=False)
+    need(wait_for(lambda: net.relay("north-1")["partitions"], 30), "no move")
+    net.nodes.kill("west-0")
+    if not control:
+        net.nodes.crash_and_restart(restarted)
+    for path in paths.values():
+        path.bytes_per_second = None
+    time.sleep(5)
+    net.send("hq", "ana", "after")
+    assert len(net.recv("ana", "40s").bundles) == 2
+
+
+@open_bug("custody-81")
+def test_a_text_does_not_wait_for_anothers_large_bundle_on_slow_links_between_zones(deploy, control):
+    """The text's sender reaches only the relay that has the large bundle. Control: that bundle is small."""
+    net = deploy(partitions=4)
+    for path in route(net, "north-0", RELAYS[1:]):
+        path.bytes_per_second = 1_000_000
+    net.pair("hq", "ana", zone="north")
+    net.pair("cy", "di", zone="north")
+    paths = Paths(net)
+    for relay in RELAYS[1:]:
+        paths[net.nodes[relay].address].cut()
+    hq, cy = load(net, "hq", paths), load(net, "cy", paths)
+    hq.follow()
+    cy.follow()
+    accepted(cy, cy.send(["di"], b"position", HOUR))
+    hq.send(["ana"], os.urandom(1_000 if control else 15 * MIB), HOUR)
+    time.sleep(2)
+    assert cy.wait_accepted(cy.send(["di"], b"position", HOUR).id, seconds(5))[0].state.name == "ACCEPTED"
+
+
+def costs_until_done(device, budget):
+    """The bytes that each call has moved."""
+    costs = []
+    for _ in range(150):
+        before = device.status().traffic_bytes
+        is_done = device.sync(seconds(20), budget).is_done()
+        costs.append(device.status().traffic_bytes - before)
+        if is_done:
+            break
+    need(is_done, "never done")
+    return costs
+
+
+@open_bug("phone-80")
+def test_a_budget_is_not_done_while_receipts_wait(net, control):
+    names = [f"p{n}" for n in range(60)]
+    net.add("lead")
+    net.join(net.import_devices(*(f"{name},ridge" for name in names)))
+    net.grant_all(("lead", name) for name in names)
+    time.sleep(1)
+    net.dev("lead", "contacts")
+    lead = load(net, "lead")
+    order = lead.send(names, b"move at dawn", HOUR)
+    need(lead.sync(seconds(30)).is_done(), "not accepted")
+    costs_until_done(lead, 2_500)
+    need(control or not lead.sync(seconds(20), 2_500).is_done(), "one call was enough")
+    for name in names:
+        net.recv(name)
+    time.sleep(1)
+    costs_until_done(lead, 2_500)
+    assert {it.state.name for it in lead.deliveries(order.id)} == {"DELIVERED"}
+
+
+@open_bug("phone-80")
+def test_a_budget_is_not_done_while_a_reopened_edge_has_mail(net, control):
+    names = [f"b{n}x" for n in range(6)]
+    edges = [f"ana:{name}" for name in names]
+    net.team("ana", *names)
+    ana = load(net, "ana")
+    ana.sync(seconds(20))
+    net.op("suspend", "--yes", "--edge", *edges)
+    sent = [ana.send([name], os.urandom(15_000), HOUR) for name in names]
+    costs_until_done(ana, 3_000)
+    for _ in range(0 if control else 3):
+        ana.sync(seconds(20), 3_000)
+    net.op("resume", "--yes", "--edge", *edges)
+    time.sleep(1)
+    costs_until_done(ana, 3_000)
+    assert {ana.deliveries(it.id)[0].state.name for it in sent} == {"ACCEPTED"}
+
+
+@open_bug("phone-81")
+@pytest.mark.parametrize("case", ["revoked", "submitted-again", "expired-in-a-backup"])
+def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
+    net.pair("ana", "hq")
+    net.recv("ana")
+    ana = load(net, "ana")
+    first = ana.send(["hq"], b"position", seconds(8) if case == "expired-in-a-backup" else HOUR)
+    ana.close()
+    net.copy("ana", "backup")
+    # An application that starts for each report makes a run of each, and each run has a receipt.
+    for number in range(3 if control else 250):
+        ana = load(net, "ana")
+        accepted(ana, ana.send(["hq"], b"position", HOUR) if number else first)
+        ana.close()
+    net.recv("hq")
+    time.sleep(9 if case == "expired-in-a-backup" else 2)
+    if case == "revoked":
+        net.op("revoke", "--edge", "ana:hq", "--yes")
+    assert max(costs_until_done(load(net, "ana" if case == "revoked" else "backup"), 2_000)) < 2_000 + 3_000
+
+
+# The child is what happened after the snapshot. The parent goes on from the snapshot.
+SENDER_OF_0_2_0 = """
+import os, sys
+sys.path.insert(0, sys.argv[1])
+from client.device import Device
+from client.recorder import Recorder
+hq = Device(sys.argv[2], recorder := Recorder({}))
+hq.join()
+hq.send(["ana"], b"before")
+if sys.argv[3] == "True":
+    hq.send(["ana"], b"attack")
+elif os.fork() == 0:
+    hq.send(["ana"], b"attack")
+    os._exit(0)
+else:
+    os.wait()
+bundle = hq.send(["ana"], b"retreat")
+print("accepted", flush=True)
+hq.run_until(lambda: recorder.find("told", id=bundle), 30)
+print(recorder.find("told", id=bundle)[0]["state"])
+"""
+
+
+@open_bug("truth-80")
+def test_a_sender_on_0_2_0_that_is_rolled_back_with_its_memory_loses_nothing(net, control):
+    """The sender is that release's conformance client, since the Rust client's thread does not survive a fork."""
+    repository = Path(__file__).parents[2]
+    client = subprocess.check_output(["git", "-C", repository, "archive", "57b9190", "conformance/client"])
+    subprocess.run(["tar", "-x", "-C", net.root], input=client, check=True)
+    net.add("ana")
+    invite = net.invite("hq")
+    net.grant("hq", "ana")
+    hq = net.spawn("hq", sys.executable, "-c", SENDER_OF_0_2_0, net.root / "conformance", invite, control)
+    need(hq.stdout.readline(), "not accepted")
+    got = net.recv("ana").texts
+    assert (got, hq.communicate(timeout=60)[0]) == (["before", "attack", "retreat"], b"delivered\n")
+
+
+@open_bug("truth-81")
+def test_a_report_counts_numbers_that_were_used_again_after_their_receipts_had_gone(net, control):
+    net.pair("hq", "ana")
+    net.recv("hq")
+    net.copy("hq", "backup")
+
+    def send_and_read(home, count):
+        hq = load(net, home)
+        hq.sync(seconds(10))
+        accepted(hq, hq.send_all([Outgoing(to=["ana"], payload=b"order", valid_for=seconds(120))] * count)[-1])
+        hq.close()
+        return len(net.recv("ana", "60s").bundles)
+
+    # Relays keep an edge's last 8 receipts, and a list of the last 1,000 handovers.
+    read = sum(send_and_read("hq", 150) for _ in range(12))
+    let_hours_pass(net, 4, "ana")
+    time.sleep(15)
+    read += send_and_read("hq" if control else "backup", 150)
+    total = net.revoke_and_report("ana")["total"]
+    assert total["acknowledged"] + total["maybe_handed"] + total["unknown"] >= read
