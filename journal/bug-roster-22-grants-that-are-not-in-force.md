@@ -11,3 +11,5 @@
 **Tests.** `a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run`, and a scene.
 
 **Cost.** Such a file goes in only without that row or column.
+
+**A reviewer's finds.** The first fix also stopped at `Approved by`, at `-` under `Revoked`, and at a start that is past in either order of day and month. Those pass now. A status in another language, or `OH` under `State`, still stops a file of grants.

@@ -227,6 +227,7 @@ fn a_few_codes_or_words_that_most_rows_share_may_be_a_status() {
         ("name,team,Zone Group", "1", "2"),
         ("name,team,Size", "M", "XL"),
         ("name,team,accountEnabled,Suffix", "True,", "True,Jr"),
+        ("name,team,accountEnabled,Salutation", "True,Mr", "True,Ms"),
         ("name,team,accountEnabled,Hobby", "True,chess", "True,rowing"),
         ("device,mission,Handset", "Pixel", "Galaxy"),
         ("name,team,status,Lage", "Active,A", "Active,T"),
@@ -351,6 +352,14 @@ fn a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run() {
     ] {
         stops(read(heading, in_force, other), 3, "delete the row");
         assert_eq!(read(heading, in_force, in_force).unwrap().rows.len(), 2, "{heading}");
+    }
+    for (heading, cell) in [
+        ("Approved by", "J Smith"),
+        ("Approved on", "2026-12-01"),
+        ("Revoked", "-"),
+        ("Start date", "01/12/2026"),
+    ] {
+        assert_eq!(read(heading, cell, cell).unwrap().rows.len(), 2, "{heading}");
     }
 }
 

@@ -2,6 +2,7 @@
 
 use jiff::{SignedDuration, Timestamp};
 
+use super::roster::has_no_value;
 use super::roster::words::{has_any, says_left, words, yes_or_no};
 use super::table::{Layout, Row, letters};
 use crate::date::DateOrders;
@@ -10,6 +11,8 @@ use crate::parse_date;
 const OF_STANDING: &str = "status state active enabled valid approved allowed";
 const OF_ENDING: &str =
     "revoked suspended disabled inactive deleted withdrawn cancelled canceled expired blocked";
+/// As in `Approved by`.
+const OF_WHO_OR_WHEN: &str = "by on at date since";
 const IN_FORCE: &str = "valid granted approved allowed open live ok";
 const STARTS: &str = "validfrom start starts startdate startsat startson begin begins notbefore effectivefrom \
                       effectivedate fromdate";
@@ -33,6 +36,8 @@ impl<'a> Conditions<'a> {
                 Condition::Start
             } else if has_any(&words(heading), OF_ENDING) {
                 Condition::Ending
+            } else if has_any(&words(heading), OF_WHO_OR_WHEN) {
+                return None;
             } else {
                 has_any(&words(heading), OF_STANDING).then_some(Condition::Standing)?
             };
@@ -44,9 +49,15 @@ impl<'a> Conditions<'a> {
     pub(super) fn check(&self, row: &Row, orders: &DateOrders, now: Timestamp) -> Result<(), String> {
         for &(place, heading, condition) in &self.0 {
             let cell = row.cell(place);
-            let is_in_force = cell.is_empty()
+            let has_begun =
+                |order| parse_date(cell, order).map(|start| start.duration_since(now) <= ZONES_AHEAD);
+            let is_in_force = has_no_value(cell)
                 || match condition {
-                    Condition::Start => parse_date(cell, orders.of(cell))?.duration_since(now) <= ZONES_AHEAD,
+                    // The order of day and month seldom changes the answer.
+                    Condition::Start => match orders.possible().map(|order| has_begun(Some(order))) {
+                        [Ok(one), Ok(other)] if one == other => one,
+                        _ => has_begun(orders.of(cell))?,
+                    },
                     Condition::Ending => yes_or_no(cell) == Some(false),
                     Condition::Standing => {
                         yes_or_no(cell) == Some(true)

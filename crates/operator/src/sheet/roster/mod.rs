@@ -32,7 +32,7 @@ const NO_VALUE: [&str; 14] =
 /// The same for an id. Taken for one, it would pass a phone from one new hire to the next.
 const NO_ID: [&str; 5] = ["#n/a", "na", "nan", "pending", "new"];
 
-fn has_no_value(cell: &str) -> bool {
+pub(super) fn has_no_value(cell: &str) -> bool {
     NO_VALUE.iter().any(|it| cell.eq_ignore_ascii_case(it))
 }
 

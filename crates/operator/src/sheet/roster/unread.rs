@@ -35,7 +35,8 @@ const OF_OTHER_THINGS: &str = "\
     manager supervisor supervisory reports lead admin administrator mfa 2sv 2fa password protection verified consent \
     gemini usage eligible dependents children contact invitation mailbox storage phone mobile email mail radio laptop tablet equipment uniform shift call \
     name title job role grade level floor room desk building office site location address street city province country \
-    language languages speaks diet vegetarian department division company cost id number prefix suffix initial";
+    language languages speaks diet vegetarian department division company cost id number prefix suffix initial \
+    salutation anrede hours land locale entity blood";
 /// Those of them that head a leaving too, as in `Last Date of Service`. They count only without [`OF_STANDING`].
 const EVERYDAY: &str = "service effective volunteer login logon sign pay salary phone mobile email mail job role \
                         company office site department division time since hire";
