@@ -127,6 +127,14 @@ def test_new_mail_comes_after_a_death_and_a_restart_during_a_move(deploy, contro
     assert len(net.recv("ana", "40s").bundles) == 2
 
 
+def paths_to_only(net, relay):
+    paths = Paths(net)
+    for address, path in paths.items():
+        if address != net.nodes[relay].address:
+            path.cut()
+    return paths
+
+
 @open_bug("custody-81")
 def test_a_text_does_not_wait_for_anothers_large_bundle_on_slow_links_between_zones(deploy, control):
     """The text's sender reaches only the relay that has the large bundle. Control: that bundle is small."""
@@ -135,9 +143,7 @@ def test_a_text_does_not_wait_for_anothers_large_bundle_on_slow_links_between_zo
         path.bytes_per_second = 1_000_000
     net.pair("hq", "ana", zone="north")
     net.pair("cy", "di", zone="north")
-    paths = Paths(net)
-    for relay in RELAYS[1:]:
-        paths[net.nodes[relay].address].cut()
+    paths = paths_to_only(net, "north-0")
     hq, cy = load(net, "hq", paths), load(net, "cy", paths)
     hq.follow()
     cy.follow()
@@ -145,6 +151,86 @@ def test_a_text_does_not_wait_for_anothers_large_bundle_on_slow_links_between_zo
     hq.send(["ana"], os.urandom(1_000 if control else 15 * MIB), HOUR)
     time.sleep(2)
     assert cy.wait_accepted(cy.send(["di"], b"position", HOUR).id, seconds(5))[0].state.name == "ACCEPTED"
+
+
+QUEUES_AN_ATTACK = """
+device = postern.Device.load(sys.argv[1])
+print(device.send(["ana"], b"attack".ljust(3 << 20), timedelta(hours=1)).id)
+device.close()
+"""
+
+
+@heavy
+@open_bug("custody-82")
+def test_branches_keep_their_order_though_the_first_custodians_are_refilled_by_repeats(deploy, control):
+    """Control: only the third custodian gets a repeat, and no disk is lost."""
+    net = deploy(partitions=4)
+    south, phone, links = Machines(net, "south-0"), Machines(net, "hq"), {relay: [] for relay in RELAYS}
+    for relay in RELAYS:
+        peers = [peer for peer in RELAYS if peer != relay]
+        for peer, path in zip(peers, route(net, relay, peers), strict=True):
+            links[relay].append(path)
+            links[peer].append(path)
+
+    def follow_at(relay, home):
+        device = load(net, home, paths_to_only(net, relay))
+        device.follow()
+        return device
+
+    def repeat_before_repair(relay):
+        for path in links[relay]:
+            path.bytes_per_second = 100_000
+            path.mend()
+        time.sleep(3)
+        backup = follow_at(relay, f"backup-for-{relay}")
+        time.sleep(6)
+        backup.close()
+        for path in links[relay]:
+            path.bytes_per_second = None
+        net.settle()
+        time.sleep(3)
+
+    phone.boot("first")
+    net.pair("hq", "ana", zone="west")
+    net.send("hq", "ana", "hello")
+    net.recv("ana")
+    net.recv("hq")
+    net.copy("hq", "early-backup")
+    # It reboots before and after, so it cannot tell when it queued the attack.
+    time.sleep(6)
+    phone.boot("second")
+    attack = net.app("hq", QUEUES_AN_ATTACK)
+    time.sleep(6)
+    for path in links["west-0"]:
+        path.cut()
+    # The later backups hold it as submitted, but not yet accepted.
+    south.delay_syncs(3)
+    hq = follow_at("north-0", "hq")
+    need(wait_for(lambda: net.relay("north-0")["bundles"], 30, 0.1), "not stored")
+    hq.close()
+    south.delay_syncs(0)
+    for relay in RELAYS:
+        net.copy("hq", f"backup-for-{relay}")
+    hq = follow_at("north-0", "hq")
+    need(hq.wait_accepted(attack, seconds(60))[0].state.name == "ACCEPTED", "not accepted")
+    hq.close()
+    time.sleep(5)
+    restored = follow_at("north-0", "early-backup")
+    accepted(restored, restored.send(["ana"], b"retreat", HOUR))
+    restored.close()
+    time.sleep(5)
+    repeat_before_repair("west-0")
+    for relay in [] if control else RELAYS[:2]:
+        net.nodes.wipe(relay)
+        for path in links[relay]:
+            path.cut()
+        net.nodes.start(relay)
+        time.sleep(3)
+        repeat_before_repair(relay)
+    net.nodes.crash_and_restart(*RELAYS)
+    time.sleep(3)
+    net.settle()
+    assert [text.strip() for text in net.recv("ana").texts] == ["attack", "retreat"]
 
 
 def costs_until_done(device, budget):
