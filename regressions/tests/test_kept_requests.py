@@ -1,0 +1,145 @@
+"""Revocations that a leader keeps while it waits to hear the relays, and carries out afterwards."""
+
+import time
+
+import pytest
+
+from harness.command import CURRENT, need
+from harness.deployment import ZONES
+
+open_bug = pytest.mark.open_bug
+
+RELAYS = [f"{zone}-0" for zone in ZONES]
+PENDING = 3
+
+
+@pytest.fixture
+def small(deploy):
+    net = deploy(partitions=8)
+    net.pair("ana", "ben")
+    return net
+
+
+def states(net):
+    return {it["name"]: it["state"] for it in net.op("device", "list").records}
+
+
+def ask(net, *words, key=None):
+    return net.op(*words, "--yes", "--timeout", "4s", key=key, must=False)
+
+
+def begin_hearing(net, backup=None, relays_up=1):
+    net.nodes.kill(*net.nodes)
+    if backup:
+        net.load_backup(backup)
+    net.nodes.start(*net.nodes.authorities, *RELAYS[:relays_up])
+    time.sleep(10)
+
+
+def end_hearing(net, relays_up=1):
+    net.nodes.start(*RELAYS[relays_up:])
+    net.settle()
+
+
+@open_bug("restore-60")
+@pytest.mark.parametrize("verb", ["revoke", "suspend"])
+def test_issued_by_is_kept_under_a_key_that_is_newer_than_the_backup(small, control, verb):
+    """Control: the backup has the key."""
+    net = small
+    net.add("rogue", key=net.add_operator("lee", "issuer"))
+    net.grant("ana", "rogue")
+    net.send("ana", "rogue", "last night's orders")
+    early = net.backup("early")
+    kim = net.add_operator("kim", "admin")
+    begin_hearing(net, net.backup("late") if control else early)
+    need(ask(net, verb, "--issued-by", "lee", key=kim).code == PENDING, "it is not pending")
+    end_hearing(net)
+    assert not net.recv("rogue").texts
+
+
+@open_bug("restore-61")
+def test_a_stolen_keys_request_does_not_overtake_the_keys_revocation(small, control):
+    """Control: the key asks for nothing."""
+    net = small
+    kim = net.add_operator("kim", "revoker")
+    begin_hearing(net)
+    words = ("--admin", net.admin, "operator", "revoke", "kim", "--yes", "--timeout", "90s")
+    first = net.spawn("operator", CURRENT, *words)
+    time.sleep(3)
+    if not control:
+        ask(net, "revoke", "--mission", "ridge", key=kim)
+    end_hearing(net)
+    need(first.wait(90) == 0, "the key is not revoked")
+    assert states(net) == {"ana": "active", "ben": "active"}
+
+
+@open_bug("restore-62")
+def test_a_request_that_was_refused_for_its_role_does_not_act_after_a_rollback(small, control):
+    """Control: the key keeps its role."""
+    net = small
+    kim = net.add_operator("kim", "issuer")
+    begin_hearing(net)
+    need(ask(net, "revoke", "--device", "ben", key=kim).code == PENDING, "it is not pending")
+    net.nodes.snapshot(*net.nodes.authorities)
+    end_hearing(net)
+    need(states(net)["ben"] != "revoked", "an issuer has revoked")
+    net.replace_phone("ben", "ben2")
+    if not control:
+        net.op("operator", "renew", "kim", "--role", "admin", "--for", "1d")
+    net.send("ana", "ben", "orders")
+    net.nodes.kill(*net.nodes.authorities)
+    net.nodes.put_back(*net.nodes.authorities)
+    net.nodes.start(*net.nodes.authorities)
+    time.sleep(5)
+    net.settle()
+    assert net.recv("ben2").texts == ["orders"]
+
+
+@open_bug("restore-63")
+def test_a_list_that_is_cut_in_a_name_newer_than_the_backup_revokes_no_other_phone(small, control):
+    """Control: the backup has the longer name."""
+    net = small
+    net.add("unit-1")
+    early = net.backup("early")
+    net.add("unit-12")
+    backup = net.backup("late") if control else early
+    lost = net.root / "lost.txt"
+    lost.write_text("ben\nunit-1")
+    need(ask(net, "revoke", "--file", lost).code not in (0, PENDING), "an open authority takes the list")
+    begin_hearing(net, backup)
+    ask(net, "revoke", "--file", lost)
+    end_hearing(net)
+    assert states(net)["unit-1"] != "revoked"
+
+
+@open_bug("restore-64")
+def test_an_expired_key_leaves_no_revocation(small, control):
+    """Control: the key asks for nothing during the hearing."""
+    net = small
+    kim = net.add_operator("kim", "revoker", "--for", "2s")
+    time.sleep(4)
+    need(ask(net, "revoke", "--device", "ben", key=kim).code == 1, "the key is valid")
+    begin_hearing(net)
+    if not control:
+        ask(net, "revoke", "--device", "ben", key=kim)
+    end_hearing(net)
+    assert net.status()["revocation"] == 0
+
+
+@open_bug("restore-65")
+@pytest.mark.parametrize("is_backup_new", [False, True], ids=["same-backup", "later-backup"])
+def test_a_kept_request_outlives_a_second_restore(small, control, is_backup_new):
+    """Control: there is no second restore."""
+    net, backup = small, small.backup()
+    net.add("cy")
+    net.op("revoke", "--device", "cy", "--yes")
+    net.send("ana", "ben", "last night's orders")
+    begin_hearing(net, backup, relays_up=2)
+    need("is kept" in repr(ask(net, "revoke", "--device", "ben", "cy")), "it is not kept")
+    if is_backup_new:
+        backup = net.backup("later")
+    if not control:
+        net.restore(backup)
+    time.sleep(6)
+    end_hearing(net, relays_up=2)
+    assert not net.recv("ben").texts

@@ -1,0 +1,73 @@
+"""Keyed orders under failover, beside lost relays and after a time offline."""
+
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness.command import need, wait_for
+from harness.library import HOUR, load, seconds
+from harness.machines import Machines, let_hours_pass
+
+open_bug = pytest.mark.open_bug
+
+# A primary's budget lets only the first order through.
+TWO_ORDERS = """
+import sys, time, postern
+from datetime import timedelta
+device, until, role = postern.Device.load(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
+wait = timedelta(seconds=10)
+if role != "offline":
+    device.sync(wait)
+first = device.send_until(["ana"], b"blow the bridge", until, "17")
+time.sleep(3)
+second = device.send_until(["ana"], b"do NOT blow the bridge" + bytes(200_000), until, "18")
+for _ in range(20):
+    device.sync(wait, None if role == "standby" else 10_000)
+    if device.deliveries(first.id)[0].state.name != "QUEUED":
+        break
+print(*(device.deliveries(it.id)[0].state.name for it in (first, second)))
+device.close()
+"""
+
+
+@open_bug("truth-85")
+def test_a_standbys_repeat_of_the_newest_order_is_not_late(net, control):
+    """Control: the primary syncs before it queues."""
+    net.pair("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    net.copy("hq", "standby")
+    let_hours_pass(net, 1, "ana", "standby")
+    until = int(time.time() + 4 * 3600) * 1000
+    # The primary has been up, and out of reach, for that hour.
+    Machines(net, "hq").shift_clocks(3600)
+    an_hour_on = ("unshare", "--time", "--boottime", "3600", "--monotonic", "3600", "--fork")
+    app = (sys.executable, "-c", TWO_ORDERS, net.home("hq"), str(until), "online" if control else "offline")
+    environment = os.environ | net.nodes.environments["hq"]
+    primary = subprocess.run([*an_hour_on, *app], capture_output=True, text=True, env=environment, check=False)
+    need(primary.stdout.split() == ["ACCEPTED", "QUEUED"], primary.stdout + primary.stderr)
+    net.app("standby", TWO_ORDERS, until, "standby")
+    got = net.recv("ana")
+    need([text[:22] for text in got.texts] == ["blow the bridge", "do NOT blow the bridge"], "an order is missing")
+    assert not any(it.get("late") for it in got.bundles)
+
+
+@open_bug("phone-85")
+def test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied(net, control):
+    """Control: the order has no key."""
+    net.team("hq", "ana")
+    hq = load(net, "hq")
+    hq.set_failover(True)
+    hq.sync(seconds(20))
+    hq.follow()
+    time.sleep(1)
+    down, emptied, _ = net.nodes.relays
+    net.nodes.kill(down)
+    time.sleep(1)
+    net.nodes.wipe(emptied)
+    net.nodes.start(emptied)
+    sent = hq.send(["ana"], b"go", HOUR) if control else hq.send_until(["ana"], b"go", hq.time() + 3_600_000, "17")
+    assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
