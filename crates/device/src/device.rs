@@ -614,7 +614,7 @@ impl Node for Device {
             Ok(None) => Input::Unknown(bytes),
             Err(_) => Input::Garbage,
         };
-        self.budget.count(bytes, matches!(input, Input::Parcels(..) | Input::Frame(Frame::Download(_), _)));
+        self.budget.count(bytes, input.is_mail());
         self.inputs.push((link, now, input));
     }
 

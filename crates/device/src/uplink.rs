@@ -56,6 +56,8 @@ pub(crate) struct Uplink {
     expected_bytes: u64,
     /// Whether the relay is to send no more mail, so that the one frame which may cross the limit can be the device's.
     may_cross: bool,
+    /// Mail has reached the end of its credit. The relay counts it later, and may have a chunk on the way behind it.
+    has_mail_crossed: bool,
     /// This turn had a frame that no later one of this budget will pay for.
     is_starved: bool,
     sent_bytes: u64,
@@ -88,6 +90,7 @@ impl Uplink {
             budget_left: None,
             expected_bytes: 0,
             may_cross: false,
+            has_mail_crossed: false,
             is_starved: false,
             sent_bytes: 0,
             pinged_bytes: 0,
@@ -163,15 +166,21 @@ impl Uplink {
         self.expected_bytes = self.expected_bytes.saturating_sub(count as u64 * RECEIPT_BYTES);
     }
 
-    pub(crate) fn allow_crossing(&mut self) {
-        self.may_cross = true;
+    pub(crate) fn allow_crossing(&mut self, has_mail_crossed: bool) {
+        (self.may_cross, self.has_mail_crossed) = (true, has_mail_crossed);
     }
 
     /// A frame crosses the limit only if the budget would otherwise have moved nothing.
     pub(crate) fn pays_for(&mut self, bytes: u64, has_moved: bool) -> bool {
+        let has_moved = has_moved || self.has_mail_crossed;
         let pays = bytes <= self.budget_left() || self.may_cross && !has_moved && !self.is_over_budget();
         self.is_starved |= !pays;
         pays
+    }
+
+    /// Whether either direction has gone past the limit.
+    pub(crate) fn has_crossed(&self) -> bool {
+        self.is_over_budget() || self.may_cross && self.has_mail_crossed
     }
 
     /// Whether the budget has nothing more for either direction.

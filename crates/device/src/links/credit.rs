@@ -24,6 +24,7 @@ pub(super) struct Credit {
     connect: Duration,
     received_bytes: u64,
     granted: Option<u64>,
+    pub(super) has_brought_mail: bool,
     /// Recent values of `received_bytes`.
     history: VecDeque<(BootTime, u64)>,
 }

@@ -269,9 +269,9 @@ impl Link {
         if std::mem::take(&mut self.flushes_next_turn) {
             self.flush_through = self.receipts_through;
         }
-        match self.collector.as_ref().filter(|it| !it.has_verdict()).map_or(0, |_| self.credit.outstanding())
-        {
-            0 => self.uplink.allow_crossing(),
+        let is_collecting = self.collector.as_ref().is_some_and(|it| !it.has_verdict());
+        match if is_collecting { self.credit.outstanding() } else { 0 } {
+            0 => self.uplink.allow_crossing(is_collecting && self.credit.has_brought_mail),
             bytes => self.uplink.set_aside(bytes.saturating_mul(MAIL_COST)),
         }
         if self.serving {
@@ -319,7 +319,7 @@ impl Link {
             due = earliest(due, self.overdue.pump(tx, directory, outbox, &mut self.uplink)?);
         }
         // Questions about a body can use up the budget before the outbox has had its turn.
-        let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.is_over_budget();
+        let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.has_crossed();
         let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);
         self.submitter.save_turns(tx, outbox, is_spent, self.has_outcomes(outbox))?;
         let awaits_answer = self.submitter.awaits_answer()

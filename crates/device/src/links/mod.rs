@@ -53,6 +53,12 @@ pub(crate) enum Input {
     Closed,
 }
 
+impl Input {
+    pub(crate) fn is_mail(&self) -> bool {
+        matches!(self, Self::Parcels(..) | Self::Frame(Frame::Download(_), _))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Links {
     serving: Option<Box<Link>>,
@@ -79,6 +85,7 @@ impl Links {
         link.uplink.hear(at);
         if let Input::Parcels(_, bytes) | Input::Frame(_, bytes) | Input::Unknown(bytes) = &input {
             link.credit.count(*bytes);
+            link.credit.has_brought_mail |= input.is_mail();
             let was_uploading = matches!(input, Input::Frame(Frame::Pong(_), _)) && !link.uplink.has_room();
             if link.serving && (*bytes >= LARGE_FRAME_BYTES || was_uploading) {
                 self.silences = 0;
