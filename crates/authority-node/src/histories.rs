@@ -105,6 +105,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it joins")]
+    fn so_it_does_under_a_second_later_in_the_open_bug_restore_90() {
+        let live = [1, 2].map(|key| standing(key, Holding::Log, 5_920, 1));
+        let course = choose(standing(0, Holding::Log, 5_000, 4), &live, true, false);
+        assert_eq!(course, Course::DropLog, "it joins");
+    }
+
+    #[test]
     fn exactly_one_backup_begins_and_only_once_all_nodes_are_heard() {
         let all = [0, 1, 2].map(|key| standing(key, Holding::Backup, 5_000, 0));
         let course =
