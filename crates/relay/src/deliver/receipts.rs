@@ -89,7 +89,7 @@ impl Delivering<'_> {
                 return Ok(Some(partition));
             }
             // A merge brings both, and its sender may be waiting for it at this relay.
-            Acknowledged::UnknownGrant | Acknowledged::UnknownKey => {
+            Acknowledged::UnknownGrant | Acknowledged::UnknownKey(_) => {
                 self.effects.push_back(Effect::FellBehind { peer: collector, partition: None })
             }
             Acknowledged::Forged => return Err(WireError::BadSignature("receipt")),

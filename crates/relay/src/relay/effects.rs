@@ -31,7 +31,12 @@ impl Relay {
                 }
             }
             Effect::DirectoryChanged(devices) => {
-                devices.into_iter().for_each(|(device, edge)| self.sessions.directory_changed(device, edge))
+                for (device, edge) in devices {
+                    self.sessions.directory_changed(device, edge);
+                    if edge.is_none() {
+                        self.repair().card_changed(device);
+                    }
+                }
             }
             Effect::EdgesDropped => self.accepts.forget_dropped_edges(self.custody.directory()),
 

@@ -8,7 +8,9 @@ use postern_wire::FrameBudget;
 use postern_wire::limits::NODE_FRAME_BYTES_MAX;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{BootTime, Envelope, GrantId, IdMap, Message, Partition, Receipt, RelayId, WireError, pb};
+use postern_wire::{
+    BootTime, DeviceId, Envelope, GrantId, IdMap, Message, Partition, Receipt, RelayId, WireError, pb,
+};
 
 use super::Repairing;
 use super::schedule::FULL_DISK_RETRY_DELAY;
@@ -295,11 +297,20 @@ impl Repairing<'_> {
                         self.merges.forged.entry(peer).or_default().entry(receipt.grant).or_default();
                     unwanted.extend([receipt.place.run, receipt.place.seq]);
                 }
-                // The feed brings the card, and a later merge the receipt.
-                Acknowledged::UnknownKey | Acknowledged::NotNeeded => {}
+                Acknowledged::UnknownKey(recipient) => {
+                    self.merges.unverified.entry(recipient).or_default().insert((peer, partition));
+                }
+                Acknowledged::NotNeeded => {}
             }
         }
         Ok(())
+    }
+
+    /// Fetches the device's receipts that came before its card.
+    pub(crate) fn card_changed(&mut self, device: DeviceId) {
+        for (peer, partition) in self.merges.unverified.remove(&device).into_iter().flatten() {
+            self.replicas.fall_behind(self.view, peer, Some(partition));
+        }
     }
 
     fn keep_merged(&mut self, copy: &pb::Copy) -> Result<bool, WireError> {

@@ -8,7 +8,7 @@ mod milestones;
 mod schedule;
 mod serve;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use postern_wire::GrantId;
 use postern_wire::{BootTime, DeviceId, Entropy, IdMap, Partition, RelayId};
@@ -37,6 +37,8 @@ pub(crate) struct Merges {
     /// The forged receipts that each peer holds, as pairs of run and sequence number. Summaries to that peer list them,
     /// or it would send them in every answer, and enough of them would keep a merge from ending.
     forged: BTreeMap<RelayId, IdMap<GrantId, Vec<u64>>>,
+    /// Who has receipts of each device whose key is not known here. To ask again is of no use until its card comes.
+    unverified: IdMap<DeviceId, BTreeSet<(RelayId, Partition)>>,
     schedule: Schedule,
     serving: IdMap<ServerLink, Serving>,
     /// Summaries whose answers take more than a slice to plan.

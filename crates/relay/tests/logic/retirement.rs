@@ -1,11 +1,11 @@
 //! A relay takes nothing under a retired key, whoever tells it of the retirement.
 
-use postern_wire::pb;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{GrantId, pb};
 
 use crate::authority::{Authority, POSER, RECIPIENTS, SENDER, card, grant, retirement, signed_again};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, place};
+use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, place};
 
 const EDGE: u8 = RECIPIENTS[0];
 const THIEF: u8 = 13;
@@ -289,4 +289,29 @@ fn papers_that_a_restored_authority_has_replaced_no_longer_count_as_under_the_ne
     rig.directory = pb::Directory { grants, through: 0, ..under_first_key };
     rig.run(300);
     assert!(rig.report(0).signer_saved < 2);
+}
+
+#[test]
+fn a_receipt_that_came_before_its_signers_new_card_is_fetched_again_with_the_card() {
+    let mut rig = with_a_bundle();
+    let cards = std::mem::take(&mut rig.directory.cards);
+    retire(&mut rig);
+    rig.directory.cards = cards.iter().map(signed_again::<pb::DeviceCard>).collect();
+    (1..3).for_each(|relay| rig.feed(relay));
+    let recipient = rig.connect(1, EDGE);
+    rig.send(recipient, acknowledge(EDGE, place(1)));
+    rig.run(100);
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).bundles), [1, 0, 0]);
+
+    let summaries = rig.summaries;
+    rig.run(300);
+    assert_eq!(rig.summaries, summaries, "it asks again though it still has no key");
+
+    rig.feed(0);
+    let sender = rig.connect(0, SENDER);
+    let grants = vec![GrantId([EDGE; 16]).to_bytes()];
+    rig.send(sender, FromDevice::Watch(pb::Watch { grants, ..Default::default() }));
+    rig.run(100);
+    assert!(rig.told(sender).iter().any(|frame| matches!(frame, ToDevice::Receipts(_))));
+    assert_eq!(rig.report(0).bundles, 0);
 }

@@ -19,7 +19,7 @@ pub(crate) enum Acknowledged {
     NotNeeded,
     UnknownGrant,
     /// Its recipient's card has yet to come, or is under a retired key.
-    UnknownKey,
+    UnknownKey(DeviceId),
     /// Its recipient has not signed it.
     Forged,
 }
@@ -64,7 +64,7 @@ impl MailWriter<'_> {
             return Acknowledged::NotNeeded;
         }
         match key.or_else(|| directory.card(edge.terms.recipient)?.key) {
-            None => Acknowledged::UnknownKey,
+            None => Acknowledged::UnknownKey(edge.terms.recipient),
             Some(key) if Receipt::verify(bytes, network, &key).is_err() => Acknowledged::Forged,
             Some(_) => self.keep_receipt(receipt, bytes),
         }
