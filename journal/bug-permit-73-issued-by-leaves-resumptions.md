@@ -1,11 +1,14 @@
-# permit-73 (open): `--issued-by` does not take back a key's resumptions
+# permit-73: `--issued-by` did not take back a key's resumptions
 
 **Found by** reading, and shown on the authority's logic.
 
-**How it shows.** An admin suspends a phone, and the stolen key resumes it. After `revoke --issued-by` it still collects. The runbook has the operator find such acts in the audit.
+**How it showed.** An admin suspends a phone, and the stolen key resumes it. After `revoke --issued-by` it still collected.
 
-**Cause.** The command selects what a key has issued, reopened or released, but not what it has resumed.
+**Cause.** The command selected what a key had issued, reopened or released, but not what it had resumed.
 
-**A possible cure, not tried.** Suspend the subjects of the key's resumptions again under their earlier causes, or `resume --issued-by` would lift that too.
+**Fix.** It reads the list of revocations for the causes that only the key has lifted, and gives each again. So `resume --issued-by` does not lift them, and `resume --mission` lifts its own.
+An edge is followed to its names' present phones. The same goes for another key's memberships and rules that this one has resumed. Nothing new is stored, so it holds after a restore, and for acts under earlier releases.
 
-**Test.** `a_keys_resumption_is_taken_back`, expected to fail.
+**Test.** `permissions::resumptions`. The model of operators' commands follows it too.
+
+**Cost.** The command cannot tell the owner's resumptions from the thief's. Without `--since`, all of them are taken back, and the preview names them.

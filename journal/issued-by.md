@@ -11,7 +11,8 @@ That must hold after `resume --issued-by` too, and through restores, new phones 
 | Extending or reviving one, by a grant, a sync or a renewal | The command puts its end back |
 | A joining, a lead, a rule or a rule's later end | The command ends the membership, or sets `--talk none` |
 | A release: of a quarantine, of a hold, of untagged mail, or by `--broken` | The command withdraws it |
-| A resumption; an operator, a relay or a node added; a backup | The operator, from the audit |
+| A resumption | The command suspends again, under the earlier cause |
+| An operator, a relay or a node added; a backup | The operator, from the audit |
 | A leaving, a narrower rule, a withdrawal, a suspension | It stays closed, with its mail, until the operator opens it |
 | A revocation or a discard | Nothing brings that mail back. `device replace` and `--regrant` bring the edges back |
 
@@ -21,4 +22,4 @@ Now a grant keeps who began its explicit term, and where that ended before each 
 **The check.** After each `revoke --issued-by`, the model asks of the whole history, and not of what the authority keeps, whether a phone, a term or a release is left that only the key had given (`left_in_force`).
 The model revokes no keys and has no untagged mail, so scripted tests cover those.
 
-**What is left.** Resumptions are not taken back by the command (permit-73). A good key's `mission set --talk` or later `--until` makes a thief's rule its own.
+**What is left.** A good key's `mission set --talk` or later `--until` makes a thief's rule its own.

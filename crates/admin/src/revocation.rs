@@ -72,7 +72,7 @@ pub struct Restricted {
     /// The first [`crate::limits::LISTED_MAX`] of each.
     pub device_names: Vec<String>,
     pub edge_names: Vec<(String, String)>,
-    /// The memberships, rules and releases that a revocation by `issued_by` takes back, and the first of them in words.
+    /// The memberships, rules, resumptions and releases that a revocation by `issued_by` takes back, and the first of them in words.
     #[serde(default)]
     pub undone: usize,
     #[serde(default)]

@@ -42,6 +42,7 @@ mod reopening;
 mod replace;
 mod report;
 mod restrict;
+mod resumptions;
 mod revocations;
 mod roster_sync;
 mod rule_parts;

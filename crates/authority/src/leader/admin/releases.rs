@@ -12,8 +12,8 @@ use postern_wire::pb::MeasureKind::{
 };
 use postern_wire::{GrantId, Time, pb};
 
-use super::selection::was_issued;
-use crate::state::{State, UNKNOWN_OPERATOR, measure, subjects};
+use super::selection::{was_issued, was_issued_in_doubt};
+use crate::state::{State, measure, subjects};
 
 /// For each of the key's releases, how far others have released the same grant.
 #[derive(Default)]
@@ -25,12 +25,7 @@ impl Releases {
             return Self::default();
         }
         let (is_hit, mut trusted) = (was_issued(state, selection), BTreeMap::<_, Time>::new());
-        let own_keys =
-            selection.issued_by.iter().flat_map(|name| state.operators.named(name)).collect::<Vec<_>>();
-        // Two stolen keys would each keep the other's release in force.
-        let is_doubted = |by| {
-            by != UNKNOWN_OPERATOR && !own_keys.contains(&by) && state.operators.all[by].revoked.is_some()
-        };
+        let is_doubted = was_issued_in_doubt(state, selection);
         let mut hit = BTreeSet::new();
         for revocation in (1..).map_while(|number| state.revocations.get(number)) {
             for measure in revocation.measures().iter() {
@@ -52,7 +47,7 @@ impl Releases {
                             *until = before.min(*until);
                         } else if is_hit(&revocation.issue) {
                             hit.insert((kind, grant));
-                        } else if !is_doubted(revocation.issue.by) {
+                        } else if !is_doubted(&revocation.issue) {
                             *until = before.max(*until);
                         }
                     }

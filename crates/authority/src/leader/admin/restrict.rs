@@ -10,6 +10,7 @@ use super::call::{Call, Outcome, done, when};
 use super::custodians::count_waiting;
 use super::movers::Movers;
 use super::releases::Releases;
+use super::resumptions::Resumptions;
 use super::revocations::{describe, describe_request};
 use super::selection::{
     Selected, Subject, cause_of_operator, check_as_shown, check_none_revoked, check_subject_count,
@@ -83,7 +84,9 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let [devices, grants] = selected.subjects(state);
     let undoing = Undoing::of(state, &selection, action);
     let releases = Releases::of(state, &selection, action);
-    let undone = Vec::from_iter(undoing.describe(state).into_iter().chain(releases.describe(state)));
+    let resumptions = Resumptions::of(state, &selection, action, [&devices, &grants]);
+    let mut undone = undoing.describe(state);
+    undone.extend(resumptions.describe(state).chain(releases.describe(state)));
     let (name, kinds) = match action {
         Action::Revoke => ("revoke", [MeasureKind::RevokeDevice, MeasureKind::RevokeGrant]),
         Action::Suspend => ("suspend", [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant]),
@@ -100,7 +103,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if let Some(name) = &selection.issued_by {
         let suspension = measure(MeasureKind::SuspendGrant, suspended.iter().map(|(id, _)| *id));
         measures.push(pb::Measure { cause: cause_of_operator(state, name), ..suspension });
-        measures.extend(releases.withdrawals());
+        measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));
     }
     measures.extend(movers.resumptions(state));
     let mut still_closed =
@@ -160,6 +163,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
     if undoing.is_empty()
         && releases.is_empty()
+        && resumptions.is_empty()
         && suspended.is_empty()
         && restrictions().all(|restriction| restriction.is_revoked())
     {

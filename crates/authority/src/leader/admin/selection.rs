@@ -11,7 +11,8 @@ use postern_wire::{GrantId, Partition, Time, pb};
 use super::check::{self, Faults};
 use super::{lost, renew};
 use crate::state::{
-    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, Lag, MissionIndex, Restriction, State, subjects,
+    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, Lag, MissionIndex, Restriction, State,
+    UNKNOWN_OPERATOR, subjects,
 };
 
 /// A device's or a grant's id, and what holds for it now.
@@ -347,6 +348,14 @@ pub(super) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue
     let since =
         selection.since.map(|since| state.audit.earliest_date_since(Lag::earliest_stamp(&state.lags, since)));
     move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
+}
+
+/// Tells the acts of other keys that are revoked. Two stolen keys would else each keep the other's act in force.
+pub(super) fn was_issued_in_doubt(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
+    let own = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
+    move |&Issue { by, .. }| {
+        by != UNKNOWN_OPERATOR && !own.contains(&by) && state.operators.all[by].revoked.is_some()
+    }
 }
 
 /// Fails if any target that is named by itself is revoked.

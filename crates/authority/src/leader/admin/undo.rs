@@ -1,25 +1,30 @@
 //! The memberships and rules that `--issued-by` selects. Left as they are, they would open new edges, and put a phone
 //! among the recipients of a mission's orders. A revocation takes them back, and a suspension suspends them.
+//! Those of other keys that the key has resumed are suspended again by either.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Selection, Talk};
-use postern_wire::Partition;
+use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
+use postern_wire::{DeviceId, MissionTag, Partition};
 
 use super::call::Call;
 use super::selection::{Subject, was_issued};
-use crate::state::{DeviceIndex, Difference, Footing, Issue, Move, Part, Rearrangement, Rule, State};
+use crate::state::{
+    DeviceIndex, Difference, Footing, Issue, Move, Part, RULE, Rearrangement, Rule, State, subjects,
+};
 
 pub(super) struct Undoing {
     action: Action,
     footings: Vec<Footing>,
+    resumed: Vec<Footing>,
 }
 
 impl Undoing {
     pub(super) fn of(state: &State, selection: &Selection, action: Action) -> Self {
         let (directory, missions, mut footings) = (&state.directory, state.directory.missions(), Vec::new());
         if selection.issued_by.is_none() {
-            return Self { action, footings };
+            return Self { action, footings, resumed: Vec::new() };
         }
         let is_hit = was_issued(state, selection);
         let is_rule_hit = |rule: Rule| rule.talk != Talk::None && is_hit(&rule.issue);
@@ -39,17 +44,18 @@ impl Undoing {
             footings.extend(joined.map(|it| Footing::Membership(device, it.mission)));
         }
         footings.retain(|it| action != Action::Resume || directory.leavings().is_suspended(*it));
-        Self { action, footings }
+        let resumed = if action == Action::Resume { Vec::new() } else { resumed_by(state, is_hit) };
+        Self { action, footings, resumed }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.footings.is_empty()
+        self.footings.is_empty() && self.resumed.is_empty()
     }
 
     /// One line for each rule and each membership.
     pub(super) fn describe(&self, state: &State) -> Vec<String> {
         let (devices, missions) = (state.directory.devices(), state.directory.missions());
-        let describe = |footing: &Footing| match (*footing, self.action) {
+        let describe = |footing: &Footing, action| match (*footing, action) {
             (Footing::Rule(mission), Action::Revoke) => format!("{}: talk none", missions[mission].name),
             (Footing::Rule(mission), _) => format!("the rule of {}", missions[mission].name),
             (Footing::Membership(device, mission), action) => {
@@ -57,13 +63,15 @@ impl Undoing {
                 format!("{} {link} {}", devices[device].name, missions[mission].name)
             }
         };
-        self.footings.iter().map(describe).collect()
+        let resumed =
+            self.resumed.iter().map(|it| format!("the resumption of {}", describe(it, Action::Suspend)));
+        self.footings.iter().map(|it| describe(it, self.action)).chain(resumed).collect()
     }
 
     /// Those whose cards or grants change.
     pub(super) fn partitions(&self, state: &State) -> Vec<Partition> {
         let partition = |device: DeviceIndex| state.directory.devices()[device].partition;
-        let members = self.footings.iter().filter_map(|footing| match footing {
+        let members = self.footings.iter().chain(&self.resumed).filter_map(|footing| match footing {
             Footing::Membership(device, _) => Some(*device),
             Footing::Rule(_) => None,
         });
@@ -101,6 +109,47 @@ impl Undoing {
                 }),
             }
         }
+        change.suspensions.extend(self.resumed.iter().map(|it| (*it, true)));
         change
     }
+}
+
+/// The footings that other keys have made, whose suspension the key has ended, and that nobody has set anew since.
+fn resumed_by(state: &State, is_hit: impl Fn(&Issue) -> bool) -> Vec<Footing> {
+    let (directory, missions) = (&state.directory, state.directory.missions());
+    let mut resumed = BTreeMap::new();
+    for revocation in (1..).map_while(|number| state.revocations.get(number)) {
+        for measure in
+            revocation.measures().iter().filter(|it| matches!(it.kind(), LeaveMission | ReturnToMission))
+        {
+            let Some(mission) = MissionTag::parse(&measure.mission).ok().and_then(|it| missions.by_tag(it))
+            else {
+                continue;
+            };
+            let footing = |id| match directory.devices().by_id(id) {
+                Some(phone) => Some(Footing::Membership(directory.devices().holder(phone), mission)),
+                None => (id == RULE).then_some(Footing::Rule(mission)),
+            };
+            let is_own =
+                measure.kind() == ReturnToMission && measure.is_suspension && is_hit(&revocation.issue);
+            for footing in subjects(measure).map(DeviceId).filter_map(footing) {
+                match is_own {
+                    true => resumed.insert(footing, revocation.issue.at),
+                    false => resumed.remove(&footing),
+                };
+            }
+        }
+    }
+    resumed.retain(|footing, at| {
+        let made = match *footing {
+            Footing::Rule(mission) => {
+                missions[mission].rule.filter(|it| it.talk != Talk::None).map(|it| it.issue)
+            }
+            Footing::Membership(device, mission) => missions.membership(device, mission).map(|it| it.issue),
+        };
+        made.is_some_and(|it| {
+            !is_hit(&it) && directory.dates().moment(it.at) <= directory.dates().moment(*at)
+        })
+    });
+    resumed.into_keys().collect()
 }

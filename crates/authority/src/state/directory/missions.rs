@@ -160,7 +160,7 @@ impl Missions {
         self.memberships(device).iter().any(|membership| self[membership.mission].rule.is_some())
     }
 
-    pub(super) fn membership(&self, device: DeviceIndex, mission: MissionIndex) -> Option<&Membership> {
+    pub(crate) fn membership(&self, device: DeviceIndex, mission: MissionIndex) -> Option<&Membership> {
         match self.memberships(device) {
             own if own.len() <= LONG_LIST => own.iter().find(|it| it.mission == mission),
             _ => self.long_lists.get(&(device, mission)),

@@ -58,6 +58,7 @@ pub(crate) use missions::{LONG_LIST, Move, Part};
 use numbers::Numbers;
 pub(crate) use records::*;
 pub(crate) use rules::Outlook;
+pub(crate) use suspensions::Suspensions;
 
 pub(crate) struct Directory {
     devices: Devices,

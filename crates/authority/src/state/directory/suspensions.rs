@@ -19,7 +19,7 @@ type Subject = [u8; 16];
 pub(crate) struct Suspensions(BTreeMap<Subject, BTreeMap<Bytes, u64>>);
 
 impl Suspensions {
-    pub(super) fn take(&mut self, measure: &pb::Measure, number: u64) {
+    pub(crate) fn take(&mut self, measure: &pb::Measure, number: u64) {
         // Its bytes may be part of a large frame.
         let cause = Bytes::copy_from_slice(&measure.cause);
         for subject in subjects(measure) {
@@ -36,6 +36,10 @@ impl Suspensions {
     /// The earliest revocation that keeps the subject suspended.
     pub(crate) fn first(&self, subject: Subject) -> Option<u64> {
         self.0.get(&subject)?.values().copied().min()
+    }
+
+    pub(crate) fn causes(&self, subject: Subject) -> impl Iterator<Item = &Bytes> {
+        self.0.get(&subject).into_iter().flat_map(BTreeMap::keys)
     }
 
     pub(crate) fn with_cause<'a>(&'a self, cause: &'a [u8]) -> impl Iterator<Item = Subject> + 'a {

@@ -23,6 +23,8 @@ pub(super) struct Missions {
     led: BTreeSet<(Name, Name)>,
     /// By name and mission. A suspended member counts as having left, too.
     suspended: BTreeSet<(Name, Name)>,
+    /// Who has ended each one's last suspension.
+    resumed: BTreeMap<(Name, Name), Issue>,
 }
 
 impl Missions {
@@ -186,6 +188,7 @@ impl Missions {
         only.left.retain(|it, _| it.1 == mission);
         only.led.retain(|it| it.1 == mission);
         only.suspended.retain(|it| it.1 == mission);
+        only.resumed.retain(|it, _| it.1 == mission);
         only.rules.retain(|it, _| *it == mission);
         only
     }
@@ -196,8 +199,19 @@ impl Missions {
         action: Action,
         is_hit: impl Fn(Issue) -> bool,
         is_invited: impl Fn(Name) -> bool,
-        step: Step,
+        issue @ Issue { step, .. }: Issue,
     ) -> bool {
+        let made = |it: (Name, Name)| match it {
+            (RULE, mission) => self.rules.get(mission).filter(|it| it.0 != Talk::None).map(|it| it.2),
+            _ => self.members.get(&it).map(|it| it.1),
+        };
+        let resumed = self.resumed.iter().filter(|&(&it, &by)| {
+            action != Action::Resume
+                && is_hit(by)
+                && !self.suspended.contains(&it)
+                && made(it).is_some_and(|made| !is_hit(made) && made.step <= by.step)
+        });
+        let resumed = Vec::from_iter(resumed.map(|(it, _)| (*it, Action::Suspend)));
         let is_spared = |name| {
             is_invited(name) && self.members.iter().all(|(it, (_, issue))| it.0 != name || is_hit(*issue))
         };
@@ -209,7 +223,8 @@ impl Missions {
         let mut hit: Vec<_> =
             members.map(|(it, _)| *it).chain(rules.map(|(mission, _)| (RULE, *mission))).collect();
         hit.retain(|it| action != Action::Resume || self.suspended.contains(it));
-        for &it @ (name, mission) in &hit {
+        let hit = Vec::from_iter(hit.into_iter().map(|it| (it, action)).chain(resumed));
+        for &(it @ (name, mission), action) in &hit {
             match action {
                 Action::Revoke if name == RULE => {
                     self.set_rule(mission, Talk::None, self.rules[mission].1, self.rules[mission].2)
@@ -220,7 +235,9 @@ impl Missions {
                     self.left.insert(it, step);
                 }
                 Action::Suspend => {}
-                Action::Resume => _ = (self.suspended.remove(&it), self.left.remove(&it)),
+                Action::Resume => {
+                    _ = (self.suspended.remove(&it), self.left.remove(&it), self.resumed.insert(it, issue))
+                }
             }
         }
         !hit.is_empty()

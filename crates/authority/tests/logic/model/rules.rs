@@ -121,6 +121,22 @@ struct Release {
     issue: Issue,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Party {
+    Phone(PhoneId),
+    Edge(Ends),
+}
+
+/// A suspension, resumption or revocation.
+#[derive(Clone, Copy)]
+struct Restriction {
+    of: Party,
+    action: Action,
+    causes: Causes,
+    lifted: Causes,
+    issue: Issue,
+}
+
 /// What becomes of an accepted bundle if its recipient asks now.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Fate {
@@ -145,6 +161,7 @@ pub(super) struct Model {
     edges: BTreeMap<Ends, Edge>,
     reopenings: Vec<(Ends, Issue)>,
     releases: Vec<Release>,
+    restrictions: Vec<Restriction>,
     bundles: Vec<Bundle>,
     /// The day on which each name last left or returned.
     last_moves: BTreeMap<Name, u64>,
@@ -165,9 +182,13 @@ impl Status {
         matches!(self, Self::Revoked(_))
     }
 
+    fn causes(self) -> Causes {
+        if let Self::Suspended(causes) = self { causes } else { 0 }
+    }
+
     /// A resumption by name lifts every cause.
     fn take(&mut self, action: Action, causes: Causes, step: Step) {
-        let before = if let Self::Suspended(before) = *self { before } else { 0 };
+        let before = self.causes();
         *self = match action {
             _ if self.is_revoked() => *self,
             Action::Revoke => Self::Revoked(step),
@@ -291,6 +312,7 @@ impl Model {
             edges: BTreeMap::new(),
             reopenings: Vec::new(),
             releases: Vec::new(),
+            restrictions: Vec::new(),
             bundles: Vec::new(),
             last_moves: BTreeMap::new(),
             today: 0,
@@ -784,8 +806,9 @@ impl Model {
         &mut self,
         action: Action,
         selectors: &[Selector],
-        Issue { by, step }: Issue,
+        issue @ Issue { by, .. }: Issue,
     ) -> Result<(), Refusal> {
+        let mut resumed = Vec::new();
         let (mut phones, mut edges, mut has_undone) = (BTreeSet::new(), BTreeSet::new(), false);
         let (mut phone_causes, mut edge_causes) = (BTreeMap::new(), BTreeMap::new());
         let (mut missions, mut shared, mut cuts) = (self.missions.clone(), Vec::new(), Vec::new());
@@ -828,7 +851,8 @@ impl Model {
                     edges.extend(self.reopenings.iter().filter(|it| is_hit(it.1)).map(|it| it.0));
                     let is_invited =
                         |name| self.people[name].phones.last().is_some_and(|it| is_hit(it.issue));
-                    has_undone |= missions.undo(action, is_hit, is_invited, step);
+                    has_undone |= missions.undo(action, is_hit, is_invited, issue);
+                    resumed.extend(self.resumed_only_by(is_hit).filter(|_| action != Action::Resume));
                     has_undone |= action != Action::Resume && self.take_back_releases(is_hit);
                 }
             }
@@ -843,6 +867,7 @@ impl Model {
         let mut statuses = statuses.chain(edge_causes.keys().map(|ends| self.edges[ends].status));
         require(
             has_undone
+                || !resumed.is_empty()
                 || !shared.is_empty()
                 || statuses.any(|status| action == Action::Revoke || !status.is_revoked()),
         )?;
@@ -854,12 +879,44 @@ impl Model {
             }
         }
         self.missions = missions;
-        shared.into_iter().for_each(|(ends, causes)| self.restrict_edge(ends, Action::Suspend, causes, step));
-        phone_causes
-            .into_iter()
-            .for_each(|(phone, causes)| self.phone_mut(phone).status.take(action, causes, step));
-        edge_causes.into_iter().for_each(|(ends, causes)| self.restrict_edge(ends, action, causes, step));
+        let suspended = shared.into_iter().map(|(ends, causes)| (Party::Edge(ends), causes)).chain(resumed);
+        suspended.for_each(|(party, causes)| self.restrict_party(party, Action::Suspend, causes, issue));
+        let phones = phone_causes.into_iter().map(|(phone, causes)| (Party::Phone(phone), causes));
+        let edges = edge_causes.into_iter().map(|(ends, causes)| (Party::Edge(ends), causes));
+        phones.chain(edges).for_each(|(party, causes)| self.restrict_party(party, action, causes, issue));
         Ok(())
+    }
+
+    fn status_of(&self, party: Party) -> Status {
+        match party {
+            Party::Phone(phone) => self.status(phone),
+            Party::Edge(ends) => self.edges[&ends].status,
+        }
+    }
+
+    fn restrict_party(&mut self, of: Party, action: Action, causes: Causes, issue: Issue) {
+        let before = self.status_of(of).causes();
+        match of {
+            Party::Phone(phone) => self.phone_mut(phone).status.take(action, causes, issue.step),
+            Party::Edge(ends) => self.restrict_edge(ends, action, causes, issue.step),
+        }
+        let lifted = before & !self.status_of(of).causes();
+        self.restrictions.push(Restriction { of, action, causes, lifted, issue });
+    }
+
+    /// The causes that the key has lifted, and that nobody has given again or would have lifted since.
+    fn resumed_only_by(&self, is_hit: impl Fn(Issue) -> bool) -> impl Iterator<Item = (Party, Causes)> {
+        let all = self.restrictions.iter().enumerate().filter(|(_, it)| !self.status_of(it.of).is_revoked());
+        all.filter_map(move |(at, own)| {
+            let later = self.restrictions[at..].iter().filter(|it| it.of == own.of);
+            let left = later.fold(own.lifted, |left, it| match it.action {
+                Action::Resume if is_hit(it.issue) => left,
+                Action::Resume if it.causes & BY_NAME != 0 => 0,
+                Action::Resume | Action::Suspend => left & !it.causes,
+                Action::Revoke => 0,
+            });
+            (is_hit(own.issue) && left != 0).then_some((own.of, left))
+        })
     }
 
     fn restrict_edge(&mut self, ends: Ends, action: Action, causes: Causes, step: Step) {

@@ -33,7 +33,7 @@ impl Rig {
         self.obey(restrict);
     }
 
-    fn restrict(&mut self, action: Action, target: Target) -> Restricted {
+    pub(super) fn restrict(&mut self, action: Action, target: Target) -> Restricted {
         let restrict = self.restriction(action, vec![target]);
         let Response::Restricted(restricted) = self.obey(Request::Restrict(restrict)) else { panic!() };
         restricted

@@ -6,16 +6,16 @@ use super::*;
 use crate::requests::{device, edge};
 
 impl Rig {
-    fn lose_key(&mut self) -> PublicKey {
+    pub(super) fn lose_key(&mut self) -> PublicKey {
         self.operator_of("kim", Vec::new())
     }
 
-    fn obey_thief(&mut self, key: PublicKey, request: Request) {
+    pub(super) fn obey_thief(&mut self, key: PublicKey, request: Request) {
         self.ask_as(key, request).unwrap();
         self.run(seconds(2));
     }
 
-    fn select_key(&mut self, action: Action) -> Result<Response, Error> {
+    pub(super) fn select_key(&mut self, action: Action) -> Result<Response, Error> {
         let mut restrict = self.restriction(action, Vec::new());
         restrict.selection.issued_by = Some("kim".into());
         let answer = self.ask(Request::Restrict(restrict));
@@ -230,21 +230,6 @@ fn a_long_renewal_passes_over_the_terms_that_are_cut_in_its_middle() {
     let Some(Step::Finished(Ok(Response::GrantsRenewed(done)))) = renewed else { panic!("{renewed:?}") };
     assert_eq!(done.renewed, names.len());
     assert!(names.iter().all(|name| rig.end_of("hq", name) == done.expires_at));
-}
-
-#[test]
-#[should_panic(expected = "permit-73")]
-fn a_keys_resumption_is_taken_back() {
-    let mut rig = ridge();
-    let key = rig.lose_key();
-    rig.obey(grant_for(DAY_MS));
-    let mail = rig.mail("hq", "ana");
-    let suspension = rig.restriction(Action::Suspend, vec![device("ana")]);
-    rig.obey(Request::Restrict(suspension));
-    let resumption = rig.restriction(Action::Resume, vec![device("ana")]);
-    rig.obey_thief(key, Request::Restrict(resumption));
-    _ = rig.select_key(Action::Revoke);
-    assert!(!rig.hands_over(mail), "permit-73");
 }
 
 #[test]

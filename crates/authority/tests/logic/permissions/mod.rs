@@ -8,6 +8,7 @@ mod keys;
 mod lost_key;
 mod overlaps;
 mod repeats;
+mod resumptions;
 
 use postern_admin::*;
 use postern_gate::{Stamp, Verdict};
