@@ -43,7 +43,7 @@ pub use metrics::Metrics;
 pub use node_list::{ListNumber, NodeList};
 pub use nodes::NodeNews;
 use nodes::Nodes;
-pub use reach::Reach;
+pub use reach::{Reach, UNCOMMITTED_CHECKPOINTS_MAX};
 use state::State;
 
 const IDLE_POLL: Duration = Duration::from_secs(1);

@@ -30,3 +30,7 @@ impl Reach {
         Ok(self)
     }
 }
+
+/// A deposed leader's log may end in this many checkpoints that were never committed. One that is further ahead of
+/// another log, and yet has a lower term, is of a later history.
+pub const UNCOMMITTED_CHECKPOINTS_MAX: u64 = 1_000;

@@ -285,6 +285,21 @@ fn an_empty_log_recovers_the_network_from_its_relays() {
 }
 
 #[test]
+fn a_new_history_is_told_from_one_that_began_a_moment_before() {
+    let mut rig = network();
+    let backup = rig.backup();
+    for _ in 0..3 {
+        rig.elect();
+        rig.run(seconds(1) / 3);
+        let lost = rig.relays[0].checkpoint().number;
+        rig.take_over(Some(&backup));
+        rig.await_ready();
+        let lead = rig.relays[0].checkpoint().number - lost;
+        assert!(lead > postern_authority::UNCOMMITTED_CHECKPOINTS_MAX, "it is only {lead} ahead");
+    }
+}
+
+#[test]
 fn a_log_that_is_known_to_be_lost_answers_nobody_until_the_relays_are_heard() {
     let mut rig = network();
     rig.run(seconds(1));

@@ -65,8 +65,6 @@ fn a_stored_folder_rejoins_after_a_replacement_and_a_restore() {
 #[test]
 fn one_node_from_an_earlier_history_rolls_nothing_back_however_high_its_terms() {
     let mut site = play([Step::Restart, Step::Restart, Step::Restart, Step::Backup, Step::Copy]);
-    // Histories that are under a second apart are the open bug restore-90, which has a test of its own.
-    std::thread::sleep(std::time::Duration::from_secs(2));
     [lose(Loss::Wiped, &ALL), Step::Rotate].into_iter().for_each(|step| site.take(step));
     for loss in [restore(1, Folder::Present), Loss::RolledBack { copy: 1, is_data_only: true }] {
         site.take(lose(loss, &[WEST]));

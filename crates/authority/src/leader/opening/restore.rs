@@ -21,6 +21,7 @@ use super::RELAYS_EXPECTED;
 use super::evidence::{self, checkpoint_in};
 use super::hearing::{Hearing, believed_by_log};
 use super::papers::Papers;
+use crate::UNCOMMITTED_CHECKPOINTS_MAX;
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::turn::{Turn, audit};
 use crate::proto::Proto;
@@ -430,6 +431,8 @@ impl Restoring {
         }
         tracing::info!("the relays have given back what the log had lost");
         let (checkpoint, directory) = hearing.fresh_numbers(state, time);
+        // A node with the lost log must see that this one is later, however soon it began, and on whatever clock.
+        let checkpoint = checkpoint.saturating_add(2 * UNCOMMITTED_CHECKPOINTS_MAX);
         let changes = vec![
             Change::SkipNumbers { checkpoint, directory },
             Change::Rank(hearing.highest_rank(state)),
