@@ -11,7 +11,7 @@ from harness.command import need, wait_for
 from harness.library import HOUR, load, seconds
 from harness.machines import Machines, let_hours_pass
 
-open_bug = pytest.mark.open_bug
+bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
 
 # A primary's budget lets only the first order through.
 TWO_ORDERS = """
@@ -33,7 +33,7 @@ device.close()
 """
 
 
-@open_bug("truth-85")
+@bug("truth-85")
 def test_a_standbys_repeat_of_the_newest_order_is_not_late(net, control):
     """Control: the primary syncs before it queues."""
     net.pair("hq", "ana")

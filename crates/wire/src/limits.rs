@@ -118,6 +118,7 @@ pub const EDGE_CANCELLED_MAX: u64 = 1_000;
 pub const GIVE_UPS_MAX: usize = 4_000;
 /// Of how many keyed bundles of a device with failover its custodians remember the first attempt.
 pub const FIRST_ATTEMPTS_MAX: usize = 4_000;
+pub const ATTEMPT_DETAIL_BYTES_MAX: usize = 272;
 pub const GIVE_UPS_A_FRAME_MAX: usize = 64;
 pub const WAKE_TOKEN_BYTES_MAX: usize = 256;
 

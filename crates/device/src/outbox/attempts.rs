@@ -10,6 +10,7 @@ use std::time::Duration;
 use postern_wire::{BundleId, Time, pb};
 
 use super::Outbox;
+use super::dating::signed_time;
 use super::given_up::Mark;
 use super::unplaced::waiting_list;
 use crate::Result;
@@ -27,6 +28,11 @@ fn mark(tx: &Transaction, bundle: BundleId) -> Mark {
 /// 0 would make it another kind of request.
 fn attempted_after(sent: &SentBundle) -> u64 {
     sent.queued_after.0.max(1)
+}
+
+/// The time that its headers sign. After long offline, that is well after the time that has surely passed.
+fn detail(tx: &mut Transaction, sent: &SentBundle) -> Result<Vec<u8>> {
+    Ok(signed_time(tx, sent)?.early.0.to_be_bytes().to_vec())
 }
 
 impl Outbox {
@@ -52,7 +58,8 @@ impl Outbox {
                     mark: mark(tx, bundle).to_vec().into(),
                     until: (sent.expires_at + KEPT_PAST_EXPIRY).0,
                     attempted_after: attempted_after(&sent),
-                    is_kept: false,
+                    attempt_detail: detail(tx, &sent)?.into(),
+                    ..Default::default()
                 }),
                 _ => self.end_attempt(tx, number)?,
             }
@@ -69,7 +76,10 @@ impl Outbox {
             if let Some(sent) = tx.records.find(&records::sent_bundles().id(&bundle.0))?
                 && answer.attempted_after != attempted_after(&sent)
             {
-                date_back(tx, sent, Time(answer.attempted_after))?;
+                let first = Time(answer.attempted_after);
+                let signed =
+                    answer.attempt_detail.first_chunk().map_or(first, |it| Time(u64::from_be_bytes(*it)));
+                date_back(tx, sent, first, signed)?;
             }
             self.end_attempt(tx, number)?;
         }
@@ -89,12 +99,12 @@ impl Outbox {
 }
 
 /// For a repeat. Nothing says for whom, or for which of their grants, the first attempt was queued.
-fn date_back(tx: &mut Transaction, mut sent: SentBundle, first: Time) -> Result<()> {
-    let bundle = sent.summary().id;
+fn date_back(tx: &mut Transaction, mut sent: SentBundle, first: Time, first_signed: Time) -> Result<()> {
+    let (bundle, signed) = (sent.summary().id, signed_time(tx, &sent)?.early.min(first_signed));
     sent.queued_after = sent.queued_after.min(first);
     tx.records.put(&records::sent_bundles().id(&bundle.0), &sent)?;
     tx.records.put(&records::repeated().id(&bundle.0), &())?;
-    tx.records.delete(&records::counted_times().id(&bundle.0))?;
+    tx.records.put(&records::counted_times().id(&bundle.0), &signed)?;
     for (index, addressee) in (0u16..).zip(tx.records.all(&records::addressees().id(&bundle.0))?) {
         let key = waiting_list(tx, &addressee.name).number(sent.number).number(index);
         if let Some(waiting) = tx.records.find(&key)? {

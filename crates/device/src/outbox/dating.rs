@@ -23,13 +23,13 @@ pub(super) fn note_counted_time(tx: &mut Transaction, sent: &SentBundle, counted
 
 /// For the header's `queued_after`.
 pub(super) fn signed_time(tx: &mut Transaction, sent: &SentBundle) -> Result<TimeBounds> {
+    let counted = tx.records.find(&records::counted_times().id(&sent.summary().id.0))?;
+    let time = counted.unwrap_or(sent.queued_after);
     // With a close time, relays would hand a standby's repeats over in turns with the primary's bundles.
     if sent.idempotency.is_some() && tx.records.find(&records::repeated().id(&sent.summary().id.0))?.is_some()
     {
-        return Ok(TimeBounds { early: sent.queued_after, late: Time(u64::MAX) });
+        return Ok(TimeBounds { early: time, late: Time(u64::MAX) });
     }
-    let counted = tx.records.find(&records::counted_times().id(&sent.summary().id.0))?;
-    let time = counted.unwrap_or(sent.queued_after);
     Ok(TimeBounds { early: time, late: time + (sent.queued_by - sent.queued_after) })
 }
 

@@ -47,6 +47,7 @@ struct Note {
     told_of: u64,
     is_cancellation: bool,
     attempted_after: u64,
+    attempt_detail: Box<[u8]>,
     /// `None` if the disk had no room.
     at: Option<Location>,
 }
@@ -104,6 +105,7 @@ impl Note {
             told_of: self.told_of,
             is_cancellation: self.is_cancellation,
             attempted_after: self.attempted_after,
+            attempt_detail: self.attempt_detail.to_vec().into(),
             is_pause: subject == Subject::WakePause,
         }
     }
@@ -165,6 +167,7 @@ impl Notes {
             told_of: new.told_of,
             is_cancellation: new.is_cancellation,
             attempted_after: new.attempted_after,
+            attempt_detail: new.attempt_detail[..].into(),
             at,
         };
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
@@ -215,10 +218,10 @@ impl Notes {
         self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.attempts)
     }
 
-    /// After when the bundle with this mark was first queued.
-    pub(crate) fn first_attempt(&self, device: DeviceId, mark: BundleId) -> Option<u64> {
+    /// After when the bundle with this mark was first queued, and what else its sender said of that.
+    pub(crate) fn first_attempt(&self, device: DeviceId, mark: BundleId) -> Option<(u64, &[u8])> {
         let note = self.get(device, Subject::Cancelled(ATTEMPTS, mark))?;
-        Some(note.attempted_after).filter(|time| *time > 0)
+        (note.attempted_after > 0).then_some((note.attempted_after, &note.attempt_detail))
     }
 
     /// The token, which is empty once it is taken back, and how long it lasts.

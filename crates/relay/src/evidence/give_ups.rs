@@ -9,7 +9,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::limits::{FIRST_ATTEMPTS_MAX, GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX};
+use postern_wire::limits::{
+    ATTEMPT_DETAIL_BYTES_MAX, FIRST_ATTEMPTS_MAX, GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX,
+};
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, BundleId, DeviceId, LinkId, Pace, Partition, RelayId, Time, pb};
 
@@ -60,6 +62,7 @@ impl Recording<'_> {
         let partition = self.custody.directory().card(device)?.partition;
         let (view, polls) = (self.view, &mut self.evidence.polls);
         if give_ups.len() > GIVE_UPS_A_FRAME_MAX
+            || give_ups.iter().any(|it| it.attempt_detail.len() > ATTEMPT_DETAIL_BYTES_MAX)
             || view.gate.revocations.is_device_revoked(device)
             || polls.open.len() >= POLLS_MAX
             || !polls.ration.spend(device, POLLS, view.now)
@@ -137,7 +140,9 @@ impl Recording<'_> {
         let notes = self.custody.notes();
         let first = notes.first_attempt(device, BundleId::parse(&attempt.mark).ok()?);
         attempt.is_kept = first.is_some() || notes.count_attempts(device) < FIRST_ATTEMPTS_MAX;
-        attempt.attempted_after = first.unwrap_or(attempt.attempted_after);
+        if let Some((time, detail)) = first {
+            (attempt.attempted_after, attempt.attempt_detail) = (time, detail.to_vec().into());
+        }
         let note = pb::Note {
             device: device.to_bytes(),
             partition,
@@ -145,6 +150,7 @@ impl Recording<'_> {
             grant: ATTEMPTS.to_bytes(),
             bundle: attempt.mark.clone(),
             attempted_after: attempt.attempted_after,
+            attempt_detail: attempt.attempt_detail.clone(),
             ..Default::default()
         };
         Some(!attempt.is_kept || self.custody.keep_note(&note).ok()?)
@@ -163,9 +169,15 @@ impl Recording<'_> {
             let keepers = votes.values().filter(|vote| vote.get(index).is_some_and(|it| it.is_kept)).count();
             give_up.is_kept = if give_up.until > 0 { keepers == votes.len() } else { keepers > 0 };
             // A custodian that had missed the first attempt has taken this one for it.
-            let attempts = votes.values().filter_map(|vote| Some(vote.get(index)?.attempted_after));
-            let other = attempts.filter(|time| *time > 0 && *time != give_up.attempted_after).min();
-            give_up.attempted_after = other.unwrap_or(give_up.attempted_after);
+            let attempts = votes.values().filter_map(|vote| vote.get(index));
+            let others = attempts.filter(|it| ![0, give_up.attempted_after].contains(&it.attempted_after));
+            match others.min_by_key(|it| it.attempted_after) {
+                Some(other) => {
+                    give_up.attempted_after = other.attempted_after;
+                    give_up.attempt_detail = other.attempt_detail.clone();
+                }
+                None => give_up.attempt_detail.clear(),
+            }
         }
         self.effects.push_back(Effect::GiveUpsAnswered(session, answer));
         Some(())

@@ -481,12 +481,18 @@ fn attempt(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, attempted_
         mark: mark.to_be_bytes().to_vec().into(),
         until,
         attempted_after,
-        is_kept: false,
+        attempt_detail: attempted_after.to_be_bytes().to_vec().into(),
+        ..Default::default()
     };
     rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(attempt).collect() }));
     rig.run(600);
+    let time = |it: &pb::GiveUp| {
+        let detail = it.attempted_after.to_be_bytes();
+        assert_eq!(it.attempt_detail, if it.attempted_after == attempted_after { &[][..] } else { &detail });
+        it.attempted_after
+    };
     let times = |frame: &ToDevice| match frame {
-        ToDevice::GiveUps(answer) => answer.give_ups.iter().map(|it| it.attempted_after).collect(),
+        ToDevice::GiveUps(answer) => answer.give_ups.iter().map(time).collect(),
         _ => Vec::new(),
     };
     rig.told(sender).iter().flat_map(times).collect()
