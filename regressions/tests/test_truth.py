@@ -746,6 +746,23 @@ def test_a_cancelled_order_does_not_reach_a_joiner_from_a_standby(net, control):
     assert not net.recv("cy").texts
 
 
+@bug("truth-100")
+def test_an_order_that_is_cancelled_too_late_does_not_reach_a_joiner_from_a_backup(net, control):
+    """Control: ana has not read it."""
+    net.team("hq", "ana")
+    order = queue_offline(net, mission="ridge")
+    net.outcomes("hq", order, 8, until=["accepted"])
+    if not control:
+        need(net.recv("ana").texts, "it did not come")
+        need("delivered" in net.outcomes("hq", order, 8, until=["delivered"]), "no receipt came")
+    assert cancel(net, order, "30s") in (("cancelled", "maybe") if control else ("too_late",))
+    net.add("cy")
+    time.sleep(2)
+    net.copy("backup", "hq")
+    net.outcomes("hq", order, 6)
+    assert not net.recv("cy").texts
+
+
 @open_bug("truth-27")
 def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
     net.team("hq", "ana", zone="north")

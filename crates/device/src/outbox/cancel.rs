@@ -137,6 +137,13 @@ impl Outbox {
             };
             all.push(Cancellation { to: addressee.name, answer });
         }
+        // Those who join later have no answer of their own, and the caller must stay until their mark is kept.
+        if to.is_empty()
+            && self.give_ups.may_reach_joiners(tx, bundle)
+            && all.iter().all(|it| it.answer == Cancelled::TooLate)
+        {
+            all.iter_mut().for_each(|it| it.answer = Cancelled::Pending);
+        }
         Ok(all)
     }
 
