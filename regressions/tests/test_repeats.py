@@ -107,18 +107,33 @@ def test_a_cancelled_order_that_a_standby_repeats_is_counted_once(net, control):
     assert sum(it["count"] for it in notices) == 1, notices
 
 
-@open_bug("truth-71")
-def test_a_standbys_cancellation_covers_a_member_who_is_away(net, control):
-    net.team("hq", "ana", "ben")
+@bug("truth-71")
+@pytest.mark.parametrize("joined", ["before_the_copy", "after_the_copy"])
+@pytest.mark.parametrize("cancels", ["for_all", "for_him", "at_once"])
+def test_a_standbys_cancellation_covers_a_member_who_is_away(net, control, joined, cancels):
+    net.team("hq", "ana", *["ben"] * (joined == "before_the_copy"))
     key = make_standby(net)
+    if joined == "after_the_copy":
+        net.add("ben")
+        time.sleep(2)
     net.order("hq", "ridge", "blow the bridge", *key("17"))
+    net.send("hq", "ben", "hold on")
     net.op("mission", "leave", "ridge", "ben", "--yes")
     server = take_over(net, control)
-    order = net.order(server, "ridge", "blow the bridge", *key("17"), must=False).last["id"]
-    net.dev(server, "cancel", order)
+    if cancels == "at_once":
+        net.nodes.freeze(*net.nodes.relays)
+    patience = ("--timeout", "1s") if cancels == "at_once" else ()
+    order = net.order(server, "ridge", "blow the bridge", *key("17"), *patience, must=False).last["id"]
+    if cancels == "at_once":
+        net.dev(server, "cancel", order, *patience, must=False)
+        net.nodes.thaw(*net.nodes.relays)
+        net.settle()
+        net.outcomes(server, order, 8)
+    else:
+        net.dev(server, "cancel", order, *(("--to", "ben") if cancels == "for_him" else ()))
     net.op("mission", "join", "ridge", "ben")
     time.sleep(2)
-    assert not net.recv("ben").texts
+    assert net.recv("ben").texts == ["hold on"]
 
 
 @open_bug("truth-72")

@@ -7,13 +7,17 @@
 
 use std::time::Duration;
 
+use postern_wire::limits::ATTEMPT_DETAIL_BYTES_MAX;
 use postern_wire::{BundleId, Time, pb};
 
 use super::Outbox;
+use super::absentees::{SKETCH_BYTES_MAX, note_first_recipients, sketch};
 use super::dating::signed_time;
 use super::given_up::Mark;
+use super::orders::mission_of;
 use super::unplaced::waiting_list;
 use crate::Result;
+use crate::directory::Directory;
 use crate::records::{self, SentBundle, Waiting};
 use crate::transaction::Transaction;
 
@@ -30,9 +34,15 @@ fn attempted_after(sent: &SentBundle) -> u64 {
     sent.queued_after.0.max(1)
 }
 
-/// The time that its headers sign. After long offline, that is well after the time that has surely passed.
+/// The time that its headers sign, and for an order a sketch of its recipients.
+/// After long offline, that time is well after the one that has surely passed.
 fn detail(tx: &mut Transaction, sent: &SentBundle) -> Result<Vec<u8>> {
-    Ok(signed_time(tx, sent)?.early.0.to_be_bytes().to_vec())
+    const { assert!(size_of::<Time>() + SKETCH_BYTES_MAX <= ATTEMPT_DETAIL_BYTES_MAX) };
+    let (bundle, mut detail) = (sent.summary().id, signed_time(tx, sent)?.early.0.to_be_bytes().to_vec());
+    if mission_of(tx, bundle)?.is_some() {
+        detail.extend(sketch(tx, bundle)?);
+    }
+    Ok(detail)
 }
 
 impl Outbox {
@@ -49,18 +59,37 @@ impl Outbox {
         self.attempts.contains_key(&sent.number)
     }
 
-    /// For the oldest bundles.
-    pub(super) fn attempt_requests(&mut self, tx: &mut Transaction, count: usize) -> Result<Vec<pb::GiveUp>> {
-        let mut requests = Vec::new();
-        for (number, bundle) in Vec::from_iter(self.attempts.iter().take(count).map(|(n, id)| (*n, *id))) {
+    /// Oldest first. An order's is noted once its recipients are fixed.
+    fn due_attempts(&self) -> impl Iterator<Item = (u64, BundleId)> {
+        self.attempts.iter().map(|(number, id)| (*number, *id)).take_while(|it| !self.awaits_members(it.0))
+    }
+
+    pub(super) fn has_due_attempts(&self) -> bool {
+        self.due_attempts().next().is_some()
+    }
+
+    /// For the oldest bundles. It stops once their details are past `detail_bytes`.
+    pub(super) fn attempt_requests(
+        &mut self,
+        tx: &mut Transaction,
+        count: usize,
+        detail_bytes: u64,
+    ) -> Result<Vec<pb::GiveUp>> {
+        let (mut requests, mut used) = (Vec::new(), 0);
+        for (number, bundle) in Vec::from_iter(self.due_attempts().take(count)) {
             match tx.records.find(&records::sent_bundles().id(&bundle.0))? {
-                Some(sent) if sent.expires_at > tx.clock.passed(tx.now) => requests.push(pb::GiveUp {
-                    mark: mark(tx, bundle).to_vec().into(),
-                    until: (sent.expires_at + KEPT_PAST_EXPIRY).0,
-                    attempted_after: attempted_after(&sent),
-                    attempt_detail: detail(tx, &sent)?.into(),
-                    ..Default::default()
-                }),
+                _ if used > detail_bytes => break,
+                Some(sent) if sent.expires_at > tx.clock.passed(tx.now) => {
+                    let detail = detail(tx, &sent)?;
+                    used += detail.len() as u64;
+                    requests.push(pb::GiveUp {
+                        mark: mark(tx, bundle).to_vec().into(),
+                        until: (sent.expires_at + KEPT_PAST_EXPIRY).0,
+                        attempted_after: attempted_after(&sent),
+                        attempt_detail: detail.into(),
+                        ..Default::default()
+                    })
+                }
                 _ => self.end_attempt(tx, number)?,
             }
         }
@@ -68,20 +97,33 @@ impl Outbox {
     }
 
     /// An answer is about the oldest bundles, or about some that have had one already.
-    pub(super) fn take_first_attempts(&mut self, tx: &mut Transaction, answers: &[pb::GiveUp]) -> Result<()> {
+    pub(super) fn take_first_attempts(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        answers: &[pb::GiveUp],
+    ) -> Result<()> {
         let count = answers.iter().filter(|it| it.attempted_after > 0).count();
-        for (number, bundle) in Vec::from_iter(self.attempts.iter().take(count).map(|(n, id)| (*n, *id))) {
+        for (number, bundle) in Vec::from_iter(self.due_attempts().take(count)) {
             let mark = mark(tx, bundle);
             let Some(answer) = answers.iter().find(|it| it.mark == mark[..]) else { continue };
+            self.end_attempt(tx, number)?;
             if let Some(sent) = tx.records.find(&records::sent_bundles().id(&bundle.0))?
                 && answer.attempted_after != attempted_after(&sent)
             {
-                let first = Time(answer.attempted_after);
-                let signed =
-                    answer.attempt_detail.first_chunk().map_or(first, |it| Time(u64::from_be_bytes(*it)));
-                date_back(tx, sent, first, signed)?;
+                let (first, detail) =
+                    (Time(answer.attempted_after), answer.attempt_detail.split_first_chunk());
+                date_back(
+                    tx,
+                    sent,
+                    first,
+                    detail.map_or(first, |(signed, _)| Time(u64::from_be_bytes(*signed))),
+                )?;
+                note_first_recipients(tx, bundle, detail.map_or(&[], |(_, sketch)| sketch))?;
+                if tx.records.find(&records::cancelled_early().id(&bundle.0))?.is_some() {
+                    self.cancel(tx, directory, bundle, &[])?;
+                }
             }
-            self.end_attempt(tx, number)?;
         }
         Ok(())
     }

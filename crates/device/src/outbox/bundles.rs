@@ -57,6 +57,8 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
         tx.records.delete(&records::idempotency().id(&hash.0))?;
         tx.records.delete(&records::intents().id(&bundle.0))?;
         tx.records.delete(&records::repeated().id(&bundle.0))?;
+        tx.records.delete(&records::first_recipients().id(&bundle.0))?;
+        tx.records.delete(&records::cancelled_early().id(&bundle.0))?;
         if let Some(hash) = tx.records.find(&records::order_keys().id(&bundle.0))? {
             tx.records.delete(&records::idempotency().id(&hash.0))?;
             tx.records.delete(&records::order_keys().id(&bundle.0))?;

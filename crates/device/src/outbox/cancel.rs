@@ -98,6 +98,7 @@ impl Outbox {
         bundle: BundleId,
         to: &[String],
     ) -> Result<()> {
+        self.add_absentees(tx, directory, bundle, to)?;
         for (copy, addressee) in copies(tx, bundle, to)? {
             if !directory.is_revoked() && self.may_come(tx, directory, copy, &addressee)? {
                 tx.records.delete(&copy.refusal_key())?;
@@ -106,6 +107,9 @@ impl Outbox {
             }
         }
         if to.is_empty() {
+            if self.awaits_first_attempt(&sent_bundle(tx, bundle)?) {
+                tx.records.put(&records::cancelled_early().id(&bundle.0), &())?;
+            }
             take_no_joiners(tx, bundle)?;
             self.give_up_joiners(tx, directory, bundle)?;
         }

@@ -301,7 +301,11 @@ impl GiveUpAsker {
             }
         };
         // Half each, so that neither kind waits for the other's backlog.
-        let attempts = outbox.attempt_requests(tx, count / 2)?;
+        let attempts = outbox.attempt_requests(
+            tx,
+            count / 2,
+            if is_outdated { u64::MAX } else { uplink.budget_left() / 4 },
+        )?;
         let requests = attempts.into_iter().chain(outbox.give_ups.requests(&self.refused)).take(count);
         if is_outdated {
             let give_ups = requests.map(|it| pb::GiveUp { is_kept: it.until > 0, ..it }).collect();
@@ -334,7 +338,7 @@ impl GiveUpAsker {
     ) -> Result<()> {
         (self.due, self.rounds_in_vain) = (None, 0);
         let mut sought = BTreeMap::new();
-        outbox.take_first_attempts(tx, &answer.give_ups)?;
+        outbox.take_first_attempts(tx, directory, &answer.give_ups)?;
         for pb::GiveUp { mark, until, is_kept, .. } in
             answer.give_ups.iter().filter(|it| it.attempted_after == 0)
         {
@@ -357,7 +361,7 @@ impl GiveUpAsker {
     }
 
     pub(crate) fn has_requests(&self, outbox: &Outbox) -> bool {
-        !outbox.attempts.is_empty() || outbox.give_ups.requests(&self.refused).next().is_some()
+        outbox.has_due_attempts() || outbox.give_ups.requests(&self.refused).next().is_some()
     }
 
     /// Whether the last frame may yet be answered in time.

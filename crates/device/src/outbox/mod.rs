@@ -1,5 +1,6 @@
 //! Sending. A bundle is queued, gets a position on each edge, is submitted, accepted and at last settled.
 
+mod absentees;
 mod attempts;
 mod bundles;
 mod cancel;

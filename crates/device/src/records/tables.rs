@@ -142,6 +142,10 @@ tables! {
     attempts = b"-": (u64, BundleId);
     /// By bundle: those that another copy of this device had queued first.
     repeated = b",": ();
+    /// By bundle: a filter of the first attempt's recipients, for a repeated order that has others.
+    first_recipients = b"[": Vec<u8>;
+    /// By bundle: those that were cancelled for everyone before the custodians had said whether they are repeats.
+    cancelled_early = b"]": ();
     /// By mark, until the custodians keep that.
     giving_up = b"(": GivingUp;
     /// By grant and sequence number.
