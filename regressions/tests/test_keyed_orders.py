@@ -8,10 +8,10 @@ import time
 import pytest
 
 from harness.command import need, wait_for
-from harness.library import HOUR, load, seconds
+from harness.library import HOUR, accepted, load, seconds
 from harness.machines import Machines, let_hours_pass
 
-bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+bug = pytest.mark.bug
 
 # A primary's budget lets only the first order through.
 TWO_ORDERS = """
@@ -55,7 +55,7 @@ def test_a_standbys_repeat_of_the_newest_order_is_not_late(net, control):
     assert not any(it.get("late") for it in got.bundles)
 
 
-@open_bug("phone-85")
+@bug("phone-85")
 def test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied(net, control):
     """Control: the order has no key."""
     net.team("hq", "ana")
@@ -71,3 +71,35 @@ def test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied(net, cont
     net.nodes.start(emptied)
     sent = hq.send(["ana"], b"go", HOUR) if control else hq.send_until(["ana"], b"go", hq.time() + 3_600_000, "17")
     assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
+
+
+@bug("phone-85")
+def test_a_standby_takes_no_repeat_for_new_while_its_note_is_out_of_reach(net, control):
+    """Control: no relay loses its disk."""
+    net.pair("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    net.copy("hq", "standby")
+    until = int(time.time() + 3600) * 1000
+    down, emptied, missed = net.nodes.relays
+    net.nodes.stop(missed)
+    hq = load(net, "hq")
+    hq.sync(seconds(20))
+    accepted(hq, hq.send_until(["ana"], b"blow the bridge", until, "17"))
+    hq.close()
+    net.op("revoke", "--edge", "hq:ana", "--yes", must=False)
+    net.nodes.kill(down)
+    net.nodes.kill(emptied)
+    if not control:
+        net.nodes.wipe(emptied)
+    net.nodes.start(emptied, missed)
+    net.op("grant", "add", "hq", "ana", "--regrant", must=False)
+    standby = load(net, "standby")
+    standby.follow()
+    time.sleep(12)
+    repeat = standby.send_until(["ana"], b"blow the bridge", until, "17")
+    time.sleep(5)
+    net.nodes.start(down)
+    assert wait_for(lambda: standby.deliveries(repeat.id)[0].state.name != "QUEUED", 60)
+    assert standby.deliveries(repeat.id)[0].state.name != "ACCEPTED"
+    assert not net.recv("ana").texts

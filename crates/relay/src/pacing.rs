@@ -60,6 +60,11 @@ impl Ration {
         }
         self.each.spend(device, each, now) && all.spend(&mut self.all_paid_until, now)
     }
+
+    /// Gives back some of what the device has spent of its own pace.
+    pub(crate) fn refund(&mut self, device: DeviceId, span: Duration) {
+        self.each.paid_until.entry(device).and_modify(|until| until.0 = until.0.saturating_sub(span));
+    }
 }
 
 /// The [steps](crate::work) that devices have cost. A device that is too far in debt *rests*: the relay reads

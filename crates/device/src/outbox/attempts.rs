@@ -4,6 +4,10 @@
 //! revocation, whether it may have been given up. A standby has no record of what the primary has sent, and no copy knows
 //! whether it is the standby. So with failover on, a keyed bundle gets no position until the device's own custodians have
 //! kept its time under a mark, or have told of another. A repeat is from then on like a bundle that a backup held.
+//!
+//! To rule out another attempt takes two custodians that have lost nothing. But one copy runs at a time, and a repeat has
+//! the first attempt's deadline. So a process asks early on for the last deadline of all attempts so far. What outlasts
+//! that is new, and any two custodians can keep it.
 
 use std::time::Duration;
 
@@ -23,6 +27,28 @@ use crate::transaction::Transaction;
 
 /// A repeat has the same deadline, and is refused after that by a clock that may be behind.
 const KEPT_PAST_EXPIRY: Duration = Duration::from_secs(60);
+
+/// Until when the custodians keep attempts. It is not stored, since a copy of the store would take it for its own.
+#[derive(Default)]
+pub(super) struct AttemptsUntil {
+    /// Those that other processes have made, once the custodians have said so.
+    others: Option<u64>,
+    own: u64,
+}
+
+impl AttemptsUntil {
+    pub(super) fn take_answer(&mut self, all: u64) {
+        if self.others.is_none() || all > self.own {
+            self.others = self.others.max(Some(all));
+        }
+    }
+
+    /// Returns whether no other process has made that attempt.
+    fn note_own(&mut self, until: u64) -> bool {
+        self.own = self.own.max(until);
+        self.others.is_some_and(|others| until > others)
+    }
+}
 
 /// It does not tell relays the bundle.
 fn mark(tx: &Transaction, bundle: BundleId) -> Mark {
@@ -80,11 +106,12 @@ impl Outbox {
             match tx.records.find(&records::sent_bundles().id(&bundle.0))? {
                 _ if used > detail_bytes => break,
                 Some(sent) if sent.expires_at > tx.clock.passed(tx.now) => {
-                    let detail = detail(tx, &sent)?;
+                    let (detail, until) = (detail(tx, &sent)?, (sent.expires_at + KEPT_PAST_EXPIRY).0);
                     used += detail.len() as u64;
                     requests.push(pb::GiveUp {
                         mark: mark(tx, bundle).to_vec().into(),
-                        until: (sent.expires_at + KEPT_PAST_EXPIRY).0,
+                        until,
+                        is_new: self.attempts_until.note_own(until),
                         attempted_after: attempted_after(&sent),
                         attempt_detail: detail.into(),
                         ..Default::default()

@@ -267,6 +267,9 @@ pub(crate) struct GiveUpAsker {
     rounds_in_vain: u32,
     refused: BTreeSet<Mark>,
     offer_again_at: Option<BootTime>,
+    /// Whether the custodians have said on this link until when attempts are kept, and when it may ask next.
+    knows_attempts_until: bool,
+    survey_at: BootTime,
 }
 
 impl GiveUpAsker {
@@ -279,6 +282,9 @@ impl GiveUpAsker {
         uplink: &mut Uplink,
         is_outdated: bool,
     ) -> Result<Option<BootTime>> {
+        if !is_outdated {
+            self.survey_attempts(tx, uplink);
+        }
         if self.offer_again_at.take_if(|at| *at <= tx.now).is_some() {
             self.refused.clear();
         }
@@ -329,6 +335,19 @@ impl GiveUpAsker {
         Ok(self.due)
     }
 
+    /// Nothing waits for this, so it has a frame of its own and sets no timer.
+    fn survey_attempts(&mut self, tx: &Transaction, uplink: &mut Uplink) {
+        if tx.settings.failover
+            && !self.knows_attempts_until
+            && !uplink.has_budget()
+            && self.survey_at <= tx.now
+        {
+            self.survey_at = tx.now + ASK_AGAIN_MAX;
+            let give_ups = vec![pb::GiveUp { attempts_until: Some(0), ..Default::default() }];
+            uplink.send(Kind::GiveUps(pb::GiveUps { give_ups }));
+        }
+    }
+
     pub(crate) fn take_answer(
         &mut self,
         tx: &mut Transaction,
@@ -336,6 +355,11 @@ impl GiveUpAsker {
         outbox: &mut Outbox,
         answer: &pb::GiveUps,
     ) -> Result<()> {
+        if let Some(until) = answer.give_ups.first().and_then(|it| it.attempts_until) {
+            self.knows_attempts_until = true;
+            outbox.attempts_until.take_answer(until);
+            return Ok(());
+        }
         (self.due, self.rounds_in_vain) = (None, 0);
         let mut sought = BTreeMap::new();
         outbox.take_first_attempts(tx, directory, &answer.give_ups)?;

@@ -39,6 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_wire::{BundleId, GrantId, Time};
 
+use attempts::AttemptsUntil;
 pub(crate) use bundles::{deliveries, sent};
 pub(crate) use cancel::Canceller;
 use ending::Doubt;
@@ -98,6 +99,7 @@ pub(crate) struct Outbox {
     give_ups: GiveUps,
     /// By number: the bundles that may be repeats, for all that the custodians have said so far.
     attempts: BTreeMap<u64, BundleId>,
+    attempts_until: AttemptsUntil,
 }
 
 impl Outbox {

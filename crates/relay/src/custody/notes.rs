@@ -59,6 +59,8 @@ struct Mailbox {
     give_ups: usize,
     /// And on [`ATTEMPTS`].
     attempts: usize,
+    /// None of those lasts longer.
+    attempts_until: Time,
 }
 
 #[derive(Default)]
@@ -160,7 +162,13 @@ impl Notes {
 
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
-        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0, attempts: 0 };
+        let blank = || Mailbox {
+            partition: new.partition,
+            notes: BTreeMap::new(),
+            give_ups: 0,
+            attempts: 0,
+            attempts_until: Time(0),
+        };
         let note = Note {
             until: Time(new.until),
             wake_token: new.wake_token[..].into(),
@@ -174,6 +182,9 @@ impl Notes {
         let old = mailbox.notes.insert(subject, note);
         mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
         mailbox.attempts += usize::from(old.is_none() && subject.is_attempt());
+        if subject.is_attempt() {
+            mailbox.attempts_until = mailbox.attempts_until.max(Time(new.until));
+        }
         old.iter().for_each(|old| old.free(store));
         Ok(())
     }
@@ -216,6 +227,10 @@ impl Notes {
 
     pub(crate) fn count_attempts(&self, device: DeviceId) -> usize {
         self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.attempts)
+    }
+
+    pub(crate) fn attempts_until(&self, device: DeviceId) -> Time {
+        self.mailboxes.get(&device).map_or(Time(0), |mailbox| mailbox.attempts_until)
     }
 
     /// After when the bundle with this mark was first queued, and what else its sender said of that.
@@ -299,7 +314,7 @@ impl Notes {
     }
 
     fn drop_if(&mut self, store: &mut Store, doomed: impl Fn(Partition, &Note) -> bool) {
-        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups, attempts }| {
+        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups, attempts, .. }| {
             for (subject, note) in notes.extract_if(.., |_, note| doomed(*partition, note)) {
                 *give_ups -= usize::from(subject.is_give_up());
                 *attempts -= usize::from(subject.is_attempt());

@@ -30,10 +30,13 @@ const POLLS: Paces = Paces {
     each: Pace { interval: Duration::from_millis(50), burst: 32 },
     all: Pace { interval: Duration::from_micros(500), burst: 2_048 },
 };
+/// A poll that is answered holds no more memory, and a server that awaits each keyed bundle needs one for each.
+const REFUND: Duration = Duration::from_millis(48);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 struct Poll {
     session: LinkId,
+    device: DeviceId,
     partition: Partition,
     epoch: u64,
     began: BootTime,
@@ -76,7 +79,16 @@ impl Recording<'_> {
         polls.count += 1;
         polls.open.insert(
             polls.count,
-            Poll { session, partition, epoch, began: view.now, asked: give_ups.clone(), votes_needed, votes },
+            Poll {
+                session,
+                device,
+                partition,
+                epoch,
+                began: view.now,
+                asked: give_ups.clone(),
+                votes_needed,
+                votes,
+            },
         );
         let asked = pb::PeerGiveUps { request: polls.count, device: device.to_bytes(), epoch, give_ups };
         // Its own first: a peer that answers and then loses its disk gets the marks back from here.
@@ -93,7 +105,10 @@ impl Recording<'_> {
     pub(crate) fn take_give_ups(&mut self, asker: Option<Caller>, mut asked: pb::PeerGiveUps) -> Option<()> {
         let (view, device) = (self.view, DeviceId::parse(&asked.device).ok()?);
         let partition = self.custody.directory().card(device)?.partition;
-        let only_keeps = asked.give_ups.iter().all(|it| it.until > 0 && it.attempted_after == 0);
+        let only_keeps = asked
+            .give_ups
+            .iter()
+            .all(|it| it.until > 0 && it.attempts_until.is_none() && (it.attempted_after == 0 || it.is_new));
         let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
         let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(it, view.now));
         let mut can_vote = (coverage.whole || only_keeps || coverage.seems_intact() && is_third_away)
@@ -104,7 +119,10 @@ impl Recording<'_> {
         let latest = view.gate.time(view.now)?.late + 2 * VALIDITY_MAX;
         let mut room = GIVE_UPS_MAX.saturating_sub(self.custody.notes().count_give_ups(device));
         for give_up in &mut asked.give_ups {
-            if give_up.attempted_after > 0 {
+            if let Some(until) = &mut give_up.attempts_until {
+                *until = self.custody.notes().attempts_until(device).0;
+                continue;
+            } else if give_up.attempted_after > 0 {
                 give_up.until = give_up.until.min(latest.0);
                 can_vote &= self.keep_attempt(device, partition, give_up)?;
                 continue;
@@ -163,11 +181,13 @@ impl Recording<'_> {
         if poll.votes.len() < poll.votes_needed || poll.epoch != self.view.layout.version(poll.partition) {
             return None;
         }
-        let Poll { session, asked, votes, .. } = open.remove(&vote.request)?;
+        let Poll { session, device, asked, votes, .. } = open.remove(&vote.request)?;
+        self.evidence.polls.ration.refund(device, REFUND);
         let mut answer = asked;
         for (index, give_up) in answer.iter_mut().enumerate() {
             let keepers = votes.values().filter(|vote| vote.get(index).is_some_and(|it| it.is_kept)).count();
             give_up.is_kept = if give_up.until > 0 { keepers == votes.len() } else { keepers > 0 };
+            give_up.attempts_until = votes.values().filter_map(|vote| vote.get(index)?.attempts_until).max();
             // A custodian that had missed the first attempt has taken this one for it.
             let attempts = votes.values().filter_map(|vote| vote.get(index));
             let others = attempts.filter(|it| ![0, give_up.attempted_after].contains(&it.attempted_after));

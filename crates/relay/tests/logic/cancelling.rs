@@ -522,3 +522,18 @@ fn first_attempts_are_limited_and_leave_room_for_what_is_given_up() {
     assert_eq!(give_up(&mut rig, 0, 1..2, 0), Some(vec![false]));
     assert_eq!(give_up(&mut rig, 0, 1..2, until), Some(vec![true]));
 }
+
+#[test]
+fn attempts_that_are_awaited_one_by_one_are_all_answered() {
+    let mut rig = Rig::new();
+    let (sender, until) = (rig.connect(0, SENDER), rig.start.0 + 3_600_000);
+    for mark in 0..200u128 {
+        let mark = mark.to_be_bytes().to_vec().into();
+        let give_ups = vec![pb::GiveUp { mark, until, attempted_after: 500, ..Default::default() }];
+        rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups }));
+        assert!((0..600).any(|_| {
+            rig.run(1);
+            rig.told(sender).iter().any(|frame| matches!(frame, ToDevice::GiveUps(_)))
+        }));
+    }
+}
