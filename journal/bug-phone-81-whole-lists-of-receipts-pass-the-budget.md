@@ -1,19 +1,20 @@
-# phone-81: three requests still bring all of an edge's receipts, whatever the budget
+# phone-81: three requests brought all of an edge's receipts, whatever the budget
 
 **Found by** reading, as what was left of [phone-64](bug-phone-64-receipts-ignore-the-budget.md), and then shown on the real programs.
 
-**How it shows.** An edge has 250 receipts, and `sync` has a budget of 2,000 bytes. One call then moves:
+**How it showed.** An edge had 250 receipts, and `sync` had a budget of 2,000 bytes. One call then moved:
 
 | when | bytes |
 | --- | --- |
-| The edge has been revoked | 101,000 |
-| A backup submits the first bundle again | 34,000 |
-| A backup holds that bundle, and it has expired | 34,000 |
+| The edge had been revoked | 101,000 |
+| A backup submitted the first bundle again | 34,000 |
+| A backup held that bundle, and it had expired | 34,000 |
 
-A suspended edge kept to the budget. An edge that is held after a leaving was not tried.
+**Cause.** The request at an edge's end had no limit, and went to three custodians. A repeated submission brought every receipt from its position on.
 
-**Cause.** A word to the sender rests on each of those lists being whole, so the device sets them no limit.
+**Fix.** Under a budget, an ended or held edge is read in parts, from the lowest cut of its custodians. The store keeps how far, and that it is complete, since each start finds the edge again.
+The sender's word comes only at the end. A repeated submission brings just the receipts that can cover its position, which include the one that contests its run.
 
-**Open.** No fix was tried. The device would have to store how far it has read, and give its word only at the end.
+**Tests.** `test_all_of_an_edges_receipts_keep_to_a_budget` and the scenes after it.
 
-**Test.** `test_all_of_an_edges_receipts_keep_to_a_budget`, expected to fail.
+**Cost.** One small record for each ended or held edge that a budget has read. Budgets ask all its custodians once, and after that only the nearest.

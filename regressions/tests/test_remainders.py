@@ -14,7 +14,7 @@ from harness.library import HOUR, accepted, load, seconds
 from harness.links import Paths, Proxy, route
 from harness.machines import Machines, let_hours_pass
 
-open_bug, heavy = pytest.mark.open_bug, pytest.mark.heavy
+bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
 
 RELAYS = ["north-0", "south-0", "west-0"]
 
@@ -284,7 +284,7 @@ def test_a_budget_is_not_done_while_a_reopened_edge_has_mail(net, control):
     assert {ana.deliveries(it.id)[0].state.name for it in sent} == {"ACCEPTED"}
 
 
-@open_bug("phone-81")
+@bug("phone-81")
 @pytest.mark.parametrize("case", ["revoked", "submitted-again", "expired-in-a-backup"])
 def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
     net.pair("ana", "hq")
@@ -303,6 +303,59 @@ def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
     if case == "revoked":
         net.op("revoke", "--edge", "ana:hq", "--yes")
     assert max(costs_until_done(load(net, "ana" if case == "revoked" else "backup"), 2_000)) < 2_000 + 3_000
+
+
+def report_often(net, count):
+    """Each start makes a run, and each run has a receipt."""
+    for _ in range(count):
+        ana = load(net, "ana")
+        accepted(ana, ana.send(["hq"], b"position", HOUR))
+        ana.close()
+
+
+@bug("phone-81")
+@pytest.mark.parametrize("end", ["revoked", "left"])
+def test_an_edges_last_receipts_all_count_though_each_call_is_a_new_start(net, control, end):
+    net.team("ana", "hq")
+    net.recv("ana")
+    ana = load(net, "ana")
+    read = [ana.send(["hq"], b"first", HOUR)]
+    accepted(ana, read[0])
+    ana.close()
+    net.copy("ana", "backup")
+    report_often(net, 3 if control else 100)
+    net.recv("hq")
+    time.sleep(2)
+    if end == "revoked":
+        net.op("revoke", "--edge", "ana:hq", "--yes")
+    else:
+        net.op("mission", "leave", "ridge", "hq", "--yes")
+    for name in ("ana", "backup"):
+        for _ in range(150):
+            ana = load(net, name)
+            is_done = ana.sync(seconds(20), 2_000).is_done()
+            assert ana.status().traffic_bytes < 2_000 + 3_000
+            waiting, state = ana.outbox(), ana.deliveries(read[0].id)[0].state.name
+            ana.close()
+            if is_done:
+                break
+        assert (is_done, waiting, state) == (True, [], "DELIVERED")
+
+
+@bug("phone-81")
+def test_a_question_in_the_middle_of_a_lost_branchs_receipts_keeps_to_a_budget(net, control):
+    net.pair("ana", "hq")
+    net.recv("ana")
+    net.copy("ana", "backup")
+    report_often(net, 3 if control else 150)
+    net.recv("hq")
+    backup = load(net, "backup")
+    accepted(backup, backup.send(["hq"], b"brief", seconds(15)))
+    expires = time.monotonic() + 15
+    for _ in range(10):
+        backup.sync(seconds(20), 2_000)
+    time.sleep(max(0, expires + 2 - time.monotonic()))
+    assert max(costs_until_done(backup, 2_000)) < 2_000 + 3_000
 
 
 # The child is what happened after the snapshot. The parent goes on from the snapshot.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use postern_wire::GrantId;
 
 use super::Outbox;
+use super::inquiries::forget_last_receipts;
 use crate::directory::Directory;
 use crate::records;
 use crate::transaction::Transaction;
@@ -24,8 +25,10 @@ impl Outbox {
                 continue;
             } else if !directory.is_held(grant) {
                 self.restate_custody(tx, grant, State::Accepted)?;
+                forget_last_receipts(tx, grant)?;
             } else if !directory.is_revoked() {
                 self.endings.insert(grant);
+                forget_last_receipts(tx, grant)?;
             }
         }
         Ok(())

@@ -9,18 +9,24 @@ use postern_wire::{BootTime, GrantId, pb};
 use super::Outbox;
 use crate::Result;
 use crate::directory::Directory;
+use crate::records::{self, Key, LastReceipts, Sending};
 use crate::transaction::Transaction;
-use crate::uplink::Uplink;
+use crate::uplink::{RECEIPT_BYTES, Uplink};
 
 /// Edges in one Watch.
 pub(super) const RATION: usize = 512;
 const OPEN_MAX: usize = 8;
+/// Each of them sends its own copy of an ended edge's receipts.
+const CUSTODIANS: u64 = 3;
 /// An answer can be lost between relays without a Resubmit, and a slow link can take long over many receipts.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+#[derive(Default)]
 struct Inquiry {
-    /// The edges that wait for it to end, each with whether the authority's word of that had come. Empty for others.
-    endings: BTreeMap<GrantId, bool>,
+    /// The edges that wait for it to end, each with the lowest `seq` at which a custodian has cut its list. Empty for others.
+    endings: BTreeMap<GrantId, LastReceipts>,
+    /// A budget has limited it.
+    is_in_part: bool,
     answers: u32,
 }
 
@@ -29,6 +35,7 @@ pub(super) struct Inquiries {
     open: BTreeMap<u32, Inquiry>,
     last_request: u32,
     heard_at: BootTime,
+    has_asked_about_endings: bool,
 }
 
 impl Inquiries {
@@ -58,26 +65,46 @@ impl Inquiries {
     }
 
     /// Returns the number for its Watch.
-    pub(super) fn begin(&mut self, now: BootTime, endings: BTreeMap<GrantId, bool>) -> u32 {
+    pub(super) fn begin(&mut self, now: BootTime) -> u32 {
+        self.add(now, Inquiry::default())
+    }
+
+    fn add(&mut self, now: BootTime, inquiry: Inquiry) -> u32 {
         (self.last_request, self.heard_at) = (self.last_request + 1, now);
-        self.open.insert(self.last_request, Inquiry { endings, answers: 0 });
+        self.open.insert(self.last_request, inquiry);
         self.last_request
     }
 
+    /// Returns how many receipts a budget is to expect, if it has asked.
     pub(super) fn ask_about_endings(
         &mut self,
-        now: BootTime,
+        tx: &mut Transaction,
         directory: &Directory,
         outbox: &Outbox,
         uplink: &mut Uplink,
-    ) {
-        if outbox.endings.is_empty() || self.open.values().any(|inquiry| !inquiry.endings.is_empty()) {
-            return;
+    ) -> Result<Option<usize>> {
+        let is_in_part = uplink.has_budget();
+        // Any budget pays for a link's first request, or other work could starve these.
+        if outbox.endings.is_empty()
+            || self.open.values().any(|inquiry| is_in_part || !inquiry.endings.is_empty())
+            || self.has_asked_about_endings && uplink.is_over_budget()
+        {
+            return Ok(None);
         }
-        let grants = Vec::from_iter(outbox.endings.iter().copied().take(RATION));
-        let request =
-            self.begin(now, grants.iter().map(|grant| (*grant, directory.has_ended(*grant))).collect());
-        uplink.send(Kind::Watch(pb::Watch { request, everywhere: true, ..outbox.watch(&grants) }));
+        let affordable = (uplink.budget_left() / RECEIPT_BYTES / CUSTODIANS).clamp(1, RATION as u64) as usize;
+        let grants = Vec::from_iter(outbox.endings.iter().copied().take(affordable));
+        let (mut watch, mut endings) = (outbox.watch(&grants), BTreeMap::new());
+        for (after, &grant) in watch.after.iter_mut().zip(&grants) {
+            endings.insert(grant, LastReceipts { occasion: outbox.occasion(directory, grant), after: None });
+            if is_in_part && let Some(read) = outbox.last_receipts(tx, directory, grant)? {
+                *after = read.after.unwrap_or_default().max(*after);
+            }
+        }
+        let receipts_max = if is_in_part { (affordable / grants.len()) as u32 } else { 0 };
+        let request = self.add(tx.now, Inquiry { endings, is_in_part, ..Inquiry::default() });
+        uplink.send(Kind::Watch(pb::Watch { request, everywhere: true, receipts_max, ..watch }));
+        self.has_asked_about_endings = true;
+        Ok(is_in_part.then_some(affordable * CUSTODIANS as usize))
     }
 
     pub(super) fn take_answer(
@@ -90,12 +117,21 @@ impl Inquiries {
         let Some(mut inquiry) = self.open.remove(&answer.request) else { return Ok(()) };
         self.heard_at = tx.now;
         inquiry.answers += 1;
+        for cut in &answer.cuts {
+            if let Some(read) = GrantId::parse(&cut.grant).ok().and_then(|it| inquiry.endings.get_mut(&it)) {
+                read.after = Some(read.after.map_or(cut.after, |other| other.min(cut.after)));
+            }
+        }
         if inquiry.answers < answer.answers {
             self.open.insert(answer.request, inquiry);
             return Ok(());
         }
-        for (grant, had_ended) in inquiry.endings {
-            if had_ended == directory.has_ended(grant) {
+        for (grant, read) in inquiry.endings {
+            if inquiry.is_in_part {
+                tx.records.put(&last_receipts_key(grant), &read)?;
+            }
+            let (had_ended, ..) = read.occasion;
+            if had_ended == directory.has_ended(grant) && read.after.is_none() {
                 outbox.finish_ending(tx, directory, grant)?;
             }
         }
@@ -103,7 +139,41 @@ impl Inquiries {
     }
 }
 
+fn last_receipts_key(grant: GrantId) -> Key<LastReceipts> {
+    records::last_receipts().id(&grant.0)
+}
+
+/// For when a hold begins or ends.
+pub(super) fn forget_last_receipts(tx: &mut Transaction, grant: GrantId) -> Result<()> {
+    tx.records.delete(&last_receipts_key(grant))
+}
+
 impl Outbox {
+    /// Each start finds the same edges again. Budgets that read them anew might never get to the last.
+    pub(super) fn finish_read_endings(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+        for grant in self.endings.clone() {
+            if self.last_receipts(tx, directory, grant)?.is_some_and(|read| read.after.is_none()) {
+                self.finish_ending(tx, directory, grant)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn last_receipts(
+        &self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        grant: GrantId,
+    ) -> Result<Option<LastReceipts>> {
+        let stored = tx.records.find(&last_receipts_key(grant))?;
+        Ok(stored.filter(|read| read.occasion == self.occasion(directory, grant)))
+    }
+
+    fn occasion(&self, directory: &Directory, grant: GrantId) -> (bool, bool, u64) {
+        let Sending { refused, accepted, .. } = *self.sending.get(grant);
+        (directory.has_ended(grant), refused, accepted)
+    }
+
     pub(super) fn watch(&self, grants: &[GrantId]) -> pb::Watch {
         pb::Watch {
             grants: grants.iter().map(|grant| grant.to_bytes()).collect(),

@@ -141,7 +141,11 @@ impl ReceiptWatcher {
             .then(|| self.repeat(tx, outbox, uplink, is_serving))
             .flatten();
         if is_serving {
-            self.inquiries.ask_about_endings(tx.now, directory, outbox, uplink);
+            if uplink.has_budget() {
+                outbox.finish_read_endings(tx, directory)?;
+            }
+            self.asked =
+                self.inquiries.ask_about_endings(tx, directory, outbox, uplink)?.unwrap_or(self.asked);
         }
         Ok(earliest(due, self.inquiries.lost_at()))
     }
@@ -180,8 +184,7 @@ impl ReceiptWatcher {
             && !uplink.is_over_budget()
             && (!uplink.has_budget() || self.inquiries.is_idle())
         {
-            let (request, grants) =
-                (self.inquiries.begin(tx.now, BTreeMap::new()), self.take_ration(ration, uplink));
+            let (request, grants) = (self.inquiries.begin(tx.now), self.take_ration(ration, uplink));
             let (mut watch, count) = (pb::Watch { request, ..outbox.watch(&grants) }, grants.len());
             if let Some(lap) = self.lap.as_mut().filter(|_| uplink.has_budget()) {
                 lap.limit(&mut watch, grants, uplink);

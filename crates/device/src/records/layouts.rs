@@ -407,6 +407,15 @@ pub(crate) struct Reminding {
     pub from: (GrantId, u64),
 }
 
+/// How far an edge's receipts have been read from all its custodians.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LastReceipts {
+    /// Whether the edge had ended, whether it was refused, and its last accepted `seq`. Any change calls for a new reading.
+    pub occasion: (bool, bool, u64),
+    /// The `seq` from which the next request goes on, unless all are read.
+    pub after: Option<u64>,
+}
+
 /// What one link hands on to the next, so that nothing in the outbox waits for ever.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Turns {

@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 
 use super::layouts::{
     Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, GivingUp, HeldReceipt, Identity, InboxItem,
-    Intent, KnownNetwork, Label, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Reach, Receiving,
-    Reminding, Repeatable, Run, Sending, SentBundle, Turns, Unaddressed, Waiting,
+    Intent, KnownNetwork, Label, LastReceipts, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Reach,
+    Receiving, Reminding, Repeatable, Run, Sending, SentBundle, Turns, Unaddressed, Waiting,
 };
 use crate::store::KeyBytes;
 use crate::{Cancelled, Error, Result, Settings, Store};
@@ -186,6 +186,8 @@ tables! {
     next_watched = b"+": (GrantId, Option<Time>);
     /// The edges of that lap which have had only some of their receipts, each with the `seq` that those reach.
     watched_in_part = b">": BTreeMap<GrantId, u64>;
+    /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
+    last_receipts = b"<": LastReceipts;
     /// The copies whose cancellation budgets have asked for with no answer, and when the last did.
     cancelled_in_vain = b"?": (BTreeSet<CopyId>, Time);
     /// By the number of the inbox that must be confirmed first, grant and run.

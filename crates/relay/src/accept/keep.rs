@@ -87,11 +87,13 @@ impl Accepting<'_> {
             match self.custody.mail_mut().keep(self.view.now, envelope, &arrival) {
                 Ok(kept) => {
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
-                    self.watch_for(
-                        route,
-                        envelope.header().grant,
-                        (kept == Kept::Known).then(|| Wanted::between(envelope.header().place.seq - 1, None)),
-                    );
+                    let (grant, seq) = (envelope.header().grant, envelope.header().place.seq);
+                    // Later receipts are for a Watch, which can keep to the sender's budget.
+                    let covering = (kept == Kept::Known).then(|| {
+                        let queue = self.custody.directory().queue(grant);
+                        Wanted::between(seq - 1, queue.and_then(|queue| queue.receipts.cut_behind(seq)))
+                    });
+                    self.watch_for(route, grant, covering);
                     if kept != Kept::Known {
                         self.charge_for_order(envelope.header());
                     }
