@@ -246,7 +246,7 @@ def costs_until_done(device, budget):
     return costs
 
 
-@open_bug("phone-80")
+@bug("phone-80")
 def test_a_budget_is_not_done_while_receipts_wait(net, control):
     names = [f"p{n}" for n in range(60)]
     net.add("lead")
@@ -266,7 +266,7 @@ def test_a_budget_is_not_done_while_receipts_wait(net, control):
     assert {it.state.name for it in lead.deliveries(order.id)} == {"DELIVERED"}
 
 
-@open_bug("phone-80")
+@bug("phone-80")
 def test_a_budget_is_not_done_while_a_reopened_edge_has_mail(net, control):
     names = [f"b{n}x" for n in range(6)]
     edges = [f"ana:{name}" for name in names]

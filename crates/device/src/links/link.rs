@@ -318,6 +318,7 @@ impl Link {
         if !self.is_stale() && !self.is_doubted() {
             due = earliest(due, self.overdue.pump(tx, directory, outbox, &mut self.uplink)?);
         }
+        self.watcher.survey().into_iter().for_each(|digest| self.submitter.note_survey(digest));
         // Questions about a body can use up the budget before the outbox has had its turn.
         let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.has_crossed();
         let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);

@@ -27,6 +27,8 @@ struct Inquiry {
     endings: BTreeMap<GrantId, LastReceipts>,
     /// A budget has limited it.
     is_in_part: bool,
+    /// For a survey: of its answers so far.
+    digest: Option<u64>,
     answers: u32,
 }
 
@@ -36,11 +38,17 @@ pub(super) struct Inquiries {
     last_request: u32,
     heard_at: BootTime,
     has_asked_about_endings: bool,
+    /// The digest of the last survey, once it is answered.
+    pub survey: Option<u64>,
 }
 
 impl Inquiries {
     pub(super) fn is_idle(&self) -> bool {
         self.open.is_empty()
+    }
+
+    pub(super) fn awaits_receipts(&self) -> bool {
+        self.open.values().any(|inquiry| inquiry.digest.is_none())
     }
 
     pub(super) fn has_room(&self) -> bool {
@@ -67,6 +75,17 @@ impl Inquiries {
     /// Returns the number for its Watch.
     pub(super) fn begin(&mut self, now: BootTime) -> u32 {
         self.add(now, Inquiry::default())
+    }
+
+    /// Asks for a digest of all the device's edges. While that stays the same, what earlier calls have found still holds.
+    pub(super) fn ask_for_survey(&mut self, now: BootTime, uplink: &mut Uplink) {
+        let request = self.add(now, Inquiry { digest: Some(0), ..Inquiry::default() });
+        uplink.send(Kind::Watch(pb::Watch { request, is_survey: true, ..Default::default() }));
+    }
+
+    pub(super) fn forget_survey(&mut self) {
+        self.open.retain(|_, inquiry| inquiry.digest.is_none());
+        self.survey = None;
     }
 
     fn add(&mut self, now: BootTime, inquiry: Inquiry) -> u32 {
@@ -117,6 +136,7 @@ impl Inquiries {
         let Some(mut inquiry) = self.open.remove(&answer.request) else { return Ok(()) };
         self.heard_at = tx.now;
         inquiry.answers += 1;
+        inquiry.digest = inquiry.digest.map(|digest| digest ^ answer.digest);
         for cut in &answer.cuts {
             if let Some(read) = GrantId::parse(&cut.grant).ok().and_then(|it| inquiry.endings.get_mut(&it)) {
                 read.after = Some(read.after.map_or(cut.after, |other| other.min(cut.after)));
@@ -126,6 +146,7 @@ impl Inquiries {
             self.open.insert(answer.request, inquiry);
             return Ok(());
         }
+        self.survey = inquiry.digest.or(self.survey);
         for (grant, read) in inquiry.endings {
             if inquiry.is_in_part {
                 tx.records.put(&last_receipts_key(grant), &read)?;

@@ -1,6 +1,6 @@
 //! Asks for the receipts of sent bundles on one link, and takes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,8 +51,12 @@ struct Lap {
     passed: usize,
     /// How many edges were left of the round at the last look.
     left: usize,
-    /// It has paused, so receipts may have come for the edges that it has passed. Another lap follows.
+    /// Receipts may have come for the edges that it has passed. Another lap follows.
     is_stale: bool,
+    /// The survey that earlier budgets went by, until this one's has been compared with it.
+    earlier_survey: Option<Option<u64>>,
+    /// Those of the `cuts` that earlier budgets have made.
+    begun: BTreeSet<GrantId>,
     /// For each edge that has more receipts than one request could pay for, the `seq` from which the next goes on.
     /// What is settled would not do, since the receipts of another branch settle nothing.
     cuts: BTreeMap<GrantId, u64>,
@@ -66,16 +70,18 @@ impl Lap {
     fn resume(tx: &mut Transaction, unwatched: &mut [GrantId]) -> Result<Self> {
         let (next, left) = (tx.records.find(&records::next_watched())?, unwatched.len());
         unwatched.sort();
-        let ahead = next.map_or(0, |(next, _)| unwatched.partition_point(|grant| *grant <= next));
+        let ahead = next.map_or(0, |(next, ..)| unwatched.partition_point(|grant| *grant <= next));
         unwatched.rotate_left(ahead);
-        let is_stale = next.is_some_and(|(_, at)| !is_in_a_row(tx, at));
-        let (passed, cuts) =
-            (if ahead == 0 { 0 } else { left - ahead }, tx.records.find(&records::watched_in_part())?);
+        let is_stale = next.is_some_and(|(_, at, _)| !is_in_a_row(tx, at));
+        let passed = if ahead == 0 { 0 } else { left - ahead };
+        let cuts = tx.records.find(&records::watched_in_part())?.unwrap_or_default();
         Ok(Self {
             passed,
             left,
             is_stale,
-            cuts: cuts.unwrap_or_default(),
+            earlier_survey: next.map(|(.., survey)| survey),
+            begun: cuts.keys().copied().collect(),
+            cuts,
             asked: Vec::new(),
             new_cuts: BTreeMap::new(),
         })
@@ -100,6 +106,10 @@ impl Lap {
                 unwatched.push(grant);
                 // So that the next budget begins here, though as many edges may be left as before.
                 self.left = usize::MAX;
+            } else if self.begun.remove(&grant) && self.is_stale {
+                // A new receipt may lie below those of another branch.
+                unwatched.insert(0, grant);
+                (self.passed, self.left) = (self.passed + 1, usize::MAX);
             }
             is_changed |= earlier.is_some() || self.cuts.contains_key(&grant);
         }
@@ -107,7 +117,13 @@ impl Lap {
     }
 
     /// For when all but these have been answered for. Returns whether the lap has ended.
-    fn advance(&mut self, tx: &mut Transaction, unwatched: &mut Vec<GrantId>) -> Result<bool> {
+    fn advance(
+        &mut self,
+        tx: &mut Transaction,
+        unwatched: &mut Vec<GrantId>,
+        survey: Option<u64>,
+    ) -> Result<bool> {
+        self.is_stale |= self.earlier_survey.take().is_some_and(|earlier| earlier != survey);
         self.take_cuts(tx, unwatched)?;
         if unwatched.len() <= self.passed && std::mem::take(&mut self.is_stale) {
             self.passed = 0;
@@ -117,7 +133,7 @@ impl Lap {
             && let Some(next) = next
         {
             let at = (!self.is_stale).then(|| tx.clock.counted(tx.now));
-            tx.records.put(&records::next_watched(), &(*next, at))?;
+            tx.records.put(&records::next_watched(), &(*next, at, survey))?;
         }
         Ok(next.is_none())
     }
@@ -162,13 +178,26 @@ impl ReceiptWatcher {
         if wanted == done {
             return Ok(true);
         }
-        let is_first = self.rounds == 0;
+        // From before the survey, which must not take the turn of the first request.
+        let (is_first, is_over_budget) = (self.rounds == 0, uplink.is_over_budget());
         if self.fetching.replace(wanted) != Some(wanted) {
             self.start_round(tx, outbox);
             self.lap = uplink.has_budget().then(|| Lap::resume(tx, &mut self.unwatched)).transpose()?;
+            self.inquiries.forget_survey();
+            // A call that can look at everything itself needs none.
+            if self.lap.as_ref().is_some_and(|lap| {
+                lap.earlier_survey.is_some()
+                    || self.unwatched.len() as u64 > (uplink.budget_left() / RECEIPT_BYTES).max(1)
+                    || !outbox.unaccepted.is_empty()
+            }) {
+                self.inquiries.ask_for_survey(tx.now, uplink);
+                self.asked = 1;
+            }
         }
         let has_lapped = match &mut self.lap {
-            Some(lap) if self.inquiries.is_idle() => lap.advance(tx, &mut self.unwatched)?,
+            Some(lap) if self.inquiries.is_idle() => {
+                lap.advance(tx, &mut self.unwatched, self.inquiries.survey)?
+            }
             _ => false,
         };
         let mut ration = if is_serving {
@@ -181,8 +210,8 @@ impl ReceiptWatcher {
         while ration > 0
             && !self.unwatched.is_empty()
             && self.inquiries.has_room()
-            && !uplink.is_over_budget()
-            && (!uplink.has_budget() || self.inquiries.is_idle())
+            && !is_over_budget
+            && (!uplink.has_budget() || self.may_ask_within_budget())
         {
             let (request, grants) = (self.inquiries.begin(tx.now), self.take_ration(ration, uplink));
             let (mut watch, count) = (pb::Watch { request, ..outbox.watch(&grants) }, grants.len());
@@ -205,6 +234,16 @@ impl ReceiptWatcher {
             }
         }
         Ok(is_done)
+    }
+
+    /// One request at a time. Only the first goes beside the survey, whose answer the lap needs in order to advance.
+    fn may_ask_within_budget(&self) -> bool {
+        self.inquiries.is_idle()
+            || !self.inquiries.awaits_receipts() && self.lap.as_ref().is_some_and(|lap| lap.asked.is_empty())
+    }
+
+    pub(crate) fn survey(&self) -> Option<u64> {
+        self.inquiries.survey
     }
 
     /// What the answers that are on their way can take of a budget.

@@ -424,6 +424,8 @@ pub(crate) struct Turns {
     /// On how many links in a row short bundles, long ones and retries have been passed over.
     pub waits: [u8; 3],
     pub at: Option<Time>,
+    /// The digest of a survey that had those edges closed.
+    pub survey: Option<u64>,
 }
 
 impl SentBundle {

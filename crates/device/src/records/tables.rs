@@ -183,7 +183,8 @@ tables! {
     /// Collecting has used up the last budget, and nothing was sent.
     sends_first = b"=": bool;
     /// The edge whose receipts were next to be asked for when a budget ended, and when that was, unless the lap is stale.
-    next_watched = b"+": (GrantId, Option<Time>);
+    /// Then the digest of a survey from before the lap.
+    next_watched = b"+": (GrantId, Option<Time>, Option<u64>);
     /// The edges of that lap which have had only some of their receipts, each with the `seq` that those reach.
     watched_in_part = b">": BTreeMap<GrantId, u64>;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.

@@ -389,7 +389,7 @@ impl Phone {
         while let Some(frame) = frames.get(next) {
             match frame {
                 &Up::Watch(pb::Watch { request: request @ 1.., .. }) => {
-                    self.hear(Down::Watched(pb::Watched { request, answers: 1, cuts: Vec::new() }))
+                    self.hear(Down::Watched(pb::Watched { request, answers: 1, ..Default::default() }))
                 }
                 Up::Cancel(cancel) if cancel.expired_and_queued_after.is_some() => {
                     let never_handed = self.handed.iter().all(|id| cancel.bundle != id.0[..]);

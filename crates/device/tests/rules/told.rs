@@ -13,7 +13,7 @@ fn watches(frames: Vec<Up>) -> Vec<pb::Watch> {
 }
 
 fn watched(watch: &pb::Watch, answers: u32) -> Down {
-    Down::Watched(pb::Watched { request: watch.request, answers, cuts: Vec::new() })
+    Down::Watched(pb::Watched { request: watch.request, answers, ..Default::default() })
 }
 
 /// Answers each question whether a bundle was handed over, and returns how many there were.

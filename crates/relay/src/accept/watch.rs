@@ -1,13 +1,16 @@
 //! Takes a sender's request for receipts to the relays that may have them.
 
 use postern_wire::pb::from_device::Kind as FromDevice;
-use postern_wire::{DeviceId, GrantId, RelayId, WireError, pb};
+use postern_wire::{DeviceId, GrantId, Hash, RelayId, WireError, pb};
 
 use super::Accepting;
 use super::forward::Split;
 use crate::custody::Wanted;
 use crate::fence::Sockets;
 use crate::route::Route;
+
+/// About what one Watch can name, so that a survey is no more work.
+const SURVEYED_EDGES_MAX: usize = 20_000;
 
 impl Accepting<'_> {
     /// The sender's own relay always gives one of the answers, and each relay that it asks gives another.
@@ -18,12 +21,20 @@ impl Accepting<'_> {
         sender: DeviceId,
         watch: pb::Watch,
     ) -> Result<(), WireError> {
-        let pb::Watch { grants, after, request, everywhere, answers, receipts_max } = watch;
-        let (mut split, mut cuts) = (Split(Vec::new()), Vec::new());
+        let pb::Watch { mut grants, mut after, request, everywhere, answers, receipts_max, is_survey } =
+            watch;
+        if is_survey && route.via.is_none() {
+            let edges = self.custody.directory().edges_from(sender).take(SURVEYED_EDGES_MAX);
+            grants = edges.map(GrantId::to_bytes).collect();
+            // A relay of an earlier release takes it for a plain Watch.
+            after = vec![u64::MAX; grants.len()];
+        }
+        let (mut split, mut cuts, mut digest) = (Split(Vec::new()), Vec::new(), 0);
         for (bytes, after) in grants.into_iter().zip(after.into_iter().chain(std::iter::repeat(0))) {
             let grant = GrantId::parse(&bytes)?;
             let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
             match nearest {
+                None if is_survey => digest ^= self.digest_of(grant),
                 None => {
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
                     let cut = queue.and_then(|queue| queue.receipts.cut_after(after, receipts_max as usize));
@@ -43,13 +54,23 @@ impl Accepting<'_> {
         let answers = if route.via.is_some() { answers } else { 1 + split.0.len() as u32 };
         for (relay, items) in split.0.into_iter().filter_map(|(to, items)| Some((to?, items))) {
             let (grants, after) = items.into_iter().unzip();
-            let part = pb::Watch { grants, after, request, everywhere, answers, receipts_max };
+            let part = pb::Watch { grants, after, request, everywhere, answers, receipts_max, is_survey };
             self.forward(net, relay, route, sender, FromDevice::Watch(part));
         }
         if request != 0 {
-            self.answer_watch(route, pb::Watched { request, answers, cuts });
+            self.answer_watch(route, pb::Watched { request, answers, cuts, digest });
         }
         Ok(())
+    }
+
+    /// The same at each of the edge's custodians, once they have the same receipts.
+    fn digest_of(&self, grant: GrantId) -> u64 {
+        let Some(edge) = self.custody.directory().edge(grant) else { return 0 };
+        let (gate, receipts) = (self.view.gate, edge.queue.as_ref().map_or(0, |it| it.receipts.digest()));
+        let is_closed =
+            gate.admit(&edge.terms).is_err() || gate.is_over(gate.end(&edge.terms), self.view.now);
+        let hash = Hash::of(&[&grant.0, &receipts.to_be_bytes(), &[is_closed.into()]]);
+        u128::from_be_bytes(hash.first_half()) as u64
     }
 
     /// A receipt is not kept in two zones before it counts, so any one of them may be alone in having it.

@@ -41,6 +41,11 @@ pub(super) struct Rota {
     allowance: u64,
     /// A sync has been called done by the recent refusals, so the next needs new ones.
     has_ended_round: bool,
+    /// The digest of a survey that had the recent refusals' edges closed, and whether it is this link's.
+    survey: Option<u64>,
+    is_surveyed: bool,
+    /// Refusals up to this number were on earlier links.
+    earlier_refusals: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -54,11 +59,13 @@ impl Rota {
     /// For the start of each turn.
     pub(super) fn load(&mut self, tx: &mut Transaction, outbox: &Outbox, has_budget: bool) -> Result<()> {
         if !std::mem::replace(&mut self.is_loaded, true) {
-            let Turns { turned_away, waits, at } = tx.records.find(&records::turns())?.unwrap_or_default();
+            let Turns { turned_away, waits, at, survey } =
+                tx.records.find(&records::turns())?.unwrap_or_default();
             let goes_on = is_in_a_row(tx, at);
             for (grant, is_recent) in turned_away {
                 self.turn_away(grant, is_recent && goes_on);
             }
+            (self.survey, self.earlier_refusals) = (survey, self.refusals);
             let is_due = |work: &Work| match work {
                 Work::Retry => waits[*work as usize] >= RETRY_SHARE,
                 _ => waits[*work as usize] > 0 && has_budget,
@@ -83,7 +90,10 @@ impl Rota {
         line.sort_by_key(|(_, refusal)| refusal.number);
         let line = line.into_iter().map(|(grant, it)| (*grant, it.is_recent && !self.has_ended_round));
         let at = Some(tx.clock.counted(tx.now));
-        tx.records.put(&records::turns(), &Turns { turned_away: line.collect(), waits: self.waits, at })
+        tx.records.put(
+            &records::turns(),
+            &Turns { turned_away: line.collect(), waits: self.waits, at, survey: self.survey },
+        )
     }
 
     /// 0 unless the edge is turned away. The longer ago that was, the lower.
@@ -101,7 +111,20 @@ impl Rota {
 
     pub(super) fn turn_away(&mut self, grant: GrantId, is_closed: bool) {
         (self.refusals, self.is_changed) = (self.refusals + 1, true);
-        self.turned_away.insert(grant, Refusal { number: self.refusals, is_recent: is_closed });
+        let refusal = Refusal { number: self.refusals, is_recent: is_closed };
+        // An earlier link's survey may have had the edge open, as the next may again.
+        if self.turned_away.insert(grant, refusal).is_none() && !self.is_surveyed {
+            self.survey = None;
+        }
+    }
+
+    /// Any edge may have opened since earlier links tried it, unless the digest is theirs.
+    fn note_survey(&mut self, digest: u64) {
+        self.is_surveyed = true;
+        if self.survey.replace(digest) != Some(digest) {
+            self.turned_away.values_mut().for_each(|it| it.is_recent &= it.number > self.earlier_refusals);
+            self.is_changed |= !self.turned_away.is_empty();
+        }
     }
 
     pub(super) fn let_in(&mut self, grant: GrantId) {
@@ -147,6 +170,10 @@ pub(super) struct Candidate {
 }
 
 impl Submitter {
+    pub(crate) fn note_survey(&mut self, digest: u64) {
+        self.rota.note_survey(digest);
+    }
+
     /// Takes the groups, oldest first, and leaves out those that must wait for others. The `unproven` lanes are about
     /// to have something to send.
     pub(super) fn candidates(

@@ -234,6 +234,10 @@ impl Directory {
         counted(grants).map(|grant| &self.edges[grant])
     }
 
+    pub(crate) fn edges_from(&self, sender: DeviceId) -> impl Iterator<Item = GrantId> {
+        counted(self.devices.get(&sender).into_iter().flat_map(|device| &device.outgoing)).copied()
+    }
+
     /// The edges from the earlier phones of this one's sender, the latest first.
     pub(crate) fn earlier_edges<'a>(&'a self, edge: &'a Edge) -> impl Iterator<Item = &'a Edge> {
         let earlier = |edge: &&Edge| self.edge(**edge.earlier_phones.as_ref()?);

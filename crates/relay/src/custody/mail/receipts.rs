@@ -130,6 +130,10 @@ impl Receipts {
         self.highest.as_ref().map_or(0, |(place, _)| place.seq)
     }
 
+    pub(crate) fn digest(&self) -> u128 {
+        self.digest
+    }
+
     pub(crate) fn serial_max(&self) -> u64 {
         self.serial_max
     }
