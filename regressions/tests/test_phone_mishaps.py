@@ -7,13 +7,13 @@ import time
 import pytest
 from postern import Device, Options, Outgoing, PosternError
 
-from harness.command import MIB, need
+from harness.command import CURRENT, MIB, need
 from harness.deployment import ZONES
 from harness.library import HOUR, bundles, events, load, seconds
 from harness.links import Paths
 from harness.machines import Machines
 
-bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
+bug, heavy = pytest.mark.bug, pytest.mark.heavy
 
 
 def hub(net, count):
@@ -116,7 +116,7 @@ def test_a_lost_page_of_the_store_stops_nothing_else(net, control):
     assert heard.code == 0 and heard.texts == [*(text.decode() for text in texts), "later"], heard
 
 
-@open_bug("phone-59")
+@bug("phone-59")
 def test_a_lost_first_page_of_the_store_is_mended(net, control):
     net.team("hq", "ana")
     net.send("hq", "ana", "later")
@@ -124,6 +124,21 @@ def test_a_lost_first_page_of_the_store_is_mended(net, control):
         with (net.home("ana") / "device.db").open("r+b") as store:
             store.write(bytes(4096))
     assert net.recv("ana").texts == ["later"]
+
+
+@bug("phone-59")
+def test_a_wipe_that_is_cut_short_does_not_pass_for_a_lost_first_page(net, control):
+    net.team("hq", "ana")
+    net.send("hq", "ana", "later")
+    if not control:
+        # Writes behind the first page fail, and a second name keeps the file as a power cut would then leave it.
+        store, kept = net.home("ana") / "device.db", net.root / "kept"
+        kept.hardlink_to(store)
+        limited = ["env", "--ignore-signal=XFSZ", "prlimit", "--fsize=4096"]
+        net.spawn("ana", *limited, CURRENT, "--home", net.home("ana"), "wipe", "--yes").wait()
+        need(not any(kept.read_bytes()[100:4096]) and any(kept.read_bytes()[4096:]), "it was not cut short")
+        kept.rename(store)
+    assert net.recv("ana").texts == (["later"] if control else [])
 
 
 @heavy

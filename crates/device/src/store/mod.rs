@@ -1,5 +1,7 @@
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod disk;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
+mod first_page;
 mod guard;
 mod memory;
 mod recent;

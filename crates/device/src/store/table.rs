@@ -19,7 +19,7 @@ use super::guard::{checked, guard_of, guard_without_parity};
 use super::salvage::salvage;
 use super::side_files::{FileNumber, SideFiles};
 use super::survey::{bytes, survey};
-use super::{KeyBytes, spares};
+use super::{KeyBytes, first_page, spares};
 use crate::{Error, Result};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
@@ -46,6 +46,7 @@ const KEY_CHECK: &[u8] = b"\0";
 /// A row that names a side file holds its value's place there. Earlier releases wrote no [guard](super::guard).
 const COLUMNS: &str = "(key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, side_file INTEGER, guard BLOB) STRICT";
 const INDEX_SIDE_FILES: &str = "CREATE INDEX by_side_file ON records (side_file) WHERE side_file IS NOT NULL";
+const SIDE_FILES_INDEXED: &str = "SELECT 1 FROM sqlite_schema WHERE name = 'by_side_file'";
 const ADD_SIDE_FILES: &str = "ALTER TABLE records ADD COLUMN side_file INTEGER";
 const ADD_GUARDS: &str = "ALTER TABLE records ADD COLUMN guard BLOB";
 const MALFORMED: &str = "a page of it is malformed";
@@ -81,12 +82,13 @@ impl Table {
         let mut disk = Disk::under(path)?;
         // Even opening writes, so a full disk needs the reserve now.
         disk.free_bytes()?;
-        let flags = OpenFlags::default();
-        let mut connection = Connection::open_with_flags_and_vfs(path, flags, postern_sys::erasing_vfs())?;
-        connection.busy_handler(Some(wait_while_busy))?;
-        // Closing would move a killed process's log into the file. It only removes a log that it has made itself.
-        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, disk.has_log()?)?;
         let cipher = key.map(|key| RandomizedNonceKey::new(&AES_256_GCM, key).expect("the key has 32 bytes"));
+        let connection = match connect(path, &disk) {
+            Err(Error::Damaged(_)) if replace_first_page(path, &disk, cipher.as_ref())? => {
+                connect(path, &disk)
+            }
+            connection => connection,
+        }?;
         let version = checked_version(&*connection.unchecked_transaction()?, cipher.as_ref())?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
         std::fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY))?;
@@ -128,6 +130,7 @@ impl Table {
     }
 
     fn look_over(&mut self) -> Result<()> {
+        let has_new_first_page = !self.connection.prepare(SIDE_FILES_INDEXED)?.exists([])?;
         let surveyed = self.begin_reading().and_then(|()| survey(&self.connection));
         self.roll_back();
         self.may_mend = true;
@@ -136,7 +139,9 @@ impl Table {
             Err(Error::Damaged(_)) => (false, true),
             survey => survey.map(|it| (it.do_keys_agree, it.has_unguarded_rows))?,
         };
-        match if is_whole { Ok(()) } else { self.mend() } {
+        match if is_whole && !has_new_first_page { Ok(()) } else { self.mend() } {
+            // All its records can be read as they are.
+            Err(_) if is_whole => {}
             // The calls that need a lost page will say so, and the others can go on. A changed key would hide a record.
             Err(_) if is_page_lost => return Ok(()),
             mended => mended?,
@@ -347,6 +352,33 @@ impl Table {
             Ok(value)
         }
     }
+}
+
+/// Fails as damaged if SQLite cannot read the first page.
+fn connect(path: &Path, disk: &Disk) -> Result<Connection> {
+    let mut connection =
+        Connection::open_with_flags_and_vfs(path, OpenFlags::default(), postern_sys::erasing_vfs())?;
+    connection.busy_handler(Some(wait_while_busy))?;
+    // Closing would move a killed process's log into the file. It only removes a log that it has made itself.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, disk.has_log()?)?;
+    connection.prepare(SIDE_FILES_INDEXED)?.exists([])?;
+    Ok(connection)
+}
+
+/// Returns whether it is worth connecting again.
+fn replace_first_page(path: &Path, disk: &Disk, cipher: Option<&RandomizedNonceKey>) -> Result<bool> {
+    // Another process may be at the same work, and its salvage moves the roots.
+    let turn = File::open(folder(&path.canonicalize()?))?;
+    turn.lock()?;
+    if !matches!(connect(path, disk), Err(Error::Damaged(_))) {
+        return Ok(true);
+    }
+    let tables =
+        format!("CREATE TABLE records {COLUMNS}; {}; PRAGMA user_version = {VERSION}", spares::CREATE);
+    first_page::replace(disk, &tables, |copy| {
+        checked_version(copy, cipher)?;
+        if survey(copy)?.do_keys_agree { Ok(()) } else { Err(Error::damaged(MALFORMED)) }
+    })
 }
 
 fn schema() -> String {

@@ -1,8 +1,8 @@
 //! Erases a store without reading it, so that neither a lost key nor damage stands in the way.
 
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use super::side_files;
 const WITH_RECORDS: [&str; 3] = ["", "-wal", "-journal"];
 /// Other processes may have the first of these mapped, so they are only removed.
 const WITHOUT_RECORDS: [&str; 2] = ["-shm", ".reserve"];
+/// A store starts with this until all behind it is erased. Zeros there would pass for a [lost page](super::first_page).
+pub(super) const MARK: &[u8] = b"being wiped";
 /// A process that is frozen in a write delays the wipe by this much.
 const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -28,7 +30,7 @@ pub(crate) fn wipe(store: &Path) -> io::Result<bool> {
         let paths = ends.iter().map(|end| followed_by(&real, end));
         paths.filter(|path| path.symlink_metadata().is_ok()).collect::<Vec<_>>()
     });
-    let overwritten: Vec<_> = with_records.iter().map(|path| overwrite(path)).collect();
+    let overwritten: Vec<_> = with_records.iter().map(|path| overwrite(path, *path == real)).collect();
     let links = [store.into(), followed_by(store, ".reserve")];
     // Their keys were in the store.
     let side_files = side_files::paths(&real).unwrap_or_default();
@@ -52,19 +54,28 @@ fn keep_writers_out(store: &Path) -> Option<Connection> {
     Some(connection)
 }
 
-fn overwrite(path: &Path) -> io::Result<()> {
+fn overwrite(path: &Path, is_store: bool) -> io::Result<()> {
     let attempt = || {
         if !path.symlink_metadata()?.is_file() {
             return Err(io::Error::other("it is a link, or no file"));
         }
         // Where this fails, the file may be writable all the same.
         fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY)).ok();
-        fill_with_zeros(&mut OpenOptions::new().write(true).open(path)?)
+        let mut file = OpenOptions::new().write(true).open(path)?;
+        if !is_store || file.metadata()?.len() < MARK.len() as u64 {
+            return fill_with_zeros(&mut file);
+        }
+        file.write_all(MARK)?;
+        file.sync_data()?;
+        fill_with_zeros(&mut file)?;
+        file.write_all_at(&[0; MARK.len()], 0)
     };
     attempt().map_err(|error| io::Error::other(format!("{} was not overwritten: {error}", path.display())))
 }
 
+/// From the file's position on.
 pub(super) fn fill_with_zeros(file: &mut File) -> io::Result<()> {
-    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), file)?;
+    let bytes = file.metadata()?.len().saturating_sub(file.stream_position()?);
+    io::copy(&mut io::repeat(0).take(bytes), file)?;
     file.sync_data()
 }

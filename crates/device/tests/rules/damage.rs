@@ -379,8 +379,7 @@ fn a_lost_page_costs_at_most_the_long_payload_in_it() {
     let later = alice.post(&authority);
     for (folder, is_open) in folders.iter().flat_map(|folder| [(folder, false), (folder, true)]) {
         let file = std::fs::read(folder.path().join("db")).unwrap();
-        // The first has SQLite's header, without which it is no database.
-        for start in (PAGE_BYTES..file.len()).step_by(PAGE_BYTES) {
+        for start in (0..file.len()).step_by(PAGE_BYTES) {
             let copy = killed(folder.path());
             let mut early = is_open.then(|| open(copy.path(), None).unwrap());
             let db = std::fs::OpenOptions::new().write(true).open(copy.path().join("db")).unwrap();
@@ -428,14 +427,75 @@ fn a_page_that_is_lost_while_the_store_is_open_is_mended_too() {
     }
 }
 
+/// Why the file does not open, which must leave the folder as it was.
+fn refusal(file: &[u8], key: Option<&[u8; 32]>) -> Error {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("db"), file).unwrap();
+    let error = open(folder.path(), key).err().expect("it has opened");
+    assert!(files(folder.path()).into_values().eq([file]));
+    error
+}
+
 #[test]
 fn a_damaged_store_with_another_key_is_not_touched() {
-    let (mut file, _) = closed_inbox(Some(&[1; 32]));
-    let (folder, last) = (tempfile::tempdir().unwrap(), file.len() - PAGE_BYTES);
-    file[last..].fill(0);
-    std::fs::write(folder.path().join("db"), &file).unwrap();
-    assert_eq!(open(folder.path(), Some(&[2; 32])).err(), Some(Error::WrongKey));
-    assert!(std::fs::read(folder.path().join("db")).unwrap() == file);
+    let (whole, _) = closed_inbox(Some(&[1; 32]));
+    for start in [0, whole.len() - PAGE_BYTES] {
+        let mut file = whole.clone();
+        file[start..start + PAGE_BYTES].fill(0);
+        assert_eq!(refusal(&file, Some(&[2; 32])), Error::WrongKey);
+    }
+}
+
+#[test]
+fn any_lost_sector_of_the_first_page_costs_nothing() {
+    for key in [None, Some(&[1; 32])] {
+        let (file, read) = closed_inbox(key);
+        let whole = read(&file).unwrap();
+        for (start, filler) in (0..PAGE_BYTES).step_by(512).flat_map(|start| [(start, 0), (start, 0xa5)]) {
+            let mut damaged = file.clone();
+            damaged[start..start + 512].fill(filler);
+            assert_eq!(read(&damaged).as_ref(), Ok(&whole), "{filler} at {start}");
+        }
+    }
+}
+
+#[test]
+fn a_first_page_is_lost_again_and_again_and_several_open_the_store_at_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("db");
+    // The roots are in other pages in a new store, in one that has shrunk, and in one that was salvaged.
+    for count in 0..4 {
+        let mut store = open(folder.path(), None).unwrap();
+        store.begin().unwrap();
+        store.put(&[b'e', count], vec![count; 3_000]).unwrap();
+        store.commit().unwrap();
+        drop(store);
+        let mut file = std::fs::read(&path).unwrap();
+        file[..PAGE_BYTES].fill(0);
+        std::fs::write(&path, file).unwrap();
+        let read = || open(folder.path(), None).unwrap().range(b"e", b"f", usize::MAX).unwrap();
+        for values in std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(read)).map(|it| it.join())) {
+            assert!(values.unwrap().into_iter().eq((0..=count).map(|it| vec![it; 3_000])));
+        }
+        let check = rusqlite::Connection::open(&path).unwrap();
+        assert_eq!(check.query_row("PRAGMA integrity_check", [], |row| row.get(0)), Ok("ok".to_string()));
+    }
+}
+
+#[test]
+fn a_wipe_that_was_cut_short_is_not_undone() {
+    let (mut file, _) = closed_inbox(None);
+    file[..PAGE_BYTES].fill(0);
+    file[..11].copy_from_slice(b"being wiped");
+    assert!(matches!(refusal(&file, None), Error::Damaged(cause) if cause.contains("wipe")));
+    // Earlier releases left no mark.
+    for sample in Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").read_dir().unwrap() {
+        let mut file = std::fs::read(sample.unwrap().path()).unwrap();
+        if file.starts_with(b"SQLite") && file[63] < 4 {
+            file[..PAGE_BYTES].fill(0);
+            assert!(matches!(refusal(&file, None), Error::Damaged(_)));
+        }
+    }
 }
 
 /// Where each row of a table's leaf starts.
