@@ -18,3 +18,6 @@ The sender's word comes only at the end. A repeated submission brings just the r
 **Tests.** `test_all_of_an_edges_receipts_keep_to_a_budget` and the scenes after it.
 
 **Cost.** One small record for each ended or held edge that a budget has read. Budgets ask all its custodians once, and after that only the nearest.
+
+**Two more of the kind,** found while testing the fix. A question about a bundle that may have two numbers brought all later receipts. It now says when it needs none, as the custodians find the bundle by its id.
+And by reading, a relay joined a question's range of receipts with that of a lap, and sent all between. It now keeps them apart. [phone-105](bug-phone-105-keyed-question-passes-the-budget.md) is the rest.

@@ -347,15 +347,42 @@ def test_a_question_in_the_middle_of_a_lost_branchs_receipts_keeps_to_a_budget(n
     net.pair("ana", "hq")
     net.recv("ana")
     net.copy("ana", "backup")
-    report_often(net, 3 if control else 150)
+    report_often(net, 3 if control else 100)
     net.recv("hq")
     backup = load(net, "backup")
     accepted(backup, backup.send(["hq"], b"brief", seconds(15)))
+    backup.go_offline()
     expires = time.monotonic() + 15
-    for _ in range(10):
+    for _ in range(15):
         backup.sync(seconds(20), 2_000)
     time.sleep(max(0, expires + 2 - time.monotonic()))
     assert max(costs_until_done(backup, 2_000)) < 2_000 + 3_000
+
+
+@pytest.mark.parametrize(
+    "is_keyed", [pytest.param(False, marks=bug("phone-81")), pytest.param(True, marks=open_bug("phone-105"))]
+)
+def test_a_question_about_a_bundle_that_may_have_two_numbers_keeps_to_a_budget(net, control, is_keyed):
+    net.add("ana")
+    invite = net.invite("hq")
+    net.grant("ana", "hq")
+    ana = load(net, "ana")
+    need(wait_for(lambda: ana.sync(seconds(20)).is_done() and ana.contacts(), 20), "no grant")
+    ana.set_failover(is_keyed)
+    first = ana.send_until(["hq"], b"position", ana.time() + 12_000, "first" if is_keyed else None)
+    expires = time.monotonic() + 12
+    ana.close()
+    net.copy("ana", "backup")
+    net.dev("hq", "join", invite)
+    report_often(net, 3 if control else 100)
+    time.sleep(max(0, expires + 2 - time.monotonic()))
+    net.recv("hq")
+    backup = load(net, "backup")
+    costs = costs_until_done(backup, 2_000)
+    time.sleep(2)
+    costs += costs_until_done(backup, 2_000)
+    need(backup.deliveries(first.id)[0].state.name in ("EXPIRED", "UNKNOWN"), "it has no outcome")
+    assert max(costs) < 2_000 + 3_000
 
 
 # The child is what happened after the snapshot. The parent goes on from the snapshot.

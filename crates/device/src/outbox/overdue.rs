@@ -71,6 +71,8 @@ pub(super) fn question(
         expired_and_queued_after: Some(queued_after.0),
         take_back: false,
         is_cancellation: false,
+        // Custodians find the bundle under any number. Only a rival's receipt tells of an attempt under another id.
+        needs_no_later_receipts: first_attempt.is_none(),
         has_one_number: seq > 0
             && first_attempt.is_none()
             && tx.records.find(&copy.inherited_key())?.is_none(),
@@ -80,8 +82,10 @@ pub(super) fn question(
 /// A relay of release 0.3.0 repeats a question without the fields that it does not know.
 pub(super) fn answers(answer: &pb::CancelAnswer, asked: &pb::Cancel) -> bool {
     let repeated = answer.cancel.as_ref().filter(|it| it.bundle == asked.bundle);
-    let pb::Cancel { has_one_number, is_cancellation, .. } = *asked;
-    repeated.is_some_and(|it| pb::Cancel { has_one_number, is_cancellation, ..it.clone() } == *asked)
+    let pb::Cancel { has_one_number, is_cancellation, needs_no_later_receipts, .. } = *asked;
+    repeated.is_some_and(|it| {
+        pb::Cancel { has_one_number, is_cancellation, needs_no_later_receipts, ..it.clone() } == *asked
+    })
 }
 
 /// The position that the question is about, which may have moved to another run since.

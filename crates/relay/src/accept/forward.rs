@@ -225,8 +225,8 @@ impl Accepting<'_> {
         match self.way_to(net, route, sender, grant) {
             Ok(Some(relay)) => self.forward(net, relay, route, sender, FromDevice::Cancel(cancel)),
             Ok(None) if !is_barred && self.view.gate.open(self.view.now).is_ok() => {
-                // A receipt for a later position matters only if the bundle may have that number too.
-                let queue = self.custody.directory().queue(grant).filter(|_| cancel.has_one_number);
+                let is_cut = cancel.has_one_number || cancel.needs_no_later_receipts;
+                let queue = self.custody.directory().queue(grant).filter(|_| is_cut);
                 let cut = queue.and_then(|queue| queue.receipts.cut_behind(cancel.seq));
                 self.watch_for(
                     route,

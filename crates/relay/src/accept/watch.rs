@@ -39,7 +39,11 @@ impl Accepting<'_> {
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
                     let cut = queue.and_then(|queue| queue.receipts.cut_after(after, receipts_max as usize));
                     cuts.extend(cut.map(|after| pb::Cut { grant: bytes.clone(), after }));
-                    self.watch_for(route, grant, Some(Wanted::between(after, cut)));
+                    self.watch_for(
+                        route,
+                        grant,
+                        Some(Wanted { is_part: receipts_max > 0, ..Wanted::between(after, cut) }),
+                    );
                 }
                 Some(_) => split.add(nearest, (bytes.clone(), after)),
             }

@@ -19,6 +19,8 @@ pub(crate) struct Wanted {
     pub(crate) above_seq: u64,
     pub(crate) through_seq: u64,
     pub(crate) above_serial: Option<u64>,
+    /// It is one part of a list that a byte budget reads. Joined with others it would bring all that lies between.
+    pub(crate) is_part: bool,
 }
 
 impl Default for Wanted {
@@ -29,6 +31,7 @@ impl Default for Wanted {
             above_seq: 0,
             through_seq: u64::MAX,
             above_serial: None,
+            is_part: false,
         }
     }
 }
@@ -47,13 +50,14 @@ impl Wanted {
             above_seq: place.seq - 1,
             through_seq: u64::MAX,
             above_serial: serial.checked_sub(1),
+            is_part: false,
         }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct ReceiptFeed {
-    edges: BTreeMap<GrantId, Wanted>,
+    edges: BTreeMap<(GrantId, bool), Wanted>,
     reading: ReadAhead<()>,
     batch: Vec<Bytes>,
 }
@@ -68,7 +72,7 @@ impl ReceiptFeed {
     }
 
     pub(crate) fn want(&mut self, grant: GrantId, more: Wanted) {
-        let wanted = self.edges.entry(grant).or_insert(more);
+        let wanted = self.edges.entry((grant, more.is_part)).or_insert(more);
         wanted.from = wanted.from.min(more.from);
         wanted.through = wanted.through.max(more.through);
         wanted.above_seq = wanted.above_seq.min(more.above_seq);
@@ -110,7 +114,7 @@ impl ReceiptFeed {
     fn start_batch(&mut self, writer: &mut MailWriter, reader: Reader, count_max: usize) {
         let mut picked = Vec::new();
         while picked.len() < count_max
-            && let Some((grant, wanted)) = self.edges.pop_first()
+            && let Some((key @ (grant, _), wanted)) = self.edges.pop_first()
         {
             let Some(queue) = writer.mail.directory.queue(grant) else { continue };
             let later =
@@ -121,7 +125,7 @@ impl ReceiptFeed {
                 .filter(|(_, held)| held.seq <= wanted.through_seq)
                 .map(|(run, _)| (grant, run));
             picked.extend(runs.by_ref().take(count_max - picked.len()));
-            self.edges.extend(runs.next().map(|(_, from)| (grant, Wanted { from, ..wanted })));
+            self.edges.extend(runs.next().map(|(_, from)| (key, Wanted { from, ..wanted })));
         }
         for (grant, run) in picked {
             self.reading.push_receipt(writer, reader, (), grant, run);
