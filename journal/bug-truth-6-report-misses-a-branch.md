@@ -10,7 +10,7 @@
 
 **Test.** `receipts_stay_for_the_report_where_a_restored_sender_has_used_a_number_twice`.
 
-**Still open.** Receipts that had gone before the restore, and edges with more than 2,048 such runs, where none is kept so that two devices cannot fill a relay. A count of the dropped
+**Left open.** Receipts that had gone before the restore ([truth-81](bug-truth-81-report-misses-numbers-used-again.md)), and edges with more than 2,048 such runs, where none is kept so that two devices cannot fill a relay. A count of the dropped
 receipts would close both, but custodians would have to agree on it. Both are by reading: in a scene for the first, the relays' records of handovers still made up the total.
 
 **Cost.** Those receipts stay until the edge ends. The hourly sifting reads each receipt twice.

@@ -423,7 +423,7 @@ def test_a_sender_on_0_2_0_that_is_rolled_back_with_its_memory_loses_nothing(net
     assert (got, hq.communicate(timeout=60)[0]) == (["before", "attack", "retreat"], b"delivered\n")
 
 
-@open_bug("truth-81")
+@bug("truth-81")
 def test_a_report_counts_numbers_that_were_used_again_after_their_receipts_had_gone(net, control):
     net.pair("hq", "ana")
     net.recv("hq")

@@ -7,6 +7,7 @@ use postern_wire::limits::RECEIPT_SKIPS_MAX;
 use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
 
 use super::numbers::Numbers;
+use super::reuse::Reuse;
 use crate::custody::{Entry, Queue, RunKey, after};
 
 /// What an operator is shown of a queue.
@@ -25,6 +26,10 @@ pub(crate) fn count(queue: &Queue, time: Time) -> Counts {
 
 fn is_expired(entry: &Entry, time: Time) -> bool {
     entry.is_shrunk() || entry.expires_by() <= time
+}
+
+fn lies_in(rising: &[Range<u64>], seq: u64) -> bool {
+    rising.get(rising.partition_point(|it| it.end <= seq)).is_some_and(|it| it.start <= seq)
 }
 
 fn stretch(run: u64, from: u64, to: u64) -> pb::Stretch {
@@ -122,6 +127,9 @@ pub(super) struct Examined {
     settling: Settling,
     /// The numbers below the highest whose receipts are no longer kept.
     gaps: Vec<Range<u64>>,
+    reuse: Reuse,
+    /// Like `gaps`, where a later branch has receipts for the same numbers. Known once all are read.
+    reused: Vec<Range<u64>>,
 }
 
 /// Goes through an edge's waiting bundles in as many steps as that takes. No receipt may free any meanwhile, since
@@ -135,8 +143,16 @@ pub(super) struct Tally {
 impl Examined {
     pub(super) fn new(queue: &Queue, scope: &Scope) -> Self {
         let unread = queue.receipts.iter().next_back().map(|(last, _)| (RunKey::default(), last));
-        let (runs, latest, gaps) = Default::default();
-        Self { unread, runs, latest, settling: Settling::new(queue, scope.stretches_max), gaps }
+        let (runs, latest, gaps, reuse, reused) = Default::default();
+        Self {
+            unread,
+            runs,
+            latest,
+            settling: Settling::new(queue, scope.stretches_max),
+            gaps,
+            reuse,
+            reused,
+        }
     }
 
     /// Reads up to `count` receipts, and returns how many.
@@ -144,15 +160,23 @@ impl Examined {
         let Some((from, last)) = self.unread else { return 0 };
         let mut receipts = queue.receipts.iter_from(from).take_while(|(key, _)| *key <= last);
         let mut seen = 0;
-        for (key @ (_, run), held) in receipts.by_ref().take(count) {
+        for (key @ (first, run), held) in receipts.by_ref().take(count) {
             let gap = self.settling.add(queue, key, held.seq);
             self.gaps.extend((!gap.is_empty()).then_some(gap));
+            self.reuse.add(first..held.seq + 1, held.serial, self.runs.contains_key(&held.parent));
             self.runs.insert(run, held.seq);
             self.latest.push_front((key, held.seq));
             self.latest.truncate(scope.stretches_max);
             seen += 1;
         }
         self.unread = receipts.next().map(|(next, _)| (next, last));
+        if self.is_read() {
+            self.reused = self.reuse.take_found();
+            // The receipts that said what became of them are gone.
+            let counts = self.reused.iter().map(|numbers| numbers.end - numbers.start);
+            let forgotten = &mut self.settling.settled.forgotten;
+            *forgotten = counts.fold(*forgotten, u64::saturating_add);
+        }
         seen
     }
 
@@ -164,13 +188,9 @@ impl Examined {
         self.runs.get(&place.run).is_some_and(|through| place.seq <= *through) && queue.is_acknowledged(place)
     }
 
-    fn is_in_gap(&self, seq: u64) -> bool {
-        self.gaps.get(self.gaps.partition_point(|gap| gap.end <= seq)).is_some_and(|gap| gap.start <= seq)
-    }
-
     /// A run's receipt is dropped in the end. Then a higher one stands for it, unless the run still waits.
     pub(super) fn is_acknowledged(&self, run: u64, seq: u64, waiting: &[pb::Stretch]) -> bool {
-        let is_in_gap = self.is_in_gap(seq);
+        let is_in_gap = lies_in(&self.gaps, seq) || lies_in(&self.reused, seq);
         match self.runs.get(&run) {
             Some(through) => seq <= *through,
             None => is_in_gap && !waiting.iter().any(|it| it.run == run && (it.from..=it.to).contains(&seq)),
@@ -245,7 +265,7 @@ impl Tally {
             (self.next, seen) = (after(place), seen + 1);
             let (queued_after, expired) = (entry.queued_after().0, is_expired(&entry, scope.time));
             // The receipt that passed over it has counted it. One that names its number in another run has not.
-            if expired && receipts.is_in_gap(place.seq) || receipts.has_counted(queue, &place) {
+            if expired && lies_in(&receipts.gaps, place.seq) || receipts.has_counted(queue, &place) {
                 continue;
             }
             if expired && place.seq > self.accounted + 1 && evidence.folded.len() < scope.stretches_max {

@@ -9,6 +9,7 @@ mod giving;
 mod handed;
 mod numbers;
 mod recording;
+mod reuse;
 mod testimony;
 mod unpurged;
 

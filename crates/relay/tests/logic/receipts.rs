@@ -110,6 +110,45 @@ fn receipts_stay_for_the_report_where_a_restored_sender_has_used_a_number_twice(
 }
 
 #[test]
+fn a_report_counts_numbers_that_were_used_again_after_their_receipts_had_gone() {
+    // The new branch stays below the old one's last receipts, reaches them, or passes them.
+    for length in [3, 15, 40] {
+        let mut rig = Rig::new();
+        exchange(&mut rig, 1..21, START + HOUR);
+        rig.start = START + 4 * HOUR;
+        rig.run(300);
+        assert_eq!(kept(&mut rig, 1), Vec::from_iter(13..21));
+
+        let (recipient, expires_at) = (rig.connect(0, EDGE), START + 5 * HOUR);
+        for seq in 1..=length {
+            let place = Place { run: 100 + seq, parent: if seq > 1 { 99 + seq } else { 0 }, ..alone(seq) };
+            submit(&mut rig, [header(place, expires_at)]);
+            let plain = Receipt::parse(&receipt(EDGE, place)).unwrap();
+            let receipt = Receipt { serial: 20 + seq, expires_at: Some(expires_at), ..plain };
+            let receipts = vec![signed_receipt(EDGE, &receipt)];
+            rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts }));
+        }
+        rig.run(20);
+        // The new branch's receipts expire too.
+        rig.start = START + 9 * HOUR;
+        rig.run(300);
+        rig.wipe(2);
+        rig.run(300);
+
+        rig.authority.revoke_edge(EDGE);
+        rig.run(50);
+        for member in &rig.members {
+            let evidence = member.testimony.clone().unwrap().evidence.unwrap();
+            let settled = evidence.mailboxes[0].edges[0].settled.unwrap();
+            assert_eq!(
+                (settled.collected + settled.forgotten, settled.forgotten),
+                (20 + length, length.min(12))
+            );
+        }
+    }
+}
+
+#[test]
 fn a_reconnect_costs_the_custodians_no_more_for_old_receipts() {
     let [few, many] = [20, 1_000].map(|runs| {
         let mut rig = Rig::new();

@@ -38,6 +38,7 @@ pub(super) fn drop_period(time: Time) -> u32 {
 pub(crate) struct HeldReceipt {
     pub(crate) seq: u64,
     pub(crate) serial: u64,
+    pub(crate) parent: u64,
     pub(crate) at: Location,
     pub(super) fingerprint: Option<Fingerprint>,
     /// The period from which nothing needs it.
@@ -169,8 +170,9 @@ impl Receipts {
         // Version 1 does not say how long it matters.
         let spare_from = receipt.expires_at.map_or(u32::MAX, |time| drop_period(time) + 2);
         let fingerprint = receipt.lineage.map(Fingerprint::from);
+        let Place { seq, parent, .. } = place;
         let replaced =
-            self.by_run.insert(key, HeldReceipt { seq: place.seq, serial, at, fingerprint, spare_from });
+            self.by_run.insert(key, HeldReceipt { seq, serial, parent, at, fingerprint, spare_from });
         self.digest ^= term(key, place.seq) ^ replaced.as_ref().map_or(0, |old| term(key, old.seq));
         let own_skips: Box<[_]> =
             receipt.skips.iter().copied().filter(|skip| skip.to >= place.first).collect();
@@ -210,7 +212,12 @@ impl Receipts {
     /// a restored recipient how far it had come, and the newest speaks of a restored sender's short branch.
     /// `waiting` has the sequence numbers of bundles that no receipt has freed.
     pub(super) fn remove_spare(&mut self, period: u32, waiting: &BTreeSet<u64>) -> Vec<Location> {
-        let branched = self.branched(self.next_spare.unwrap_or_default(), waiting);
+        let from = self.next_spare.unwrap_or_default();
+        let mut branched = self.branched(from, waiting);
+        let room = BRANCHED_KEPT_MAX - branched.len();
+        let latecomers: Vec<_> =
+            self.latecomers(from).filter(|key| !branched.contains(key)).take(room).collect();
+        branched.extend(latecomers);
         let (recent, highest) =
             (self.start_of_last(RECENT_RUNS), self.highest().map(|(top, _)| run_key(&top)));
         let (newest, mut next) = (self.serial_max, self.next_spare);
@@ -245,6 +252,19 @@ impl Receipts {
             reached = reached.max(held.seq);
         }
         if branched.len() > BRANCHED_KEPT_MAX { BTreeSet::new() } else { branched }
+    }
+
+    /// The runs that were signed for after a higher one whose parent's receipt has gone. They alone show a report that
+    /// their numbers were used twice: see `evidence/reuse.rs`.
+    fn latecomers(&self, from: RunKey) -> impl Iterator<Item = RunKey> {
+        let runs: Vec<_> = self.iter_from(from).take(SIFTED_AT_ONCE + 1).collect();
+        let mut earliest_orphan = u64::MAX;
+        runs.into_iter().rev().filter_map(move |(key @ (first, run), held)| {
+            if self.of_predecessor(&Place { first, run, seq: first, parent: held.parent }).is_none() {
+                earliest_orphan = earliest_orphan.min(held.serial);
+            }
+            (held.serial > earliest_orphan).then_some(key)
+        })
     }
 
     /// Where the last `count` runs start, or the least key if there are no others.
@@ -300,9 +320,10 @@ fn a_comparison_of_many_receipts_fits_one_slice_in_the_open_bug_custody_53() {
     let (mut store, _) = Store::open(Box::new(MemoryDisk::new(0)), Config::tiny(), |_, _| {}).unwrap();
     let (at, mut receipts) = (store.append(1, &[b"x"]), Receipts::default());
     for seq in 1..=100_000 {
-        receipts
-            .by_run
-            .insert((seq, seq), HeldReceipt { seq, serial: seq, at, fingerprint: None, spare_from: 0 });
+        receipts.by_run.insert(
+            (seq, seq),
+            HeldReceipt { seq, serial: seq, parent: 0, at, fingerprint: None, spare_from: 0 },
+        );
     }
     let slice = crate::work::Slice::begin();
     receipts.compare(&Receipts::default().summary(RECENT_RUNS));
