@@ -161,7 +161,7 @@ device.close()
 
 
 @heavy
-@open_bug("custody-82")
+@bug("custody-82")
 def test_branches_keep_their_order_though_the_first_custodians_are_refilled_by_repeats(deploy, control):
     """Control: only the third custodian gets a repeat, and no disk is lost."""
     net = deploy(partitions=4)

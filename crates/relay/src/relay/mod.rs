@@ -19,7 +19,7 @@ use postern_wire::{
 use self::report::SyncWait;
 use crate::accept::Accepts;
 use crate::callers::Callers;
-use crate::custody::{Custody, Damage, Expiry, Reader};
+use crate::custody::{Custody, Damage, Expiry, Reader, Redating};
 use crate::deliver::Sessions;
 use crate::effect::Effects;
 use crate::evidence::Evidence;
@@ -67,6 +67,7 @@ pub struct Relay {
     fence: Fence,
     custody: Custody,
     expiry: Expiry,
+    redating: Redating,
     damage: Damage,
 }
 
@@ -103,6 +104,7 @@ impl Relay {
             uplink: Uplink::default(),
             custody: recovered.custody,
             expiry: Expiry::default(),
+            redating: Redating::default(),
             callers: Callers::new(now),
             sessions: Sessions::default(),
             peers: Peers::default(),
@@ -201,6 +203,7 @@ impl Relay {
             Reader::Merges(link) => self.repair().merge_record_arrived(net, link, token, record),
             Reader::Sender(route) => self.accept().owed_receipt_arrived(net, route, token, record),
             Reader::Testimony => self.evidence.testifier().record_arrived(&mut self.custody, token, record),
+            Reader::Redating => self.redating.arrived(&mut self.custody.mail_mut(), token, record),
             Reader::Expiry => self.expiry.arrived(&mut self.custody.mail_mut(), token, record),
         }
     }
@@ -243,6 +246,7 @@ impl Relay {
         self.accept().send_owed_receipts(net);
         self.sessions.send_receipt_copies(net, &mut self.peers);
         self.deliver().tick_sessions(net);
+        self.redating.step(&mut self.custody.mail_mut());
         self.follow().tick_feed(net);
         self.wake().tick(net);
         self.repair().tick(net);

@@ -22,6 +22,8 @@ mod sweep;
 mod usage;
 mod write_off;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use postern_store::{Location, Store, Subject};
 use postern_wire::{
@@ -34,7 +36,7 @@ use crate::work;
 pub(crate) use acknowledge::Acknowledged;
 pub(crate) use allowance::{Budget, Claim, Objection};
 use bodies::Bodies;
-pub(crate) use dates::TIMES_A_FRAME;
+pub(crate) use dates::{Redating, TIMES_A_FRAME};
 pub(crate) use directory::{Directory, Edge, Paper};
 pub(crate) use expiry::Expiry;
 use freeing::Freeing;
@@ -56,6 +58,8 @@ pub(crate) struct Mail {
     usage: Usage,
     reads: Reads,
     freeing: Freeing,
+    /// The bundles that wait for [`Redating`].
+    dated_back: BTreeSet<(GrantId, Place)>,
 }
 
 /// The only way to change the mail, since its index and the store must change together.

@@ -20,6 +20,7 @@ pub(crate) enum Reader {
     /// For the receipts that a sender is owed.
     Sender(Route),
     Expiry,
+    Redating,
     Testimony,
 }
 
@@ -28,7 +29,7 @@ impl Reader {
         match self {
             Self::Session(_) | Self::Sender(_) => Urgency::Prompt,
             Self::Drain(_) => Urgency::Drain,
-            Self::Merges(_) | Self::Expiry | Self::Testimony => Urgency::Background,
+            Self::Merges(_) | Self::Expiry | Self::Redating | Self::Testimony => Urgency::Background,
         }
     }
 }

@@ -120,7 +120,8 @@ impl FoundMail {
         let entry = Entry::new(at, header, received_at, body, form == Form::Shrunk);
         let queue = self.queues.entry(header.grant).or_default();
         match queue.get_mut(&header.place) {
-            Some(twin) if twin.is_shrunk() && !entry.is_shrunk() => {
+            // A record is written again when it shrinks, and when its time is put back.
+            Some(twin) if (!twin.is_shrunk(), twin.sent_at()) < (!entry.is_shrunk(), entry.sent_at()) => {
                 self.superseded_envelopes.push((at, header.grant))
             }
             Some(twin) => self.superseded_envelopes.push((std::mem::replace(twin, entry).at, header.grant)),
