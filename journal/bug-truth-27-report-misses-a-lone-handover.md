@@ -17,4 +17,4 @@ The report does set `doubt_until` here, for which [its page](../docs/revocation-
 
 **A wrong guess.** With the two custodians killed first, the bundle was not handed over within 10 s.
 
-**Test.** `test_a_report_counts_what_only_a_lost_relay_had_handed_over` is expected to fail.
+**Test.** `test_a_report_counts_what_only_a_lost_relay_had_handed_over` is expected to fail. `test_a_report_that_misses_what_a_lost_relay_had_handed_over_says_so` passes, and holds the report to that warning.

@@ -763,8 +763,7 @@ def test_an_order_that_is_cancelled_too_late_does_not_reach_a_joiner_from_a_back
     assert not net.recv("cy").texts
 
 
-@open_bug("truth-27")
-def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
+def report_on_three_read_bundles_after_a_lost_relay(net, control):
     net.team("hq", "ana", zone="north")
     hq, ana = load(net, "hq"), load(net, "ana")
     hq.follow()
@@ -781,7 +780,18 @@ def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
     net.nodes.wipe("north-0")
     net.nodes.start(*others, "north-0")
     net.settle()
-    assert may_have_been_read(net.revoke_and_report("ana")) >= len(got)
+    return net.revoke_and_report("ana")
+
+
+@open_bug("truth-27")
+def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
+    assert may_have_been_read(report_on_three_read_bundles_after_a_lost_relay(net, control)) >= 3
+
+
+@bug("truth-27")
+def test_a_report_that_misses_what_a_lost_relay_had_handed_over_says_so(net, control):
+    report = report_on_three_read_bundles_after_a_lost_relay(net, control)
+    assert may_have_been_read(report) >= 3 or report["doubt_until"]
 
 
 @bug("truth-43")
