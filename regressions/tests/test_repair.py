@@ -194,3 +194,30 @@ def test_a_disk_that_turns_slow_is_not_taken_for_hung(deploy, control):
     for drain in drains:
         drain.wait(90)
     assert not [relay for relay in relays if "does not finish a read" in net.nodes.log(relay).read_text()]
+
+
+@bug("truth-115")
+@pytest.mark.parametrize(("hanging", "others_down"), [("reads", 1), ("reads", 2), ("syncs", 2)])
+def test_status_counts_on_no_hung_disk_for_delivery(deploy, control, hanging, others_down):
+    net = deploy(partitions=4)
+    machine = give_own_machine(net, "north-0")
+    net.pair("hq", "ana", zone="north")
+    net.send("hq", "ana", "order")
+    # Other traffic, so that the order is no longer in the relay's memory.
+    net.pair("cy", "di")
+    for _ in range(3):
+        net.send_bytes("cy", "di", 12_000_000)
+    time.sleep(3)
+    net.nodes.kill(*["south-0", "west-0"][:others_down])
+    ana = load(net, "ana")
+    if not control:
+        if hanging == "reads":
+            machine.hang_reads()
+        else:
+            machine.delay_syncs(3_600)
+        ana.sync(seconds(5))
+        need(wait_for(lambda: "disk_stuck" in net.problems(), 40), "the disk does not hang")
+    time.sleep(10)
+    said = net.status()["diagnosis"]["delivering"]
+    is_done = ana.sync(seconds(20)).is_done()
+    assert said == ("yes" if is_done else "delayed" if bundles(ana) else "no")

@@ -117,6 +117,20 @@ fn a_relay_that_runs_but_saves_nothing_counts_as_failed() {
 }
 
 #[test]
+fn nothing_is_delivered_where_the_last_custodians_disk_hangs() {
+    for withdrawn in [false, true] {
+        let hung = pb::RelayReport { sync_wait_ms: 11_000, withdrawn, ..Default::default() };
+        let mut rig = Rig::new(1);
+        kill(&mut rig, 1);
+        live_on_with(&mut rig, 15, &hung);
+        assert_eq!(rig.status().diagnosis.delivering, postern_admin::Extent::Yes);
+        kill(&mut rig, 2);
+        live_on_with(&mut rig, 15, &hung);
+        assert_eq!(rig.status().diagnosis.delivering, postern_admin::Extent::No);
+    }
+}
+
+#[test]
 fn all_is_not_well_while_mail_waits_for_papers_that_a_relay_lacks() {
     let mut rig = Rig::new(1);
     live_on_with(&mut rig, 5, &pb::RelayReport { stranded: 2, ..Default::default() });

@@ -200,6 +200,7 @@ fn a_relay_whose_disk_hangs_in_a_read_turns_phones_and_peers_away_until_it_reads
     rig.run(1);
     assert!(!rig.is_connected(phone) && !rig.is_connected(next));
     assert!(rig.report(1).in_touch.len() == 1 && rig.report(0).sync_wait_ms >= 10_000);
+    assert!(rig.report(0).withdrawn);
 
     rig.members[0].disk.stall(false);
     rig.run(300);

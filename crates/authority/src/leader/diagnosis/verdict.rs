@@ -174,7 +174,9 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
                     .relays()
                     .tracker
                     .report(relay, view.now)
-                    .map_or((false, false), |(report, _)| (!report.disk_full, is_fresh(report))),
+                    .map_or((false, false), |(report, _)| {
+                        (!report.disk_full, is_fresh(report) && !report.withdrawn)
+                    }),
             };
             let is_whole = survey.is_whole(partition, relay) || conditions.of(relay) == Condition::Unheard;
             let is_counted =
@@ -198,9 +200,13 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
         };
         let accepts = |without| has_pair(without, &|custodian| custodian.stores);
         let vouches = |without| has_pair(without, &|custodian| custodian.releases && custodian.is_whole);
+        // A release needs a clearance on some custodian's disk.
+        let can_clear = |it: &Custodian| {
+            conditions.of(it.relay) != Condition::DiskStuck || custodians.iter().any(|other| other.stores)
+        };
         let releases = custodians
             .iter()
-            .any(|custodian| custodian.releases && conditions.of(custodian.relay) != Condition::Unreachable);
+            .any(|it| it.releases && can_clear(it) && conditions.of(it.relay) != Condition::Unreachable);
         // A merge among all three finds every accepted bundle too.
         let all_meet = custodians.iter().all(|first| {
             first.releases && custodians.iter().all(|other| !conditions.is_cut(first.relay, other.relay))
