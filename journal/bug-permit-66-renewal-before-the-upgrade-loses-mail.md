@@ -10,4 +10,4 @@
 
 **Not chosen.** The replay of an old log cannot keep the earlier issuer: a node that starts from an old snapshot lacks it, and all nodes must agree.
 
-**Cost.** The mail waits for `grant sync` or `grant add --regrant`. Extensions by other commands are [still open](bug-permit-72-grant-before-the-upgrade-loses-mail.md).
+**Cost.** The mail waits for `grant sync` or `grant add --regrant`. The fix for [permit-72](bug-permit-72-grant-before-the-upgrade-loses-mail.md) has replaced the look at the audit, and covers every command.

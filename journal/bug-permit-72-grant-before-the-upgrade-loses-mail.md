@@ -1,9 +1,14 @@
-# permit-72 (open): an edge that the key extended by `grant add` on 0.3.0 is revoked, with its mail
+# permit-72: an edge that the key had extended by `grant add` on 0.3.0 was revoked, with its mail
 
-**Found by** trying the relatives of permit-66 on the real programs. By reading, `grant sync` does the same.
+**Found by** trying the relatives of permit-66 on the real programs. By reading, `grant sync` and a rule did the same.
 
 **Cause.** Release 0.3.0 kept only a grant's last issuer, and the audit does not say which rows of a command were new.
 
-**Considered.** A grant that begins well before its first known issue had an earlier one. But that is also so after the time was uncertain, or a dormant grant woke. A cure needs a mark on the grants from before the upgrade that outlasts a restore. None was tried.
+**Fix.** Every release has begun a grant within 2 s of the issue that made it. So one that begins earlier than that before its first known issue had an earlier one. Such an edge is suspended and withdrawn, and its mail is kept.
 
-**Test.** `test_an_edge_that_the_key_extended_before_the_upgrade_keeps_its_mail[trigger-add]`, expected to fail.
+**A wrong guess.** We had thought that this needs a mark on the grants from before the upgrade, since an uncertain time or a dormant grant could look alike.
+But a leader whose bounds are wider than 2 s dates nothing by them, and a dormant grant inherits its edge's first issue. A mistake would also only keep mail on a closed edge.
+
+**Test.** `test_an_edge_that_the_key_extended_before_the_upgrade_keeps_its_mail[trigger-add]`.
+
+**Cost.** The mail waits for `grant sync` or `grant add --regrant`. An extension within 2 s of the grant's making is not seen.

@@ -223,7 +223,7 @@ def test_a_good_edge_is_not_cut_back_to_its_first_end(net, control):
     "extension",
     [
         pytest.param(("renew", "--expiring"), marks=bug("permit-66"), id="renew"),
-        pytest.param(("add", "hq", "ana", "--for", "90d"), marks=pytest.mark.open_bug("permit-72"), id="add"),
+        pytest.param(("add", "hq", "ana", "--for", "90d"), marks=bug("permit-72"), id="add"),
     ],
 )
 def test_an_edge_that_the_key_extended_before_the_upgrade_keeps_its_mail(deploy, control, extension):

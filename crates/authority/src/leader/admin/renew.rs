@@ -16,7 +16,6 @@ use crate::leader::tending::RENEWALS_AN_ENTRY;
 use crate::state::{Change, GrantIndex, Issue, Part, State};
 
 /// In the audit trail.
-pub(super) const ACTION: &str = "grant renew";
 /// A few milliseconds of look-ups.
 const GRANTS_A_STEP: GrantIndex = 16_384;
 
@@ -67,7 +66,7 @@ pub(super) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
             return done(Response::GrantsRenewed(answer));
         }
         let subject = format!("{} until {}", check::count(chosen.len(), "edge"), check::date(expires_at));
-        let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit(ACTION, subject)));
+        let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit("grant renew", subject)));
         let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
         Renewal { left, issue: call.issue(), last_sync, answer }.log(call, audit)
     })

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
 use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
+use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Partition, Time, pb};
 
 use super::check::{self, Faults};
-use super::{lost, renew};
+use super::lost;
 use crate::state::{
     Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, Lag, MissionIndex, Restriction, State,
     UNKNOWN_OPERATOR, subjects,
@@ -302,11 +303,8 @@ impl Selected {
         let edges = grants
             .map(|(index, _)| index)
             .filter(|it| hits(*it).any(|hit| hit) && directory.edges().is_latest(*it));
-        // A renewal makes no grant. So if it is the first issue, a release before 0.4.0 has forgotten an earlier one.
-        let renewals = dates_of_renewals(state);
-        let is_traced = |index| directory.issues(index).next().is_some_and(|it| !renewals.contains(&it.at));
         let (own, shared): (Vec<_>, Vec<_>) =
-            edges.partition(|it| hits(*it).all(|hit| hit) && is_traced(*it));
+            edges.partition(|it| hits(*it).all(|hit| hit) && !has_forgotten_issue(state, *it));
         // Building a set from sorted rows is many times faster than inserting each.
         self.devices.append(&mut devices.map(|(index, _)| index).collect());
         self.edges.append(&mut own.into_iter().collect());
@@ -324,13 +322,19 @@ impl Selected {
     }
 }
 
-/// Those at which edges were renewed, and nothing else was done.
-fn dates_of_renewals(state: &State) -> BTreeSet<Time> {
-    let acts =
-        |are_renewals| state.audit.as_logged().filter(move |it| (it.action == renew::ACTION) == are_renewals);
-    let mut dates = BTreeSet::from_iter(acts(true).map(|it| it.at));
-    acts(false).for_each(|it| _ = dates.remove(&it.at));
-    dates
+/// Whether the grant was there before its first known issue. Releases before 0.4.0 kept only the last one.
+///
+/// A grant begins at the early bound of the time, and its issue bears the late bound. A new phone's grant begins later
+/// and inherits the issue, so earlier phones' grants tell too.
+fn has_forgotten_issue(state: &State, index: GrantIndex) -> bool {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let first = |index| directory.issues(index).next();
+    let Some(known) = first(index) else { return false };
+    let known_at = directory.dates().moment(known.at).at;
+    let mut grants = directory.edges().grants_between(grant.sender, grant.recipient);
+    grants.any(|it| {
+        first(it) == Some(known) && directory.grants()[it].not_before + CHECKPOINT_WIDTH_MAX < known_at
+    })
 }
 
 pub(super) fn cause_of_mission(state: &State, mission: MissionIndex) -> Bytes {
