@@ -1,11 +1,12 @@
-# permit-75 (open): `resume --mission` fails once the mission has no member and no rule
+# permit-75: `resume --mission` failed once the mission had no member and no rule
 
 **Found by** reading, and shown on the authority's logic.
 
-**How it shows.** A mission is suspended, and all its members move to others. The command says that there is no such mission, and they stay suspended until they are resumed by name.
+**How it showed.** A mission is suspended, and all its members move to others. The command said that there is no such mission, and they stayed suspended until they were resumed by name.
 
 **Cause.** A mission that is not in use counts as unknown.
 
-**A possible cure, not tried.** Accept the name while a suspension has it as its cause. A repeat must then still find its first attempt, and a restore may have forgotten the name.
+**Fix.** For a resumption, such a name stands for the phones that were ever suspended with it. The list of revocations has those, so a repeat finds them too, and a restore need not know the name.
+A key that is limited to missions is still refused, since those phones are beyond it.
 
-**Test.** `a_mission_that_all_have_left_can_be_resumed`, expected to fail.
+**Test.** `a_mission_that_all_have_left_can_be_resumed`. The model of operators' commands follows it too.

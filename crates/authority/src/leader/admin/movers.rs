@@ -8,9 +8,10 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, pb};
 
 use super::call::Call;
+use super::check;
 use super::scope::Scope;
 use super::selection::cause_of_mission;
-use crate::state::{DeviceIndex, Part, State, measure};
+use crate::state::{DeviceIndex, Part, State, measure, subjects};
 
 #[derive(Default)]
 pub(super) struct Movers {
@@ -21,9 +22,18 @@ pub(super) struct Movers {
 }
 
 impl Movers {
-    pub(super) fn of(call: &Call, selection: &Selection, action: Action) -> Self {
+    /// Takes out of the selection the missions that only these still stand for.
+    pub(super) fn take(call: &Call, selection: &mut Selection, action: Action) -> Self {
         let (state, mut movers, is_limited) = (call.state(), Self::default(), Scope::of(call).is_limited());
         let directory = &state.directory;
+        selection.targets.retain(|target| match target {
+            Target::Mission { name, .. }
+                if action == Action::Resume && !is_limited && check::mission(state, name).is_err() =>
+            {
+                !movers.add_deserted(state, name)
+            }
+            _ => true,
+        });
         let missions = selection.targets.iter().filter_map(|target| match target {
             Target::Mission { name, .. } if action == Action::Resume => directory.missions().by_name(name),
             _ => None,
@@ -42,6 +52,20 @@ impl Movers {
             }
         }
         movers
+    }
+
+    /// For a mission with no member and no rule, whose name a restore may have forgotten. It takes all that were ever
+    /// suspended with it, so that a repeat finds them too. Returns whether there are any.
+    fn add_deserted(&mut self, state: &State, name: &str) -> bool {
+        let (devices, known) = (state.directory.devices(), state.directory.missions().by_name(name));
+        let cause = known.map_or_else(|| state.cause("mission", name), |it| cause_of_mission(state, it));
+        let measures = (1..).map_while(|number| state.revocations.get(number)).flat_map(|it| it.measures());
+        let own = measures.filter(|it| it.kind() == MeasureKind::SuspendDevice && it.cause == cause);
+        let phones =
+            own.flat_map(|it| Vec::from_iter(subjects(&it))).filter_map(|id| devices.by_id(DeviceId(id)));
+        let phones = Vec::from_iter(phones.filter(|it| !devices[*it].restriction.is_revoked()));
+        self.resumed.extend(phones.iter().map(|it| (cause.clone(), *it)));
+        !phones.is_empty()
     }
 
     pub(super) fn devices(&self) -> impl Iterator<Item = DeviceIndex> {

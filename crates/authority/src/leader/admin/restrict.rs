@@ -69,13 +69,13 @@ pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
 }
 
 fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
-    let Restrict { request, action, selection, reason, skip_unknown, preview, shown } = restrict;
+    let Restrict { request, action, mut selection, reason, skip_unknown, preview, shown } = restrict;
     let state = call.state();
+    let movers = Movers::take(call, &mut selection, action);
     let (mut selected, unknown) = Selected::by(state, &selection)?;
     if action != Action::Revoke {
         selected.include_shared();
     }
-    let movers = Movers::of(call, &selection, action);
     selected.include_devices(movers.devices());
     let shared = selected.take_shared(state);
     let ([_, suspended], Restricted { edges: shared_count, edge_names: shared_names, .. }) =

@@ -824,6 +824,19 @@ impl Model {
                     require(action != Action::Resume || !edge.status.is_revoked())?;
                     edges.insert(ends);
                 }
+                Selector::Mission(mission)
+                    if action == Action::Resume && by != LIMITED && self.missions.is_unused(mission) =>
+                {
+                    let suspensions = self
+                        .restrictions
+                        .iter()
+                        .filter(|it| it.action == Action::Suspend && it.causes & cause(*selector) != 0);
+                    phones.extend(suspensions.filter_map(|it| match it.of {
+                        Party::Phone(phone) if !self.status(phone).is_revoked() => Some(phone),
+                        _ => None,
+                    }));
+                    require(!phones.is_empty())?;
+                }
                 Selector::Mission(mission) => {
                     phones.extend(self.members(mission)?);
                     let has_cause = |it: &Phone| matches!(it.status, Status::Suspended(all) if all & cause(*selector) != 0);

@@ -277,12 +277,19 @@ fn resuming_a_mission_resumes_those_who_have_moved_since_or_names_them() {
 }
 
 #[test]
-#[should_panic(expected = "permit-75")]
 fn a_mission_that_all_have_left_can_be_resumed() {
     let (mut rig, mission) = (ridge(), || Target::Mission { line: 0, name: "dam".into() });
     rig.add_devices("dam", &["eve"]);
     rig.restrict(Action::Suspend, mission());
     rig.obey(regroup("eve", Some("dam"), Some(("ridge", false))));
-    let resumption = rig.restriction(Action::Resume, vec![mission()]);
-    rig.ask(Request::Restrict(resumption)).expect("permit-75");
+    rig.grant(&[("hq", "eve")]);
+    assert!(!rig.is_open("hq", "eve"));
+    rig.restrict(Action::Resume, mission());
+    assert!(rig.is_open("hq", "eve"));
+    // A repeat succeeds, and lifts no other cause.
+    rig.restrict(Action::Suspend, device("eve"));
+    assert_eq!(rig.restrict(Action::Resume, mission()).still_closed, 1);
+    assert!(!rig.is_open("hq", "eve"));
+    let mistyped = rig.restriction(Action::Resume, vec![Target::Mission { line: 0, name: "dma".into() }]);
+    assert!(rig.ask(Request::Restrict(mistyped)).is_err());
 }
