@@ -14,4 +14,4 @@ The first part also looks at every release of held mail, since only that part se
 
 **Cost.** The command has a number and a line in the audit for each part: about 30 for that mission.
 
-**What is left.** `--issued-by` still takes a key's rules back in one entry, however large. After a restore has brought back a huge mission's holds, a later `--until` reopens only the first part's, and `--talk` all of them.
+**What is left.** `--issued-by` still takes a key's rules back in one entry, however large.

@@ -133,7 +133,8 @@ pub(super) fn with_order(
 ) -> Change {
     let (order, now) = (call.bare_order(request, measures, reason), call.time().early);
     if let Some(members) = change.only {
-        let part = RulePart { rules: change.rules, keeps_talk: change.keeps_talk, members };
+        let Rearrangement { rules, keeps_talk, was_over, .. } = change;
+        let part = RulePart { rules, keeps_talk, members, was_over };
         return Change::SetRuleInPart { part, order, now };
     }
     match change.keeps_talk {

@@ -27,6 +27,7 @@ pub(super) struct RuleParts {
 
 struct Split {
     undecided: Vec<DeviceIndex>,
+    was_over: bool,
     /// Tending passes over these for as long as this is kept.
     _lines: Arc<BTreeSet<DeviceIndex>>,
 }
@@ -36,7 +37,9 @@ impl Split {
         let undecided = Vec::from_iter(members(call.state(), mission));
         let lines = Arc::new(undecided.iter().map(|it| call.state().directory.devices()[*it].line).collect());
         call.reign.tending.pass_over(&lines);
-        Self { undecided, _lines: lines }
+        let missions = call.state().directory.missions();
+        let end = missions.by_name(mission).and_then(|it| missions[it].rule?.until);
+        Self { undecided, was_over: end.is_some_and(|end| end <= call.time().early), _lines: lines }
     }
 
     fn next_members(&mut self, state: &State) -> Vec<DeviceIndex> {
@@ -94,12 +97,12 @@ impl RuleParts {
         }
         let rule = self.left[0].clone();
         let split = self.split.get_or_insert_with(|| Split::begin(call, &rule.0));
-        let only = Some(split.next_members(call.state()));
+        let (only, was_over) = (Some(split.next_members(call.state())), split.was_over);
         if split.undecided.is_empty() {
             self.split = None;
             self.left.pop_front();
         }
-        Rearrangement { rules: vec![rule], only, ..change }
+        Rearrangement { rules: vec![rule], only, was_over, ..change }
     }
 
     /// How many whole missions fit.

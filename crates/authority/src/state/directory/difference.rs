@@ -42,6 +42,9 @@ pub(crate) struct Rearrangement {
     /// In one part of a huge mission's new rule: the members whose edges it decides. The log says that likewise.
     #[serde(skip)]
     pub only: Option<Vec<DeviceIndex>>,
+    /// With `only`: the mission was over before the first part, which later ones cannot see for themselves.
+    #[serde(skip)]
+    pub was_over: bool,
 }
 
 /// Each part sets the whole rule. So whichever of them are logged, all that is left is to make edges fit it.
@@ -50,12 +53,14 @@ pub(crate) struct RulePart {
     pub rules: Vec<(Arc<str>, Rule)>,
     pub keeps_talk: bool,
     pub members: Vec<DeviceIndex>,
+    pub was_over: bool,
 }
 
 impl RulePart {
     pub(crate) fn rearrangement(&self) -> Rearrangement {
         let only = Some(self.members.clone());
-        Rearrangement { rules: self.rules.clone(), keeps_talk: self.keeps_talk, only, ..Default::default() }
+        let Self { keeps_talk, was_over, .. } = *self;
+        Rearrangement { rules: self.rules.clone(), keeps_talk, only, was_over, ..Default::default() }
     }
 }
 

@@ -77,7 +77,6 @@ fn its_end_takes_back_the_releases_to_the_members_of_every_part() {
 }
 
 #[test]
-#[should_panic(expected = "permit-76")]
 fn a_later_end_reopens_every_part_after_a_restore() {
     let mut rig = huge_mission();
     let until = Some(rig.true_time() + seconds(20));
@@ -89,5 +88,5 @@ fn a_later_end_reopens_every_part_after_a_restore() {
     let until = Some(rig.true_time() + seconds(86_400));
     rig.set(SetMissions { until, ..of("huge") });
     assert!(rig.is_open("d229", "d228"));
-    assert!(rig.is_open("d0", "d1"), "permit-76");
+    assert!(rig.is_open("d0", "d1"));
 }
