@@ -14,4 +14,4 @@
 A grant does not record whether it was made for a length or until a date, so one of the second kind ends early, which is the safe side.
 The test is `test_a_grant_from_before_the_time_was_set_back_lasts_no_longer_than_it_was_to`.
 
-**What is left.** Nothing says since when the time was wrong, and shortening all grants would stop mail under those that were right. So a grant whose date has passed by the time of the correction still ends late. So does a rule's end.
+**What is left.** Grants whose date had passed by the time of the correction became [permit-80](bug-permit-80-grant-outlasts-a-late-correction.md).

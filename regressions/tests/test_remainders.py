@@ -37,7 +37,7 @@ def founded_ahead(deploy, shift):
     return net, correct
 
 
-@open_bug("permit-80")
+@bug("permit-80")
 def test_a_grant_lasts_no_longer_for_a_late_correction_of_the_time(deploy, control):
     net, correct = founded_ahead(deploy, 0 if control else 20)
     net.pair("hq", "ana")

@@ -107,6 +107,11 @@ impl Clock {
         self.reading.at(now)
     }
 
+    /// When the time was taken from wall clocks alone after a reboot, or else 0.
+    pub(crate) fn guessed_at(&self) -> Time {
+        Time(self.guess_until.0.saturating_sub(GUESS_TIME.as_millis() as u64))
+    }
+
     pub(crate) fn narrow(&mut self, walls: Walls, now: BootTime) {
         let bounds = self.at(now);
         let within = |wall: TimeBounds| bounds.within(named(wall)?);

@@ -243,6 +243,8 @@ pub(crate) enum Change {
     EndDeferred,
     NoteLag(Lag),
     SetBack(Setback),
+    /// The time was taken from wall clocks then, so what is dated earlier may be by another time.
+    NoteTimeSet(Time),
     /// As [`Change::Rearrange`] or [`Change::Retime`], for the edges of some members.
     SetRuleInPart {
         part: RulePart,

@@ -26,7 +26,7 @@ mod touched;
 use std::collections::BTreeSet;
 
 use postern_admin::{AuditEntry, Role};
-use postern_wire::{Hash, TimeBounds, pb};
+use postern_wire::{Hash, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::backdating;
@@ -88,6 +88,8 @@ pub(crate) struct State {
     pub clearances: Clearances,
     pub deferred: Deferred,
     pub lags: Vec<Lag>,
+    /// Since when one clock has carried the time on, as far as this log knows.
+    pub time_set_at: Option<Time>,
 }
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
@@ -129,6 +131,7 @@ pub(crate) struct Version4 {
     deferred: Deferred,
     lags: Vec<Lag>,
     dates: Dates,
+    time_set_at: Option<Time>,
     newly_dropped_witnesses: usize,
 }
 
@@ -197,6 +200,7 @@ impl State {
             clearances: image.clearances,
             deferred: image.version_4.deferred,
             lags: image.version_4.lags,
+            time_set_at: image.version_4.time_set_at,
         })
     }
 
@@ -238,6 +242,7 @@ impl State {
                 earlier_issues: self.directory.earlier_issues.clone(),
                 deferred: self.deferred.clone(),
                 lags: self.lags.clone(),
+                time_set_at: self.time_set_at,
                 dates: self.directory.dates.clone(),
                 newly_dropped_witnesses: self.roster.newly_dropped,
             },
@@ -429,6 +434,7 @@ impl State {
                 self.lags.iter_mut().for_each(|lag| lag.end_by(step.to));
                 directory.set_back(*step, (1..).map_while(|number| Some(revocations.get(number)?.issue.at)))
             }
+            Change::NoteTimeSet(at) => self.time_set_at = Some(*at),
             Change::NoteLag(lag) => self.lags.push(*lag),
             Change::NoteLeavers(notes) => {
                 notes.iter().for_each(|(device, by)| self.note_leaver(device, by.clone()))

@@ -3,6 +3,7 @@
 mod rotation;
 
 use postern_admin::{Error, ErrorKind, Response};
+use postern_wire::limits::CLOCK_DRIFT_PERCENT;
 use postern_wire::{Hash, RequestId, Time, TimeBounds};
 
 use super::call::{Call, Outcome, done};
@@ -28,11 +29,13 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     })?;
     let step = (i128::from(time.early.0) - i128::from(call.time().early.0)) / 1000;
     // A gap that no running machine spans is taken for an outage, in which nothing was stamped.
-    let lag = call.reign.timekeeping().carried_time(call.turn).and_then(|old| Lag::between(old, time));
+    let carried = call.reign.timekeeping().carried_time(call.turn);
+    let lag = carried.and_then(|old| Lag::between(old, time));
     let old = call.time();
     call.reign.set_clock(call.turn, clock);
     let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
     let mut changes = Vec::from_iter(lag.map(Change::NoteLag).into_iter().chain([audit]));
+    changes.extend(carried.is_none_or(|old| !old.meets(time)).then_some(Change::NoteTimeSet(time.early)));
     if time.late < old.early {
         changes.extend(set_back(call, Setback { from: old.late, to: time.early }));
     }
@@ -40,12 +43,20 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     call.log(changes, |call| call.confirm_if_possible(|_| done(Response::Done)))
 }
 
-/// A grant that is dated in the future has its end from the wrong time too, so that is moved by the step.
+/// From when the time was surely ahead: since it was last set, unless it can have drifted by the whole step since.
+fn ahead_since(call: &Call, step: Setback) -> Time {
+    let drifting = (step.from.0 - step.to.0).saturating_mul(100) / u64::from(CLOCK_DRIFT_PERCENT);
+    let set_at = call.state().time_set_at.unwrap_or(step.from);
+    set_at.max(Time(step.from.0.saturating_sub(drifting))).min(call.time().late)
+}
+
+/// A grant that was made while the time was ahead has its end from the wrong time too, so that is moved by the step.
 fn set_back(call: &Call, step: Setback) -> Vec<Change> {
     const REASON: &str = "granted while the time was ahead";
-    let (directory, now) = (&call.state().directory, call.time());
+    let (directory, now, since) = (&call.state().directory, call.time(), ahead_since(call, step));
     let misdated = directory.grants().indexed().filter(|(index, grant)| {
-        directory.dates().moment(grant.issue.at).at > now.late
+        directory.dates().moment(grant.issue.at).at > since
+            && grant.not_after > now.early
             && directory.grants().explicit_until(*index) == grant.not_after
             && directory.edges().is_latest(*index)
     });

@@ -200,7 +200,10 @@ impl Opening {
                 self.hearing.fresh_numbers(turn.state, timekeeping.likeliest_time(turn));
             let checkpoint = if turn.state.restore.is_closed { 0 } else { checkpoint };
             let outage = outage(turn, clock.at(turn.now));
-            let changes = outage.into_iter().chain([Change::SkipNumbers { checkpoint, directory }]);
+            let changes = outage
+                .into_iter()
+                .chain(new_time(turn, clock))
+                .chain([Change::SkipNumbers { checkpoint, directory }]);
             self.hearing.learn(turn, log, changes.collect());
         }
     }
@@ -250,6 +253,15 @@ impl Wait<'_> {
 fn have_run_through(turn: &Turn, time: TimeBounds) -> bool {
     let running = turn.nodes.running_for(time.late - turn.state.lead.time.early, turn.now);
     running > turn.members.unwrap_or(&turn.state.roster.authorities).len() / 2
+}
+
+/// The change that records a time which may not be the one that the log's acts are dated by.
+fn new_time(turn: &Turn, clock: Clock) -> Option<Change> {
+    let at = match turn.state.time_set_at.filter(|_| !turn.state.restore.is_closed) {
+        Some(known) => Some(clock.guessed_at()).filter(|guessed| *guessed > known),
+        None => Some(clock.at(turn.now).early),
+    };
+    at.map(Change::NoteTimeSet)
 }
 
 /// The change that records an outage, if there was one. A closed log records what it has lost when it opens.

@@ -9,6 +9,7 @@ mod lost_key;
 mod overlaps;
 mod repeats;
 mod resumptions;
+mod steps_in_time;
 
 use postern_admin::*;
 use postern_gate::{Stamp, Verdict};
