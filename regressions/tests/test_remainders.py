@@ -47,7 +47,7 @@ def test_a_grant_lasts_no_longer_for_a_late_correction_of_the_time(deploy, contr
     assert net.op("grant", "list").last["expires_at"] / 1000 < a_day_later + 5
 
 
-@open_bug("restore-80")
+@bug("restore-80")
 def test_a_restore_does_not_forget_that_the_time_was_set_back(deploy, control):
     net, correct = founded_ahead(deploy, 5 * 3600)
     net.add("ana", "ben", "cy")

@@ -1,4 +1,4 @@
-//! Operators, relays, rules, people, commits and audit entries have cards too, with no keys, so that relays
+//! Operators, relays, rules, people, commits, steps in time and audit entries have cards too, with no keys, so that relays
 //! witness what is recorded about them.
 
 use std::sync::Arc;
@@ -11,7 +11,8 @@ use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, pb};
 
 use super::State;
 use super::audit::is_adoption;
-use super::directory::Rule;
+use super::directory::{Rule, Setback};
+use super::lags::Lag;
 use super::operators::{Issue, Operator, OperatorIndex};
 use super::roster::{Duty, Relay};
 
@@ -69,6 +70,20 @@ impl State {
         let Some(mission) = self.directory.missions().by_name(name) else { return };
         let name = self.directory.missions()[mission].name.to_string();
         self.witness(self.card_id(b"postern/1/left-mission-id", &name), Kind::LeftMission(name));
+    }
+
+    pub(super) fn witness_setback(&mut self, step: Setback) {
+        for it in self.directory.dates().dossiers(step) {
+            let name = format!("{} {} {}", it.checkpoint, it.from, it.first_turn);
+            self.witness(self.card_id(b"postern/1/setback-id", &name), Kind::Setback(it));
+        }
+    }
+
+    pub(super) fn witness_lags(&mut self) {
+        for it in self.lags.clone().into_iter().map(Lag::dossier) {
+            let name = format!("{} {}", it.checkpoint, it.at_most_ms);
+            self.witness(self.card_id(b"postern/1/lag-id", &name), Kind::Lag(it));
+        }
     }
 
     pub(super) fn identify(&mut self, person: &pb::PersonDossier, overrules: bool) {
@@ -188,6 +203,14 @@ impl State {
                 Some(())
             }
             Some(Kind::CommittedAt(_)) => Some(()),
+            Some(Kind::Setback(step)) => {
+                self.directory.dates.adopt(step);
+                Some(())
+            }
+            Some(Kind::Lag(lag)) => {
+                Lag::adopt(&mut self.lags, lag);
+                Some(())
+            }
             Some(Kind::LeftMission(name)) => {
                 self.directory.adopt_mission(name);
                 Some(())

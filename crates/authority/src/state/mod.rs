@@ -432,10 +432,15 @@ impl State {
             Change::WitnessCommits => self.witness_commits(),
             Change::SetBack(step) => {
                 self.lags.iter_mut().for_each(|lag| lag.end_by(step.to));
-                directory.set_back(*step, (1..).map_while(|number| Some(revocations.get(number)?.issue.at)))
+                directory.set_back(*step, (1..).map_while(|number| Some(revocations.get(number)?.issue.at)));
+                self.witness_setback(*step);
+                self.witness_lags();
             }
             Change::NoteTimeSet(at) => self.time_set_at = Some(*at),
-            Change::NoteLag(lag) => self.lags.push(*lag),
+            Change::NoteLag(lag) => {
+                self.lags.push(*lag);
+                self.witness_lags();
+            }
             Change::NoteLeavers(notes) => {
                 notes.iter().for_each(|(device, by)| self.note_leaver(device, by.clone()))
             }

@@ -30,14 +30,15 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     let step = (i128::from(time.early.0) - i128::from(call.time().early.0)) / 1000;
     // A gap that no running machine spans is taken for an outage, in which nothing was stamped.
     let carried = call.reign.timekeeping().carried_time(call.turn);
-    let lag = carried.and_then(|old| Lag::between(old, time));
+    let checkpoint = call.state().lead.checkpoint;
+    let lag = carried.and_then(|old| Lag::between(old, time, checkpoint));
     let old = call.time();
     call.reign.set_clock(call.turn, clock);
     let audit = call.audit("authority confirm-time", format!("a step of {step} s"));
     let mut changes = Vec::from_iter(lag.map(Change::NoteLag).into_iter().chain([audit]));
     changes.extend(carried.is_none_or(|old| !old.meets(time)).then_some(Change::NoteTimeSet(time.early)));
     if time.late < old.early {
-        changes.extend(set_back(call, Setback { from: old.late, to: time.early }));
+        changes.extend(set_back(call, Setback { checkpoint, from: old.late, to: time.early }));
     }
     // A repeat would bear a time that has grown old, and be refused.
     call.log(changes, |call| call.confirm_if_possible(|_| done(Response::Done)))

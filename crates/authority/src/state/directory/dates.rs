@@ -6,13 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use postern_wire::Time;
+use postern_wire::{Time, pb};
 use serde::{Deserialize, Serialize};
 
 use super::{Directory, GrantIndex};
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+const DATES_A_CARD: usize = 256;
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Setback {
+    /// The last one before the step. It orders the steps, which times cannot.
+    pub checkpoint: u64,
     /// The latest that the time was thought to be.
     pub from: Time,
     /// The earliest that it was.
@@ -61,6 +65,35 @@ impl Dates {
         Arc::make_mut(&mut self.overtaken).extend(moments);
         self.setbacks.push(step);
     }
+
+    /// What the cards of the step that has just been made say.
+    pub(in crate::state) fn dossiers(&self, step: Setback) -> Vec<pb::SetbackDossier> {
+        let own = self.overtaken.iter().filter(|(_, moment)| moment.at == step.to);
+        let by_turn = BTreeMap::from_iter(own.map(|(date, moment)| (moment.turn, date.0)));
+        let dates = Vec::from_iter(by_turn.into_values());
+        let dossier = |first: usize| pb::SetbackDossier {
+            checkpoint: step.checkpoint,
+            from: step.from.0,
+            to: step.to.0,
+            dates: dates[first..dates.len().min(first + DATES_A_CARD)].to_vec(),
+            first_turn: first as u32,
+        };
+        (0..dates.len().max(1)).step_by(DATES_A_CARD).map(dossier).collect()
+    }
+
+    /// Cards come back in any order. A later step can only have moved an act further back.
+    pub(in crate::state) fn adopt(&mut self, said: &pb::SetbackDossier) {
+        let step = Setback { checkpoint: said.checkpoint, from: Time(said.from), to: Time(said.to) };
+        if !self.setbacks.contains(&step) {
+            self.setbacks.push(step);
+            self.setbacks.sort_by_key(|it| it.checkpoint);
+        }
+        for (turn, date) in (said.first_turn as usize..).zip(&said.dates) {
+            let moment = Moment { at: step.to, turn };
+            let known = Arc::make_mut(&mut self.overtaken).entry(Time(*date)).or_insert(moment);
+            *known = moment.min(*known);
+        }
+    }
 }
 
 impl Directory {
@@ -88,12 +121,29 @@ mod tests {
     #[test]
     fn acts_keep_their_order_across_two_steps() {
         let (mut dates, acts) = (Dates::default(), [10, 900, 950, 510, 520, 110].map(Time));
-        dates.set_back(Setback { from: Time(1000), to: Time(500) }, acts[..3].iter().copied());
-        dates.set_back(Setback { from: Time(600), to: Time(100) }, acts[..5].iter().copied());
+        dates.set_back(Setback { checkpoint: 1, from: Time(1000), to: Time(500) }, acts[..3].iter().copied());
+        dates.set_back(Setback { checkpoint: 2, from: Time(600), to: Time(100) }, acts[..5].iter().copied());
         assert!(acts.is_sorted_by(|one, next| dates.moment(*one) < dates.moment(*next)));
         assert!(dates.moment(dates.fresh(Time(900))) > dates.moment(Time(950)));
         assert_eq!(dates.peak_since(Time(900), Time(120)), Time(1000));
         assert_eq!(dates.peak_since(Time(110), Time(120)), Time(120));
         assert_eq!(dates.peak_since(Time(900), Time(2000)), Time(2000));
+    }
+
+    #[test]
+    fn cards_give_the_same_order_back_whichever_comes_first() {
+        let (mut dates, mut cards) = (Dates::default(), Vec::new());
+        let acts = Vec::from_iter((1_000..1_600).chain(700..710).map(Time));
+        for (checkpoint, to, count) in [(1, 650, 600), (2, 100, 610)] {
+            let step = Setback { checkpoint, from: Time(2_000 / checkpoint), to: Time(to) };
+            dates.set_back(step, acts[..count].iter().copied());
+            cards.extend(dates.dossiers(step));
+        }
+        for _ in 0..2 {
+            let mut restored = Dates::default();
+            cards.iter().for_each(|card| restored.adopt(card));
+            assert_eq!((&restored.setbacks, &restored.overtaken), (&dates.setbacks, &dates.overtaken));
+            cards.reverse();
+        }
     }
 }

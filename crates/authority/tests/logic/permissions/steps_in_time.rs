@@ -1,6 +1,9 @@
 //! Operators' acts on either side of a step in the network's time.
 
 use super::*;
+use crate::requests::device;
+
+const HOUR_MS: i64 = 3_600_000;
 
 impl Rig {
     fn shift_clocks(&mut self, skew_ms: i64) {
@@ -14,6 +17,17 @@ impl Rig {
         self.run(seconds(1));
         self.obey(Request::ConfirmClocks { now: Time(self.true_time().0.saturating_add_signed(skew_ms)) });
         self.run(seconds(12));
+        self.await_ready();
+    }
+
+    fn mail_by_network_time(&mut self, from: &str, to: &str) -> Mail {
+        let mail = self.mail(from, to);
+        Mail { received_at: Time(mail.received_at.0.saturating_add_signed(self.wall_skew_ms)), ..mail }
+    }
+
+    fn restore_from(&mut self, backup: &[u8]) {
+        self.take_over(Some(backup));
+        self.run(seconds(10));
         self.await_ready();
     }
 
@@ -55,4 +69,38 @@ fn a_correction_shortens_all_that_was_granted_while_the_time_was_ahead_and_nothi
             rig.assert_ends_at("ana", misdated);
         }
     }
+}
+
+#[test]
+fn a_restore_does_not_forget_that_the_time_was_set_back() {
+    let mut rig = ridge();
+    rig.step_time(5 * HOUR_MS);
+    rig.add_devices("ridge", &["cy"]);
+    rig.grant(&[("cy", "ana"), ("ana", "ben")]);
+    let (report, backup) = (rig.mail_by_network_time("cy", "ana"), rig.backup());
+    rig.step_time(0);
+    rig.restore_from(&backup);
+    let replacement = rig.replacement("cy", true);
+    rig.obey(replacement);
+    assert!(rig.hands_over(report));
+    rig.obey(regroup("ben", Some("ridge"), Some(("dam", false))));
+    let Request::RenewGrants(due) = renewal() else { unreachable!() };
+    let all = RenewGrants { expiring_within_ms: 90 * DAY_MS, validity: Validity::ForMs(90 * DAY_MS), ..due };
+    assert_eq!(ask!(rig, Request::RenewGrants(all) => GrantsRenewed).parted, 1);
+}
+
+#[test]
+fn a_restore_does_not_forget_that_the_time_was_behind() {
+    let mut rig = ridge();
+    rig.step_time(-2 * HOUR_MS);
+    rig.grant(&[("ana", "hq")]);
+    let (lost, backup) = (rig.true_time(), rig.backup());
+    rig.run(seconds(5));
+    let forgery = rig.mail_by_network_time("ana", "hq");
+    rig.revoke(device("ana"));
+    rig.step_time(0);
+    rig.restore_from(&backup);
+    let release = rig.release_of(&["ana"], lost);
+    rig.obey(Request::ReleaseQuarantine(release));
+    assert!(!rig.hands_over(forgery));
 }
