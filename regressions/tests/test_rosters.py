@@ -413,3 +413,15 @@ def test_a_row_that_says_revoked_renews_no_grant(net, control):
     sheet = net.sheet("grants.csv", "from,to,valid_for,status", *rows)
     done = net.op("grant", "sync", sheet, "--yes", "--max-ended", "1", must=control)
     assert done.code or not net.recv("ana", "5s").texts
+
+
+@bug("roster-24")
+@pytest.mark.parametrize(
+    ("heading", "good", "bad"), [("Approved", "yes", "TBD"), ("Approved by security", "yes", "no")]
+)
+def test_a_row_that_is_not_approved_grants_nothing(net, control, heading, good, bad):
+    net.add("hq", "ana", "eve")
+    rows = (f"from,to,valid_for,{heading}", f"hq,ana,90d,{good}", f"hq,eve,90d,{good if control else bad}")
+    net.op("grant", "import", net.sheet("grants.csv", *rows), must=control)
+    net.send("hq", "eve", "orders", "--timeout", "10s", must=control)
+    assert net.recv("eve", "5s").texts == (["orders"] if control else [])

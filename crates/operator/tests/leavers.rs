@@ -349,6 +349,19 @@ fn a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run() {
         ("Enabled", "TRUE", "FALSE"),
         ("Revoked on", "", "2027-01-02"),
         ("Valid from", "2027-03-10", "2036-06-01"),
+        ("Approved", "yes", "TBD"),
+        ("Approved", "yes", ""),
+        ("Status", "Active", "TBC"),
+        ("Allowed", "yes", "none"),
+        ("Start date", "2026-12-01", "TBD"),
+        ("Status on 1 Jan", "Active", "Paused"),
+        ("Approved by security", "yes", "no"),
+        ("Approved by", "J Smith", "pending"),
+        ("Valid since", "2026-12-01", "2036-06-01"),
+        ("Begin date", "2026-12-01", "2036-06-01"),
+        ("Start time", "2026-12-01", "2036-06-01"),
+        ("Access", "Active", "On hold"),
+        ("Notes", "for the flood season", "Revoked"),
     ] {
         stops(read(heading, in_force, other), 3, "delete the row");
         assert_eq!(read(heading, in_force, in_force).unwrap().rows.len(), 2, "{heading}");
@@ -358,8 +371,21 @@ fn a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run() {
         ("Approved on", "2026-12-01"),
         ("Revoked", "-"),
         ("Start date", "01/12/2026"),
+        ("Status", ""),
+        ("Start time", "08:00"),
+        ("Start location", "Depot 4"),
+        ("Review date", "2036-06-01"),
     ] {
         assert_eq!(read(heading, cell, cell).unwrap().rows.len(), 2, "{heading}");
+    }
+    for (heading, one, other) in [
+        ("Notes", "approved", "asked for by the depot"),
+        ("Notes", "ok", ""),
+        ("Ticket", "4711", "TBD"),
+        ("Approved by", "J Smith", ""),
+        ("Start date", "2026-12-01", ""),
+    ] {
+        assert_eq!(read(heading, one, other).unwrap().rows.len(), 2, "{heading}");
     }
 }
 

@@ -8,64 +8,121 @@ use super::table::{Layout, Row, letters};
 use crate::date::DateOrders;
 use crate::parse_date;
 
-const OF_STANDING: &str = "status state active enabled valid approved allowed";
-const OF_ENDING: &str =
-    "revoked suspended disabled inactive deleted withdrawn cancelled canceled expired blocked";
+const OF_STANDING: &str = "status state active enabled valid approved allowed granted authorized authorised";
+const OF_ENDING: &str = "revoked suspended disabled inactive deleted withdrawn cancelled canceled expired \
+                         blocked rejected denied declined";
 /// As in `Approved by`.
 const OF_WHO_OR_WHEN: &str = "by on at date since";
-const IN_FORCE: &str = "valid granted approved allowed open live ok";
+const OF_STARTING: &str = "start starts starting begin begins beginning effective commencement activation";
+const IN_FORCE: &str = "valid granted approved allowed authorized authorised open live ok";
+/// These show a status under any heading.
+const SURELY_IN_FORCE: &str = "active enabled valid granted approved allowed";
+const UNDECIDED: &str = "tbd tba tbc ? unknown pending";
 const STARTS: &str = "validfrom start starts startdate startsat startson begin begins notbefore effectivefrom \
-                      effectivedate fromdate";
+                      effectivedate fromdate activefrom";
 /// Somewhere a day has begun while it is still the day before in UTC.
 const ZONES_AHEAD: SignedDuration = SignedDuration::from_hours(14);
 
 #[derive(Clone, Copy)]
-enum Condition {
+enum Topic {
     Standing,
     Ending,
     Start,
+    /// Who approved the grant, or when, or a start that need not be a day.
+    Circumstance,
+    Other,
 }
 
-pub(super) struct Conditions<'a>(Vec<(usize, &'a str, Condition)>);
+impl Topic {
+    fn of(heading: &str) -> Self {
+        let has = |known| has_any(&words(heading), known);
+        if is_one_of(&letters(heading), STARTS) {
+            Self::Start
+        } else if has(OF_ENDING) {
+            Self::Ending
+        } else if has(OF_STARTING) || has(OF_STANDING) && has(OF_WHO_OR_WHEN) {
+            Self::Circumstance
+        } else if has(OF_STANDING) {
+            Self::Standing
+        } else {
+            Self::Other
+        }
+    }
+}
+
+struct Column<'a> {
+    place: usize,
+    heading: &'a str,
+    topic: Topic,
+    is_filled: bool,
+    shows_status: bool,
+    has_prose: bool,
+}
+
+impl Column<'_> {
+    fn is_in_force(&self, cell: &str, orders: &DateOrders, now: Timestamp) -> Result<bool, String> {
+        let has_begun = |order| parse_date(cell, order).map(|start| start.duration_since(now) <= ZONES_AHEAD);
+        // The order of day and month seldom changes the answer.
+        let has_begun = || match orders.possible().map(|order| has_begun(Some(order))) {
+            [Ok(one), Ok(other)] if one == other => Ok(one),
+            _ => has_begun(orders.of(cell)),
+        };
+        let is_date = || orders.possible().into_iter().any(|order| parse_date(cell, Some(order)).is_ok());
+        let topic = match self.topic {
+            Topic::Circumstance | Topic::Other if self.shows_status && !self.has_prose => Topic::Standing,
+            topic => topic,
+        };
+        Ok(match topic {
+            _ if is_one_of(cell, OF_ENDING) => false,
+            Topic::Other => true,
+            _ if is_one_of(cell, UNDECIDED) => false,
+            // Beside rows that are approved, one that says nothing may not be.
+            Topic::Standing if has_no_value(cell) => !self.is_filled,
+            _ if has_no_value(cell) => true,
+            Topic::Start => has_begun()?,
+            Topic::Ending => yes_or_no(cell) == Some(false),
+            Topic::Circumstance => yes_or_no(cell) != Some(false) && (!is_date() || has_begun()?),
+            Topic::Standing => {
+                yes_or_no(cell) == Some(true) || says_left(cell) == Some(false) || is_one_of(cell, IN_FORCE)
+            }
+        })
+    }
+}
+
+fn is_one_of(cell: &str, known: &str) -> bool {
+    known.split(' ').any(|word| word.eq_ignore_ascii_case(cell))
+}
+
+pub(super) struct Conditions<'a>(Vec<Column<'a>>);
 
 impl<'a> Conditions<'a> {
     pub(super) fn new<const N: usize>(layout: &'a Layout<N>) -> Self {
-        let condition = |place| {
+        let column = |place| {
             let heading = layout.heading_at(place);
-            let condition = if STARTS.split(' ').any(|it| it == letters(heading)) {
-                Condition::Start
-            } else if has_any(&words(heading), OF_ENDING) {
-                Condition::Ending
-            } else if has_any(&words(heading), OF_WHO_OR_WHEN) {
-                return None;
-            } else {
-                has_any(&words(heading), OF_STANDING).then_some(Condition::Standing)?
-            };
-            Some((place, heading, condition))
+            let topic = Topic::of(heading);
+            Column { place, heading, topic, is_filled: false, shows_status: false, has_prose: false }
         };
-        Self(layout.unread().filter_map(condition).collect())
+        Self(layout.unread().map(column).collect())
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What a cell means depends on the rest of its column, so every row comes here before any is checked.
+    pub(super) fn learn(&mut self, row: &Row) {
+        for column in &mut self.0 {
+            let cell = row.cell(column.place);
+            column.is_filled |= !has_no_value(cell);
+            column.shows_status |= is_one_of(cell, SURELY_IN_FORCE);
+            column.has_prose |= cell.split_whitespace().nth(2).is_some();
+        }
     }
 
     pub(super) fn check(&self, row: &Row, orders: &DateOrders, now: Timestamp) -> Result<(), String> {
-        for &(place, heading, condition) in &self.0 {
-            let cell = row.cell(place);
-            let has_begun =
-                |order| parse_date(cell, order).map(|start| start.duration_since(now) <= ZONES_AHEAD);
-            let is_in_force = has_no_value(cell)
-                || match condition {
-                    // The order of day and month seldom changes the answer.
-                    Condition::Start => match orders.possible().map(|order| has_begun(Some(order))) {
-                        [Ok(one), Ok(other)] if one == other => one,
-                        _ => has_begun(orders.of(cell))?,
-                    },
-                    Condition::Ending => yes_or_no(cell) == Some(false),
-                    Condition::Standing => {
-                        yes_or_no(cell) == Some(true)
-                            || says_left(cell) == Some(false)
-                            || matches!(&words(cell)[..], word @ [_] if has_any(word, IN_FORCE))
-                    }
-                };
-            if !is_in_force {
+        for column in &self.0 {
+            let (heading, cell) = (column.heading, row.cell(column.place));
+            if !column.is_in_force(cell, orders, now)? {
                 return Err(format!(
                     "{heading:?} holds {cell:?}, but a row grants at once: delete the row, or else that column"
                 ));

@@ -82,7 +82,13 @@ pub fn read_grants(bytes: &[u8], order: Option<DateOrder>, now: Timestamp) -> Re
             [DateOrder::DayFirst, DateOrder::MonthFirst].map(|it| parse_date(end, Some(it)).is_ok());
         !from.is_empty() && !to.is_empty() && (read_span(span).is_ok() || is_date.contains(&true))
     })?;
-    let conditions = Conditions::new(&layout);
+    let mut conditions = Conditions::new(&layout);
+    if !conditions.is_empty() {
+        text.read_whole_rows(&layout, |_, _, row| {
+            conditions.learn(row);
+            Ok(())
+        })?;
+    }
     let rows = text.read_whole_rows(&layout, |line, [from, to, span, end], row| {
         conditions.check(row, &orders, now)?;
         let (from, to) = (filled(FROM, from)?, filled(TO, to)?);
