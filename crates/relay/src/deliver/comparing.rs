@@ -128,7 +128,7 @@ impl Delivering<'_> {
     /// would lose that mail for certain. To go on can only bring a restored sender's earlier branch behind it, which
     /// the recipient then marks as late. No verdict rests on this.
     fn releasable_before(&self, heard: &Heard) -> Option<Time> {
-        let is_given_up = |peer| self.peers.is_given_up(peer, self.view.now);
+        let is_given_up = |peer| self.peers.is_given_up(self.view, peer);
         let goes_on = heard.has_two_that_seem_intact() && heard.unheard().all(is_given_up);
         heard.complete_before().map(|time| if goes_on { Time(u64::MAX) } else { time })
     }

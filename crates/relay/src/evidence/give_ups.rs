@@ -110,7 +110,7 @@ impl Recording<'_> {
             .iter()
             .all(|it| it.until > 0 && it.attempts_until.is_none() && (it.attempted_after == 0 || it.is_new));
         let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
-        let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(it, view.now));
+        let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(view, it));
         let mut can_vote = (coverage.whole || only_keeps || coverage.seems_intact() && is_third_away)
             && asked.epoch == view.layout.version(partition)
             && view.counts(partition, view.own)

@@ -187,8 +187,10 @@ impl Peers {
         link.is_some_and(|link| link.is_ready && link.overdue(now) < patience)
     }
 
-    pub(crate) fn is_given_up(&self, relay: RelayId, now: BootTime) -> bool {
-        self.all.get(&relay).is_some_and(|peer| peer.silence(now) >= GIVEN_UP_AFTER)
+    /// A revoked relay is never dialled, so its silence is never measured.
+    pub(crate) fn is_given_up(&self, view: View, relay: RelayId) -> bool {
+        view.gate.revocations.is_relay_revoked(relay)
+            || self.all.get(&relay).is_some_and(|peer| peer.silence(view.now) >= GIVEN_UP_AFTER)
     }
 
     pub(crate) fn is_healthy(&self, relay: RelayId, now: BootTime) -> bool {
