@@ -35,10 +35,15 @@ pub(crate) fn update(layout: &mut Layout) {
     }
 }
 
-/// A relay that is only cut from the authority still counts.
+/// A relay that is only cut from the authority still counts. One that goes on reporting while it is lost to both
+/// others, as when its disk hangs, does not.
 fn leaves_two_survivors(layout: &Layout, share: &Share, zone: usize) -> bool {
     let [one, other] = share.others(zone);
-    layout.members[share.custodians[zone]].relay.silent_for >= VACATE_AFTER
+    let relay = &layout.members[share.custodians[zone]].relay;
+    let misses = |peer: usize| {
+        layout.members[peer].relay.report.is_some_and(|report| report.unreachable.contains(&relay.card.relay))
+    };
+    (relay.silent_for >= VACATE_AFTER || misses(one) && misses(other))
         && (0..ZONES).all(|survivor| survivor == zone || share.whole[survivor])
         && reaches(layout, one, other)
         && reaches(layout, other, one)

@@ -319,6 +319,20 @@ fn the_placement_records_a_pairing_and_a_write_off() {
     assert_eq!(world.placement().written_off, [2]);
 }
 
+#[test]
+fn survivors_pair_beside_a_custodian_that_answers_only_the_authority() {
+    let mut world = World::new(1, 4);
+    world.has_survivors = true;
+    world.settle();
+    world.relays[2].is_withdrawn = true;
+    world.run(10);
+    let vacancies = |world: &World| Vec::from_iter(world.placement().partitions.iter().map(|it| it.vacancy));
+    assert!(vacancies(&world).iter().all(|it| it.is_some_and(|it| it.zone == 2 && it.paired > 0)));
+    world.relays[2].is_withdrawn = false;
+    world.run(10);
+    assert!(vacancies(&world).iter().all(|it| it.is_some_and(|it| it.until.is_some())));
+}
+
 const MIB: u64 = 1 << 20;
 
 #[test]

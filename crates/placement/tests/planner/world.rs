@@ -20,6 +20,8 @@ pub(crate) struct Model {
     pub stuck_at: Option<u64>,
     /// Other files have filled its disk since it became whole.
     pub is_filled: bool,
+    /// It answers the authority, and no peer.
+    pub is_withdrawn: bool,
     heard: u64,
     missed: Option<u64>,
     report: Option<pb::RelayReport>,
@@ -68,6 +70,7 @@ impl World {
             disk_bytes: None,
             stuck_at: None,
             is_filled: false,
+            is_withdrawn: false,
             heard,
             missed: None,
             report: None,
@@ -182,13 +185,16 @@ impl World {
         let mut reports = vec![pb::RelayReport { placement_epoch, ..Default::default() }; self.relays.len()];
         for (partition, custody) in self.placement.iter().flat_map(|placed| &placed.partitions).enumerate() {
             let custodians = numbers(self.placement(), &custody.custodians);
-            let dead = custodians.iter().map(|relay| &self.relays[*relay]).filter(|relay| !relay.alive);
+            let dead = custodians
+                .iter()
+                .map(|relay| &self.relays[*relay])
+                .filter(|relay| !relay.alive || relay.is_withdrawn);
             for relay in &custodians {
                 reports[*relay].unreachable.extend(dead.clone().map(|dead| dead.card.relay.clone()));
                 let alive = custodians
                     .iter()
                     .map(|relay| &self.relays[*relay])
-                    .filter(|relay| relay.alive && self.has_survivors);
+                    .filter(|relay| relay.alive && !relay.is_withdrawn && self.has_survivors);
                 reports[*relay].in_touch.extend(alive.map(|relay| relay.card.relay.clone()));
                 reports[*relay].partitions.push(pb::PartitionReport {
                     paired: custody.vacancy.is_some_and(|it| it.until.is_none()),
