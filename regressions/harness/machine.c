@@ -1,11 +1,13 @@
 /* Preloaded, it gives a process the wall clock, boot and disk speed of a machine of its own, from files in $MACHINE. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <limits.h>
 #include <netdb.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -50,7 +52,26 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
     return ((__typeof__(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);
 }
 
+static int touches_bad_block(int file, size_t count, off64_t offset) {
+    struct stat about;
+    long long inode = setting("bad-inode");
+    if (!inode || fstat(file, &about) || (long long)about.st_ino != inode) return 0;
+    long long start = setting("bad-block");
+    return offset < start + 4096 && offset + (long long)count > start;
+}
+
+/* As on a real disk, a write mends the block. */
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    char path[PATH_MAX];
+    if (touches_bad_block(file, count, offset)) unlink(place(path, "bad-inode"));
+    return ((__typeof__(&pwrite64))dlsym(RTLD_NEXT, "pwrite64"))(file, bytes, count, offset);
+}
+
 ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    if (touches_bad_block(file, count, offset)) {
+        errno = EIO;
+        return -1;
+    }
     while (setting("reads-hang")) usleep(100000);
     if (setting("read-us")) usleep(setting("read-us"));
     return ((__typeof__(&pread64))dlsym(RTLD_NEXT, "pread64"))(file, bytes, count, offset);

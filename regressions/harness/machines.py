@@ -37,6 +37,11 @@ class Machines:
     def hang_reads(self) -> None:
         self._set("reads-hang", 1)
 
+    def spoil_block(self, file: Path, start: int) -> None:
+        """Reads of those 4 KiB fail until they are written again."""
+        self._set("bad-block", start)
+        self._set("bad-inode", file.stat().st_ino)
+
     def delay_look_ups(self, seconds: int) -> None:
         """Of names such as `named-127.0.0.1`, which no name server is asked for."""
         self._set("look-up", seconds)

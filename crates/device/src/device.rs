@@ -51,6 +51,8 @@ pub struct Device {
     store_failure: Option<(Error, BootTime)>,
     sweep_at: BootTime,
     scrub_at: BootTime,
+    /// When the first write since the last scrub was noticed.
+    written_at: Option<BootTime>,
     /// Since when another process has kept every poll out of the store.
     busy_since: Option<BootTime>,
     budget: Budget,
@@ -86,6 +88,7 @@ impl Device {
             store_failure: None,
             sweep_at: clocks.now,
             scrub_at: clocks.now,
+            written_at: None,
             busy_since: None,
             budget: Budget::default(),
             cut_short_by: None,
@@ -444,6 +447,23 @@ impl Device {
         self.parts.tx.needs_scrub = self.parts.tx.needs_scrub && !self.parts.tx.records.0.scrub();
     }
 
+    /// Returns when the next is due. Writes alone call for one too, but not in the midst of a short exchange.
+    fn scrub_if_due(&mut self, now: BootTime) -> Option<BootTime> {
+        if self.written_at.is_none() && self.parts.tx.records.0.has_unscrubbed_writes() {
+            self.written_at = Some(now);
+        }
+        let lull = if self.mode == Mode::Offline { Duration::ZERO } else { SCRUB_INTERVAL };
+        let for_writes = self.written_at.map(|at| (at + lull).max(self.scrub_at));
+        let due = earliest(for_writes, self.parts.tx.needs_scrub.then_some(self.scrub_at))?;
+        if due > now {
+            return Some(due);
+        }
+        self.parts.tx.needs_scrub = true;
+        self.scrub();
+        (self.scrub_at, self.written_at) = (now + SCRUB_INTERVAL, None);
+        self.parts.tx.needs_scrub.then_some(self.scrub_at)
+    }
+
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.
     pub fn deliveries(&mut self, id: BundleId) -> Result<Vec<Delivery>> {
         outbox::deliveries(&mut self.parts.tx, id)
@@ -673,11 +693,7 @@ impl Node for Device {
             self.links.hang_up(&mut self.parts, net);
         }
         self.report();
-        if self.parts.tx.needs_scrub && self.scrub_at <= now {
-            self.scrub();
-            self.scrub_at = now + SCRUB_INTERVAL;
-        }
         let due = earliest(due, self.must_hang_up.then_some(now + BUSY_RETRY));
-        earliest(due, self.parts.tx.needs_scrub.then_some(self.scrub_at)).unwrap_or(now + NOTHING_DUE)
+        earliest(due, self.scrub_if_due(now)).unwrap_or(now + NOTHING_DUE)
     }
 }

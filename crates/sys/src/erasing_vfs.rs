@@ -16,9 +16,10 @@ use std::sync::Once;
 use std::sync::atomic::{Ordering, fence};
 
 use libsqlite3_sys::{
-    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_FCNTL_HAS_MOVED, SQLITE_FULL, SQLITE_IOERR_LOCK, SQLITE_OK,
-    SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_WAL, SQLITE_SHM_EXCLUSIVE, SQLITE_SHM_UNLOCK, SQLITE_SYNC_FULL,
-    sqlite3_file, sqlite3_io_methods, sqlite3_vfs, sqlite3_vfs_find, sqlite3_vfs_register,
+    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_FCNTL_HAS_MOVED, SQLITE_FULL, SQLITE_IOERR_CORRUPTFS,
+    SQLITE_IOERR_LOCK, SQLITE_OK, SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_WAL, SQLITE_SHM_EXCLUSIVE,
+    SQLITE_SHM_UNLOCK, SQLITE_SYNC_FULL, sqlite3_file, sqlite3_io_methods, sqlite3_vfs, sqlite3_vfs_find,
+    sqlite3_vfs_register,
 };
 
 use crate::Lock;
@@ -30,6 +31,15 @@ static ZEROS: [u8; 64 << 10] = [0; _];
 const LOG_HEADER_BYTES: i64 = 32;
 
 thread_local!(static SYNCS: Cell<u64> = const { Cell::new(0) });
+thread_local!(static READS_ZEROS: Cell<bool> = const { Cell::new(false) });
+
+/// For work that overwrites every page which it reads. Any other must hear of a page that the disk cannot give.
+pub fn with_unreadable_pages_as_zeros<T>(work: impl FnOnce() -> T) -> T {
+    READS_ZEROS.set(true);
+    let result = work();
+    READS_ZEROS.set(false);
+    result
+}
 
 /// How often this thread has synced an open database or its log. A log's first sync is followed by its folder's.
 pub fn sqlite_syncs() -> u64 {
@@ -109,6 +119,7 @@ unsafe extern "C" fn open(
 fn database_methods(methods: sqlite3_io_methods) -> sqlite3_io_methods {
     sqlite3_io_methods {
         xClose: Some(close),
+        xRead: Some(read_page),
         xWrite: Some(write_page),
         xLock: Some(lock),
         xUnlock: Some(unlock),
@@ -146,6 +157,18 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
         let (inner, locks) = parts(file);
         drop(Box::from_raw(locks));
         inner.xClose.expect("every file closes")(file)
+    }
+}
+
+unsafe extern "C" fn read_page(file: *mut sqlite3_file, data: *mut c_void, bytes: c_int, at: i64) -> c_int {
+    // SAFETY: it is a database's method, and `data` has room for that many bytes.
+    unsafe {
+        let code = parts(file).0.xRead.expect("every file reads")(file, data, bytes, at);
+        if code != SQLITE_IOERR_CORRUPTFS || !READS_ZEROS.get() {
+            return code;
+        }
+        data.cast::<u8>().write_bytes(0, bytes as usize);
+        SQLITE_OK
     }
 }
 

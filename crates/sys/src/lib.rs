@@ -20,7 +20,7 @@ mod sqlite_forks;
 mod sqlite_locks;
 
 #[cfg(feature = "sqlite")]
-pub use erasing_vfs::{erasing_vfs, sqlite_syncs};
+pub use erasing_vfs::{erasing_vfs, sqlite_syncs, with_unreadable_pages_as_zeros};
 pub use folder::create_folder;
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;

@@ -75,6 +75,11 @@ pub trait Store: Send {
         false
     }
 
+    /// Whether something has been stored that is safe from damage only after the next scrub.
+    fn has_unscrubbed_writes(&self) -> bool {
+        false
+    }
+
     /// Erases what still lingers of deleted values, and gives their space back. Returns false if that has to be tried again.
     fn scrub(&mut self) -> bool {
         true

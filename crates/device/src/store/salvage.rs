@@ -60,7 +60,9 @@ pub(super) fn salvage(
         copy.execute_batch("BEGIN")?;
         copy_rows(&*reader.unchecked_transaction()?, &copy)?;
         copy.execute_batch("COMMIT")?;
-        if backup.step(-1)? == StepResult::Done { Ok(()) } else { Err(Error::Busy) }
+        // SQLite reads each page before it overwrites it.
+        let step = postern_sys::with_unreadable_pages_as_zeros(|| backup.step(-1))?;
+        if step == StepResult::Done { Ok(()) } else { Err(Error::Busy) }
     };
     let salvaged = attempt();
     salvaged.and(wipe::fill_with_zeros(&mut file).map_err(Error::from))

@@ -631,6 +631,11 @@ impl Table {
         self.disk.is_wiped()
     }
 
+    /// SQLite takes a damaged frame for the log's end, and drops all later commits with their spares.
+    pub(super) fn has_unscrubbed_writes(&self) -> bool {
+        self.bytes_since_scrub > 0 && self.disk.check_files().is_ok()
+    }
+
     /// `secure_delete` zeroes the pages, but their earlier versions stay in the log until it is emptied.
     pub(super) fn scrub(&mut self) -> bool {
         // Shrinking would write cached pages over the zeros.

@@ -1,0 +1,125 @@
+"""A phone's disk that changes the store's log, or cannot read a block."""
+
+import os
+
+import pytest
+
+from harness.command import MIB, need
+from harness.library import load, seconds
+from harness.machines import Machines
+
+bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+PAGE = 4096
+# As Android and iOS end an application.
+KILL = "\nos.kill(os.getpid(), signal.SIGKILL)"
+LOAD = "d = postern.Device.load(sys.argv[1])\n"
+COLLECT = LOAD + "d.sync(timedelta(seconds=20))"
+QUEUE = LOAD + "time.sleep(2)\nfor n in range(20): d.send(['hq'], b'report', timedelta(hours=9))"
+UNTIL_THE_LOG_IS_EMPTY = """
+until = time.monotonic() + 30
+while os.path.getsize(sys.argv[1] + "/device.db-wal") and time.monotonic() < until: time.sleep(0.1)
+"""
+
+
+def flip_a_bit_of_the_log(net):
+    log = net.home("ana") / "device.db-wal"
+    content = bytearray(log.read_bytes())
+    if content:
+        content[2000] ^= 1
+        log.write_bytes(content)
+
+
+def reports_that_come(net):
+    load(net, "ana").sync(seconds(20))
+    return len(net.recv("hq").bundles)
+
+
+@bug("phone-120")
+def test_one_bit_in_the_log_costs_no_queued_report(net, control):
+    net.pair("ana", "hq")
+    net.recv("ana")
+    net.app("ana", QUEUE + UNTIL_THE_LOG_IS_EMPTY + KILL)
+    if not control:
+        flip_a_bit_of_the_log(net)
+    assert reports_that_come(net) == 20
+
+
+@bug("phone-120")
+def test_nor_a_collected_order(net, control):
+    net.pair("hq", "ana")
+    net.recv("ana")
+    net.send("hq", "ana", "order")
+    net.app("ana", COLLECT.replace("d.sync", "time.sleep(2); d.sync") + UNTIL_THE_LOG_IS_EMPTY + KILL)
+    if not control:
+        flip_a_bit_of_the_log(net)
+    assert net.recv("ana").texts == ["order"]
+
+
+@open_bug("phone-121")
+def test_nor_a_report_that_was_queued_in_the_last_second(net, control):
+    net.pair("ana", "hq")
+    net.recv("ana")
+    net.app("ana", QUEUE + KILL)
+    if not control:
+        flip_a_bit_of_the_log(net)
+    assert reports_that_come(net) == 20
+
+
+def lose_block(machine, file, start, reads_as_zeros):
+    if not reads_as_zeros:
+        machine.spoil_block(file, start)
+        return
+    with file.open("r+b") as opened:
+        opened.seek(start)
+        opened.write(bytes(PAGE))
+
+
+def five_collected_orders(net):
+    net.pair("hq", "ana")
+    for number in range(5):
+        net.send("hq", "ana", f"order {number}")
+    net.app("ana", COLLECT + "; d.close()")
+    return net.home("ana") / "device.db"
+
+
+@bug("phone-122")
+def test_an_unreadable_page_is_mended(net, control):
+    store, machine = five_collected_orders(net), Machines(net, "ana")
+    net.copy("ana", "whole")
+    for start in range(PAGE, store.stat().st_size, PAGE):
+        net.copy("whole", "ana")
+        lose_block(machine, store, start, control)
+        # The call that meets the page says to try again.
+        assert any(net.recv("ana", "20s").code == 0 for _ in range(3)), start
+
+
+@bug("phone-122")
+def test_an_unreadable_block_of_a_collected_payload_stops_no_other_mail(net, control):
+    net.pair("hq", "ana")
+    net.send_bytes("hq", "ana", 2 * MIB)
+    net.app("ana", COLLECT + KILL)
+    [side] = net.home("ana").glob("device.db.side-*")
+    lose_block(Machines(net, "ana"), side, 2 * PAGE, control)
+    net.send("hq", "ana", "withdraw")
+    assert any("withdraw" in net.recv("ana", "20s").texts for _ in range(3))
+
+
+@bug("phone-122")
+def test_nor_does_one_of_a_queued_payload(net, control):
+    net.team("hq", "ana")
+    net.app("ana", LOAD + "d.send(['hq'], os.urandom(2 << 20), timedelta(hours=9))" + KILL)
+    [side] = net.home("ana").glob("device.db.side-*")
+    lose_block(Machines(net, "ana"), side, 2 * PAGE, control)
+    net.send("ana", "hq", "help", "--timeout", "20s", must=False)
+    assert net.recv("hq").texts == ["help"]
+
+
+@open_bug("phone-123")
+def test_a_store_that_is_cut_by_one_page_is_mended(net, control):
+    store = five_collected_orders(net)
+    size = store.stat().st_size
+    need(size > PAGE, "the store is empty")
+    os.truncate(store, size - PAGE)
+    if control:
+        os.truncate(store, size)
+    assert len(net.recv("ana").bundles) == 5
