@@ -7,6 +7,7 @@ import pytest
 from harness.command import CURRENT, need
 from harness.deployment import ZONES
 
+bug = pytest.mark.bug
 open_bug = pytest.mark.open_bug
 
 RELAYS = [f"{zone}-0" for zone in ZONES]
@@ -73,7 +74,7 @@ def test_a_stolen_keys_request_does_not_overtake_the_keys_revocation(small, cont
     assert states(net) == {"ana": "active", "ben": "active"}
 
 
-@open_bug("restore-62")
+@bug("restore-62")
 def test_a_request_that_was_refused_for_its_role_does_not_act_after_a_rollback(small, control):
     """Control: the key keeps its role."""
     net = small
@@ -112,7 +113,7 @@ def test_a_list_that_is_cut_in_a_name_newer_than_the_backup_revokes_no_other_pho
     assert states(net)["unit-1"] != "revoked"
 
 
-@open_bug("restore-64")
+@bug("restore-64")
 def test_an_expired_key_leaves_no_revocation(small, control):
     """Control: the key asks for nothing during the hearing."""
     net = small

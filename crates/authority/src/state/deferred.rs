@@ -47,7 +47,7 @@ impl Deferred {
         }
     }
 
-    pub(super) fn end_first(&mut self) {
-        self.0.drain(..self.0.len().min(1));
+    pub(super) fn take_first(&mut self) -> Option<DeferredRequest> {
+        (!self.0.is_empty()).then(|| self.0.remove(0))
     }
 }

@@ -446,7 +446,7 @@ impl State {
             }
             Change::Close => restore.close(),
             Change::Defer(request) => self.deferred.add(request),
-            Change::EndDeferred => self.deferred.end_first(),
+            Change::EndDeferred => self.end_first_deferred(),
             Change::Believe { key, at } => restore.believe(*key, *at),
             Change::Misled => restore.is_misled = true,
             Change::Resume => restore.resumed_at_key = restore.is_closed.then_some(keys.newest()),

@@ -1,19 +1,17 @@
 //! Keeps a revocation or a suspension that the hearing or a restore holds up, and carries it out before the first lease.
 
-use postern_admin::{Error, ErrorKind, Request};
-use postern_wire::{Approach, Hash, LinkId, Network, PublicKey, RequestId, Service};
+use postern_admin::{Error, ErrorKind, Exchange, Request, Step};
+use postern_wire::{Approach, LinkId, Network, PublicKey, Service};
 
-use super::call::Call;
 use super::{Phase, Session, closed};
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
-use crate::leader::turn::Turn;
+use crate::leader::turn::{Turn, audit};
 use crate::state::{Change, DeferredRequest, State};
 
 const NO_LINK: LinkId = LinkId(u64::MAX);
 /// Anyone can send such a request, and the leader must decode it.
 const DOUBTED_BYTES_MAX: usize = 64 << 10;
-const NOTHING_DONE: &str = "a request that was kept through a hearing was refused, or had nothing left to do";
 
 /// Takes the answers to a request whose caller is gone.
 struct Nowhere;
@@ -121,12 +119,7 @@ impl Replay {
         if !reign.log.is_applied(self.ended) {
             return true;
         }
-        let Some(operator) = turn.state.operators.by_key(first.key) else {
-            return self.end(turn, reign, None);
-        };
-        let role = turn.state.operators.all[operator].role;
-        let lacks_role = Request::decode(&first.frame).is_ok_and(|request| !role.covers(request.role()));
-        if lacks_role || turn.state.revocations.number_of(trace_of(first)).is_some() {
+        if turn.state.has_judged(first) || turn.state.revocations.number_of(first.id).is_some() {
             return self.end(turn, reign, None);
         }
         let session = self.session.get_or_insert_with(|| {
@@ -134,37 +127,33 @@ impl Replay {
             session.frames.push(first.frame.clone());
             session
         });
-        if session.vet(turn, reign).is_some() {
-            let mut unheard = Turn { net: &mut Nowhere, entropy: turn.entropy, ended: Vec::new(), ..*turn };
-            session.work(&mut unheard, reign, NO_LINK, false);
-            turn.due = unheard.due;
-        }
-        if session.so_far.is_proven || turn.state.revocations.number_of(first.id).is_some() {
-            return self.end(turn, reign, None);
-        }
+        // A key that is not valid writes nothing into the audit trail.
+        let Some(operator) = session.vet(turn, reign) else { return self.end(turn, reign, None) };
+        let mut unheard = Turn { net: &mut Nowhere, entropy: turn.entropy, ended: Vec::new(), ..*turn };
+        session.work(&mut unheard, reign, NO_LINK, false);
+        turn.due = unheard.due;
         // Nothing commits until the last request has ended, so none may wait for a commit.
-        if matches!(session.phase, Phase::Parked(_) | Phase::Working(..))
-            && !session.so_far.has_nothing_to_log
-        {
+        let may_yet_log = !session.so_far.is_proven && !session.so_far.has_nothing_to_log;
+        if may_yet_log && matches!(session.phase, Phase::Parked(_) | Phase::Working(..)) {
             return true;
         }
-        tracing::warn!(request = %first.id, "{NOTHING_DONE}");
-        let may_act_later = turn.state.operators.all[operator].revoked.is_none();
-        let call = Call { turn, reign, link: NO_LINK, operator, so_far: &mut session.so_far };
-        let trace = may_act_later.then(|| call.bare_order(trace_of(first), Vec::new(), NOTHING_DONE));
-        self.end(turn, reign, trace.map(Change::Restrict))
+        let refusal = refusal_in(session).map(|error| {
+            tracing::warn!(request = %first.id, %error, "a request that was kept through a hearing is refused");
+            let subject = format!("of {}: {error}", turn.state.operators.name(operator));
+            audit(turn, "authority", "refuse kept request", subject, None)
+        });
+        self.end(turn, reign, refusal)
     }
 
-    fn end(&mut self, turn: &Turn, reign: &mut Reign, trace: Option<Change>) -> bool {
-        let changes = trace.into_iter().chain([Change::EndDeferred]).collect();
+    fn end(&mut self, turn: &Turn, reign: &mut Reign, outcome: Option<Change>) -> bool {
+        let changes = outcome.into_iter().chain([Change::EndDeferred]).collect();
         (self.session, self.ended) = (None, reign.log.propose(turn.now, changes));
         true
     }
 }
 
-/// The id of the empty revocation that stands for a request that did nothing. Relays give it back to a log that is
-/// rolled back to before the request's end, which would otherwise try it on whoever has the names by then.
-/// It is not the request's own id, since a repeat of that must not pass for done.
-fn trace_of(request: &DeferredRequest) -> RequestId {
-    RequestId(Hash::of(&[b"deferred", &request.id.0]).first_half())
+fn refusal_in(session: &Session) -> Option<Error> {
+    let Phase::Proving(_, answer) = &session.phase else { return None };
+    let Ok(Step::Finished(outcome)) = Exchange::default().take(answer) else { return None };
+    outcome.err()
 }

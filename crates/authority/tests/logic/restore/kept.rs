@@ -121,3 +121,36 @@ fn a_revocation_is_kept_while_a_relay_is_amid_its_answer() {
     rig.relays[2].dies_when_recalled = false;
     assert_eq!(revocations_in_first_lease(&mut rig), 1);
 }
+
+#[test]
+fn a_request_is_judged_once_whatever_its_key_becomes() {
+    for earlier in [None, Some((Role::Admin, 2_000)), Some((Role::Issuer, DAY_MS))] {
+        let mut rig = network();
+        let key = match earlier {
+            Some((role, valid_ms)) => add_operator(&mut rig, "kim", role, valid_ms),
+            None => rig.new_key(),
+        };
+        rig.run(seconds(5));
+        let backup = rig.backup();
+        restore(&mut rig, &backup, &[1, 2]);
+        revoke_as(&mut rig, key, vec![device("ben")]);
+        let log = rig.backup();
+        assert_eq!(revocations_in_first_lease(&mut rig), 0, "{earlier:?}");
+        let (name, role, missions) = ("kim".into(), Role::Admin, Vec::new());
+        rig.ask(Request::AddOperator(AddOperator { name, key, role, valid_ms: DAY_MS, missions })).unwrap();
+
+        restore(&mut rig, &log, &[1, 2]);
+        assert_eq!(revocations_in_first_lease(&mut rig), 0, "{earlier:?}");
+    }
+}
+
+#[test]
+fn the_audit_trail_says_why_a_kept_request_was_refused() {
+    let mut rig = network();
+    let (backup, operator) = (rig.backup(), rig.operator);
+    restore(&mut rig, &backup, &[1, 2]);
+    revoke_as(&mut rig, operator, vec![device("nobody")]);
+    assert_eq!(revocations_in_first_lease(&mut rig), 0);
+    let trail = format!("{:?}", rig.ask(Request::Audit(AuditQuery::default())).unwrap());
+    assert!(trail.contains("refuse kept request") && trail.contains("nobody"), "{trail}");
+}
