@@ -96,7 +96,7 @@ def test_a_request_that_was_refused_for_its_role_does_not_act_after_a_rollback(s
     assert net.recv("ben2").texts == ["orders"]
 
 
-@open_bug("restore-63")
+@bug("restore-63")
 def test_a_list_that_is_cut_in_a_name_newer_than_the_backup_revokes_no_other_phone(small, control):
     """Control: the backup has the longer name."""
     net = small
@@ -111,6 +111,8 @@ def test_a_list_that_is_cut_in_a_name_newer_than_the_backup_revokes_no_other_pho
     ask(net, "revoke", "--file", lost)
     end_hearing(net)
     assert states(net)["unit-1"] != "revoked"
+    # The control's list is refused at once.
+    assert states(net)["ben"] == ("active" if control else "revoked")
 
 
 @bug("restore-64")

@@ -40,6 +40,10 @@ pub struct Selection {
     pub since: Option<Time>,
     /// With `since`: also the devices that it invited earlier, and that had not joined by then.
     pub open_invites: bool,
+    /// The name in the last target, if that is the end of a file with no final line break. It may be cut short, so
+    /// the request is refused if it is the start of the name of a device that is not listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub open_end: Option<String>,
 }
 
 /// `line` is given back in errors.

@@ -26,7 +26,7 @@ pub(crate) async fn read(State(shared): State<Arc<Shared>>, Json(pasted): Json<P
         let missions = pasted.missions.lines().map(normal_name).filter(|name| !name.is_empty());
         // What is typed seldom ends in a line break, and the operator sees all of it.
         let list = List { open_end: None, ..read_list(pasted.list.as_bytes()).map_err(bad_list)? };
-        let Settled { mut targets, notes } = client.settle(list)?.map_err(bad_list)?;
+        let Settled { mut targets, notes, .. } = client.settle(list)?.map_err(bad_list)?;
         targets.extend(missions.map(|name| Target::Mission { line: 0, name }));
         Ok(Json(json!({"targets": targets, "notes": notes})))
     })

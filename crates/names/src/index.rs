@@ -51,6 +51,18 @@ impl<T> NameIndex<T> {
         unusual.chain([&*key]).filter_map(|lower| self.by_lowercase.get(lower)).collect()
     }
 
+    /// All whose names' keys begin with this one's. It may give others too.
+    pub fn beginning_with(&self, start: &str) -> impl Iterator<Item = &T> {
+        let start = Box::<str>::from(name_key(start));
+        let (usual, unusual) =
+            (self.by_lowercase.range(start.clone()..), self.unusual.range(start.clone()..));
+        let begins = move |key: &str| key.starts_with(&*start);
+        let also_begins = begins.clone();
+        let unusual = unusual.take_while(move |(key, _)| also_begins(key)).flat_map(|(_, lower)| lower);
+        let usual = usual.take_while(move |(key, _)| begins(key)).map(|(_, value)| value);
+        usual.chain(unusual.filter_map(|lower| self.by_lowercase.get(lower)))
+    }
+
     /// In the order of the names.
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.by_lowercase.values()

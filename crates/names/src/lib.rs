@@ -40,6 +40,12 @@ pub fn is_same_name(one: &str, other: &str) -> bool {
     name_key(one) == name_key(other)
 }
 
+/// Those of one device's names that begin with `cut`. None if it is one of them, since a marriage may lengthen a name.
+pub fn completions<'a>(cut: &str, names: &[&'a str]) -> Vec<&'a str> {
+    let (cut, is_own) = (name_key(cut), names.iter().any(|name| is_same_name(name, cut)));
+    names.iter().copied().filter(|name| !is_own && name_key(name).starts_with(&*cut)).collect()
+}
+
 /// All that release 0.1.0 asked of two names was that they differ in this.
 pub fn lowercase(name: &str) -> Cow<'_, str> {
     let is_plain = name.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase());

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 
 use postern_admin::limits::{FRAME_ROWS_MAX, NAME_BYTES_MAX, SLIPS_MAX};
 use postern_admin::{DeviceInfo, DeviceQuery, Error, KnownNames, Paging, Request, Target};
-use postern_names::{is_same_name, name_key};
+use postern_names::{completions, is_same_name};
 
 use crate::Client;
 use crate::sheet::{List, OpenEnd, PassedOver, Problems};
 
 pub struct Settled {
     pub targets: Vec<Target>,
+    /// For [`postern_admin::Selection::open_end`]. The names that it was checked against here may be an old log's.
+    pub open_end: Option<String>,
     /// A sentence for each title, so that no line is left out unseen.
     pub notes: Vec<String>,
 }
@@ -63,8 +65,9 @@ impl Client {
         let is_listed = |whole: &str| {
             targets.iter().any(|it| matches!(it, Target::Device { name, .. } if is_same_name(name, whole)))
         };
+        let last_name = open_end.as_ref().map(|end| end.name.clone());
         problems.0.extend(self.check_open_end(open_end, is_listed)?.0);
-        Ok(problems.into_result(Settled { targets, notes }))
+        Ok(problems.into_result(Settled { targets, open_end: last_name, notes }))
     }
 
     /// `unit-12` that is cut to `unit-1` names another phone. A device that `is_listed` already would not come again.
@@ -77,10 +80,7 @@ impl Client {
         let Some(OpenEnd { line, name }) = open_end.filter(|it| it.name.len() <= NAME_BYTES_MAX) else {
             return Ok(problems);
         };
-        let (cell, mut whole) = (name_key(&name), None);
-        let is_longer = |other: &String| {
-            name_key(other).strip_prefix(&*cell).is_some_and(|rest| !rest.is_empty()) && !is_listed(other)
-        };
+        let mut whole = None;
         let search = name.split_whitespace().next().map(String::from);
         let request = |paging| {
             Request::ListDevices(DeviceQuery {
@@ -91,15 +91,10 @@ impl Client {
             })
         };
         self.list(Paging::default(), request, |devices: Vec<DeviceInfo>| {
-            let mut names = devices.into_iter().flat_map(|it| {
-                // A marriage may lengthen a device's own name.
-                let is_own = [Some(&it.name), it.listed_as.as_ref()]
-                    .into_iter()
-                    .flatten()
-                    .any(|it| is_same_name(it, &name));
-                [Some(it.name), it.listed_as].into_iter().flatten().filter(move |_| !is_own)
-            });
-            whole = whole.take().or_else(|| names.find(is_longer));
+            let mut longer = devices
+                .iter()
+                .flat_map(|it| completions(&name, &[&it.name, it.listed_as.as_ref().unwrap_or(&it.name)]));
+            whole = whole.take().or_else(|| longer.find(|it| !is_listed(it)).map(String::from));
         })?;
         if let Some(whole) = whole {
             let advice = "if the file is whole, end it with a line break";

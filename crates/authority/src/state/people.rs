@@ -42,6 +42,13 @@ impl People {
         self.find(&self.listed_names, name_key(name).into())
     }
 
+    /// Like [`Self::listed_as`], for the start of what the roster calls them.
+    pub(crate) fn listed_as_beginning_with(&self, start: &str) -> impl Iterator<Item = &Person> {
+        let start = String::from(name_key(start));
+        let from = self.listed_names.range((start.clone(), Arc::default())..);
+        from.take_while(move |(name, _)| name.starts_with(&start)).map(|(_, device)| &self.by_device[device])
+    }
+
     /// A record with no id takes the device's away.
     pub(super) fn set(&mut self, person: &Person) {
         let key = Arc::<str>::from(lowercase(&person.device));

@@ -60,13 +60,15 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
     let mut targets = selectors.edges;
     targets.extend(selectors.devices.into_iter().map(|name| Target::Device { line: 0, name }));
     targets.extend(selectors.missions.into_iter().map(|name| Target::Mission { line: 0, name }));
+    let mut open_end = None;
     if let Some(file) = selectors.file {
-        let listed = list_file::targets(&file, &code_page, context)?;
-        ensure!(!listed.is_empty(), bad_input(format!("{} names no device or edge", file.display())));
-        targets.extend(listed);
+        let listed = list_file::read(&file, &code_page, context)?;
+        ensure!(!listed.targets.is_empty(), bad_input(format!("{} names no device or edge", file.display())));
+        targets.extend(listed.targets);
+        open_end = listed.open_end;
     }
     let since = since.map(|since| since.time(context)).transpose()?;
-    let selection = Selection { targets, issued_by: selectors.issued_by, since, open_invites };
+    let selection = Selection { targets, issued_by: selectors.issued_by, since, open_invites, open_end };
     let reason = caution.consent.reason.clone();
     let restrict =
         Restrict { request: new_request_id(), action, selection, reason, skip_unknown, ..Default::default() };

@@ -135,7 +135,7 @@ pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
     Err(Error::new(ErrorKind::Unavailable, message))
 }
 
-/// A name that is revoked may have a successor, which only an unheard relay knows of.
+/// A name that is revoked may have a successor, and one that is cut short a longer one, which only an unheard relay knows of.
 fn is_by_name(state: &State, restrict: &Restrict) -> bool {
     let (directory, devices) = (&state.directory, state.directory.devices());
     let is_plain = |target: &Target| match target {
@@ -152,9 +152,12 @@ fn is_by_name(state: &State, restrict: &Restrict) -> bool {
         }
         Target::Mission { .. } => false,
     };
-    let Selection { targets, issued_by, .. } = &restrict.selection;
+    let Selection { targets, issued_by, open_end, .. } = &restrict.selection;
     state.revocations.number_of(restrict.request).is_some()
-        || (restrict.action != Action::Resume && issued_by.is_none() && targets.iter().all(is_plain))
+        || (restrict.action != Action::Resume
+            && issued_by.is_none()
+            && open_end.is_none()
+            && targets.iter().all(is_plain))
 }
 
 /// What the log does not have, an unheard relay may.

@@ -1,9 +1,12 @@
 //! Keeps a revocation or a suspension that the hearing or a restore holds up, and carries it out before the first lease.
 
+use std::collections::VecDeque;
+
+use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, Exchange, Request, Step};
 use postern_wire::{Approach, LinkId, Network, PublicKey, Service};
 
-use super::{Phase, Session, closed};
+use super::{Phase, Session, closed, open_end};
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, audit};
@@ -41,8 +44,7 @@ impl Network for Nowhere {
 /// The key's role and validity are checked at the replay, since the log may have lost a change to them.
 pub(super) fn to_keep(state: &State, key: PublicKey, request: &Request) -> Option<DeferredRequest> {
     let id = request.id().filter(|_| request.is_kept_through_hearing())?;
-    // It has no rows, so it is one frame.
-    let frame = request.clone().into_frames().concat().into();
+    let frame = frame_of(request.clone());
     Some(DeferredRequest { id, key, is_strangers: state.operators.by_key(key).is_none(), frame })
 }
 
@@ -107,7 +109,8 @@ impl Doubted {
 /// Takes the deferred requests one by one through a session of their own, with all of a session's checks.
 #[derive(Default)]
 pub(super) struct Replay {
-    session: Option<Session>,
+    /// For what is left to do of the first request.
+    steps: VecDeque<Session>,
     ended: Ticket,
 }
 
@@ -119,37 +122,66 @@ impl Replay {
         if !reign.log.is_applied(self.ended) {
             return true;
         }
-        if turn.state.has_judged(first) || turn.state.revocations.number_of(first.id).is_some() {
-            return self.end(turn, reign, None);
+        if self.steps.is_empty() {
+            if turn.state.has_judged(first) || turn.state.revocations.number_of(first.id).is_some() {
+                return self.end(turn, reign);
+            }
+            self.steps = steps_of(turn.state, first);
         }
-        let session = self.session.get_or_insert_with(|| {
-            let mut session = Session::of(turn.state, first.key);
-            session.frames.push(first.frame.clone());
-            session
-        });
         // A key that is not valid writes nothing into the audit trail.
-        let Some(operator) = session.vet(turn, reign) else { return self.end(turn, reign, None) };
-        let mut unheard = Turn { net: &mut Nowhere, entropy: turn.entropy, ended: Vec::new(), ..*turn };
-        session.work(&mut unheard, reign, NO_LINK, false);
-        turn.due = unheard.due;
-        // Nothing commits until the last request has ended, so none may wait for a commit.
-        let may_yet_log = !session.so_far.is_proven && !session.so_far.has_nothing_to_log;
-        if may_yet_log && matches!(session.phase, Phase::Parked(_) | Phase::Working(..)) {
-            return true;
+        if let Some(session) = self.steps.front_mut()
+            && let Some(operator) = session.vet(turn, reign)
+        {
+            let mut unheard = Turn { net: &mut Nowhere, entropy: turn.entropy, ended: Vec::new(), ..*turn };
+            session.work(&mut unheard, reign, NO_LINK, false);
+            turn.due = unheard.due;
+            // Nothing commits until the last request has ended, so none may wait for a commit.
+            let may_yet_log = !session.so_far.is_proven && !session.so_far.has_nothing_to_log;
+            if may_yet_log && matches!(session.phase, Phase::Parked(_) | Phase::Working(..)) {
+                return true;
+            }
+            if let Some(error) = refusal_in(session) {
+                tracing::warn!(request = %first.id, %error, "a request that was kept through a hearing is refused");
+                let subject = format!("of {}: {error}", turn.state.operators.name(operator));
+                reign
+                    .log
+                    .propose(turn.now, vec![audit(turn, "authority", "refuse kept request", subject, None)]);
+            }
+            self.steps.pop_front();
+            if !self.steps.is_empty() {
+                // The next step must see what this one has logged.
+                self.ended = reign.log.propose(turn.now, Vec::new());
+                return true;
+            }
         }
-        let refusal = refusal_in(session).map(|error| {
-            tracing::warn!(request = %first.id, %error, "a request that was kept through a hearing is refused");
-            let subject = format!("of {}: {error}", turn.state.operators.name(operator));
-            audit(turn, "authority", "refuse kept request", subject, None)
-        });
-        self.end(turn, reign, refusal)
+        self.end(turn, reign)
     }
 
-    fn end(&mut self, turn: &Turn, reign: &mut Reign, outcome: Option<Change>) -> bool {
-        let changes = outcome.into_iter().chain([Change::EndDeferred]).collect();
-        (self.session, self.ended) = (None, reign.log.propose(turn.now, changes));
+    fn end(&mut self, turn: &Turn, reign: &mut Reign) -> bool {
+        self.steps.clear();
+        self.ended = reign.log.propose(turn.now, vec![Change::EndDeferred]);
         true
     }
+}
+
+/// The request itself always has its turn, so that the audit trail says why it was not done as asked.
+fn steps_of(state: &State, kept: &DeferredRequest) -> VecDeque<Session> {
+    let substitutes = match Request::decode(&kept.frame) {
+        Ok(Request::Restrict(restrict)) => open_end::substitutes(state, &restrict),
+        _ => Vec::new(),
+    };
+    let frames = substitutes.into_iter().map(|it| frame_of(Request::Restrict(it)));
+    let session = |frame| {
+        let mut session = Session::of(state, kept.key);
+        session.frames.push(frame);
+        session
+    };
+    frames.chain([kept.frame.clone()]).map(session).collect()
+}
+
+/// A request that can be kept has no rows, so it is one frame.
+fn frame_of(request: Request) -> Bytes {
+    request.into_frames().concat().into()
 }
 
 fn refusal_in(session: &Session) -> Option<Error> {

@@ -27,6 +27,7 @@ mod missions;
 mod movers;
 mod names;
 mod newcomers;
+mod open_end;
 mod operators;
 mod overtaken;
 mod pages;

@@ -16,7 +16,7 @@ use super::selection::{
     Selected, Subject, cause_of_operator, check_as_shown, check_none_revoked, check_subject_count,
 };
 use super::undo::Undoing;
-use super::{check, rearrange, rules};
+use super::{check, open_end, rearrange, rules};
 use crate::state::{Change, GrantIndex, State, measure};
 
 /// Counting more could hold the preview of a revocation up for over a second.
@@ -45,6 +45,7 @@ pub(super) fn subject(summary: &Restricted) -> String {
 
 pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
     check::reason(&restrict.reason)?;
+    open_end::check_whole(call.state(), &restrict)?;
     let selection = &restrict.selection;
     let by_mission = selection.targets.iter().any(|target| matches!(target, Target::Mission { .. }));
     if selection.since.is_some() && selection.issued_by.is_none() {

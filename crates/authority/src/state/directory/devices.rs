@@ -58,6 +58,10 @@ impl Devices {
         self.names.get(name).copied()
     }
 
+    pub(crate) fn beginning_with(&self, start: &str) -> impl Iterator<Item = DeviceIndex> {
+        self.names.beginning_with(start).copied()
+    }
+
     /// For a name from a record, whose twin is another device.
     pub(super) fn by_spelling(&self, name: &str) -> Option<DeviceIndex> {
         self.names.spelled(name).copied()

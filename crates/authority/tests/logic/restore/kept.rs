@@ -154,3 +154,29 @@ fn the_audit_trail_says_why_a_kept_request_was_refused() {
     let trail = format!("{:?}", rig.ask(Request::Audit(AuditQuery::default())).unwrap());
     assert!(trail.contains("refuse kept request") && trail.contains("nobody"), "{trail}");
 }
+
+#[test]
+fn a_last_name_that_may_be_cut_short_is_only_suspended() {
+    use DeviceState::{Invited, Revoked, Suspended};
+    // With one relay silent, a closed log revokes plain names at once.
+    for silent in [&[1, 2][..], &[2]] {
+        for (newer, expected) in [("UNIT-12", [Revoked, Suspended]), ("unit-2", [Revoked, Revoked])] {
+            let mut rig = network();
+            rig.add_devices("m", &["unit-1"]);
+            let backup = rig.backup();
+            rig.add_devices("m", &[newer]);
+            restore(&mut rig, &backup, silent);
+            let mut restrict = rig.restriction(Action::Revoke, vec![device("ben"), device("unit-1")]);
+            restrict.selection.open_end = Some("unit-1".into());
+            rig.send(rig.operator, Request::Restrict(restrict.clone()));
+            rig.run(seconds(1));
+            assert_eq!(revocations_in_first_lease(&mut rig), if expected[1] == Revoked { 1 } else { 2 });
+            assert_eq!(["ben", "unit-1"].map(|name| rig.show(name).device.state), expected);
+            assert_eq!(rig.show(newer).device.state, Invited);
+            match rig.ask(Request::Restrict(restrict)) {
+                Ok(_) => assert_eq!(expected[1], Revoked),
+                Err(error) => assert!(error.message.contains("has at most been suspended"), "{error}"),
+            }
+        }
+    }
+}
