@@ -58,7 +58,7 @@ def test_issued_by_is_kept_under_a_key_that_is_newer_than_the_backup(small, cont
     assert not net.recv("rogue").texts
 
 
-@open_bug("restore-61")
+@bug("restore-61")
 def test_a_stolen_keys_request_does_not_overtake_the_keys_revocation(small, control):
     """Control: the key asks for nothing."""
     net = small

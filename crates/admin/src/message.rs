@@ -235,7 +235,11 @@ impl Request {
 
     /// Whether a leader that still waits for relays logs it, and carries it out before the first delivery.
     pub fn is_kept_through_hearing(&self) -> bool {
-        matches!(self, Self::Restrict(restrict) if !restrict.preview && restrict.action != Action::Resume)
+        match self {
+            Self::Restrict(restrict) => !restrict.preview && restrict.action != Action::Resume,
+            Self::RevokeOperator { .. } => true,
+            _ => false,
+        }
     }
 
     /// The id by which a repeat of it is known.

@@ -17,6 +17,8 @@ pub(crate) struct DeferredRequest {
     pub key: PublicKey,
     /// The log did not know the key, though it may only have lost it.
     pub is_strangers: bool,
+    /// The name of the operator whose key it revokes, if that is what it does.
+    pub revoked_operator: Option<String>,
     /// As the operator's API has it.
     pub frame: Bytes,
 }
@@ -28,6 +30,10 @@ pub(crate) struct Deferred(Vec<DeferredRequest>);
 impl Deferred {
     pub(crate) fn first(&self) -> Option<&DeferredRequest> {
         self.0.first()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &DeferredRequest> {
+        self.0.iter()
     }
 
     pub(crate) fn has(&self, request: &DeferredRequest) -> bool {

@@ -1,16 +1,16 @@
 //! Keeps a revocation or a suspension that the hearing or a restore holds up, and carries it out before the first lease.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use postern_admin::{Error, ErrorKind, Exchange, Request, Step};
-use postern_wire::{Approach, LinkId, Network, PublicKey, Service};
+use postern_admin::{Error, ErrorKind, Exchange, Request, Role, Step};
+use postern_wire::{Approach, Hash, LinkId, Network, PublicKey, RequestId, Service};
 
-use super::{Phase, Session, closed, open_end};
+use super::{Phase, Session, authorize, closed, open_end};
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, audit};
-use crate::state::{Change, DeferredRequest, State};
+use crate::state::{Change, DeferredRequest, OperatorIndex, ROOT_OPERATOR, State};
 
 const NO_LINK: LinkId = LinkId(u64::MAX);
 /// Anyone can send such a request, and the leader must decode it.
@@ -42,24 +42,56 @@ impl Network for Nowhere {
 }
 
 /// The key's role and validity are checked at the replay, since the log may have lost a change to them.
-pub(super) fn to_keep(state: &State, key: PublicKey, request: &Request) -> Option<DeferredRequest> {
-    let id = request.id().filter(|_| request.is_kept_through_hearing())?;
-    let frame = frame_of(request.clone());
-    Some(DeferredRequest { id, key, is_strangers: state.operators.by_key(key).is_none(), frame })
+pub(super) fn to_keep(
+    state: &State,
+    reign: &Reign,
+    key: PublicKey,
+    request: &Request,
+) -> Option<DeferredRequest> {
+    let frame = request.is_kept_through_hearing().then(|| frame_of(request.clone()))?;
+    // The revocation of a key has no id. The same words under a later leader may mean the name's next key.
+    let id = request
+        .id()
+        .unwrap_or_else(|| RequestId(Hash::of(&[&reign.term().to_be_bytes(), &frame]).first_half()));
+    let revoked_operator =
+        if let Request::RevokeOperator { name, .. } = request { Some(name.clone()) } else { None };
+    Some(DeferredRequest {
+        id,
+        key,
+        is_strangers: state.operators.by_key(key).is_none(),
+        revoked_operator,
+        frame,
+    })
 }
 
 /// Logs the session's parked request, once, if it must outlast its link. It also stays parked.
 pub(super) fn defer(session: &mut Session, turn: &mut Turn, reign: &mut Reign) {
-    if let Phase::Parked(request) = &session.phase
-        && closed::is_held_up(turn, reign)
-        && session.deferred != request.id()
-        && let Some(request) = to_keep(turn.state, session.key, request)
+    let Phase::Parked(request) = &session.phase else { return session.has_offered = false };
+    if closed::is_held_up(turn, reign)
+        && !std::mem::replace(&mut session.has_offered, true)
+        && let Some(request) = to_keep(turn.state, reign, session.key, request)
+        && turn.state.deferred.would_take(&request)
     {
-        session.deferred = Some(request.id);
-        if turn.state.deferred.would_take(&request) {
-            reign.log.propose(turn.now, vec![Change::Defer(request)]);
+        reign.log.propose(turn.now, vec![Change::Defer(request)]);
+    }
+}
+
+/// The keys that kept requests are going to revoke. A closed log serves some requests at once, and theirs must not
+/// overtake that. Until the log is informed, it cannot tell whose word counts, and serves next to nothing.
+pub(super) fn keys_to_be_revoked(turn: &Turn, reign: &Reign) -> BTreeSet<OperatorIndex> {
+    let (operators, mut revoked) = (&turn.state.operators, BTreeSet::new());
+    for kept in turn.state.deferred.iter().filter(|_| reign.opening().is_informed()) {
+        if let Some(name) = &kept.revoked_operator
+            && let Some(asker) = operators.by_key(kept.key)
+            && !revoked.contains(&asker)
+            && operators.missions(asker).is_empty()
+            && authorize(turn, reign, asker, Role::Admin).is_ok()
+            && !turn.state.has_judged(kept)
+        {
+            revoked.extend(operators.named(name).into_iter().filter(|it| *it != ROOT_OPERATOR));
         }
     }
+    revoked
 }
 
 /// Logs a request that a closed log has had to turn away, and says so.
@@ -94,7 +126,7 @@ impl Doubted {
         if frame.len() > DOUBTED_BYTES_MAX {
             return None;
         }
-        let request = to_keep(turn.state, key, &Request::decode(frame).ok()?)?;
+        let request = to_keep(turn.state, reign, key, &Request::decode(frame).ok()?)?;
         if turn.state.deferred.has(&request) {
             return Some(Ticket::default());
         }

@@ -64,7 +64,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
-use postern_wire::{LinkId, PublicKey, RequestId, Service};
+use postern_wire::{LinkId, PublicKey, Service};
 
 use super::lanes::{Lane, Place};
 use super::proposer::Ticket;
@@ -96,8 +96,8 @@ struct Session {
     for_node: Option<NodeRequest>,
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
-    /// The last request that was offered for deferral.
-    deferred: Option<RequestId>,
+    /// Whether the parked request has been offered for deferral.
+    has_offered: bool,
     /// The request under way, if it is to be kept should a closed log turn it away.
     keepable: Option<DeferredRequest>,
 }
@@ -166,6 +166,7 @@ impl Sessions {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
         let (mut wanted_proof, is_replaying) = (None, self.replay.poll(turn, reign));
+        let to_be_revoked = deferral::keys_to_be_revoked(turn, reign);
         for (&link, session) in &mut self.sessions {
             if reign.log.is_stalled(turn.now) {
                 guide::point_to_leader(turn.net, link, Service::Admin, None);
@@ -173,7 +174,8 @@ impl Sessions {
                 continue;
             }
             session.vet(turn, reign);
-            session.work(turn, reign, link, is_replaying);
+            let is_to_be_revoked = session.operator.is_some_and(|it| to_be_revoked.contains(&it));
+            session.work(turn, reign, link, is_replaying || is_to_be_revoked);
             deferral::defer(session, turn, reign);
             if !matches!(session.phase, Phase::Working(..)) && session.so_far.lane.take().is_some() {
                 turn.wake_at(turn.now);
@@ -201,7 +203,7 @@ impl Session {
             so_far: SoFar::nothing(Role::Admin),
             for_node: None,
             rows: Ok(RowsAhead::default()),
-            deferred: None,
+            has_offered: false,
             keepable: None,
         }
     }
@@ -291,7 +293,8 @@ impl Session {
             !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
         self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
         let is_restoring = turn.state.restore.is_closed && !reign.lacks_only_time(turn);
-        self.keepable = is_restoring.then(|| deferral::to_keep(turn.state, self.key, &request)).flatten();
+        self.keepable =
+            is_restoring.then(|| deferral::to_keep(turn.state, reign, self.key, &request)).flatten();
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));

@@ -180,3 +180,28 @@ fn a_last_name_that_may_be_cut_short_is_only_suspended() {
         }
     }
 }
+
+#[test]
+fn nothing_that_a_key_asks_overtakes_its_kept_revocation() {
+    for is_asked_once_informed in [false, true] {
+        let mut rig = network();
+        let kim = add_operator(&mut rig, "kim", Role::Admin, DAY_MS);
+        let backup = rig.backup();
+        rig.add_devices("m", &["late"]);
+        restore(&mut rig, &backup, &[1, 2]);
+        let revoke = |name: &str| Request::RevokeOperator { name: name.into(), reason: String::new() };
+        rig.send(rig.operator, revoke("kim"));
+        rig.run(seconds(1));
+        // The caller's link ends.
+        rig.elect();
+        silence(&mut rig, if is_asked_once_informed { &[2] } else { &[1, 2] });
+        rig.run(seconds(8));
+        revoke_as(&mut rig, kim, vec![device("ben")]);
+        rig.send(kim, revoke("first"));
+        rig.run(seconds(1));
+        assert_eq!(revocations_in_first_lease(&mut rig), 1);
+        assert_eq!(rig.show("ben").device.state, DeviceState::Invited);
+        let link = rig.send(kim, Request::WhoAmI);
+        assert!(matches!(rig.answer(link, seconds(2)), Some(Step::Finished(Err(_)))));
+    }
+}
