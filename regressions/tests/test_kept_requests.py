@@ -42,7 +42,7 @@ def end_hearing(net, relays_up=1):
     net.settle()
 
 
-@open_bug("restore-60")
+@bug("restore-60")
 @pytest.mark.parametrize("verb", ["revoke", "suspend"])
 def test_issued_by_is_kept_under_a_key_that_is_newer_than_the_backup(small, control, verb):
     """Control: the backup has the key."""

@@ -1,5 +1,9 @@
 use serde::{Deserialize, Serialize};
 
+/// What a leader that cannot yet tell whether a key is valid advises, if it has kept nothing of that key's request.
+/// Such a leader says nothing else of itself, so clients know by these words that it keeps revocations.
+pub const ADVICE_IN_DOUBT: &str = "cut a phone off with `revoke --yes`";
+
 /// Why a request changed nothing. Messages may quote users' text, so escape them before showing them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]

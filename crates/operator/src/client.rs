@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind::TimedOut};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use postern_admin::{Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step};
+use postern_admin::{
+    ADVICE_IN_DOUBT, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step,
+};
 use postern_wire::{PublicKey, Service, SigningKey};
 
 use crate::{Answer, Budget, Contact, Profile, release};
@@ -72,10 +74,10 @@ struct Call<'a> {
     takes_lone_word: bool,
     /// What a leader has said of a key that it does not know yet.
     doubt: Option<Error>,
-    /// That leader, if the last search ended with most nodes confirming it.
+    /// That leader, if it keeps requests and the last search ended with most nodes confirming it.
     doubter: Option<Contact>,
-    /// Whether such a leader may keep the request, and what it has said to that.
-    may_be_kept: bool,
+    /// The frames of a request that such a leader may keep, and what it has said to that.
+    offer: Option<Vec<Vec<u8>>>,
     answer_in_doubt: Option<Error>,
     /// How far the present attempt has come.
     stage: Option<Stage>,
@@ -181,12 +183,24 @@ impl Client {
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
+        let offer = request.is_kept_through_hearing().then(|| request.clone().into_frames());
         if let Some(needed) = release::needed_for(&request).filter(|needed| self.release < *needed) {
-            self.release = release::of_leader(&self.status()?);
+            // A leader that doubts the key gives no status, but may keep the request.
+            let (status, _) = self.send(Request::Status, offer.clone(), &mut |_, _| {}, &mut drop)?;
+            self.release = release::of_leader(&expected(status)?);
             release::check(self.release, needed)?;
         }
+        self.send(request, offer, progress, part)
+    }
+
+    fn send(
+        &mut self,
+        request: Request,
+        offer: Option<Vec<Vec<u8>>>,
+        progress: &mut dyn FnMut(u64, u64),
+        part: &mut dyn FnMut(Response),
+    ) -> Result<(Response, Vec<u8>), Error> {
         let takes_lone_word = request == Request::Node(NodeRequest::List);
-        let may_be_kept = request.is_kept_through_hearing();
         let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames());
         let (began, left) = (Instant::now(), self.budget.as_ref().map(Budget::left));
         let deadline = began + left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
@@ -202,7 +216,7 @@ impl Client {
             takes_lone_word,
             doubt: None,
             doubter: None,
-            may_be_kept,
+            offer,
             answer_in_doubt: None,
             stage: None,
             given_up_at: None,
@@ -261,10 +275,9 @@ impl Client {
 
     /// Such a leader ends a link after one request, so this takes another. The request is repeated all the same.
     fn offer_to_doubter(&self, call: &mut Call) {
-        let Some(contact) = call.doubter.take().filter(|_| call.may_be_kept) else { return };
+        let Some((contact, frames)) = call.doubter.take().zip(call.offer.as_ref()) else { return };
         let patience = call.deadline.saturating_duration_since(Instant::now()).max(REQUEST_TIME_LEAST);
-        if let Ok((_, Step::Finished(Err(error)))) =
-            ask_once(&contact, &self.profile.key(), &call.frames, patience)
+        if let Ok((_, Step::Finished(Err(error)))) = ask_once(&contact, &self.profile.key(), frames, patience)
             && error.kind == ErrorKind::Unavailable
         {
             call.answer_in_doubt = Some(error);
@@ -371,8 +384,9 @@ impl Client {
                     Some(contact.key)
                 }
                 Probed::Doubts(doubt) => {
+                    // An earlier release keeps nothing, and might misread the request if its doubt has ended.
+                    doubters.extend(doubt.message.contains(ADVICE_IN_DOUBT).then(|| contact.clone()));
                     call.doubt = Some(doubt);
-                    doubters.push(contact.clone());
                     Some(contact.key)
                 }
                 Probed::Follows(Some(leader)) if self.profile.replaced.contains(&leader.key) => {

@@ -1,8 +1,8 @@
 //! What operators can do while a restored log is closed, and what they are told.
 
 use postern_admin::{
-    Action, DeviceQuery, Error, ErrorKind, NodeRequest, Request, Response, Restrict, Resumption, Role,
-    Selection, Target,
+    ADVICE_IN_DOUBT, Action, DeviceQuery, Error, ErrorKind, NodeRequest, Request, Response, Restrict,
+    Resumption, Role, Selection, Target,
 };
 
 use super::call::{Call, Outcome, done};
@@ -18,8 +18,7 @@ const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `poste
     deliveries at once, so first cut off any phone that must not collect";
 pub(super) const KEPT: &str =
     "the request is kept, and is tried before the first delivery; repeat it afterwards to see the outcome";
-const NOT_KEPT: &str = "NOTHING of this is logged, and deliveries may start once they are, so cut a phone off with \
-    `revoke --yes`, or else with an older key";
+const NOT_KEPT: &str = "NOTHING of this is logged, and deliveries may start once they are";
 const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
 
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
@@ -176,7 +175,11 @@ pub(super) fn may_have_forgotten(state: &State, reign: &Reign, caller: Option<Op
 
 /// For such a caller.
 pub(super) fn qualify_refusal(error: &Error, is_kept: bool) -> Error {
-    let fate = if is_kept { KEPT } else { NOT_KEPT };
+    let fate = if is_kept {
+        KEPT.to_owned()
+    } else {
+        format!("{NOT_KEPT}, so {ADVICE_IN_DOUBT}, or else with an older key")
+    };
     let message = format!(
         "{}, unless the relays know better, who are yet to be heard; {fate}; {ROOT_HINT}",
         error.message
