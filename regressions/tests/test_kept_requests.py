@@ -8,7 +8,6 @@ from harness.command import CURRENT, need
 from harness.deployment import ZONES
 
 bug = pytest.mark.bug
-open_bug = pytest.mark.open_bug
 
 RELAYS = [f"{zone}-0" for zone in ZONES]
 PENDING = 3
@@ -129,7 +128,7 @@ def test_an_expired_key_leaves_no_revocation(small, control):
     assert net.status()["revocation"] == 0
 
 
-@open_bug("restore-65")
+@bug("restore-65")
 @pytest.mark.parametrize("is_backup_new", [False, True], ids=["same-backup", "later-backup"])
 def test_a_kept_request_outlives_a_second_restore(small, control, is_backup_new):
     """Control: there is no second restore."""
@@ -146,3 +145,39 @@ def test_a_kept_request_outlives_a_second_restore(small, control, is_backup_new)
     time.sleep(6)
     end_hearing(net, relays_up=2)
     assert not net.recv("ben").texts
+
+
+@bug("restore-65")
+@pytest.mark.parametrize("zone", ZONES)
+def test_a_kept_request_outlives_a_second_restore_though_one_node_lacks_it(small, control, zone):
+    """Control: there is no second restore."""
+    net, backup = small, small.backup()
+    net.send("ana", "ben", "last night's orders")
+    begin_hearing(net, backup)
+    net.nodes.kill(f"authority-{zone}")
+    time.sleep(10)
+    need(ask(net, "revoke", "--device", "ben").code == PENDING, "it is not pending")
+    net.nodes.kill(*net.nodes.authorities)
+    if not control:
+        net.load_backup(backup)
+    net.nodes.start(*net.nodes.authorities)
+    end_hearing(net)
+    assert not net.recv("ben").texts
+
+
+@bug("restore-65")
+def test_a_backup_does_not_turn_a_kept_request_against_the_new_phone(small, control):
+    """Control: there is no restore."""
+    net = small
+    begin_hearing(net, net.backup("first"), relays_up=2)
+    need("is kept" in repr(ask(net, "revoke", "--device", "ben", "cy")), "it is not kept")
+    backup = net.backup("second")
+    end_hearing(net, relays_up=2)
+    net.add("cy")
+    net.replace_phone("ben", "ben2")
+    net.send("ana", "ben", "orders")
+    if not control:
+        net.restore(backup)
+    time.sleep(5)
+    net.settle()
+    assert net.recv("ben2").texts == ["orders"]

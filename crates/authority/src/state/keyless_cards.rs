@@ -154,6 +154,12 @@ impl State {
         }
     }
 
+    pub(crate) fn defer_unless_judged(&mut self, request: &DeferredRequest) {
+        if !self.has_judged(request) {
+            self.deferred.add(request);
+        }
+    }
+
     pub(crate) fn has_judged(&self, request: &DeferredRequest) -> bool {
         self.directory.keyless_card(judgement_card_id(request)).is_some()
     }
