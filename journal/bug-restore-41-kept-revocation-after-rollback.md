@@ -12,3 +12,5 @@ Sparing phones by their date would need a time, which the hearing does not have.
 **Tests.** `a_rollback_does_not_turn_a_kept_request_against_a_later_phone`, and the scene `test_a_rollback_does_not_turn_a_kept_revocation_against_the_new_phone`. Both failed before.
 
 **Cost.** A number in the list of revocations for each such request, unless its key is revoked.
+
+**Afterwards.** The fix of [restore-62](bug-restore-62-a-refused-request-acts-after-a-rollback.md) put a card in the place of the empty revocation.
