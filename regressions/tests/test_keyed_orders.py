@@ -7,11 +7,11 @@ import time
 
 import pytest
 
-from harness.command import need, wait_for
+from harness.command import need, utc, wait_for
 from harness.library import HOUR, accepted, load, seconds
 from harness.machines import Machines, let_hours_pass
 
-bug = pytest.mark.bug
+bug, heavy = pytest.mark.bug, pytest.mark.heavy
 
 # A primary's budget lets only the first order through.
 TWO_ORDERS = """
@@ -103,3 +103,41 @@ def test_a_standby_takes_no_repeat_for_new_while_its_note_is_out_of_reach(net, c
     assert wait_for(lambda: standby.deliveries(repeat.id)[0].state.name != "QUEUED", 60)
     assert standby.deliveries(repeat.id)[0].state.name != "ACCEPTED"
     assert not net.recv("ana").texts
+
+
+@bug("truth-101")
+@heavy
+def test_orders_are_signed_in_turn_after_six_quiet_minutes(net, control):
+    """Each server's last reading of the time is that old. Control: it is new."""
+    net.team("hq", "ana")
+    net.add("base", "post")
+    net.op("mission", "set", "dam", "--talk", "all")
+    net.op("mission", "join", "dam", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    base, post = load(net, "base"), load(net, "post")
+    base.set_failover(True)
+    base.follow()
+    post.follow()
+    time.sleep(3 if control else 360)
+    until = ("--valid-until", utc(time.time() + 3600))
+
+    def came():
+        got = net.recv("ana")
+        return [
+            (text, it.get("mission"), bool(it.get("late"))) for text, it in zip(got.texts, got.bundles, strict=True)
+        ]
+
+    net.order("hq", "ridge", "advance", "--idempotency-key", "17", *until)
+    net.send("hq", "ana", "not you: stay", "--idempotency-key", "18", *until)
+    by_command = came()
+    net.order("base", "ridge", "advance", "--idempotency-key", "17", *until)
+    accepted(base, base.send_to_mission_until("ridge", b"withdraw", base.time() + 3_600_000, "18"))
+    by_library = came()
+    net.op("mission", "join", "dam", "post")
+    time.sleep(2)
+    accepted(post, post.send_to_mission("dam", b"open the gates", HOUR))
+    assert (by_command, by_library, came()) == (
+        [("advance", "ridge", False), ("not you: stay", None, False)],
+        [("advance", "ridge", False), ("withdraw", "ridge", False)],
+        [("open the gates", "dam", False)],
+    )

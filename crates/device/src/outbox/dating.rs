@@ -5,20 +5,43 @@ use std::time::Duration;
 use postern_wire::{BundleId, Time, TimeBounds};
 
 use super::bundles::sent_bundle;
+use super::orders::mission_of;
 use crate::Result;
 use crate::records::{self, SentBundle};
 use crate::transaction::Transaction;
 
 /// A signed time that is no further behind is not worth a record.
-const LAG_MAX: Duration = Duration::from_secs(10);
+const LAG_MAX: Duration = Duration::from_secs(1);
 
 /// `queued_after` allows for the worst drift, so it falls behind by 1% of the time offline. A report holds for
 /// any signed time, provided that no later copy of the bundle has a later one.
-pub(super) fn note_counted_time(tx: &mut Transaction, sent: &SentBundle, counted: Time) -> Result<()> {
-    if counted - sent.queued_after <= LAG_MAX {
+fn note_counted_time(tx: &mut Transaction, sent: &SentBundle, counted: Time) -> Result<()> {
+    let bundle = sent.summary().id;
+    // An order that is signed before its sender's joining loses its mission.
+    let lag_max = if mission_of(tx, bundle)?.is_some() { Duration::ZERO } else { LAG_MAX };
+    if counted - sent.queued_after <= lag_max {
         return Ok(());
     }
-    tx.records.put(&records::counted_times().id(&sent.summary().id.0), &counted)
+    tx.records.put(&records::counted_times().id(&bundle.0), &counted)
+}
+
+/// For a bundle that is queued now, by a clock that can date it.
+///
+/// A recipient takes a keyed bundle that is signed before an earlier one for a standby's repeat, and marks it late.
+/// Each process has its own reading of the time, so with failover on the store keeps them from going back.
+pub(super) fn fix_signed_time(tx: &mut Transaction, sent: &SentBundle) -> Result<()> {
+    note_counted_time(tx, sent, tx.clock.counted(tx.now))?;
+    if !tx.settings.failover {
+        return Ok(());
+    }
+    let signed = signed_time(tx, sent)?.early;
+    match tx.records.find(&records::last_signed_time())? {
+        // One that has not come yet is from before the network's time was set back.
+        Some(last) if signed < last && last <= sent.queued_by => {
+            tx.records.put(&records::counted_times().id(&sent.summary().id.0), &last)
+        }
+        _ => tx.records.put(&records::last_signed_time(), &signed),
+    }
 }
 
 /// For the header's `queued_after`.

@@ -4,7 +4,7 @@ use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::{Hash, MissionTag};
 
 use super::Outbox;
-use super::dating::note_counted_time;
+use super::dating::fix_signed_time;
 use super::names::recipients;
 use super::repeats::repeat;
 use crate::directory::Directory;
@@ -65,16 +65,16 @@ impl Outbox {
             tx.records.put(&records::idempotency().id(&hash.0), &bundle)?;
             tx.records.put(&records::intents().id(&bundle.0), &outgoing.intent())?;
         }
+        if let Some(mission) = mission {
+            self.begin_order(tx, sent.summary(), mission)?;
+        }
         if tx.clock.can_date() {
-            note_counted_time(tx, &sent, tx.clock.counted(tx.now))?;
+            fix_signed_time(tx, &sent)?;
         } else {
             let undated = (tx.clock.moment(tx.now), outgoing.valid_for);
             tx.records.put(&records::undated().id(&bundle.0), &undated)?;
         }
         self.begin_attempt(tx, &sent)?;
-        if let Some(mission) = mission {
-            self.begin_order(tx, sent.summary(), mission)?;
-        }
         for (index, name) in (0..).zip(names) {
             let copy = CopyId { bundle, index };
             tx.records.put(&copy.key(), &Addressee { name: name.into(), state: State::Queued })?;

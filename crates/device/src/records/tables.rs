@@ -127,6 +127,8 @@ tables! {
     after_replacement = b"*": ();
     /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
     counted_times = b"q": Time;
+    /// With failover: the time of queueing that the newest bundle's headers sign.
+    last_signed_time = b"}": Time;
     /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up
     /// can have sent them at a position of its own, of which no receipt tells this one.
     inherited = b"l": ();

@@ -278,3 +278,17 @@ fn an_order_that_a_backup_held_without_a_position_has_its_notice_in_its_place_af
     ]);
     assert_eq!(bob.story(), ["1 not_member", "next", "0 branched"]);
 }
+
+/// A recipient shows no mission on an order that is signed before its sender joined.
+#[test]
+fn an_order_is_not_signed_early_for_the_age_of_a_reading() {
+    for age in [60_000, 360_000] {
+        let (authority, mut alice, _, _) = members();
+        alice.wait(millis(age));
+        let sent_at = alice.time();
+        order(&mut alice, b"order");
+        let Down::Parcel(parcel) = &alice.post(&authority)[0] else { panic!("not a parcel") };
+        let signed = postern_wire::Header::parse(&parcel.envelope).unwrap().queued_after;
+        assert!(signed.0.abs_diff(sent_at.0) < 100, "{signed:?} is not {sent_at:?}");
+    }
+}
