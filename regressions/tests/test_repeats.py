@@ -136,18 +136,33 @@ def test_a_standbys_cancellation_covers_a_member_who_is_away(net, control, joine
     assert net.recv("ben").texts == ["hold on"]
 
 
-@open_bug("truth-72")
-def test_a_busy_servers_standby_does_not_revive_what_was_withheld(net, control):
+def repeat_a_withheld_order(net, before, after):
+    """Among that many other keyed bundles. Returns whether it came."""
     net.pair("hq", "ana")
     key = make_standby(net)
-    hq = load(net, "hq")
-    hq.sync(seconds(20))
-    for number in range(3_000 if control else 4_000):
-        hq.send_until(["ana"], b"stand by", hq.time() + 3_600_000, f"routine-{number}")
-    hq.sync(seconds(120))
-    hq.close()
+
+    def stand_by(numbers):
+        hq = load(net, "hq")
+        hq.sync(seconds(20))
+        for number in numbers:
+            hq.send_until(["ana"], b"stand by", hq.time() + 3_600_000, f"routine-{number}")
+        hq.sync(seconds(120))
+        hq.close()
+
+    stand_by(range(before))
     net.send("hq", "ana", "blow the bridge", *key("17"))
+    stand_by(range(before, before + after))
     net.op("revoke", "--edge", "hq:ana", "--yes")
     regrant(net)
     net.send(take_over(net, False), "ana", "blow the bridge", *key("17"), must=False)
-    assert not net.recv("ana").texts
+    return bool(net.recv("ana").texts)
+
+
+@bug("truth-72")
+def test_a_busy_servers_standby_does_not_revive_what_was_withheld(net, control):
+    assert not repeat_a_withheld_order(net, 3_000 if control else 4_000, 0)
+
+
+@open_bug("truth-102")
+def test_a_busy_servers_standby_does_not_revive_what_was_withheld_long_ago(net, control):
+    assert not repeat_a_withheld_order(net, 4_000, 3_000 if control else 4_500)

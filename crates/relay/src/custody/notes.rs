@@ -7,6 +7,7 @@ use std::time::Duration;
 use postern_store::{Location, Room, Store};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, Message, Partition, Time, WireError, pb};
 
+use super::attempts::Attempts;
 use super::record;
 use crate::work::counted;
 
@@ -57,10 +58,8 @@ struct Mailbox {
     notes: BTreeMap<Subject, Note>,
     /// How many of them are on [`NO_GRANT`].
     give_ups: usize,
-    /// And on [`ATTEMPTS`].
-    attempts: usize,
-    /// None of those lasts longer.
-    attempts_until: Time,
+    /// Those on [`ATTEMPTS`].
+    attempts: Attempts,
 }
 
 #[derive(Default)]
@@ -166,8 +165,7 @@ impl Notes {
             partition: new.partition,
             notes: BTreeMap::new(),
             give_ups: 0,
-            attempts: 0,
-            attempts_until: Time(0),
+            attempts: Attempts::default(),
         };
         let note = Note {
             until: Time(new.until),
@@ -181,9 +179,11 @@ impl Notes {
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
         let old = mailbox.notes.insert(subject, note);
         mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
-        mailbox.attempts += usize::from(old.is_none() && subject.is_attempt());
-        if subject.is_attempt() {
-            mailbox.attempts_until = mailbox.attempts_until.max(Time(new.until));
+        if let Subject::Cancelled(ATTEMPTS, mark) = subject {
+            old.iter().for_each(|old| mailbox.attempts.remove((old.attempted_after, mark)));
+            let dropped = mailbox.attempts.insert((new.attempted_after, mark), Time(new.until));
+            let dropped = dropped.and_then(|mark| mailbox.notes.remove(&Subject::Cancelled(ATTEMPTS, mark)));
+            dropped.iter().for_each(|note| note.free(store));
         }
         old.iter().for_each(|old| old.free(store));
         Ok(())
@@ -208,7 +208,7 @@ impl Notes {
 
     /// Without its attempts, of which a server makes many, and none concerns its mail.
     pub(crate) fn count(&self, device: DeviceId) -> usize {
-        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len() - mailbox.attempts)
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len() - mailbox.attempts.len())
     }
 
     pub(crate) fn count_cancelled(&self, device: DeviceId, grant: GrantId) -> usize {
@@ -225,12 +225,8 @@ impl Notes {
         self.get(device, Subject::Cancelled(NO_GRANT, mark)).map(|note| note.until)
     }
 
-    pub(crate) fn count_attempts(&self, device: DeviceId) -> usize {
-        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.attempts)
-    }
-
     pub(crate) fn attempts_until(&self, device: DeviceId) -> Time {
-        self.mailboxes.get(&device).map_or(Time(0), |mailbox| mailbox.attempts_until)
+        self.mailboxes.get(&device).map_or(Time(0), |mailbox| mailbox.attempts.until())
     }
 
     /// After when the bundle with this mark was first queued, and what else its sender said of that.
@@ -314,10 +310,12 @@ impl Notes {
     }
 
     fn drop_if(&mut self, store: &mut Store, doomed: impl Fn(Partition, &Note) -> bool) {
-        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups, attempts, .. }| {
+        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups, attempts }| {
             for (subject, note) in notes.extract_if(.., |_, note| doomed(*partition, note)) {
                 *give_ups -= usize::from(subject.is_give_up());
-                *attempts -= usize::from(subject.is_attempt());
+                if let Subject::Cancelled(ATTEMPTS, mark) = subject {
+                    attempts.remove((note.attempted_after, mark));
+                }
                 note.free(store);
             }
             !notes.is_empty()

@@ -9,9 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::limits::{
-    ATTEMPT_DETAIL_BYTES_MAX, FIRST_ATTEMPTS_MAX, GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX,
-};
+use postern_wire::limits::{ATTEMPT_DETAIL_BYTES_MAX, GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX};
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, BundleId, DeviceId, LinkId, Pace, Partition, RelayId, Time, pb};
 
@@ -155,10 +153,8 @@ impl Recording<'_> {
         partition: Partition,
         attempt: &mut pb::GiveUp,
     ) -> Option<bool> {
-        let notes = self.custody.notes();
-        let first = notes.first_attempt(device, BundleId::parse(&attempt.mark).ok()?);
-        attempt.is_kept = first.is_some() || notes.count_attempts(device) < FIRST_ATTEMPTS_MAX;
-        if let Some((time, detail)) = first {
+        let mark = BundleId::parse(&attempt.mark).ok()?;
+        if let Some((time, detail)) = self.custody.notes().first_attempt(device, mark) {
             (attempt.attempted_after, attempt.attempt_detail) = (time, detail.to_vec().into());
         }
         let note = pb::Note {
@@ -171,7 +167,9 @@ impl Recording<'_> {
             attempt_detail: attempt.attempt_detail.clone(),
             ..Default::default()
         };
-        Some(!attempt.is_kept || self.custody.keep_note(&note).ok()?)
+        let is_saved = self.custody.keep_note(&note).ok()?;
+        attempt.is_kept = self.custody.notes().first_attempt(device, mark).is_some();
+        Some(is_saved || !attempt.is_kept)
     }
 
     pub(crate) fn take_vote(&mut self, custodian: RelayId, vote: pb::PeerGiveUps) -> Option<()> {

@@ -515,10 +515,14 @@ fn a_custodian_that_missed_the_first_attempt_tells_of_it_all_the_same() {
 fn first_attempts_are_limited_and_leave_room_for_what_is_given_up() {
     let mut rig = Rig::new();
     let (until, limit) = (rig.start.0 + 3_600_000, postern_wire::limits::FIRST_ATTEMPTS_MAX as u128);
-    for first in (0..=limit).step_by(50) {
+    for first in (0..=2 * limit).step_by(50) {
         assert_eq!(attempt(&mut rig, 0, first..first + 50, 500), [500; 50]);
     }
+    // The oldest and the newest stay, through restarts and merges too.
+    (0..3).for_each(|relay| restart(&mut rig, relay));
+    assert_eq!(attempt(&mut rig, 0, limit + 50..limit + 51, 600), [500]);
     assert_eq!(attempt(&mut rig, 0, limit - 1..limit + 1, 600), [500, 600]);
+    assert_eq!(attempt(&mut rig, 0, 2 * limit + 49..2 * limit + 50, 600), [500]);
     assert_eq!(give_up(&mut rig, 0, 1..2, 0), Some(vec![false]));
     assert_eq!(give_up(&mut rig, 0, 1..2, until), Some(vec![true]));
 }
