@@ -52,9 +52,19 @@ impl Dates {
 
     /// The latest that the network's time has been since the act of that date.
     pub(crate) fn peak_since(&self, date: Time, now: Time) -> Time {
+        self.steps_since(date).map(|step| step.from).fold(now, Time::max)
+    }
+
+    /// The same, up to a later act.
+    pub(crate) fn peak_between(&self, date: Time, later: Time) -> Time {
+        let between = self.steps_since(date).skip(self.steps_since(later).count());
+        between.map(|step| step.from).fold(later, Time::max)
+    }
+
+    /// From the latest.
+    fn steps_since(&self, date: Time) -> impl Iterator<Item = &Setback> {
         // A later step may have moved the acts from before an earlier one further back.
-        let later = self.setbacks.iter().rev().take_while(|step| self.moment(date).at <= step.to);
-        later.map(|step| step.from).fold(now, Time::max)
+        self.setbacks.iter().rev().take_while(move |step| self.moment(date).at <= step.to)
     }
 
     fn set_back(&mut self, step: Setback, dates: impl Iterator<Item = Time>) {

@@ -104,3 +104,23 @@ fn a_restore_does_not_forget_that_the_time_was_behind() {
     rig.obey(Request::ReleaseQuarantine(release));
     assert!(!rig.hands_over(forgery));
 }
+
+#[test]
+fn a_release_that_vouches_for_a_phone_to_its_end_frees_what_is_stamped_ahead() {
+    let mut rig = ridge();
+    rig.step_time(5 * HOUR_MS);
+    rig.grant(&[("ana", "hq"), ("ben", "hq")]);
+    let report = rig.mail_by_network_time("ana", "hq");
+    rig.step_time(0);
+    rig.revoke(device("ana"));
+    rig.run(seconds(3));
+    let lost = rig.true_time();
+    rig.run(seconds(3));
+    let forgery = rig.mail("ben", "hq");
+    rig.revoke(device("ben"));
+    for (name, before) in [("ana", lost), ("ana", lost), ("ben", lost)] {
+        let release = rig.release_of(&[name], before);
+        rig.obey(Request::ReleaseQuarantine(release));
+    }
+    assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false]);
+}
