@@ -16,4 +16,4 @@ A phone that was invited before a step is released up to the latest time that th
 **Cost.** If a phone that was called broken is in other hands after all, what it gives to a relay that has not heard of the revocation is released for the length of the step, not for ten seconds.
 
 **What is left,** by reading. Relays and phones still compare their own stamps with the dates of returns, joinings and leavings from before the step.
-`--issued-by --since` goes by the dates that the audit shows, so it also selects what is dated ahead. `quarantine release` frees mail that is stamped ahead only once that time has come.
+Restores, `--since` and releases became restore-80, restore-81 and restore-82.

@@ -64,7 +64,7 @@ def test_a_restore_does_not_forget_that_the_time_was_set_back(deploy, control):
     assert (net.recv("ana").texts, net.op("grant", "renew", "--expiring", "7d").last["parted"]) == (["report"], 1)
 
 
-@open_bug("restore-81")
+@bug("restore-81")
 def test_since_spares_what_was_issued_earlier_while_the_time_was_ahead(deploy, control):
     net, correct = founded_ahead(deploy, 0 if control else 5 * 3600)
     net.add("ana", key=net.add_operator("laptop", "admin"))

@@ -88,6 +88,14 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let resumptions = Resumptions::of(state, &selection, action, [&devices, &grants]);
     let mut undone = undoing.describe(state);
     undone.extend(resumptions.describe(state).chain(releases.describe(state)));
+    let misdated =
+        Vec::from_iter(selected.misdated(state).into_iter().map(|it| &state.directory.devices()[it]));
+    undone.extend(misdated.iter().map(|it| {
+        format!(
+            "{} (invited before the time was set back, so only suspended; revoke or resume it by name)",
+            it.name
+        )
+    }));
     let (name, kinds) = match action {
         Action::Revoke => ("revoke", [MeasureKind::RevokeDevice, MeasureKind::RevokeGrant]),
         Action::Suspend => ("suspend", [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant]),
@@ -104,6 +112,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if let Some(name) = &selection.issued_by {
         let suspension = measure(MeasureKind::SuspendGrant, suspended.iter().map(|(id, _)| *id));
         measures.push(pb::Measure { cause: cause_of_operator(state, name), ..suspension });
+        measures.push(measure(MeasureKind::SuspendDevice, misdated.iter().map(|it| it.id.0)));
         measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));
     }
     measures.extend(movers.resumptions(state));
@@ -165,6 +174,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if undoing.is_empty()
         && releases.is_empty()
         && resumptions.is_empty()
+        && misdated.is_empty()
         && suspended.is_empty()
         && restrictions().all(|restriction| restriction.is_revoked())
     {

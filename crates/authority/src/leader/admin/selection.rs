@@ -43,6 +43,8 @@ pub(super) struct Selected {
     edges: BTreeSet<GrantIndex>,
     /// The further edges that the key has issued, but not alone: others have too, or it has before `since`.
     shared: BTreeSet<GrantIndex>,
+    /// The further devices that only a date from before the time was set back puts after `since`.
+    misdated: BTreeSet<DeviceIndex>,
     /// Those that were named.
     missions: BTreeSet<MissionIndex>,
 }
@@ -68,6 +70,14 @@ impl Selected {
 
     pub(super) fn include_shared(&mut self) {
         self.edges.append(&mut self.shared);
+        self.devices.append(&mut self.misdated);
+    }
+
+    /// They are good if `since` is a true time, and a thief's if it is a date from the audit. So a revocation only
+    /// suspends them, as if by name.
+    pub(super) fn misdated(&self, state: &State) -> Vec<DeviceIndex> {
+        let further = self.misdated.difference(&self.devices).copied();
+        further.filter(|it| !state.directory.devices()[*it].restriction.is_revoked()).collect()
     }
 
     /// A revocation would destroy mail that may be good, so it only suspends these.
@@ -299,14 +309,23 @@ impl Selected {
         };
         let (devices, grants) = (directory.devices().indexed(), directory.grants().indexed());
         let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
+        let is_misdated = |issue: Issue| {
+            let moment = directory.dates().moment(issue.at).at;
+            moment < issue.at && since.is_some_and(|since| moment + CHECKPOINT_WIDTH_MAX < since)
+        };
+        let (misdated, devices): (Vec<_>, Vec<_>) = devices
+            .partition(|(_, it)| is_misdated(it.issue) && (it.joined_at.is_some() || !had_open_invite(it)));
+        self.misdated.extend(misdated.into_iter().map(|(index, _)| index));
         let hits = |index: GrantIndex| directory.issues(index).map(|it| is_hit(&it));
         let edges = grants
             .map(|(index, _)| index)
             .filter(|it| hits(*it).any(|hit| hit) && directory.edges().is_latest(*it));
-        let (own, shared): (Vec<_>, Vec<_>) =
-            edges.partition(|it| hits(*it).all(|hit| hit) && !has_forgotten_issue(state, *it));
+        let (own, shared): (Vec<_>, Vec<_>) = edges.partition(|it| {
+            directory.issues(*it).all(|it| is_hit(&it) && !is_misdated(it))
+                && !has_forgotten_issue(state, *it)
+        });
         // Building a set from sorted rows is many times faster than inserting each.
-        self.devices.append(&mut devices.map(|(index, _)| index).collect());
+        self.devices.append(&mut devices.into_iter().map(|(index, _)| index).collect());
         self.edges.append(&mut own.into_iter().collect());
         self.shared.append(&mut shared.into_iter().collect());
         // To reopen an edge is to grant it, though the grant keeps its first issuer.

@@ -124,3 +124,28 @@ fn a_release_that_vouches_for_a_phone_to_its_end_frees_what_is_stamped_ahead() {
     }
     assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false]);
 }
+
+#[test]
+fn since_destroys_nothing_and_leaves_nothing_open_that_only_its_date_puts_later() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.step_time(5 * HOUR_MS);
+    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["cy"])));
+    rig.obey_thief(key, Request::AddGrants(grant_rows(&[("hq", "ben")])));
+    rig.grant(&[("hq", "cy")]);
+    let mail = ["cy", "ben"].map(|to| rig.mail("hq", to));
+    rig.step_time(0);
+    let since = Some(rig.true_time());
+    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["thief"])));
+    let revoked = [Action::Revoke, Action::Resume].map(|action| {
+        let mut restrict = rig.restriction(action, Vec::new());
+        (restrict.selection.issued_by, restrict.selection.since) = (Some("kim".into()), since);
+        let Response::Restricted(hit) = rig.obey(Request::Restrict(restrict)) else { panic!() };
+        hit.device_names
+    });
+    assert_eq!(revoked[0], ["thief"]);
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [false; 2]);
+    rig.restrict(Action::Resume, device("cy"));
+    rig.sync_grants(grant_rows(&[("hq", "cy"), ("hq", "ben")]));
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
+}
