@@ -13,4 +13,4 @@
 
 **Test.** `test_since_spares_what_was_issued_earlier_while_the_time_was_ahead`, and `since_destroys_nothing_and_leaves_nothing_open_that_only_its_date_puts_later`.
 
-**Cost.** The good ones wait for the operator. An edge that such an act has reopened is still revoked.
+**Cost.** The good ones wait for the operator.

@@ -244,3 +244,33 @@ def test_an_edge_that_the_key_extended_before_the_upgrade_keeps_its_mail(deploy,
         assert not net.recv("ana").texts
         net.op("grant", "add", "hq", "ana", "--for", "30d", "--regrant")
     assert net.recv("ana").texts == ["order"]
+
+
+@bug("permit-100")
+@pytest.mark.parametrize("way", ["rule", "member", "sync"])
+def test_a_good_edge_that_the_key_closed_and_reopened_keeps_its_mail(net, control, way):
+    good = net.sheet("good.csv", "from,to,valid_for", "hq,ana,30d", "hq,ben,30d", "ana,ben,30d")
+    bad = net.sheet("bad.csv", "from,to,valid_for", "hq,ana,30d", "hq,ben,30d")
+    closing, reopening, mending = {
+        "rule": [("mission", "set", "ridge", "--talk", talk) for talk in ("leads", "all", "all")],
+        "member": [
+            ("mission", "leave", "ridge", "ben", "--yes"),
+            ("mission", "join", "ridge", "ben", "--lead"),
+            ("mission", "join", "ridge", "ben"),
+        ],
+        "sync": [("grant", "sync", file, "--yes") for file in (bad, good, good)],
+    }[way]
+    (net.add if way == "sync" else net.team)("hq", "ana", "ben")
+    net.op(*mending)
+    kim = net.add_operator("kim", "admin")
+    net.send("ana", "ben", "report")
+    lost = moment_of_loss()
+    if not control:
+        net.op(*closing, key=kim)
+    net.op(*reopening, key=kim)
+    net.op("operator", "revoke", "kim", "--yes")
+    net.op(*mending)
+    select_kim(net, "revoke", lost)
+    net.op(*mending)
+    select_kim(net, "resume", lost)
+    assert net.recv("ben").texts == ["report"]

@@ -87,12 +87,18 @@ impl Selected {
         shared
     }
 
-    /// Takes from these edges' explicit terms what the key has given: all of one that it has begun, as a sync would
-    /// that left the edge out, and else what it has added.
+    /// Takes from these edges' explicit terms what the key has given: all of one that it has begun or brought back, as a
+    /// sync would that left the edge out, and else what it has added.
     pub(super) fn cuts(&self, state: &State, selection: &Selection, now: Time) -> Vec<Cut> {
         let (directory, is_hit) = (&state.directory, was_issued(state, selection));
+        let reopened = if self.edges.is_empty() { BTreeMap::new() } else { reopened_by(state, &is_hit) };
         let cut = |grant: GrantIndex| {
-            let until = match directory.explicit_origin(grant).is_some_and(|it| is_hit(&it)) {
+            let (reopening, moment) =
+                (reopened.get(&grant).copied().flatten(), |at| directory.dates().moment(at));
+            let is_own = |origin: Issue| {
+                is_hit(&origin) || reopening.is_some_and(|at| moment(origin.at) <= moment(at))
+            };
+            let until = match directory.explicit_origin(grant).is_some_and(is_own) {
                 true => None,
                 false => {
                     let added = directory.extensions(grant).iter().filter(|it| is_hit(&it.issue));
@@ -328,17 +334,29 @@ impl Selected {
         self.devices.append(&mut devices.into_iter().map(|(index, _)| index).collect());
         self.edges.append(&mut own.into_iter().collect());
         self.shared.append(&mut shared.into_iter().collect());
-        // To reopen an edge is to grant it, though the grant keeps its first issuer.
-        let own = (1..).map_while(|number| state.revocations.get(number)).filter(|it| is_hit(&it.issue));
-        for reopening in own.flat_map(|it| it.measures()).filter(|it| it.kind() == MeasureKind::ReopenGrant) {
-            let grants = subjects(&reopening)
-                .filter_map(|id| Some(&directory.grants()[directory.grants().by_id(GrantId(id))?]));
-            self.edges.extend(
-                grants.filter_map(|grant| directory.edges().latest_grant(grant.sender, grant.recipient)),
-            );
-        }
+        // To reopen an edge is to grant it, though the grant keeps its issuers. One that is all the key's is in `edges` too.
+        self.shared.extend(reopened_by(state, is_hit).into_keys());
         Ok(())
     }
+}
+
+/// The edges that the key has reopened, each with the date of that, unless another has reopened it since.
+fn reopened_by(state: &State, is_hit: impl Fn(&Issue) -> bool) -> BTreeMap<GrantIndex, Option<Time>> {
+    let (directory, mut edges) = (&state.directory, BTreeMap::new());
+    let all = (1..).map_while(|number| state.revocations.get(number));
+    for revocation in all.skip_while(|it| !is_hit(&it.issue)) {
+        for reopening in revocation.measures().iter().filter(|it| it.kind() == MeasureKind::ReopenGrant) {
+            let grants = subjects(reopening)
+                .filter_map(|id| Some(&directory.grants()[directory.grants().by_id(GrantId(id))?]));
+            for edge in grants.filter_map(|it| directory.edges().latest_grant(it.sender, it.recipient)) {
+                match is_hit(&revocation.issue) {
+                    true => _ = edges.insert(edge, Some(revocation.issue.at)),
+                    false => _ = edges.entry(edge).and_modify(|at| *at = None),
+                }
+            }
+        }
+    }
+    edges
 }
 
 /// Whether the grant was there before its first known issue. Releases before 0.4.0 kept only the last one.

@@ -463,7 +463,7 @@ impl Model {
         let is_short = |(ends, edge): &(&Ends, &Edge)| {
             let hits = Vec::from_iter(edge.terms.iter().filter(|it| it.issue.is_by(operator, since)));
             let ([only], Some(was)) = (&hits[..], before.edges.get(*ends)) else { return false };
-            !edge.explicit_origin.is_by(operator, since)
+            !before.owes_explicit_term(**ends, |it| it.is_by(operator, since))
                 && edge.explicit_day < only.earlier_day.min(was.explicit_day)
         };
         self.edges.iter().filter(is_short).map(|(ends, _)| *ends).collect()
@@ -846,22 +846,23 @@ impl Model {
                 Selector::IssuedBy { operator, since } => {
                     let is_hit = |issue: Issue| issue.is_by(operator, since);
                     phones.extend(self.phones().filter(|(_, phone)| is_hit(phone.issue)).map(|(id, _)| id));
-                    for (ends, edge) in
-                        self.edges.iter().filter(|(_, it)| it.issues.iter().copied().any(is_hit))
-                    {
+                    let is_selected = |(ends, edge): &(&Ends, &Edge)| {
+                        edge.issues.iter().copied().chain(self.reopenings_of(**ends)).any(is_hit)
+                    };
+                    for (ends, edge) in self.edges.iter().filter(is_selected) {
                         if action != Action::Revoke || edge.issues.iter().copied().all(is_hit) {
                             edges.insert(*ends);
                         } else if !edge.status.is_revoked() {
                             shared.push((*ends, cause(*selector)));
                             let extended =
                                 edge.extensions.iter().filter(|it| is_hit(it.0)).map(|it| Some(it.1)).min();
-                            let cut = if is_hit(edge.explicit_origin) { Some(None) } else { extended };
+                            let cut =
+                                if self.owes_explicit_term(*ends, is_hit) { Some(None) } else { extended };
                             cuts.extend(
                                 cut.filter(|_| edge.has_explicit_term(self.today)).map(|it| (*ends, it)),
                             );
                         }
                     }
-                    edges.extend(self.reopenings.iter().filter(|it| is_hit(it.1)).map(|it| it.0));
                     let is_invited =
                         |name| self.people[name].phones.last().is_some_and(|it| is_hit(it.issue));
                     has_undone |= missions.undo(action, is_hit, is_invited, issue);
@@ -898,6 +899,17 @@ impl Model {
         let edges = edge_causes.into_iter().map(|(ends, causes)| (Party::Edge(ends), causes));
         phones.chain(edges).for_each(|(party, causes)| self.restrict_party(party, action, causes, issue));
         Ok(())
+    }
+
+    fn reopenings_of(&self, ends: Ends) -> impl Iterator<Item = Issue> {
+        self.reopenings.iter().filter(move |it| it.0 == ends).map(|it| it.1)
+    }
+
+    /// Whether the key has begun the edge's explicit term, or was the last to bring it back.
+    fn owes_explicit_term(&self, ends: Ends, is_hit: impl Fn(Issue) -> bool) -> bool {
+        let origin = self.edges[&ends].explicit_origin;
+        is_hit(origin)
+            || self.reopenings_of(ends).last().is_some_and(|it| is_hit(it) && origin.step <= it.step)
     }
 
     fn status_of(&self, party: Party) -> Status {

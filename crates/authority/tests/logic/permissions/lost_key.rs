@@ -233,6 +233,35 @@ fn a_long_renewal_passes_over_the_terms_that_are_cut_in_its_middle() {
 }
 
 #[test]
+fn an_edge_that_a_key_has_reopened_closes_again_and_keeps_its_mail() {
+    for is_leaver in [false, true] {
+        let mut rig = ridge();
+        let key = rig.lose_key();
+        let (file, all) = (
+            grant_rows(&[("hq", "ana"), ("hq", "ben")]),
+            ["hq", "ben", "ana"].map(|it| (it, "ridge", false)),
+        );
+        rig.sync_grants(file.clone());
+        let mail = rig.mail("hq", "ana");
+        let closing = if is_leaver { roster(&all[..2]) } else { rig.sync_of(grant_rows(&[("hq", "ben")])) };
+        rig.obey(closing);
+        let reopening = if is_leaver {
+            roster(&all)
+        } else {
+            Request::AddGrants(AddGrants { regrant: true, ..rows_for(&[("hq", "ana")], DAY_MS) })
+        };
+        rig.obey_thief(key, reopening);
+        assert!(rig.hands_over(mail));
+        rig.undo_key();
+        assert!(!rig.hands_over(mail), "she is a leaver: {is_leaver}");
+        rig.obey(roster(&all));
+        rig.sync_grants(file);
+        rig.undo_key();
+        assert!(rig.hands_over(mail), "she is a leaver: {is_leaver}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "permit-74")]
 fn a_huge_missions_rule_is_taken_back_in_parts() {
     let mut rig = ridge();
