@@ -274,3 +274,23 @@ def test_a_good_edge_that_the_key_closed_and_reopened_keeps_its_mail(net, contro
     net.op(*mending)
     select_kim(net, "resume", lost)
     assert net.recv("ben").texts == ["report"]
+
+
+@bug("permit-101")
+@pytest.mark.parametrize("routine", ["sync", "renew"])
+def test_a_movers_edge_still_lapses_after_the_runbook(net, control, routine):
+    net.pair("hq", "ana")
+    kim = net.add_operator("kim", "issuer")
+    end = net.op("grant", "list").last["expires_at"]
+    net.op("mission", "move", "ridge", "harbour", "ana", "--yes")
+    lost = moment_of_loss()
+    if not control:
+        net.op("grant", "add", "hq", "ana", "--for", "300d", key=kim)
+    net.op("operator", "revoke", "kim", "--yes")
+    select_kim(net, "revoke", lost)
+    if routine == "sync":
+        net.op("grant", "sync", net.sheet("grants.csv", "from,to,valid_for", "hq,ana,30d"), "--yes")
+    select_kim(net, "resume", lost)
+    if routine == "renew":
+        net.op("grant", "renew", "--expiring")
+    assert net.op("grant", "list").last["expires_at"] == end

@@ -6,6 +6,7 @@
 use postern_wire::{Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::dates::Moment;
 use super::issuers::row;
 use super::{Directory, GrantIndex};
 use crate::state::operators::{Issue, Operators};
@@ -21,6 +22,17 @@ impl Directory {
     pub(crate) fn extensions(&self, grant: GrantIndex) -> &[Extension] {
         let all = &self.earlier_issues.extensions;
         if (grant as usize) < all.len() { &all[grant] } else { &[] }
+    }
+
+    /// Its last issue, unless all that an extension added has been taken back. Then it is the last one before that.
+    pub(super) fn last_granted(&self, grant: GrantIndex) -> Moment {
+        let (moment, extensions) = (|it: Issue| self.dates.moment(it.at), self.extensions(grant));
+        let Some(void) = extensions.iter().find(|it| it.earlier_end >= self.grants.explicit_until(grant))
+        else {
+            return moment(self.grants[grant].issue);
+        };
+        let all = extensions.iter().map(|it| it.issue).chain(self.explicit_origin(grant));
+        all.map(moment).filter(|it| *it < moment(void.issue)).max().unwrap_or(self.dates.moment(Time(0)))
     }
 
     pub(super) fn set_extensions(&mut self, grant: GrantIndex, extensions: Vec<Extension>) {

@@ -51,9 +51,10 @@ impl Directory {
 
     /// See [`Leavings::departed_end`].
     pub(crate) fn departed_end(&self, sender: DeviceIndex, recipient: DeviceIndex) -> Option<DeviceIndex> {
-        let latest = self.edges().latest_grant(sender, recipient).map(|it| &self.grants[it]);
+        let latest = self.edges().latest_grant(sender, recipient);
+        let latest = latest.map(|it| (&self.grants[it], self.last_granted(it)));
         self.leavings()
-            .departed_end((sender, recipient), latest.filter(|it| self.edges().ended_by(it).is_none()))
+            .departed_end((sender, recipient), latest.filter(|(it, _)| self.edges().ended_by(it).is_none()))
     }
 
     fn grant_explicitly(&mut self, new: NewGrant, issue: Issue, not_before: Time) {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use postern_wire::{DeviceId, MissionTag, Time};
 use serde::{Deserialize, Serialize};
 
-use super::dates::Dates;
+use super::dates::{Dates, Moment};
 use super::devices::Devices;
 use super::holds::{Holds, Leaving, ROSTER, RULE};
 use super::missions::{LONG_LIST, Missions, Move, Part};
@@ -118,18 +118,18 @@ impl Leavings<'_> {
     ///
     /// That is one who is in no mission, or who has left the other's: if the edge is held, or if it was last granted
     /// before that leaving and the two share no mission now. Such a grant lasts until it lapses, and no longer.
+    ///
+    /// `latest` comes with when it was last granted.
     pub(crate) fn departed_end(
         self,
         (from, to): (DeviceIndex, DeviceIndex),
-        latest: Option<&Grant>,
+        latest: Option<(&Grant, Moment)>,
     ) -> Option<DeviceIndex> {
-        let has_parted = |end, other, grant: &Grant| match self.holds.on(grant.id) {
+        let has_parted = |end, other, (grant, granted): (&Grant, Moment)| match self.holds.on(grant.id) {
             Some(_) if !grant.restriction.is_revoked() => self.parting(end, other).is_some(),
             _ => {
                 !self.share_mission(end, other)
-                    && self
-                        .partings(end, other)
-                        .any(|it| self.dates.moment(it.since) >= self.dates.moment(grant.issue.at))
+                    && self.partings(end, other).any(|it| self.dates.moment(it.since) >= granted)
             }
         };
         let has_left = |&(end, other): &(DeviceIndex, DeviceIndex)| {

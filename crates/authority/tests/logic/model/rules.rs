@@ -267,11 +267,19 @@ impl Edge {
         today < self.explicit_day || self.explicit_day >= self.until_day
     }
 
+    /// An extension that has been taken back whole does not count, nor what came after it.
+    fn last_granted(&self) -> Step {
+        match self.extensions.iter().position(|it| it.1 >= self.explicit_day) {
+            Some(void) => self.extensions[..void].last().map_or(self.explicit_origin, |it| it.0).step,
+            None => self.issue.step,
+        }
+    }
+
     /// Whether a file or a renewal would undo a leaving.
     fn has_departed(&self, ends @ (from, to): Ends, missions: &Missions) -> bool {
         let has_parted = match self.held_since.is_some() && !self.status.is_revoked() {
             true => missions.parting(from, to).or(missions.parting(to, from)).is_some(),
-            false => missions.have_parted_since(ends, self.issue.step),
+            false => missions.have_parted_since(ends, self.last_granted()),
         };
         has_parted || missions.of(from).is_empty() || missions.of(to).is_empty()
     }

@@ -262,6 +262,31 @@ fn an_edge_that_a_key_has_reopened_closes_again_and_keeps_its_mail() {
 }
 
 #[test]
+fn a_movers_edge_is_left_to_lapse_again_unless_a_good_key_has_granted_it_since_the_move() {
+    for (is_granted_since, is_renewed_meanwhile) in [(false, false), (false, true), (true, true)] {
+        let mut rig = ridge();
+        let key = rig.lose_key();
+        rig.obey(grant_for(DAY_MS));
+        rig.obey(regroup("ana", Some("ridge"), Some(("harbour", false))));
+        let by_hand = |days| {
+            Request::AddGrants(AddGrants { is_by_hand: true, ..rows_for(&[("hq", "ana")], days * DAY_MS) })
+        };
+        if is_granted_since {
+            rig.obey(by_hand(2));
+        }
+        let end = rig.end_of("hq", "ana");
+        rig.obey_thief(key, by_hand(3));
+        if is_renewed_meanwhile {
+            rig.obey(renewal());
+        }
+        rig.undo_key();
+        rig.obey(renewal());
+        rig.sync_grants(rows_for(&[("hq", "ana")], 40 * DAY_MS));
+        assert_eq!(rig.end_of("hq", "ana") > end, is_granted_since);
+    }
+}
+
+#[test]
 #[should_panic(expected = "permit-74")]
 fn a_huge_missions_rule_is_taken_back_in_parts() {
     let mut rig = ridge();
