@@ -294,3 +294,17 @@ def test_a_movers_edge_still_lapses_after_the_runbook(net, control, routine):
     if routine == "renew":
         net.op("grant", "renew", "--expiring")
     assert net.op("grant", "list").last["expires_at"] == end
+
+
+@bug("permit-102")
+def test_a_missions_end_comes_back(net, control):
+    net.team("hq", "ana")
+    kim = net.add_operator("kim", "admin")
+    end = int(time.time()) + 3600
+    net.op("mission", "set", "ridge", "--until", utc(end))
+    lost = moment_of_loss()
+    net.op("mission", "set", "ridge", *(["--talk", "all"] if control else ["--open-ended"]), key=kim)
+    undo_kim(net, lost)
+    net.op("mission", "set", "ridge", "--talk", "all")
+    assert {grant["expires_at"] for grant in net.op("grant", "list").records} == {end * 1000}
+    assert ana_gets_new_mail(net)

@@ -245,6 +245,8 @@ pub(crate) enum Change {
     SetBack(Setback),
     /// The time was taken from wall clocks then, so what is dated earlier may be by another time.
     NoteTimeSet(Time),
+    /// Follows the changes that put old values back, and leaves the records as they were before those were replaced.
+    SetOverwritten(Vec<Proto<pb::OverwrittenDossier>>),
     /// As [`Change::Rearrange`] or [`Change::Retime`], for the edges of some members.
     SetRuleInPart {
         part: RulePart,

@@ -197,7 +197,7 @@ impl State {
         })
     }
 
-    fn witness(&mut self, id: [u8; 16], kind: Kind) {
+    pub(super) fn witness(&mut self, id: [u8; 16], kind: Kind) {
         let dossier = pb::Dossier { kind: Some(kind) };
         let is_news = self.directory.keyless_card(id).is_none_or(|known| known.dossier.0 != dossier);
         if is_news {
@@ -221,7 +221,7 @@ impl State {
                 self.people.set(person);
                 Some(())
             }
-            Some(Kind::CommittedAt(_) | Kind::RequestIsJudged(_)) => Some(()),
+            Some(Kind::CommittedAt(_) | Kind::RequestIsJudged(_) | Kind::Overwritten(_)) => Some(()),
             Some(Kind::Setback(step)) => {
                 self.directory.dates.adopt(step);
                 Some(())

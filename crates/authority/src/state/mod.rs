@@ -14,6 +14,7 @@ mod keys;
 mod lags;
 mod measures;
 mod operators;
+mod overwritten;
 mod people;
 pub(crate) mod released;
 mod restore;
@@ -436,6 +437,7 @@ impl State {
                 self.witness_setback(*step);
                 self.witness_lags();
             }
+            Change::SetOverwritten(all) => all.iter().for_each(|it| self.set_overwritten(it.0.clone())),
             Change::NoteTimeSet(at) => self.time_set_at = Some(*at),
             Change::NoteLag(lag) => {
                 self.lags.push(*lag);

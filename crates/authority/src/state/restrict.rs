@@ -85,7 +85,10 @@ impl State {
         let mut order = order.clone();
         let measures = Difference::of(&self.directory, change, now).measures(&self.directory);
         order.measures.extend(measures.into_iter().map(Proto));
-        change.rules.iter().for_each(|(mission, rule)| self.set_rule(mission, *rule));
+        for (mission, rule) in &change.rules {
+            self.note_new_end(mission, rule, order.issue);
+            self.set_rule(mission, *rule);
+        }
         let kept_out = self.directory.kept_out(&change.moves);
         self.directory.note_joinings(&change.moves, now);
         self.directory.regroup(&change.moves, order.issue);

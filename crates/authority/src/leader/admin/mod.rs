@@ -44,6 +44,7 @@ mod replace;
 mod report;
 mod restrict;
 mod resumptions;
+mod reverts;
 mod revocations;
 mod roster_sync;
 mod rule_parts;

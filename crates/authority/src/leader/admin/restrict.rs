@@ -11,6 +11,7 @@ use super::custodians::count_waiting;
 use super::movers::Movers;
 use super::releases::Releases;
 use super::resumptions::Resumptions;
+use super::reverts::Reverts;
 use super::revocations::{describe, describe_request};
 use super::selection::{
     Selected, Subject, cause_of_operator, check_as_shown, check_none_revoked, check_subject_count,
@@ -86,7 +87,8 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     let undoing = Undoing::of(state, &selection, action);
     let releases = Releases::of(state, &selection, action);
     let resumptions = Resumptions::of(state, &selection, action, [&devices, &grants]);
-    let mut undone = undoing.describe(state);
+    let reverts = Reverts::of(state, &selection, action);
+    let mut undone = [undoing.describe(state), reverts.describe(state)].concat();
     undone.extend(resumptions.describe(state).chain(releases.describe(state)));
     let misdated =
         Vec::from_iter(selected.misdated(state).into_iter().map(|it| &state.directory.devices()[it]));
@@ -129,7 +131,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         suspended: shared_count,
         suspended_names: shared_names,
-        held: undoing.count_held(call, &[&grants[..], &suspended].concat()),
+        held: undoing.count_held(call, &reverts, &[&grants[..], &suspended].concat()),
         already: selected.count_as_wanted(state, action),
         ended: if action == Action::Resume && undoing.is_empty() { selected.count_ended(state) } else { 0 },
         revoked,
@@ -174,6 +176,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if undoing.is_empty()
         && releases.is_empty()
         && resumptions.is_empty()
+        && reverts.is_empty()
         && misdated.is_empty()
         && suspended.is_empty()
         && restrictions().all(|restriction| restriction.is_revoked())
@@ -213,9 +216,10 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
             audit,
         ]);
     }
+    changes.extend(reverts.changes(call));
     let state = call.state();
     if !undoing.is_empty() {
-        let change = undoing.rearrangement(state, call.issue());
+        let change = undoing.rearrangement(state, &reverts, call.issue());
         regranted.extend(change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume));
         // In the same revocation, so that one commit and one report cover all.
         changes.push(rearrange::with_order(call, change, request, std::mem::take(&mut measures), &reason));

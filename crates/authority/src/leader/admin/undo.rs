@@ -9,6 +9,7 @@ use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
 use postern_wire::{DeviceId, MissionTag, Partition};
 
 use super::call::Call;
+use super::reverts::Reverts;
 use super::selection::{Subject, was_issued};
 use crate::state::{
     DeviceIndex, Difference, Footing, Issue, Move, Part, RULE, Rearrangement, Rule, State, subjects,
@@ -79,18 +80,19 @@ impl Undoing {
     }
 
     /// The edges that close by it, besides those that are `selected` anyway.
-    pub(super) fn count_held(&self, call: &Call, selected: &[Subject]) -> usize {
+    pub(super) fn count_held(&self, call: &Call, reverts: &Reverts, selected: &[Subject]) -> usize {
         if self.is_empty() {
             return 0;
         }
-        let (directory, change) = (&call.state().directory, self.rearrangement(call.state(), call.issue()));
+        let (directory, change) =
+            (&call.state().directory, self.rearrangement(call.state(), reverts, call.issue()));
         let selected = BTreeSet::from_iter(selected.iter().map(|(id, _)| *id));
         let held = Difference::of(directory, &change, call.time().early).held;
         held.into_iter().filter(|edge| !selected.contains(&directory.grants()[*edge].id.0)).count()
     }
 
-    /// What a rule was before the key set it is not kept, so a revocation leaves the mission with none.
-    pub(super) fn rearrangement(&self, state: &State, issue: Issue) -> Rearrangement {
+    /// Who could talk before the key set a rule is not kept, so a revocation leaves the mission with none.
+    pub(super) fn rearrangement(&self, state: &State, reverts: &Reverts, issue: Issue) -> Rearrangement {
         let (missions, mut change) = (state.directory.missions(), Rearrangement::default());
         for &footing in &self.footings {
             match footing {
@@ -98,8 +100,12 @@ impl Undoing {
                     change.suspensions.push((footing, self.action == Action::Suspend))
                 }
                 Footing::Rule(mission) => {
-                    let silenced =
-                        missions[mission].rule.map(|rule| Rule { talk: Talk::None, issue, ..rule });
+                    let silenced = missions[mission].rule.map(|rule| Rule {
+                        talk: Talk::None,
+                        until: reverts.end_of(mission).or(rule.until),
+                        issue,
+                        ..rule
+                    });
                     change.rules.extend(silenced.map(|rule| (missions[mission].name.clone(), rule)));
                 }
                 Footing::Membership(device, mission) => change.moves.push(Move {

@@ -17,6 +17,8 @@ pub(super) struct Missions {
     /// By name and mission: whether it leads, and since when.
     members: BTreeMap<(Name, Name), (bool, Issue)>,
     rules: BTreeMap<Name, (Talk, u64, Issue)>,
+    /// By mission: who has changed its end, and what that was.
+    earlier_ends: BTreeMap<Name, Vec<(Issue, u64)>>,
     /// By name and mission, until it returns.
     left: BTreeMap<(Name, Name), Step>,
     /// Of those, the ones that it led.
@@ -29,14 +31,35 @@ pub(super) struct Missions {
 
 impl Missions {
     pub(super) fn set_rule(&mut self, mission: Name, talk: Talk, until_day: u64, issue: Issue) {
+        self.note_end(mission, until_day, issue);
         self.rules.insert(mission, (talk, until_day, issue));
         self.suspended.remove(&(RULE, mission));
     }
 
     pub(super) fn set_end(&mut self, mission: Name, until_day: u64, issue: Issue) {
+        self.note_end(mission, until_day, issue);
         let is_suspended = self.is_suspended(RULE, mission);
         let rule = self.rules.entry(mission).or_insert((Talk::None, until_day, issue));
         *rule = (rule.0, until_day, if until_day > rule.1 && !is_suspended { issue } else { rule.2 });
+    }
+
+    fn note_end(&mut self, mission: Name, until_day: u64, issue: Issue) {
+        if let Some(rule) = self.rules.get(mission).filter(|it| it.1 != until_day) {
+            self.earlier_ends.entry(mission).or_default().push((issue, rule.1));
+        }
+    }
+
+    /// Returns whether any end comes forward.
+    pub(super) fn put_ends_back(&mut self, is_hit: impl Fn(Issue) -> bool) -> bool {
+        let before = self.rules.clone();
+        for (mission, ends) in &mut self.earlier_ends {
+            let kept = ends.iter().rposition(|it| !is_hit(it.0)).map_or(0, |at| at + 1);
+            let rule = self.rules.get_mut(mission).unwrap();
+            if ends.get(kept).is_some_and(|it| it.1 < rule.1) {
+                rule.1 = ends.split_off(kept)[0].1;
+            }
+        }
+        self.rules != before
     }
 
     /// Returns whether that changes anything.
@@ -189,6 +212,7 @@ impl Missions {
         only.led.retain(|it| it.1 == mission);
         only.suspended.retain(|it| it.1 == mission);
         only.resumed.retain(|it, _| it.1 == mission);
+        only.earlier_ends.retain(|it, _| *it == mission);
         only.rules.retain(|it, _| *it == mission);
         only
     }

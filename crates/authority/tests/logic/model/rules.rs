@@ -873,6 +873,7 @@ impl Model {
                     }
                     let is_invited =
                         |name| self.people[name].phones.last().is_some_and(|it| is_hit(it.issue));
+                    has_undone |= action == Action::Revoke && missions.put_ends_back(is_hit);
                     has_undone |= missions.undo(action, is_hit, is_invited, issue);
                     resumed.extend(self.resumed_only_by(is_hit).filter(|_| action != Action::Resume));
                     has_undone |= action != Action::Resume && self.take_back_releases(is_hit);

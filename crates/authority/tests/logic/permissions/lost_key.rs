@@ -287,6 +287,36 @@ fn a_movers_edge_is_left_to_lapse_again_unless_a_good_key_has_granted_it_since_t
 }
 
 #[test]
+fn a_missions_end_comes_back_unless_a_good_key_has_given_another() {
+    for meanwhile in ["nothing", "talk", "restore", "end"] {
+        let mut rig = ridge();
+        let (key, start) = (rig.lose_key(), rig.true_time());
+        let until = |hours: u64| SetMissions { until: Some(start + seconds(hours * 3_600)), ..of("ridge") };
+        rig.set(SetMissions { talk: Some(Talk::All), ..until(1) });
+        let backup = rig.backup();
+        (3..30).for_each(|hours| rig.obey_thief(key, Request::SetMissions(until(hours))));
+        rig.obey_thief(key, Request::SetMissions(SetMissions { open_ended: true, ..of("ridge") }));
+        match meanwhile {
+            "talk" => rig.set(rule("ridge", Talk::All)),
+            "end" => rig.set(until(2)),
+            "restore" => {
+                rig.take_over(Some(&backup));
+                rig.await_ready();
+            }
+            _ => {}
+        }
+        rig.undo_key();
+        rig.set(rule("ridge", Talk::All));
+        assert_eq!(
+            Some(rig.end_of("hq", "ana")),
+            until(if meanwhile == "end" { 2 } else { 1 }).until,
+            "{meanwhile}"
+        );
+        assert!(rig.is_open("hq", "ana"), "{meanwhile}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "permit-74")]
 fn a_huge_missions_rule_is_taken_back_in_parts() {
     let mut rig = ridge();
