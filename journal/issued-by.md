@@ -11,6 +11,7 @@ That must hold after `resume --issued-by` too, and through restores, new phones 
 | Extending or reviving one, by a grant, a sync or a renewal | The command puts its end back |
 | A joining, a lead, a rule or a rule's later end | The command ends the membership, or sets `--talk none` |
 | A mission's later end, or none | The command puts the end back |
+| Another id for a device | The command puts the earlier one back |
 | A release: of a quarantine, of a hold, of untagged mail, or by `--broken` | The command withdraws it |
 | A resumption | The command suspends again, under the earlier cause |
 | An operator, a relay or a node added; a backup | The operator, from the audit |

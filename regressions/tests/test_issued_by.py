@@ -308,3 +308,27 @@ def test_a_missions_end_comes_back(net, control):
     net.op("mission", "set", "ridge", "--talk", "all")
     assert {grant["expires_at"] for grant in net.op("grant", "list").records} == {end * 1000}
     assert ana_gets_new_mail(net)
+
+
+@bug("permit-103")
+def test_the_ids_that_the_key_has_changed_come_back(net, control):
+    roster = head, hq, _, ben = ["name,mission,employee id", "hq,ridge,E1", "Ana Silva,ridge,E2", "Ben Okoro,ridge,E3"]
+    net.enrol(*roster, "Eve Marsh,dam,E4")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    net.sync(*roster)
+    kim = net.add_operator("kim", "admin")
+    lost = moment_of_loss()
+    if not control:
+        net.op("device", "identify", "Ana Silva", "X9", key=kim)
+        net.op("device", "identify", "Eve Marsh", "E2", key=kim)
+        net.sync(head, hq, "Ana Silver,ridge,X9", ben, options=["--same-people"], key=kim)
+        net.sync(*roster, "Ana Silver,ridge,X9", options=["--same-people"], key=kim)
+    net.op("operator", "revoke", "kim", "--yes")
+    select_kim(net, "revoke", lost)
+    net.sync(*roster)
+    select_kim(net, "resume", lost)
+    # The next hire brings edges that no revocation has named.
+    net.enrol(*roster, "Cy Dean,ridge,E5")
+    time.sleep(2)
+    net.order("Cy Dean", "ridge", "order")
+    assert [net.recv(name, "5s").texts for name in ("Eve Marsh", "Ana Silva")] == [[], ["order"]]

@@ -87,18 +87,23 @@ impl State {
         }
     }
 
-    pub(super) fn identify(&mut self, person: &pb::PersonDossier, overrules: bool) {
+    pub(super) fn identify(&mut self, person: &pb::PersonDossier, overrules: bool, issue: Issue) {
         let is_free = self.people.of(&person.device).is_none_or(|it| id_key(&it.id) == id_key(&person.id))
             && self.people.by_id(&person.id).is_none_or(|it| it.device == person.device);
         if is_free || overrules {
-            self.people.set(person);
-            self.witness(self.card_id(b"postern/1/person-id", &person.device), Kind::Person(person.clone()));
+            self.note_new_person(person, issue);
+            self.set_person(person);
         }
+    }
+
+    fn set_person(&mut self, person: &pb::PersonDossier) {
+        self.people.set(person);
+        self.witness(self.card_id(b"postern/1/person-id", &person.device), Kind::Person(person.clone()));
     }
 
     pub(super) fn note_leaver(&mut self, device: &str, left_by: Vec<u32>) {
         if let Some(person) = self.people.of(device).cloned() {
-            self.identify(&pb::PersonDossier { left_by, ..person }, true);
+            self.set_person(&pb::PersonDossier { left_by, ..person });
         }
     }
 

@@ -419,8 +419,8 @@ impl State {
             Change::AdoptRevocation(signed) => self.adopt_revocation(&signed.0),
             Change::AdoptCard(card) => self.adopt_card(&card.0),
             Change::AdoptGrant(grant) => directory.adopt_grant(&grant.0, operators, lead.time.late),
-            Change::Identify { people, overrules, .. } => {
-                people.iter().for_each(|person| self.identify(&person.0, *overrules))
+            Change::Identify { people, overrules, issue } => {
+                people.iter().for_each(|person| self.identify(&person.0, *overrules, *issue))
             }
             Change::Upgrade => {
                 directory.withhold_numbers();

@@ -4,7 +4,7 @@
 
 use postern_wire::pb::dossier::Kind;
 use postern_wire::pb::overwritten_dossier::Of;
-use postern_wire::pb::{Overwriting, OverwrittenDossier};
+use postern_wire::pb::{Overwriting, OverwrittenDossier, PersonDossier};
 
 use super::State;
 use super::directory::Rule;
@@ -27,6 +27,17 @@ impl State {
         if let Some(old) = mission.rule.filter(|old| old.until != new.until) {
             let replaced = Overwriting { until: old.until.map(|it| it.0), ..Default::default() };
             self.note_overwriting(Of::Mission(mission.name.to_string()), replaced, issue);
+        }
+    }
+
+    /// Call it before the record is set. A joiner's first id replaces nothing.
+    pub(super) fn note_new_person(&mut self, new: &PersonDossier, issue: Issue) {
+        let PersonDossier { id, listed_as, .. } = self.people.of(&new.device).cloned().unwrap_or_default();
+        if (&id, &listed_as) != (&new.id, &new.listed_as)
+            && self.directory.devices().by_name(&new.device).is_some()
+        {
+            let replaced = Overwriting { id, listed_as, ..Default::default() };
+            self.note_overwriting(Of::Device(new.device.clone()), replaced, issue);
         }
     }
 
@@ -60,6 +71,7 @@ impl State {
     fn id_of(&self, of: &Of) -> [u8; 16] {
         match of {
             Of::Mission(name) => self.card_id(b"postern/1/earlier-ends-id", name),
+            Of::Device(name) => self.card_id(b"postern/1/earlier-ids-id", name),
         }
     }
 }

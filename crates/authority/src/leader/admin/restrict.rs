@@ -200,6 +200,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
 
     check::request_id(request)?;
     let mut partitions = undoing.partitions(state);
+    partitions.extend(reverts.partitions(state));
     let mut regranted = Vec::new();
     if action == Action::Resume {
         partitions.extend(selected.held_partitions(state));

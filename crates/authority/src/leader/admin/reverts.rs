@@ -1,13 +1,16 @@
 //! The old values that `revoke --issued-by` puts back, where no other key has given a new one since.
 //!
-//! Left as it is, a mission's later end would return with the next good rule.
+//! Left as it is, a mission's later end would return with the next good rule, and an id that has gone to a leaver's
+//! phone would let the next good roster bring that phone in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use postern_admin::{Action, Selection};
+use postern_names::id_key;
 use postern_wire::pb::overwritten_dossier::Of;
-use postern_wire::pb::{Overwriting, OverwrittenDossier};
-use postern_wire::{RequestId, Time};
+use postern_wire::pb::{Overwriting, OverwrittenDossier, PersonDossier as Person};
+use postern_wire::{Partition, RequestId, Time};
 
 use super::call::Call;
 use super::check;
@@ -21,6 +24,8 @@ const REASON: &str = "changed by a key that is undone";
 pub(super) struct Reverts {
     /// With their earlier ends.
     rules: BTreeMap<MissionIndex, Rule>,
+    /// By the device's name.
+    people: BTreeMap<String, Person>,
     /// Without the changes that are taken back.
     records: Vec<OverwrittenDossier>,
 }
@@ -41,13 +46,45 @@ impl Reverts {
                 Some(Of::Mission(name)) => {
                     this.add_end(state, name, changes[first].until.map(Time)).is_some()
                 }
+                Some(Of::Device(name)) => this.add_person(state, name, &changes[first]),
                 None => false,
             };
             if is_change {
                 this.records.push(OverwrittenDossier { of: of.clone(), changes: changes[..first].to_vec() });
             }
         }
+        this.settle_ids(state, is_hit);
         this
+    }
+
+    fn add_person(&mut self, state: &State, device: &str, earlier: &Overwriting) -> bool {
+        let (present, Overwriting { id, listed_as, .. }) =
+            (state.people.of(device).cloned().unwrap_or_default(), earlier.clone());
+        let is_change = (&id, &listed_as) != (&present.id, &present.listed_as);
+        let person = Person { device: device.to_owned(), id, listed_as, left_by: present.left_by };
+        self.people.extend(is_change.then(|| (device.to_owned(), person)));
+        is_change
+    }
+
+    /// An id returns from a device that the key has added. Where a good key has given it to another, it stays there.
+    fn settle_ids(&mut self, state: &State, is_hit: impl Fn(&Issue) -> bool) {
+        let (devices, mut returned) = (state.directory.devices(), BTreeSet::new());
+        for Person { device, id, .. } in self.people.clone().into_values().filter(|it| !it.id.is_empty()) {
+            let other =
+                state.people.by_id(&id).map(|it| &it.device).filter(|it| !self.people.contains_key(*it));
+            let is_good = |name: &String| devices.by_name(name).is_some_and(|it| !is_hit(&devices[it].issue));
+            let loser = if other.is_some_and(is_good) || !returned.insert(id_key(&id)) {
+                Some(device)
+            } else {
+                other.cloned()
+            };
+            self.people.extend(loser.map(|device| (device.clone(), Person { device, ..Default::default() })));
+        }
+    }
+
+    /// Those that keep the cards of people.
+    pub(super) fn partitions(&self, state: &State) -> Range<Partition> {
+        0..if self.people.is_empty() { 0 } else { state.directory.partitions() }
     }
 
     /// An end that the key has brought forward stays, since the command opens nothing.
@@ -65,8 +102,13 @@ impl Reverts {
 
     pub(super) fn describe(&self, state: &State) -> Vec<String> {
         let ends = self.rules.iter().filter_map(|(mission, rule)| Some((*mission, check::date(rule.until?))));
-        ends.map(|(mission, end)| format!("{}: until {end}", state.directory.missions()[mission].name))
-            .collect()
+        let ends =
+            ends.map(|(mission, end)| format!("{}: until {end}", state.directory.missions()[mission].name));
+        let ids = self.people.values().map(|Person { device, id, .. }| match id.is_empty() {
+            true => format!("{device} has no id"),
+            false => format!("{device} is {id}"),
+        });
+        ends.chain(ids).collect()
     }
 
     pub(super) fn end_of(&self, mission: MissionIndex) -> Option<Time> {
@@ -84,6 +126,15 @@ impl Reverts {
             let subject = format!("the ends of {}", check::count(self.rules.len(), "mission"));
             changes.push(Change::Retime { rules: rules.collect(), order, now });
             changes.push(call.audit_of_revocation(request, "mission set", subject, REASON));
+        }
+        if !self.people.is_empty() {
+            let people = self.people.values().cloned().map(Proto).collect();
+            changes.push(Change::Identify { people, overrules: true, issue: call.issue() });
+            changes.push(call.audit_with_reason(
+                "device identify",
+                check::count(self.people.len(), "id"),
+                REASON,
+            ));
         }
         if !self.is_empty() {
             changes.push(Change::SetOverwritten(self.records.iter().cloned().map(Proto).collect()));

@@ -266,6 +266,11 @@ impl KeylessCard {
         match &self.dossier.0.kind {
             Some(pb::dossier::Kind::Audit(entry)) if !entry.by_operator => own,
             Some(pb::dossier::Kind::Person(_)) => own,
+            Some(pb::dossier::Kind::Overwritten(it))
+                if matches!(it.of, Some(pb::overwritten_dossier::Of::Device(_))) =>
+            {
+                own
+            }
             _ => COMMON,
         }
     }
