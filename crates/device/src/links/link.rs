@@ -11,6 +11,7 @@ use postern_wire::{BootTime, LinkId, Message, Nonce, PublicKey, Unpacker};
 use super::approach::Way;
 use super::credit::Credit;
 use super::pulse::Pulse;
+use super::questions::QuestionsTurn;
 use super::route::Target;
 use crate::budget::GREETING_BYTES_MAX;
 use crate::directory::ShownLease;
@@ -68,6 +69,7 @@ pub(super) struct Link {
     pub has_spent: bool,
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
+    questions_turn: QuestionsTurn,
     pub canceller: Canceller,
     pub overdue: OverdueWatcher,
     /// Whether, when this link was dialled, some copy rested on the word of a stale relay.
@@ -122,6 +124,7 @@ impl Link {
             has_spent: false,
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
+            questions_turn: QuestionsTurn::default(),
             canceller: Canceller::default(),
             overdue: OverdueWatcher::default(),
             has_to_confirm: None,
@@ -242,6 +245,9 @@ impl Link {
         self.submitter.has_time =
             self.lease.is_some() && !self.is_doubted() && !tx.clock.disputes(directory.anchor());
         self.submitter.follow_budget(tx, outbox, has_budget)?;
+        if has_budget {
+            self.questions_turn.load(tx)?;
+        }
         self.uplink.set_aside(self.watcher.awaited_bytes());
         let (before, is_serving) = (self.uplink.sent_bytes(), self.serving && self.synced);
         let has_signed_for_all = collect
@@ -323,6 +329,12 @@ impl Link {
         let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.has_crossed();
         let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);
         self.submitter.save_turns(tx, outbox, is_spent, self.has_outcomes(outbox))?;
+        if self.synced {
+            let has_questions = self.awaits_word_to_send(outbox) || !self.has_outcomes(outbox);
+            let (was_mail, handshake) =
+                (is_spent && self.credit.has_brought_mail, self.uplink.link_handshake());
+            due = earliest(due, self.questions_turn.advance(tx, has_questions, was_mail, handshake)?);
+        }
         let awaits_answer = self.submitter.awaits_answer()
             || self.canceller.awaits_batch()
             || self.overdue.awaits_batch()
@@ -371,6 +383,11 @@ impl Link {
         !outbox.is_fetching() && !self.canceller.awaits_answers(outbox) && !self.overdue.awaits_answers()
     }
 
+    /// Whether a bundle may be waiting for a checkpoint, or for its custodians.
+    pub(super) fn awaits_word_to_send(&self, outbox: &Outbox) -> bool {
+        outbox.needs_checkpoint() || self.give_ups.has_requests(outbox)
+    }
+
     /// How much mail the relay may send. Under a budget, sending gets as much.
     fn share_for_mail(&self, outbox: &Outbox) -> u64 {
         let affordable = self.uplink.budget_left().div_ceil(MAIL_COST);
@@ -378,7 +395,12 @@ impl Link {
             0
         } else if !self.uplink.has_budget() {
             u64::MAX
-        } else if self.submitter.can_yield(outbox) && !self.canceller.awaits_answers(outbox) {
+        } else if self.questions_turn.holds_mail_back() {
+            0
+        } else if self.submitter.can_yield(outbox)
+            && !self.canceller.awaits_answers(outbox)
+            && !self.awaits_word_to_send(outbox)
+        {
             affordable
         } else {
             self.credit.outstanding().clamp(affordable.div_ceil(2), affordable)

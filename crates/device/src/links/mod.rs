@@ -9,6 +9,7 @@ mod credit;
 mod homing;
 mod link;
 mod pulse;
+mod questions;
 mod route;
 mod search;
 
@@ -464,8 +465,7 @@ impl Links {
         let Some(link) = &self.serving else { return self.delay() };
         let is_done = self.is_synced()
             && link.submitter.is_done(&parts.outbox)
-            && !parts.outbox.needs_checkpoint()
-            && !link.give_ups.has_requests(&parts.outbox)
+            && !link.awaits_word_to_send(&parts.outbox)
             && link.has_outcomes(&parts.outbox);
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))
     }

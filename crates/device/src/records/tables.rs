@@ -184,6 +184,8 @@ tables! {
     turns = b"G": Turns;
     /// Collecting has used up the last budget, and nothing was sent.
     sends_first = b"=": bool;
+    /// Collecting has used up the last budget, and the outbox still had questions.
+    asks_first = b"!": ();
     /// The edge whose receipts were next to be asked for when a budget ended, and when that was, unless the lap is stale.
     /// Then the digest of a survey from before the lap.
     next_watched = b"+": (GrantId, Option<Time>, Option<u64>);
