@@ -53,8 +53,10 @@ struct Lap {
     left: usize,
     /// Receipts may have come for the edges that it has passed. Another lap follows.
     is_stale: bool,
-    /// The survey that earlier budgets went by, until this one's has been compared with it.
-    earlier_survey: Option<Option<u64>>,
+    /// Earlier budgets have left a lap unfinished.
+    follows_others: bool,
+    /// The survey that they went by, until this one's has been compared with it.
+    earlier_survey: Option<u64>,
     /// Those of the `cuts` that earlier budgets have made.
     begun: BTreeSet<GrantId>,
     /// For each edge that has more receipts than one request could pay for, the `seq` from which the next goes on.
@@ -68,7 +70,12 @@ struct Lap {
 impl Lap {
     /// Puts the edges, which are taken from the end, in the order that goes on where the last budget ended.
     fn resume(tx: &mut Transaction, unwatched: &mut [GrantId]) -> Result<Self> {
-        let (next, left) = (tx.records.find(&records::next_watched())?, unwatched.len());
+        let (stored, left) = (tx.records.find(&records::next_watched())?, unwatched.len());
+        // One call that expected to do all had no survey. To start over costs less than a second lap.
+        let next = stored.filter(|(.., survey)| survey.is_some());
+        if next != stored {
+            tx.records.delete(&records::watched_in_part())?;
+        }
         unwatched.sort();
         let ahead = next.map_or(0, |(next, ..)| unwatched.partition_point(|grant| *grant <= next));
         unwatched.rotate_left(ahead);
@@ -79,7 +86,8 @@ impl Lap {
             passed,
             left,
             is_stale,
-            earlier_survey: next.map(|(.., survey)| survey),
+            follows_others: stored.is_some(),
+            earlier_survey: next.and_then(|(.., survey)| survey),
             begun: cuts.keys().copied().collect(),
             cuts,
             asked: Vec::new(),
@@ -123,7 +131,7 @@ impl Lap {
         unwatched: &mut Vec<GrantId>,
         survey: Option<u64>,
     ) -> Result<bool> {
-        self.is_stale |= self.earlier_survey.take().is_some_and(|earlier| earlier != survey);
+        self.is_stale |= self.earlier_survey.take().is_some_and(|earlier| Some(earlier) != survey);
         self.take_cuts(tx, unwatched)?;
         if unwatched.len() <= self.passed && std::mem::take(&mut self.is_stale) {
             self.passed = 0;
@@ -186,7 +194,7 @@ impl ReceiptWatcher {
             self.inquiries.forget_survey();
             // A call that can look at everything itself needs none.
             if self.lap.as_ref().is_some_and(|lap| {
-                lap.earlier_survey.is_some()
+                lap.follows_others
                     || self.unwatched.len() as u64 > (uplink.budget_left() / RECEIPT_BYTES).max(1)
                     || !outbox.unaccepted.is_empty()
             }) {
