@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from postern import Outgoing
+from postern import Outgoing, PosternError
 
 from harness.command import need, wait_for
 from harness.deployment import ZONES
@@ -87,6 +87,37 @@ def test_a_long_inbox_is_confirmed_on_a_full_disk(net, control):
     ana.confirm(last)
     time.sleep(2)
     ana.send(["hq"], b"all well", HOUR)
+
+
+@bug("phone-106")
+def test_what_was_shown_beside_a_lost_page_with_no_room_to_mend_it_can_be_confirmed(net, control):
+    net.team("hq", "ana")
+    hq, ana, home = load(net, "hq"), load(net, "ana"), net.home("copy")
+    texts = [f"order {number:04} ".encode() * (10 if number % 10 else 500) for number in range(300)]
+    accepted(hq, hq.send_all([Outgoing(to=["ana"], payload=text, valid_for=HOUR) for text in texts])[-1])
+    need(ana.sync(seconds(30)).is_done(), "not collected")
+    ana.close()
+    whole, refused = (net.home("ana") / "device.db").read_bytes(), []
+    net.mount(home, 16)
+    for start in range(4096, len(whole), 4096):
+        for file in home.iterdir():
+            file.unlink()
+        (home / "device.db").write_bytes(whole if control else whole[:start] + bytes(4096) + whole[start + 4096 :])
+        (home / "room").write_bytes(bytes(len(whole) + 400_000))
+        fill(home)
+        (home / "room").unlink()
+        handled = 0
+        with contextlib.suppress(PosternError.Temporary), contextlib.closing(load(net, "copy")) as copy:
+            copy.open_inbox()
+            while batch := copy.next_events(seconds(0)):
+                handled = max([handled, *(it.number for it in batch if it.is_bundle())])
+        (home / "other").unlink()
+        with contextlib.closing(load(net, "copy")) as copy:
+            try:
+                copy.confirm(handled)
+            except PosternError.Permanent:
+                refused.append(start // 4096)
+    assert not refused
 
 
 @bug("phone-67")

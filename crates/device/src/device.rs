@@ -362,7 +362,14 @@ impl Device {
     /// Stores how far [`next_event`](Self::next_event) has shown the inbox, so that a later process can confirm that far.
     pub fn save_shown(&mut self) -> Result<()> {
         if let Some(shown) = self.parts.inbox.unsaved_shown() {
-            self.parts.transact(self.parts.tx.now, |parts| crate::inbox::save_shown(&mut parts.tx, shown))?;
+            match self
+                .parts
+                .transact(self.parts.tx.now, |parts| crate::inbox::save_shown(&mut parts.tx, shown))
+            {
+                // There may be no room to mend a lost page, and yet enough for this.
+                Err(Error::DiskFull) => self.parts.tx.records.0.raise_mark(shown)?,
+                saved => saved?,
+            }
             self.parts.inbox.note_saved(shown);
         }
         Ok(())

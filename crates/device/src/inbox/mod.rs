@@ -127,7 +127,7 @@ impl Inbox {
     /// application remembers.
     pub(crate) fn confirm(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
         if through > self.shown {
-            if through > items::stored_shown(tx)? && through > self.confirmed(tx)? {
+            if through > items::stored_shown(tx)?.max(tx.records.0.mark()?) && through > self.confirmed(tx)? {
                 return Err(Error::BadInput(
                     "this store has shown no item with that number, so nothing is erased",
                 ));

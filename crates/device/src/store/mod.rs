@@ -26,7 +26,7 @@ pub use sqlite::SqliteStore;
 pub(crate) use table::BUSY_TIME_MAX;
 pub(crate) use wipe::wipe;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Every key fits without an allocation.
 pub(crate) type KeyBytes = smallvec::SmallVec<[u8; 48]>;
@@ -60,6 +60,16 @@ pub trait Store: Send {
     /// How many bytes of values the open transaction can still add, and leave room to delete them again.
     fn room(&mut self) -> Result<u64> {
         Ok(u64::MAX)
+    }
+
+    /// Raises a number that is kept apart from the records, for when a lost page keeps those from being written.
+    /// It is a transaction of its own.
+    fn raise_mark(&mut self, _number: u64) -> Result<()> {
+        Err(Error::DiskFull)
+    }
+
+    fn mark(&mut self) -> Result<u64> {
+        Ok(0)
     }
 
     /// How long `begin` waits for another's transaction before it fails as [busy](crate::Error::Busy).

@@ -14,6 +14,7 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, ToSql};
 use super::disk::{OWNER_ONLY, remove};
 use super::guard::checked;
 use super::survey::{INDEXED_KEYS, bytes};
+use super::table::MARK;
 use super::{spares, wipe};
 use crate::{Error, Result};
 
@@ -58,6 +59,7 @@ pub(super) fn salvage(
             return Err(Error::Busy);
         }
         copy.execute_batch("BEGIN")?;
+        copy.pragma_update(None, MARK, reader.pragma_query_value(None, MARK, |row| row.get::<_, i32>(0))?)?;
         copy_rows(&*reader.unchecked_transaction()?, &copy)?;
         copy.execute_batch("COMMIT")?;
         // SQLite reads each page before it overwrites it.

@@ -283,6 +283,14 @@ impl Store for SqliteStore {
         Ok(self.table.room()?.saturating_sub(2 * self.unmerged.bytes as u64))
     }
 
+    fn raise_mark(&mut self, number: u64) -> Result<()> {
+        self.table.raise_mark(number).inspect_err(|_| self.table.roll_back())
+    }
+
+    fn mark(&mut self) -> Result<u64> {
+        self.table.mark()
+    }
+
     fn set_patience(&mut self, patience: Duration) {
         self.table.set_patience(patience);
     }

@@ -49,6 +49,7 @@ const INDEX_SIDE_FILES: &str = "CREATE INDEX by_side_file ON records (side_file)
 const SIDE_FILES_INDEXED: &str = "SELECT 1 FROM sqlite_schema WHERE name = 'by_side_file'";
 const ADD_SIDE_FILES: &str = "ALTER TABLE records ADD COLUMN side_file INTEGER";
 const ADD_GUARDS: &str = "ALTER TABLE records ADD COLUMN guard BLOB";
+pub(super) const MARK: &str = "application_id";
 const MALFORMED: &str = "a page of it is malformed";
 /// How much of an earlier release's rows one transaction gives their guards.
 const GUARDING_BYTES: u64 = 4 << 20;
@@ -469,6 +470,19 @@ impl Table {
         let begun = while_busy(self.patience, || self.run("BEGIN IMMEDIATE", []));
         self.connection.busy_handler(Some(wait_while_busy))?;
         begun
+    }
+
+    /// It is in the file's header, which has 31 bits for it.
+    pub(super) fn raise_mark(&mut self, number: u64) -> Result<()> {
+        self.begin()?;
+        let mark = i32::try_from(number.max(self.mark()?)).map_err(|_| Error::DiskFull)?;
+        self.connection.pragma_update(None, MARK, mark)?;
+        self.commit()
+    }
+
+    pub(super) fn mark(&self) -> Result<u64> {
+        let mark: i32 = self.connection.pragma_query_value(None, MARK, |row| row.get(0))?;
+        Ok(mark.try_into().unwrap_or(0))
     }
 
     pub(super) fn set_patience(&mut self, patience: Duration) {
