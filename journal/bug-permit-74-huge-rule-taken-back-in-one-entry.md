@@ -1,9 +1,17 @@
 # permit-74 (open): `--issued-by` takes a huge mission's rule back in one entry
 
-**Found by** reading. The authority's logic shows the single entry. Such an entry stalled the authority in custody-47, but that was not measured for this command.
+**Found by** reading, and then shown on the real programs.
 
-**Cause.** The command logs all that it undoes as one revocation, so that one commit and one report cover it.
+**How it shows.** One run each, on a loaded machine, for a mission whose rule the key had set to `--talk all`:
 
-**A possible cure, not tried.** Log the rule in parts first, as `mission set` does. Until then, run `mission set --talk none` before the command.
+| members | command | as it is | after `mission set --talk none` |
+| --- | --- | --- | --- |
+| 700 | `revoke` | Exit 0, no pause | Exit 0, no pause |
+| 1,000 | `revoke` | Exit 3 after 70 s, and relays paused | Exit 0, and each relay paused once |
+| 1,000 | `suspend` | Exit 3 after 70 s, and relays paused | The same |
 
-**Test.** `a_huge_missions_rule_is_taken_back_in_parts`, expected to fail.
+**Cause.** The command logs all that it undoes as one revocation, so that one commit and one report cover it. That names each of the rule's edges too.
+
+**What was tried.** Only the last column, which is by hand what logging the rule in parts first would do. It is not enough. The edges would have to go in parts as well, each with a number and a report, which was not tried.
+
+**Test.** `a_huge_missions_rule_is_taken_back_in_parts` and `test_taking_back_the_rule_of_a_mission_of_1000_pauses_no_relay`, both expected to fail.

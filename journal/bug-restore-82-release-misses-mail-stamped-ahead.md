@@ -18,3 +18,4 @@ The second allowed for that width even with no step, and so freed a little too m
 
 **Still open.** A release by an earlier time, such as that of a theft, or of a leaver's last reports, still leaves that mail behind. A stamp does not say on which side of the step it was made, so to free it would free the thief's too.
 The logic test shows that the thief's stays. Relays would have to store the side with each bundle, which was not tried.
+`test_a_release_by_the_time_of_a_theft_frees_what_was_sent_while_the_time_was_ahead` is expected to fail.

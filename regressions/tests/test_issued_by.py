@@ -332,3 +332,15 @@ def test_the_ids_that_the_key_has_changed_come_back(net, control):
     time.sleep(2)
     net.order("Cy Dean", "ridge", "order")
     assert [net.recv(name, "5s").texts for name in ("Eve Marsh", "Ana Silva")] == [[], ["order"]]
+
+
+@heavy
+@pytest.mark.open_bug("permit-74")
+@pytest.mark.parametrize("verb", ["revoke", "suspend"])
+def test_taking_back_the_rule_of_a_mission_of_1000_pauses_no_relay(net, control, verb):
+    net.import_devices(*(f"d{at},huge" for at in range(100 if control else 1000)))
+    kim = net.add_operator("kim", "admin")
+    net.op("mission", "set", "huge", "--talk", "all", "--timeout", "150s", key=kim)
+    net.op("operator", "revoke", "kim", "--yes")
+    code = net.op(verb, "--issued-by", "kim", "--yes", "--timeout", "70s", must=False).code
+    assert (code, [net.nodes.log(relay).read_text().count("is stale") for relay in RELAYS]) == (0, [0, 0, 0])

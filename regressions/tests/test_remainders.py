@@ -85,6 +85,19 @@ def test_a_release_frees_what_was_sent_while_the_time_was_ahead(deploy, control)
     assert net.recv("hq").texts == ["report"]
 
 
+@open_bug("restore-82")
+def test_a_release_by_the_time_of_a_theft_frees_what_was_sent_while_the_time_was_ahead(deploy, control):
+    net, correct = founded_ahead(deploy, 0 if control else 5 * 3600)
+    net.pair("ana", "hq")
+    net.send("ana", "hq", "report", "--valid-for", "2d")
+    correct()
+    lost = time.time()
+    time.sleep(5)
+    net.op("revoke", "--device", "ana", "--yes")
+    net.op("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes")
+    assert net.recv("hq").texts == ["report"]
+
+
 @open_bug("custody-80")
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_new_mail_comes_beside_a_dead_relay_and_one_that_has_lost_data(net, control, disk):
