@@ -89,6 +89,23 @@ def test_a_long_inbox_is_confirmed_on_a_full_disk(net, control):
     ana.send(["hq"], b"all well", HOUR)
 
 
+@bug("phone-108")
+@pytest.mark.parametrize("budget", [10_000, 1])
+def test_a_budgeted_phone_gets_past_one_full_relay(deploy, control, budget):
+    net = deploy(disks={"north-0": 96})
+    net.pair("ana", "hq", zone="north")
+    ana = load(net, "ana")
+    ana.sync(seconds(10))
+    if not control:
+        net.fill_disk("north-0")
+    time.sleep(12)
+    sent = [ana.send(["hq"], payload, HOUR) for payload in (os.urandom(12_000), b"help")]
+    for _ in range(15):
+        ana.sync(seconds(10), budget)
+        time.sleep(0.3)
+    assert [ana.deliveries(it.id)[0].state.name for it in sent] == ["ACCEPTED"] * 2
+
+
 @bug("phone-106")
 def test_what_was_shown_beside_a_lost_page_with_no_room_to_mend_it_can_be_confirmed(net, control):
     net.team("hq", "ana")

@@ -308,6 +308,10 @@ impl Links {
             due = earliest(due, self.homing.pump(parts, link));
             due = earliest(due, link.pump(parts, collect, budget_bytes)?);
         }
+        let refuser =
+            self.serving.as_ref().filter(|link| link.has_spent && link.submitter.trouble().is_some());
+        let (has_unaccepted, spent_at) = (parts.outbox.has_unaccepted(), refuser.and_then(|link| link.peer));
+        self.search.router.follow_refusals(&mut parts.tx, has_unaccepted, spent_at)?;
         let (wants_another, review_at) = self.review_serving(parts);
         due = earliest(due, review_at);
         let dial_at = match self.serving.as_deref() {

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use postern_wire::{BootTime, DeviceId, Hash, PublicKey, pb};
 
+use crate::Result;
 use crate::directory::Directory;
-use crate::records::Relay;
+use crate::records::{self, Relay};
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 
 const HINTS_MAX: usize = 8;
+/// During a move, a partition can have two in each zone.
+const CUSTODIANS_MAX: usize = 6;
 const FAILED_MIN: Duration = Duration::from_millis(100);
 const FAILED_MAX: Duration = Duration::from_secs(2);
 /// After this many failures in a row the device is out of coverage, and saves its battery.
@@ -78,9 +81,33 @@ pub(super) struct Router {
     penalties: BTreeMap<String, (BootTime, u32)>,
     /// Addresses at which the last dial for a custodian connected, and its handshake failed.
     refusing: BTreeSet<String>,
+    /// The custodians that go last, in that order. `None` until it is read from the store.
+    spent_in_vain_at: Option<Vec<PublicKey>>,
 }
 
 impl Router {
+    /// A budget that a custodian's refusal has used up pays for no other, so the next must begin elsewhere.
+    /// That holds while bundles wait to be accepted.
+    pub(super) fn follow_refusals(
+        &mut self,
+        tx: &mut Transaction,
+        has_unaccepted: bool,
+        spent_at: Option<PublicKey>,
+    ) -> Result<()> {
+        let known = match self.spent_in_vain_at.take() {
+            Some(known) => known,
+            None => tx.records.find(&records::spent_in_vain_at())?.unwrap_or_default(),
+        };
+        let earlier = known.iter().copied().filter(|key| Some(*key) != spent_at);
+        let mut line = Vec::from_iter(earlier.chain(spent_at).filter(|_| has_unaccepted));
+        line.drain(..line.len().saturating_sub(CUSTODIANS_MAX));
+        if line != known {
+            tx.records.put(&records::spent_in_vain_at(), &line)?;
+        }
+        self.spent_in_vain_at = Some(line);
+        Ok(())
+    }
+
     /// The best address that is free and that `is_out` does not rule out, and when a better one will be free.
     pub(super) fn pick(
         &self,
@@ -89,7 +116,9 @@ impl Router {
         choice: Choice,
         is_out: impl Fn(&str) -> bool,
     ) -> (Option<Target>, Option<BootTime>) {
-        let custodians = nearest_custodians(directory, tx.me.id);
+        let mut custodians = nearest_custodians(directory, tx.me.id);
+        custodians
+            .sort_by_key(|relay| self.spent_in_vain_at.iter().flatten().position(|key| *key == relay.key));
         let addresses = tx.me.addresses.iter().chain(directory.authority_addresses());
         let mut fallbacks: Vec<_> = (self.hints.iter().cloned())
             .chain(directory.relays().iter().map(|relay| Target::fallback(&relay.address, Some(relay.key))))

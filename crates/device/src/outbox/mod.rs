@@ -183,6 +183,11 @@ impl Outbox {
         self.unplaced.next_expiry()
     }
 
+    /// Whether any position, even a header's, is still to be accepted.
+    pub(crate) fn has_unaccepted(&self) -> bool {
+        !self.unaccepted.is_empty()
+    }
+
     pub(crate) fn has_queued(&self) -> bool {
         self.has_unaccepted_bundles() || self.unplaced.has_bundles() || self.give_ups.has_copies()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_seal::RepeatId;
-use postern_wire::{BundleId, DeviceId, GrantId, Hash, MissionTag, Time};
+use postern_wire::{BundleId, DeviceId, GrantId, Hash, MissionTag, PublicKey, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -184,6 +184,8 @@ tables! {
     turns = b"G": Turns;
     /// Collecting has used up the last budget, and nothing was sent.
     sends_first = b"=": bool;
+    /// The custodians whose refusals have ended budgets since the outbox was last all accepted, the latest last.
+    spent_in_vain_at = b"$": Vec<PublicKey>;
     /// Collecting has used up the last budget, and the outbox still had questions.
     asks_first = b"!": ();
     /// The edge whose receipts were next to be asked for when a budget ended, and when that was, unless the lap is stale.
