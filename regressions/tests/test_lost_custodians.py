@@ -52,3 +52,14 @@ def test_survivors_may_restart_beside_a_disk_that_hangs(net, control):
         net.send("hq", "ana", relay, "--timeout", "60s")
         got = net.recv("ana", "30s")
         assert (got.code, got.texts) == (0, [relay])
+
+
+@bug("truth-125")
+def test_a_cancellation_ends_beside_a_revoked_relay_with_no_successor(net, control):
+    net.pair("hq", "ana")
+    sent = net.send("hq", "ana", "first").last["id"]
+    net.nodes.kill("west-0")
+    time.sleep(12)
+    net.op("relay", "write-off" if control else "revoke", "west-0", "--yes")
+    assert net.dev("hq", "cancel", sent, "--timeout", "60s", must=False).code == 0
+    assert not net.recv("ana").bundles

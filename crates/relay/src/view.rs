@@ -45,6 +45,11 @@ impl View<'_> {
         self.layout.members.contains_key(&relay) && !revoked(relay) && !revoked(self.own)
     }
 
+    /// Whether that relay will never be heard again.
+    pub(crate) fn is_gone(self, relay: RelayId) -> bool {
+        self.layout.is_written_off(relay) || self.gate.revocations.is_relay_revoked(relay)
+    }
+
     /// The relay with that key, if this one may talk to it.
     pub(crate) fn member_with(self, key: PublicKey) -> Option<RelayId> {
         let named = self.layout.members.iter().find(|(_, member)| member.key == key);

@@ -56,7 +56,7 @@ fn list(turn: &mut Turn, holders: &Holders, link: LinkId, asked: pb::LoggedClear
     let (roster, partition) =
         (&turn.state.roster, devices.by_id(device).map_or(COMMON, |it| devices[it].partition));
     let is_leaseless = |relay: &RelayId| {
-        roster.relays.get(relay).is_some_and(|it| it.duty == Duty::WrittenOff)
+        roster.relays.get(relay).is_some_and(|it| it.duty == Duty::WrittenOff || it.revoked.is_some())
             && !holders.may_hold_lease(*relay, turn.now)
     };
     let leaseless =

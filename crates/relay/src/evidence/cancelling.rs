@@ -206,7 +206,7 @@ impl Recording<'_> {
         let (inquiry, after_end) = (inquiries.count, ended_by.is_some());
         let fence = pb::Fence { inquiry, epoch, cancel: Some(cancel.clone()), until, after_end };
         let (began, statements) = (self.view.now, BTreeMap::new());
-        inquiries.leaseless.retain(|relay| self.view.layout.is_written_off(*relay));
+        inquiries.leaseless.retain(|relay| self.view.is_gone(*relay));
         let excused = self.view.co_custodians(partition).find(|it| inquiries.leaseless.contains(it));
         let inquiry = Inquiry {
             route,
@@ -310,8 +310,7 @@ impl Recording<'_> {
         let Some(inquiry) = self.evidence.inquiries.open.get_mut(&request) else { return };
         inquiry.statements.insert(custodian, statement);
         // Only now, so that the log has whatever the boots before these were cleared for.
-        let may_two_do =
-            inquiry.is_over || inquiry.unheard(self.view).all(|it| self.view.layout.is_written_off(it));
+        let may_two_do = inquiry.is_over || inquiry.unheard(self.view).all(|it| self.view.is_gone(it));
         if inquiry.has_heard_all(self.view) || may_two_do && inquiry.statements.len() >= ZONES_NEEDED {
             let asked =
                 pb::LoggedClearances { request, device: inquiry.device.to_bytes(), ..Default::default() };
