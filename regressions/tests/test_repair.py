@@ -149,23 +149,41 @@ def test_bundles_that_expired_unread_end_as_expired(net, control):
     assert states() == {"EXPIRED"}
 
 
-@bug("custody-65")
-def test_one_large_bundle_breaks_no_link_between_zones(deploy, control):
-    """Links of 2 MB/s between relays. Control: 1 MiB in the place of 15."""
-    net, size = deploy(partitions=4), (1 if control else 15) * MIB
+def slow_links_between_relays(net, rate):
     for relay in net.nodes.relays:
         others = [net.nodes[other].address for other in net.nodes.relays if other != relay]
         with net.nodes[relay].settings.open("a") as file:
-            file.write("\n[routes]\n" + "".join(f'"{to}" = "{Proxy(to, 0, 2_000_000).address}"\n' for to in others))
+            file.write("\n[routes]\n" + "".join(f'"{to}" = "{Proxy(to, 0, rate).address}"\n' for to in others))
         net.nodes.restart(relay)
         time.sleep(1)
         net.settle()
+
+
+def times_uploaded(net, size):
     net.pair("hq", "ana", zone="north")
     hq = load(net, "hq")
     hq.sync(seconds(10))
     sent = hq.send(["ana"], os.urandom(size), HOUR)
     need(hq.wait_accepted(sent.id, seconds(120))[0].state.name == "ACCEPTED", "not accepted")
-    assert hq.status().traffic_bytes < 1.5 * size
+    return hq.status().traffic_bytes / size
+
+
+@bug("custody-65")
+def test_one_large_bundle_breaks_no_link_between_zones(deploy, control):
+    """Control: 1 MiB in the place of 15."""
+    net = deploy(partitions=4)
+    slow_links_between_relays(net, 2_000_000)
+    assert times_uploaded(net, (1 if control else 15) * MIB) < 1.5
+
+
+@pytest.mark.heavy
+@bug("custody-122")
+def test_nor_on_slower_links_once_routine_merges_have_begun(deploy, control):
+    """Control: 4 MiB in the place of 15."""
+    net = deploy()
+    slow_links_between_relays(net, 250_000)
+    time.sleep(60)
+    assert times_uploaded(net, (4 if control else 15) * MIB) < 1.5
 
 
 @pytest.mark.heavy

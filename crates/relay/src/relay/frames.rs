@@ -167,7 +167,10 @@ impl Relay {
         match reply {
             PeerReply::Pong(pong) => self.peers.take_pong(self.now, peer, pong, &mut self.effects),
             PeerReply::Signal(signal) => self.accept().take_signal(peer, &signal)?,
-            PeerReply::ChunkTaken(_) => self.accept().chunk_arrived_at(peer),
+            PeerReply::ChunkTaken(_) => {
+                self.accept().chunk_arrived_at(peer);
+                self.repair().chunk_arrived_at(peer);
+            }
             PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, forwarded),
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,

@@ -26,6 +26,8 @@ const SUMMARY_FRAME_BYTES: usize = 256 << 10;
 const LISTING_GROWTH: usize = 32;
 /// A peer whose disk hangs ends its links long before this. One of an earlier release does not.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
+/// For a summary that may still wait behind this relay's own chunks, on a slow link.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Purpose {
@@ -388,8 +390,14 @@ impl Repairing<'_> {
     /// A partition has one merge at a time, so a peer that answers only pings would keep the others from being asked.
     pub(super) fn leave_mute_peers(&mut self, net: &mut Sockets) {
         let is_long_ago = |at: &BootTime| self.view.now - *at >= ANSWER_PATIENCE;
+        let may_be_behind_chunks = |merge: &Merge| {
+            self.view.now - merge.stirred_at < BACKLOG_PATIENCE
+                && !self.merges.chunk_taken_at.get(&merge.peer).is_none_or(is_long_ago)
+        };
         let is_stalled = |merge: &&Merge| {
-            is_long_ago(&merge.stirred_at) && self.merges.moved_at.get(&merge.line()).is_none_or(is_long_ago)
+            is_long_ago(&merge.stirred_at)
+                && !may_be_behind_chunks(merge)
+                && self.merges.moved_at.get(&merge.line()).is_none_or(is_long_ago)
         };
         if let Some(peer) = self.merges.asked.values().find(is_stalled).map(|merge| merge.peer) {
             tracing::warn!(?peer, "a peer leaves a merge unanswered");
@@ -397,8 +405,13 @@ impl Repairing<'_> {
         }
     }
 
+    pub(crate) fn chunk_arrived_at(&mut self, peer: RelayId) {
+        self.merges.chunk_taken_at.insert(peer, self.view.now);
+    }
+
     pub(super) fn abandon_merges_from(&mut self, peer: RelayId) {
         self.merges.moved_at.retain(|line, _| line.peer != peer);
+        self.merges.chunk_taken_at.remove(&peer);
         self.merges.forged.remove(&peer);
         let abandoned: Vec<_> = self.merges.asked.extract_if(.., |_, merge| merge.peer == peer).collect();
         abandoned.into_iter().for_each(|(_, merge)| self.conclude_merge(merge, None));

@@ -32,6 +32,7 @@ pub(crate) struct Merges {
     unsent: VecDeque<Unsent>,
     /// When each line of answers last brought a record.
     moved_at: BTreeMap<Line, BootTime>,
+    chunk_taken_at: BTreeMap<RelayId, BootTime>,
     /// The mailboxes that are being compared with each peer, and the latest check that waits for that to end.
     comparing: BTreeMap<(RelayId, DeviceId), Option<MailboxCheck>>,
     /// The forged receipts that each peer holds, as pairs of run and sequence number. Summaries to that peer list them,
