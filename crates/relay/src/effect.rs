@@ -29,6 +29,8 @@ pub(crate) enum Effect {
         wanted: Wanted,
         collector: Option<RelayId>,
     },
+    /// The device has been given all its mail, whether or not it signs for that now.
+    CaughtUp(DeviceId),
     /// These devices have new cards or grants.
     DirectoryChanged(Vec<(DeviceId, Option<GrantId>)>),
     /// A device doubts this relay's lease.

@@ -22,6 +22,7 @@ use super::comparing::{Finding, Round};
 use super::stream::{EDGES_AT_ONCE, Stream, take_some};
 use crate::coverage::Coverage;
 use crate::custody::{Edge, ValidCount};
+use crate::effect::Effect;
 use crate::effect::MailboxCheck;
 use crate::fence::Sockets;
 use crate::work::{self, Slice};
@@ -222,6 +223,9 @@ impl Delivering<'_> {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         if let Some((reason, held)) = verdict {
             request.told = Some(reason);
+            if reason == Reason::Unspecified {
+                self.effects.push_back(Effect::CaughtUp(device));
+            }
             let mut parts = FrameBudget::split(net.frame_budget(), held);
             let held = parts.next().unwrap_or_default();
             parts.for_each(|held| self.fence.tell(net, link, ToDevice::MoreHeld(pb::MoreHeld { held })));

@@ -23,6 +23,7 @@ impl Relay {
             }
             Effect::Reordered(grant) => self.deliver().reorder(grant),
             Effect::RunVouchedFor(device) => self.sessions.unblock(device),
+            Effect::CaughtUp(device) => self.wake().caught_up(device),
             Effect::ReceiptKept { grant, recipient, wanted, collector } => {
                 self.wake().receipt_kept(recipient);
                 self.accepts.receipt_kept(grant, wanted, collector);

@@ -188,6 +188,13 @@ impl Waking<'_> {
         }
     }
 
+    /// With failover on, its receipts come only with its next call.
+    pub(crate) fn caught_up(&mut self, device: DeviceId) {
+        if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
+            sleeper.end_quiet_soon();
+        }
+    }
+
     pub(crate) fn next_call(&mut self) -> Option<WakeCall> {
         let (now, slice) = (self.view.now, Slice::begin());
         self.continue_round(slice);
