@@ -9,6 +9,12 @@
 
 **Cause.** The two cannot rule out an earlier branch, or a cancellation, that only the dead relay has. [The manual](../docs/placement.md#when-a-custodian-is-away) says that its return or write-off ends the wait.
 
-**Open.** No fix was tried. Beside an empty disk, delivering could hand over a cancelled bundle ([custody-49](bug-custody-49-witness-vouched-for-cancellations.md)). The move has intact disks, so it is the case to try first.
+**Open.** Beside an empty disk, delivering could hand over a cancelled bundle ([custody-49](bug-custody-49-witness-vouched-for-cancellations.md)).
+
+**Tried.** We let the two go on once the third has been silent for 10 s, whatever their disks, and kept only the check for cancellations. Two scripted tests in `two_survivors.rs` then failed:
+beside an old or an empty disk, a new run went out though an earlier branch might be with the dead relay. The promise of order allows that only for a loss that no relay can notice, so we took it back.
+
+**Not tried.** In a move no disk has lost anything, but none can show that. A newcomer has no note that it was ever whole, so it looks like an empty disk. A former custodian knows only in memory that it left whole.
+Each would need a record on its disk that the witness covers, a field in its answer to a merge, and a rule in `coverage.rs` that the model has explored.
 
 **Tests.** `test_new_mail_comes_beside_a_dead_relay_and_one_that_has_lost_data` and `test_new_mail_comes_after_a_death_and_a_restart_during_a_move`, expected to fail.
