@@ -181,3 +181,20 @@ def test_a_backup_does_not_turn_a_kept_request_against_the_new_phone(small, cont
     time.sleep(5)
     net.settle()
     assert net.recv("ben2").texts == ["orders"]
+
+
+@bug("restore-100")
+def test_a_length_in_since_does_not_count_back_from_the_backup(small, control):
+    """Control: the backup is fresh."""
+    net = small
+    lee = net.add_operator("lee", "issuer")
+    net.add("good", key=lee)
+    early = net.backup("early")
+    time.sleep(30)
+    lost = time.monotonic() - 15
+    net.add("rogue", key=lee)
+    begin_hearing(net, net.backup("late") if control else early)
+    ago = f"{round(time.monotonic() - lost)}s"
+    need(ask(net, "revoke", "--issued-by", "lee", "--since", ago).code == PENDING, "it is not pending")
+    end_hearing(net)
+    assert states(net) == {"ana": "active", "ben": "active", "good": "active", "rogue": "revoked"}

@@ -14,6 +14,10 @@ pub struct Status {
     pub ready: bool,
     pub checkpoint: u64,
     pub time: TimeBounds,
+    /// While the leader has yet to find the time, `time` is the last that it knows of. This is then what most nodes'
+    /// wall clocks say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wall_time: Option<TimeBounds>,
     /// The epoch of the present signing key.
     pub signer: u32,
     /// Keys with a lower epoch are retired. An authority of release 0.1.0 does not say.

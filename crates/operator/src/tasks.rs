@@ -28,8 +28,21 @@ impl Client {
 
     /// This machine's time if the authority's bounds allow it, and else the nearer of those.
     pub fn now(&mut self) -> Result<Time, Error> {
+        self.own_time_within(|status| status.time)
+    }
+
+    /// Like [`Self::now`], but a leader that has yet to find the time does not hold it back to the last that it knows
+    /// of, which may be a backup's. It is then the earlier of this machine's clock and the nodes'.
+    pub fn likely_now(&mut self) -> Result<Time, Error> {
+        self.own_time_within(|Status { time, wall_time, .. }| TimeBounds {
+            late: wall_time.map_or(time.late, |wall| wall.late.max(time.late)),
+            ..*time
+        })
+    }
+
+    fn own_time_within(&mut self, bounds: impl Fn(&Status) -> TimeBounds) -> Result<Time, Error> {
         let asked = Instant::now();
-        let TimeBounds { early, late } = self.status()?.time;
+        let TimeBounds { early, late } = bounds(&self.status()?);
         Ok(authority_time(jiff::Timestamp::now()).min(late + asked.elapsed()).max(early))
     }
 

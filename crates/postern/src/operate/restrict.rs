@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
-use postern_admin::{Action, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting};
-use postern_operator::{Client, new_request_id, normal_name};
-use postern_wire::Hash;
+use postern_admin::{
+    ADVICE_IN_DOUBT, Action, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting,
+};
+use postern_operator::{Client, millis, new_request_id, normal_name};
+use postern_wire::{Hash, Time};
 use serde_json::json;
 
 use super::{list_file, revocation};
@@ -67,7 +69,7 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
         targets.extend(listed.targets);
         open_end = listed.open_end;
     }
-    let since = since.map(|since| since.time(context)).transpose()?;
+    let since = since.map(|since| start_of_selection(since, context)).transpose()?;
     let selection = Selection { targets, issued_by: selectors.issued_by, since, open_invites, open_end };
     let reason = caution.consent.reason.clone();
     let restrict =
@@ -87,6 +89,19 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
         }
         Ok(answer?)
     })
+}
+
+/// A start that is too early would revoke good phones for good.
+fn start_of_selection(since: Past, context: &Context) -> Result<Time> {
+    let Past::Ago(length) = since else { return since.time(context) };
+    let now = context.admin()?.likely_now().inspect_err(|error| {
+        if error.message.contains(ADVICE_IN_DOUBT) {
+            context.out.note(
+                "The leader cannot tell this key the time yet. It keeps the request if --since is a date.",
+            );
+        }
+    })?;
+    Ok(Time(now.0.saturating_sub(millis(length))))
 }
 
 /// Previews, asks, logs, and waits for the commit. `request` is told whether it is the preview, and else

@@ -37,6 +37,7 @@ pub(super) fn status(call: &Call) -> Status {
             && all_fresh,
         checkpoint: state.lead.checkpoint,
         time: call.time(),
+        wall_time: call.turn.agreed_wall().filter(|_| reign.timekeeping().clock().is_none()),
         signer: state.keys.ring().complete_through(),
         oldest_signer: Some(state.roster.oldest_signer),
         revocation: state.revocations.latest(),
