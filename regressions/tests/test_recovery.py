@@ -716,6 +716,37 @@ def test_a_stored_folder_rejoins_after_both_other_nodes_were_replaced(small, con
     assert net.recv("ben", "60s").texts == ["orders"]
 
 
+@bug("restore-120")
+def test_a_node_from_a_folder_of_a_lost_history_stays_up(deploy, control):
+    net = deploy(partitions=8)
+    live, stored = net.nodes["authority-north"].folder, net.root / "stored"
+
+    def replace(old, zone, source, name):
+        net.nodes.kill(old)
+        address, folder = net.nodes.pop(old).address, net.root / name
+        new = ("--dir", folder, "--zone", zone, "--address", address)
+        key = net.op("authority", "prepare", "--from", source, *new).last["key"]
+        net._keep_authority(name, folder, address)
+        net.nodes.start(name)
+        net.op("authority", "replace", zone, "--address", address, "--key", key, "--timeout", "30s")
+        time.sleep(3)
+        return net.becomes_well(60)
+
+    # These raise the term that the stored folder remembers.
+    for name in ("first", "second"):
+        net.restore(net.backup(name))
+        net.settle()
+    need(replace("authority-west", "west", live, "west-node-0"), "an ordinary replacement")
+    shutil.copytree(live, stored, ignore=shutil.ignore_patterns("data"))
+    # It was a race.
+    for turn in range(1, 9):
+        lose_all_data(net)
+        time.sleep(2)
+        net.settle()
+        new = f"west-node-{turn}"
+        assert replace(f"west-node-{turn - 1}", "west", live if control else stored, new)
+
+
 @bug("restore-30")
 @pytest.mark.parametrize("log", ["kept", "restored"])
 def test_a_revocation_is_taken_while_half_of_the_relays_are_unheard(small, control, log):

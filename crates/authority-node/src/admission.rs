@@ -136,7 +136,7 @@ pub(crate) async fn catch_up(node: &Node, raft: &Raft, mut floor: Option<LogId>)
     let roster = node.roster();
     // The log that it meant to follow is gone.
     if node.is_log_outdated() {
-        return node.restart(Restart::AsItIs).await;
+        return membership::leave_outdated_log(node).await;
     }
     if node.log.position().last.is_none() && roster.is_voter(node.key) {
         if node.log.is_rejoining() {

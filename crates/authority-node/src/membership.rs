@@ -31,7 +31,7 @@ pub(crate) async fn follow_log(node: Arc<Node>, raft: Raft) -> Result<(), Error>
         let (list, reach, is_closed) = asked.await?;
         node.note_reach(reach);
         if must_not_vote(&node, &raft) {
-            return node.restart(Restart::AsItIs).await;
+            return leave_outdated_log(&node).await;
         } else if !was_current {
             earlier = None;
             node.set_doubt(true);
@@ -39,7 +39,9 @@ pub(crate) async fn follow_log(node: Arc<Node>, raft: Raft) -> Result<(), Error>
             node.set_doubt(false);
         }
         take_from_log(&node, &raft)?;
-        if let Some(NodeList { number, .. }) = list.filter(|_| !is_closed) {
+        // Under the log's number, other nodes than the log's could never be superseded.
+        if let Some(NodeList { number, .. }) = list.filter(|_| !is_closed && !log_names_others(&node, &raft))
+        {
             // Without doubt, a higher number than the log's is a seized node's or a lost log's.
             let floor = |roster: &Roster| if node.is_in_doubt() { roster.number } else { number };
             node.change_roster(|roster| Roster { number: number.max(floor(&roster)), ..roster })?;
@@ -50,12 +52,22 @@ pub(crate) async fn follow_log(node: Arc<Node>, raft: Raft) -> Result<(), Error>
 
 /// The roster can overtake the log at any moment, and also between a node's start and its admission.
 fn must_not_vote(node: &Node, raft: &Raft) -> bool {
-    let own = node.roster();
-    let logged = read_metrics(raft, |metrics| Roster::of(&metrics.membership_config, own.number));
     node.stage() == Stage::Member
         && node.is_in_doubt()
-        && logged.is_some_and(|logged| !Contact::are_same(&logged.voters, &own.voters))
+        && log_names_others(node, raft)
         && node.is_log_outdated()
+}
+
+fn log_names_others(node: &Node, raft: &Raft) -> bool {
+    let own = node.roster();
+    let logged = read_metrics(raft, |metrics| Roster::of(&metrics.membership_config, own.number));
+    logged.is_some_and(|logged| !Contact::are_same(&logged.voters, &own.voters))
+}
+
+/// Never returns.
+pub(crate) async fn leave_outdated_log<T>(node: &Node) -> T {
+    tracing::warn!("the log names other authority nodes than members.toml, and is the older; starting again");
+    node.restart(Restart::AsItIs).await
 }
 
 /// Whether the node has applied an entry of a leader that it is in touch with.

@@ -99,6 +99,8 @@ pub fn prepare(from: &Path, node: &NewNode) -> Result<Contact, Error> {
     }
     let key = SigningKey::generate(&mut Entropy::from_os());
     let contact = node.contact(&key);
+    // The folder's term may be of a lost history, and would make the log that this node copies look outdated.
+    let roster = Roster { since: (0, 0), ..roster };
     create(&Folder { dir: node.dir.clone(), config: node.config()?, key, genesis, roster })?;
     Ok(contact)
 }
