@@ -716,6 +716,42 @@ def test_a_stored_folder_rejoins_after_both_other_nodes_were_replaced(small, con
     assert net.recv("ben", "60s").texts == ["orders"]
 
 
+def move_node(net, zone):
+    name, address = f"authority-{zone}", net.address()
+    node = net.nodes[name]
+    key = next(it["key"] for it in net.op("authority", "list").records if it["zone"] == zone)
+    net.nodes.stop(name)
+    node.settings.write_text(node.settings.read_text().replace(node.address, address))
+    node.address = address
+    net.nodes.start(name)
+    net.op("authority", "replace", zone, "--address", address, "--key", key, "--timeout", "60s")
+    net.settle()
+
+
+@bug("restore-121")
+@pytest.mark.parametrize("west", ["moved", "replaced"])
+def test_a_stored_folder_rejoins_after_the_other_nodes_have_moved(small, control, west):
+    net = small
+    if not control:
+        move_node(net, "north")
+    move_node(net, "west") if west == "moved" else net.replace_node("west")
+    # If it led, relays would search for a leader, dial it, and tell it.
+    while any(it["leader"] and it["zone"] == "south" for it in net.op("authority", "list").records):
+        net.nodes.stop("authority-south")
+        time.sleep(5)
+        net.nodes.start("authority-south")
+        net.settle()
+    time.sleep(12)
+    net.nodes.kill("authority-south")
+    net.use_stored_copy("authority-south")
+    net.nodes.start("authority-south")
+    time.sleep(3)
+    assert net.becomes_well(60)
+    net.send("ana", "ben", "orders")
+    net.nodes.kill("authority-north")
+    assert net.recv("ben", "60s").texts == ["orders"]
+
+
 @bug("restore-120")
 def test_a_node_from_a_folder_of_a_lost_history_stays_up(deploy, control):
     net = deploy(partitions=8)

@@ -164,6 +164,12 @@ pub(crate) async fn keep_in_touch(node: Arc<Node>, raft: Raft) -> Result<(), Err
     loop {
         let (round, ()) = tokio::join!(ask_all(&node), sleep(PROBE_INTERVAL));
         let round = round?;
+        let roster = node.roster();
+        for (answer, key) in round.answers.iter().zip(&round.answered) {
+            let Some(peer) = roster.all().find(|peer| peer.key == *key).cloned() else { continue };
+            let is_astray = answer.roster.is_superseded_by(&roster);
+            node.host.run(move |host| host.links.note_answer(peer, is_astray));
+        }
         let own = node.host.ask(|host| host.audience.size()).await?;
         let answers = round.answers.iter().zip(round.answered);
         let able = answers.filter(|(answer, key)| {

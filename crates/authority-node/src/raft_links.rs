@@ -9,7 +9,7 @@ use postern_net::{Event, Reactor};
 use postern_wire::{BootTime, LinkId, Network, PublicKey, Service};
 use tokio::sync::{mpsc, oneshot};
 
-/// So many probes in a row that a peer hangs up on are not the work of a crash.
+/// So many in a row are not the work of a crash, or of news that is on its way.
 const REBUFFS_IN_A_ROW: u32 = 3;
 
 /// Each has its own link to a peer, so that nothing small waits behind something large.
@@ -49,7 +49,7 @@ pub(crate) struct Links {
     outgoing: BTreeMap<LinkId, Outgoing>,
     incoming: BTreeMap<LinkId, (PublicKey, mpsc::UnboundedSender<Bytes>)>,
     callers: mpsc::UnboundedSender<Caller>,
-    /// Peers that have shown their key and then hung up on a probe, and how often since their last answer.
+    /// Peers that have shown their key, and then hung up on a probe or named outdated nodes, and how often in a row.
     rebuffs: BTreeMap<PublicKey, (Contact, u32)>,
 }
 
@@ -110,7 +110,7 @@ impl Links {
             Event::Closed { .. } => {
                 let link = self.outgoing.remove(&id);
                 if let Some(Outgoing { peer, lane: Lane::Probe, has_opened: true, .. }) = link {
-                    self.rebuffs.entry(peer.key).or_insert((peer, 0)).1 += 1;
+                    self.note_rebuff(peer);
                 }
                 self.incoming.remove(&id);
             }
@@ -122,7 +122,16 @@ impl Links {
         None
     }
 
-    /// A peer that runs, and does not take this node for a member.
+    /// To a probe. A peer `is_astray` if it names outdated nodes: it answers one that has moved, but cannot dial it.
+    pub(crate) fn note_answer(&mut self, peer: Contact, is_astray: bool) {
+        if is_astray { self.note_rebuff(peer) } else { _ = self.rebuffs.remove(&peer.key) }
+    }
+
+    fn note_rebuff(&mut self, peer: Contact) {
+        self.rebuffs.entry(peer.key).or_insert((peer, 0)).1 += 1;
+    }
+
+    /// A peer that runs, and does not know who or where the nodes are.
     pub(crate) fn take_estranged(&mut self) -> Option<Contact> {
         let mut estranged = self.rebuffs.extract_if(.., |_, (_, count)| *count >= REBUFFS_IN_A_ROW);
         estranged.next().map(|(_, (peer, _))| peer)
@@ -146,7 +155,6 @@ impl Links {
             && let Some(reply) = link.waiting.pop_front()
         {
             link.heard = BootTime::now();
-            self.rebuffs.remove(&link.peer.key);
             let _ = reply.send(frame);
         }
     }
