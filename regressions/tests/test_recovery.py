@@ -783,6 +783,18 @@ def test_a_node_from_a_folder_of_a_lost_history_stays_up(deploy, control):
         assert replace(f"west-node-{turn - 1}", "west", live if control else stored, new)
 
 
+@bug("restore-123")
+def test_a_write_off_before_the_hearing_does_not_call_most_relays_dead(small, control):
+    net, backup = small, small.backup()
+    net.nodes.kill(*RELAYS)
+    net.restore(backup)
+    need(wait_for(lambda: "restoring" in net.problems(), 60), "no leader")
+    root = ("--root-key", net.root_key) if control else ()
+    answer = net.op("relay", "write-off", RELAYS[0], *root, "--yes", "--timeout", "5s", must=False, plain=True)
+    assert "most relays are dead" not in answer.errors
+    assert control or "yet to hear most relays" in answer.errors
+
+
 @bug("restore-30")
 @pytest.mark.parametrize("log", ["kept", "restored"])
 def test_a_revocation_is_taken_while_half_of_the_relays_are_unheard(small, control, log):

@@ -49,7 +49,11 @@ pub(super) fn run(Options { relays, root_key, caution }: Options, context: &Cont
     }
     context.out.note(stakes);
     if preview.needs_root {
-        let root = root.context("most relays are dead, so this needs the root key: pass --root-key FILE")?;
+        let root = root.context(if preview.lacks_reports {
+            "the authority has yet to hear most relays: try again once it has, or pass --root-key FILE if they are dead"
+        } else {
+            "most relays are dead, so this needs the root key: pass --root-key FILE"
+        })?;
         request.root_order = Some(Attested::by_root(&preview.order, &root));
     }
     let relays = count(request.relays.len(), "relay");
