@@ -795,6 +795,16 @@ def test_a_write_off_before_the_hearing_does_not_call_most_relays_dead(small, co
     assert control or "yet to hear most relays" in answer.errors
 
 
+@bug("restore-124")
+def test_a_zone_in_another_spelling_is_not_a_second_zone(deploy, control):
+    net = deploy(start=False)
+    net.found()
+    net.op("relay", "add", "one", "--zone", "north", "--address", net.address())
+    zone = "north" if control else "North"
+    answer = net.op("relay", "add", "two", "--zone", zone, "--address", net.address(), must=False, plain=True)
+    assert answer.code == 0 if control else 'is spelled "north"' in answer.errors
+
+
 @bug("restore-30")
 @pytest.mark.parametrize("log", ["kept", "restored"])
 def test_a_revocation_is_taken_while_half_of_the_relays_are_unheard(small, control, log):

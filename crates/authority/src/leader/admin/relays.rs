@@ -63,6 +63,10 @@ pub(super) fn add(call: &mut Call, relays: Vec<AddRelay>) -> Outcome {
             return Err(check::refused(format!("there is a relay named {name:?} already")));
         } else if !addresses.insert(address) {
             return Err(check::refused(format!("another relay has the address {address}")));
+        } else if !zones.contains(zone)
+            && let Some(known) = zones.iter().find(|known| is_same_name(known, zone))
+        {
+            return Err(check::refused(format!("the zone {zone:?} is spelled {known:?} here")));
         } else if !zones.contains(zone) && zones.len() >= ZONES {
             return Err(check::refused(format!("a network has three zones, and these are {zones:?}")));
         }
