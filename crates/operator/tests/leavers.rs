@@ -362,6 +362,13 @@ fn a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run() {
         ("Start time", "2026-12-01", "2036-06-01"),
         ("Access", "Active", "On hold"),
         ("Notes", "for the flood season", "Revoked"),
+        ("Approval", "yes", "no"),
+        ("Approval", "signed", "Pending"),
+        ("In force", "yes", "no"),
+        ("Access", "Active", "Revoked 3 Jan"),
+        ("Outcome", "Approved", "Not yet approved"),
+        ("Approved by security", "yes", ""),
+        ("Approved by", "J Smith", "awaiting approval"),
     ] {
         stops(read(heading, in_force, other), 3, "delete the row");
         assert_eq!(read(heading, in_force, in_force).unwrap().rows.len(), 2, "{heading}");
@@ -384,9 +391,18 @@ fn a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run() {
         ("Ticket", "4711", "TBD"),
         ("Approved by", "J Smith", ""),
         ("Start date", "2026-12-01", ""),
+        ("Granted", "2026-12-01", "2026-12-02"),
+        ("Granted for", "flood season", "dam watch"),
+        ("Effective until", "2036-12-31", "2036-12-31"),
+        ("Notes", "approved", "new hire"),
+        ("Notes", "approved", ""),
+        ("Start km", "0", "12"),
+        ("Shift start", "08:00", "TBD"),
+        ("Approved by", "J Smith", "unknown"),
     ] {
         assert_eq!(read(heading, one, other).unwrap().rows.len(), 2, "{heading}");
     }
+    assert!(read("Valid since", "2026-12-01", "next month").is_err());
 }
 
 #[test]

@@ -6,18 +6,23 @@ use super::roster::has_no_value;
 use super::roster::words::{has_any, says_left, words, yes_or_no};
 use super::table::{Layout, Row, letters};
 use crate::date::DateOrders;
-use crate::parse_date;
+use crate::{DateOrder, parse_date};
 
-const OF_STANDING: &str = "status state active enabled valid approved allowed granted authorized authorised";
+const OF_STANDING: &str = "status state active enabled valid approved allowed";
+/// These may also head a reason, a name or a day.
+const OF_DECISION: &str =
+    "approval decision access force granted authorized authorised authorization authorisation";
 const OF_ENDING: &str = "revoked suspended disabled inactive deleted withdrawn cancelled canceled expired \
                          blocked rejected denied declined";
 /// As in `Approved by`.
 const OF_WHO_OR_WHEN: &str = "by on at date since";
 const OF_STARTING: &str = "start starts starting begin begins beginning effective commencement activation";
+const OF_FINISHING: &str = "until end to";
 const IN_FORCE: &str = "valid granted approved allowed authorized authorised open live ok";
 /// These show a status under any heading.
 const SURELY_IN_FORCE: &str = "active enabled valid granted approved allowed";
-const UNDECIDED: &str = "tbd tba tbc ? unknown pending";
+const UNDECIDED: &str = "tbd tba tbc pending";
+const AGAINST: &str = "not awaiting refused hold paused";
 const STARTS: &str = "validfrom start starts startdate startsat startson begin begins notbefore effectivefrom \
                       effectivedate fromdate activefrom";
 /// Somewhere a day has begun while it is still the day before in UTC.
@@ -28,7 +33,9 @@ enum Topic {
     Standing,
     Ending,
     Start,
-    /// Who approved the grant, or when, or a start that need not be a day.
+    /// As `Start time`, which need not hold days.
+    LooseStart,
+    /// Who approved the grant, or when, or why.
     Circumstance,
     Other,
 }
@@ -40,7 +47,9 @@ impl Topic {
             Self::Start
         } else if has(OF_ENDING) {
             Self::Ending
-        } else if has(OF_STARTING) || has(OF_STANDING) && has(OF_WHO_OR_WHEN) {
+        } else if has(OF_STARTING) && !has(OF_FINISHING) || has(OF_STANDING) && has("since") {
+            Self::LooseStart
+        } else if has(OF_DECISION) || has(OF_STANDING) && has(OF_WHO_OR_WHEN) {
             Self::Circumstance
         } else if has(OF_STANDING) {
             Self::Standing
@@ -56,7 +65,8 @@ struct Column<'a> {
     topic: Topic,
     is_filled: bool,
     shows_status: bool,
-    has_prose: bool,
+    has_yes: bool,
+    has_date: bool,
 }
 
 impl Column<'_> {
@@ -67,26 +77,36 @@ impl Column<'_> {
             [Ok(one), Ok(other)] if one == other => Ok(one),
             _ => has_begun(orders.of(cell)),
         };
-        let is_date = || orders.possible().into_iter().any(|order| parse_date(cell, Some(order)).is_ok());
         let topic = match self.topic {
-            Topic::Circumstance | Topic::Other if self.shows_status && !self.has_prose => Topic::Standing,
+            Topic::Circumstance if self.shows_status || self.has_yes => Topic::Standing,
+            Topic::Other if self.shows_status => Topic::Circumstance,
+            Topic::LooseStart if self.has_date => Topic::Start,
             topic => topic,
         };
         Ok(match topic {
             _ if is_one_of(cell, OF_ENDING) => false,
-            Topic::Other => true,
+            Topic::Other | Topic::LooseStart => true,
             _ if is_one_of(cell, UNDECIDED) => false,
             // Beside rows that are approved, one that says nothing may not be.
             Topic::Standing if has_no_value(cell) => !self.is_filled,
             _ if has_no_value(cell) => true,
             Topic::Start => has_begun()?,
             Topic::Ending => yes_or_no(cell) == Some(false),
-            Topic::Circumstance => yes_or_no(cell) != Some(false) && (!is_date() || has_begun()?),
+            Topic::Circumstance => {
+                let is_against = [OF_ENDING, UNDECIDED, AGAINST].iter().any(|it| has_any(&words(cell), it));
+                !is_against && !is_one_of(cell, "no false")
+            }
             Topic::Standing => {
                 yes_or_no(cell) == Some(true) || says_left(cell) == Some(false) || is_one_of(cell, IN_FORCE)
             }
         })
     }
+}
+
+fn is_date(cell: &str) -> bool {
+    [DateOrder::DayFirst, DateOrder::MonthFirst]
+        .into_iter()
+        .any(|order| parse_date(cell, Some(order)).is_ok())
 }
 
 fn is_one_of(cell: &str, known: &str) -> bool {
@@ -100,7 +120,15 @@ impl<'a> Conditions<'a> {
         let column = |place| {
             let heading = layout.heading_at(place);
             let topic = Topic::of(heading);
-            Column { place, heading, topic, is_filled: false, shows_status: false, has_prose: false }
+            Column {
+                place,
+                heading,
+                topic,
+                is_filled: false,
+                shows_status: false,
+                has_yes: false,
+                has_date: false,
+            }
         };
         Self(layout.unread().map(column).collect())
     }
@@ -115,7 +143,8 @@ impl<'a> Conditions<'a> {
             let cell = row.cell(column.place);
             column.is_filled |= !has_no_value(cell);
             column.shows_status |= is_one_of(cell, SURELY_IN_FORCE);
-            column.has_prose |= cell.split_whitespace().nth(2).is_some();
+            column.has_yes |= is_one_of(cell, "yes y true");
+            column.has_date = column.has_date || matches!(column.topic, Topic::LooseStart) && is_date(cell);
         }
     }
 
