@@ -344,3 +344,28 @@ def test_taking_back_the_rule_of_a_mission_of_1000_pauses_no_relay(net, control,
     net.op("operator", "revoke", "kim", "--yes")
     code = net.op(verb, "--issued-by", "kim", "--yes", "--timeout", "70s", must=False).code
     assert (code, [net.nodes.log(relay).read_text().count("is stale") for relay in RELAYS]) == (0, [0, 0, 0])
+
+
+@bug("permit-120")
+@pytest.mark.parametrize("act", ["resumption", "end"])
+def test_a_key_that_the_thief_adds_hides_nothing(net, control, act):
+    net.team("hq", "ana")
+    kim, evil = net.add_operator("kim", "admin"), net.root / "evil.toml"
+    end = int(time.time()) + 3600
+    net.op("mission", "set", "ridge", "--until", utc(end))
+    net.send("hq", "ana", "order")
+    net.op("suspend", "--device", "ana", "--yes")
+    lost = moment_of_loss()
+    net.op("operator", "add", "evil", "--role", "admin", "--out", evil, key=kim)
+    for days, key in enumerate([kim] if control else [kim, evil], 1):
+        if act == "end":
+            net.op("mission", "set", "ridge", "--until", utc(end + days * 86_400), key=key)
+        else:
+            net.op("resume", "--device", "ana", "--yes", key=key)
+    for name in ("kim", "evil"):
+        net.op("operator", "revoke", name, "--yes")
+        for verb in ("revoke", "resume"):
+            net.op(verb, "--issued-by", name, "--since", utc(lost), "--yes", plain=True, must=False)
+    net.op("mission", "set", "ridge", "--talk", "all")
+    assert {grant["expires_at"] for grant in net.op("grant", "list").records} == {end * 1000}
+    assert net.recv("ana", "4s").texts == []

@@ -9,7 +9,7 @@ use postern_admin::{Action, Selection};
 use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant, RevokeGrant, SuspendDevice, SuspendGrant};
 use postern_wire::{DeviceId, GrantId, pb};
 
-use super::selection::{Subject, was_issued, was_issued_in_doubt};
+use super::selection::{Subject, earliest_date, was_issued, was_issued_in_doubt};
 use crate::state::{DeviceIndex, State, Suspensions, measure, subjects};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +66,7 @@ impl Resumptions {
             return this;
         }
         let (is_hit, is_doubted) = (was_issued(state, selection), was_issued_in_doubt(state, selection));
-        let mut suspensions = Suspensions::default();
+        let (since, mut suspensions) = (earliest_date(state, selection), Suspensions::default());
         for (number, revocation) in (1..).map_while(|it| Some((it, state.revocations.get(it)?))) {
             for measure in revocation.measures() {
                 match measure.kind() {
@@ -78,6 +78,10 @@ impl Resumptions {
                             this.note(state, &measure, &suspensions);
                         } else if !is_doubted(&revocation.issue) {
                             this.forget(state, &measure, Some(&measure.cause).filter(|it| !it.is_empty()));
+                        } else if since.is_none_or(|since| revocation.issue.at >= since) {
+                            // That key may have been undone while this one still passed for good. So a later
+                            // resumption by this one counts as if it had lifted the suspension.
+                            continue;
                         }
                     }
                     // A regrant starts afresh.

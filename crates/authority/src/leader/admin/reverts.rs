@@ -14,7 +14,7 @@ use postern_wire::{Partition, RequestId, Time};
 
 use super::call::Call;
 use super::check;
-use super::selection::{was_issued, was_issued_in_doubt};
+use super::selection::{earliest_date, was_issued, was_issued_in_doubt};
 use crate::proto::Proto;
 use crate::state::{Change, Issue, MissionIndex, Rule, State};
 
@@ -38,10 +38,15 @@ impl Reverts {
         }
         let (is_hit, is_doubted) = (was_issued(state, selection), was_issued_in_doubt(state, selection));
         let issue = |it: &Overwriting| Issue { by: state.operators.by_id(&it.issuer), at: Time(it.at) };
+        // Another revoked key may have been undone while this one's change still passed for good, and kept its own in place.
+        // Only `since` tells such a key from one that has retired.
+        let since = earliest_date(state, selection);
+        let is_void = |it: &Issue| is_hit(it) || since.is_some_and(|since| it.at >= since);
         for OverwrittenDossier { of, changes } in state.overwritten() {
             let latest = changes.iter().map(issue).enumerate().rev();
             let untrusted = latest.take_while(|(_, it)| is_hit(it) || is_doubted(it));
-            let Some((first, _)) = untrusted.filter(|(_, it)| is_hit(it)).last() else { continue };
+            let from_last_hit = untrusted.skip_while(|(_, it)| !is_hit(it));
+            let Some((first, _)) = from_last_hit.filter(|(_, it)| is_void(it)).last() else { continue };
             let is_change = match of {
                 Some(Of::Mission(name)) => {
                     this.add_end(state, name, changes[first].until.map(Time)).is_some()

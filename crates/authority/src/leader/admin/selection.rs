@@ -386,9 +386,13 @@ pub(super) fn cause_of_operator(state: &State, name: &str) -> Bytes {
 /// Tells the acts that `issued_by` and `since` mean.
 pub(super) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
     let keys = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
-    let since =
-        selection.since.map(|since| state.audit.earliest_date_since(Lag::earliest_stamp(&state.lags, since)));
+    let since = earliest_date(state, selection);
     move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
+}
+
+/// That an act from after `since` can bear.
+pub(super) fn earliest_date(state: &State, selection: &Selection) -> Option<Time> {
+    selection.since.map(|since| state.audit.earliest_date_since(Lag::earliest_stamp(&state.lags, since)))
 }
 
 /// Tells the acts of other keys that are revoked. Two stolen keys would else each keep the other's act in force.

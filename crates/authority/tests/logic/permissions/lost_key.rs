@@ -327,3 +327,42 @@ fn a_huge_missions_rule_is_taken_back_in_parts() {
     rig.select_key(Action::Revoke).unwrap();
     assert!(rig.status().revocation > before + 1, "permit-74");
 }
+
+#[test]
+fn a_second_lost_key_does_not_hide_the_first_ones_acts() {
+    for order in [["kim", "lee"], ["lee", "kim"]] {
+        let mut rig = ridge();
+        let (keys, retired) =
+            (order.map(|it| rig.operator_of(it, Vec::new())), rig.operator_of("old", Vec::new()));
+        let start = rig.true_time();
+        let until = |hours: u64| SetMissions { until: Some(start + seconds(hours * 3_600)), ..of("ridge") };
+        rig.set(SetMissions { talk: Some(Talk::All), ..until(1) });
+        let mail = ["ana", "ben"].map(|to| rig.mail("hq", to));
+        ["ana", "ben"].into_iter().for_each(|it| _ = rig.restrict(Action::Suspend, device(it)));
+        let mut act = |key, names: &[&str], hours| {
+            let resumption = rig.restriction(Action::Resume, names.iter().map(|it| device(it)).collect());
+            rig.obey_thief(key, Request::Restrict(resumption));
+            rig.obey_thief(key, Request::SetMissions(until(hours)));
+            let done = rig.true_time();
+            rig.run(seconds(3));
+            done
+        };
+        let since = Some(act(retired, &["ben"], 2));
+        act(keys[0], &["ana", "ben"], 3);
+        act(keys[1], &["ana", "ben"], 4);
+        let revoke = |name: &str| Request::RevokeOperator { name: name.into(), reason: String::new() };
+        rig.obey(revoke("old"));
+        for name in ["kim", "lee"] {
+            rig.obey(revoke(name));
+            for action in [Action::Revoke, Action::Resume] {
+                let mut restrict = rig.restriction(action, Vec::new());
+                (restrict.selection.issued_by, restrict.selection.since) = (Some(name.into()), since);
+                _ = rig.ask(Request::Restrict(restrict));
+                rig.run(seconds(2));
+            }
+        }
+        rig.set(rule("ridge", Talk::All));
+        let found = (mail.map(|it| rig.hands_over(it)), Some(rig.end_of("hq", "ben")));
+        assert_eq!(found, ([false, true], until(2).until), "{order:?}");
+    }
+}
