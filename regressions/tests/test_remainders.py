@@ -47,6 +47,19 @@ def test_a_grant_lasts_no_longer_for_a_late_correction_of_the_time(deploy, contr
     assert net.op("grant", "list").last["expires_at"] / 1000 < a_day_later + 5
 
 
+@bug("permit-121")
+def test_a_correction_shortens_an_explicit_term_under_a_rule(deploy, control):
+    net, correct = founded_ahead(deploy, 5 * 3600)
+    net.add("hq", "ana")
+    net.op("mission", "set", "ridge", "--talk", "leads" if control else "all")
+    net.grant("hq", "ana", "1d")
+    a_day_later = time.time() + 86_400
+    correct()
+    net.op("mission", "set", "ridge", "--talk", "none", "--yes")
+    (grant,) = (it for it in net.op("grant", "list").records if (it["from"], it["to"]) == ("hq", "ana"))
+    assert grant["expires_at"] / 1000 < a_day_later + 5
+
+
 @bug("restore-80")
 def test_a_restore_does_not_forget_that_the_time_was_set_back(deploy, control):
     net, correct = founded_ahead(deploy, 5 * 3600)

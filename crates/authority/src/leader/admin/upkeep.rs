@@ -55,14 +55,15 @@ fn ahead_since(call: &Call, step: Setback) -> Time {
 fn set_back(call: &Call, step: Setback) -> Vec<Change> {
     const REASON: &str = "granted while the time was ahead";
     let (directory, now, since) = (&call.state().directory, call.time(), ahead_since(call, step));
-    let misdated = directory.grants().indexed().filter(|(index, grant)| {
-        directory.dates().moment(grant.issue.at).at > since
-            && grant.not_after > now.early
-            && directory.grants().explicit_until(*index) == grant.not_after
+    let misdated = directory.grants().indexed().map(|(index, _)| index).filter(|index| {
+        directory.grants().explicit_until(*index) > now.early
+            && directory
+                .last_explicit_issue(*index)
+                .is_some_and(|it| directory.dates().moment(it.at).at > since)
             && directory.edges().is_latest(*index)
     });
-    let cuts = misdated.map(|(index, grant)| {
-        let until = Time(grant.not_after.0.saturating_sub(step.from.0 - step.to.0));
+    let cuts = misdated.map(|index| {
+        let until = Time(directory.grants().explicit_until(index).0.saturating_sub(step.from.0 - step.to.0));
         Cut { grant: index, until: Some(until), only_if_withdrawn: false }
     });
     let cuts = Vec::from_iter(cuts.filter(|cut| directory.loss(*cut, now.early).is_some()));

@@ -149,3 +149,23 @@ fn since_destroys_nothing_and_leaves_nothing_open_that_only_its_date_puts_later(
     rig.sync_grants(grant_rows(&[("hq", "cy"), ("hq", "ben")]));
     assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
 }
+
+#[test]
+fn a_correction_shortens_an_explicit_term_that_a_rule_outlasts() {
+    for is_rule_first in [false, true] {
+        let mut rig = ridge();
+        let right = rig.grant_a_day("ben");
+        rig.step_time(5 * HOUR_MS);
+        if is_rule_first {
+            rig.set(rule("ridge", Talk::All));
+        }
+        let misdated = rig.grant_a_day("ana");
+        rig.set(rule("ridge", Talk::All));
+        let ruled = rig.explain("hq", "ana").grant.unwrap().expires_at;
+        rig.step_time(0);
+        rig.assert_ends_at("ana", ruled);
+        rig.set(rule("ridge", Talk::None));
+        rig.assert_ends_at("ben", right);
+        rig.assert_ends_at("ana", misdated);
+    }
+}
