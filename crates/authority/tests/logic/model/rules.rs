@@ -77,6 +77,8 @@ struct Edge {
     released_on: Option<u64>,
     /// The last end to which it was brought forward.
     limit: Option<u64>,
+    /// The end that a release has since given to an earlier phone's grant. It is the edge's limit once the edge ends then too.
+    limit_of_release: Option<u64>,
     issue: Issue,
     /// All that it has had, as of the last command.
     issues: Vec<Issue>,
@@ -216,6 +218,7 @@ impl Edge {
             ended_at: None,
             released_on: None,
             limit: None,
+            limit_of_release: None,
             issues: vec![issue],
             explicit_origin: issue,
             extensions: Vec::new(),
@@ -301,9 +304,13 @@ impl Edge {
     fn shorten(&mut self, day: u64, ends: Ends, missions: &Missions) {
         let end = missions.permit(ends).map_or(day, |(ruled, _)| ruled.max(day));
         if day < self.explicit_day && !self.is_closed() && end < self.until_day {
-            (self.until_day, self.limit) = (end, Some(end));
+            self.limit_to(end);
         }
         self.explicit_day = self.explicit_day.min(day);
+    }
+
+    fn limit_to(&mut self, end: u64) {
+        (self.until_day, self.limit, self.limit_of_release) = (end, Some(end), None);
     }
 
     fn is_closed(&self) -> bool {
@@ -550,6 +557,7 @@ impl Model {
         for (&(from, to), edge) in &mut self.edges {
             let ruled = missions.permit((from, to)).map_or(0, |(until_day, _)| until_day);
             let permitted = ruled.max(if edge.is_withdrawn { 0 } else { edge.explicit_day });
+            edge.limit = edge.limit_of_release.take_if(|day| *day == edge.until_day).or(edge.limit);
             // A grant that runs out as it was given has only lapsed, and so has one that a renewal may extend.
             let limit = edge.limit.filter(|day| *day == edge.until_day);
             let is_for_leaving = |day| {
@@ -573,8 +581,10 @@ impl Model {
                 if std::mem::take(&mut edge.is_withdrawn) && !edge.status.is_revoked() {
                     edge.explicit_day = 0;
                 }
-                edge.limit = if permitted < edge.until_day { Some(permitted) } else { edge.limit };
-                (edge.until_day, edge.was_explicit) = (edge.until_day.min(permitted), false);
+                if permitted < edge.until_day {
+                    edge.limit_to(permitted);
+                }
+                edge.was_explicit = false;
             }
         }
         for (&ends @ (from, to), edge) in self.edges.iter_mut().filter(|(_, it)| it.released_on.is_some()) {
@@ -589,7 +599,7 @@ impl Model {
                 edge.released_on = None;
             } else if let Some(end) = end {
                 if end < edge.until_day {
-                    (edge.until_day, edge.limit) = (end, Some(end));
+                    edge.limit_to(end);
                 }
                 let own = self.bundles.iter_mut().filter(|it| (it.from.0, it.to.0) == ends);
                 own.for_each(|it| it.released_until = it.released_until.min(end));
@@ -982,8 +992,7 @@ impl Model {
             if Some(own) == edge.phones.last() {
                 edge.until_day = until_day;
             }
-            // An earlier phone's grant may get another end, which is not the edge's.
-            edge.limit = if is_limited && end == edge.until_day { Some(end) } else { edge.limit };
+            edge.limit_of_release = is_limited.then_some(end).or(edge.limit_of_release);
             edge.released_on = edge.released_on.max(Some(day));
             self.releases.push(Release {
                 of: (phone, (ends.1, own.1)),
