@@ -98,6 +98,24 @@ def test_a_release_frees_what_was_sent_while_the_time_was_ahead(deploy, control)
     assert net.recv("hq").texts == ["report"]
 
 
+@bug("restore-130")
+def test_a_release_by_a_time_from_before_the_correction_frees_no_forgery(deploy, control):
+    net, correct = founded_ahead(deploy, 40)
+    net.pair("ana", "hq")
+    net.send("ana", "hq", "report")
+    time.sleep(3)
+    lost = time.time() + 40
+    time.sleep(4)
+    net.send("ana", "hq", "forged")
+    time.sleep(4)
+    net.op("revoke", "--device", "ana", "--yes")
+    if not control:
+        correct()
+    time.sleep(max(0, lost + 2 - time.time()))
+    net.op("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes")
+    assert net.recv("hq", "8s").texts == ["report"]
+
+
 @open_bug("restore-82")
 def test_a_release_by_the_time_of_a_theft_frees_what_was_sent_while_the_time_was_ahead(deploy, control):
     net, correct = founded_ahead(deploy, 0 if control else 5 * 3600)

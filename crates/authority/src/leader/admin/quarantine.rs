@@ -222,11 +222,15 @@ fn vouched_for(state: &State, holder: DeviceIndex, only: Option<GrantId>, before
 }
 
 /// What a phone sent before the time was set back bears stamps from before that step. Relays cannot tell those from
-/// later ones, so they are released only if the time vouches for the phone right up to its revocation.
+/// later ones, so they are released only if the time vouches for the phone right up to its revocation. A time
+/// that may itself be such a stamp vouches only for what came before it.
 fn last_good_stamp(call: &Call, phone: DeviceIndex, before: Time) -> Time {
     // A revocation bears the late bound of the time, and `now` just after it is the early one.
     let (state, slack) = (call.state(), call.time().width() * 2);
     let (device, dates) = (&state.directory.devices()[phone], state.directory.dates());
+    if before + slack >= dates.lowest_before_last_step(device.issue.at) {
+        return before;
+    }
     let end = state.revocations.get(device.restriction.revoked).map(|it| it.issue.at);
     let vouched_end = end.filter(|end| dates.moment(*end).at <= before + slack);
     let peak = vouched_end.map(|end| dates.peak_between(device.issue.at, end));

@@ -61,6 +61,11 @@ impl Dates {
         between.map(|step| step.from).fold(later, Time::max)
     }
 
+    /// The earliest that the network's time has been from the act of that date until it was last set back.
+    pub(crate) fn lowest_before_last_step(&self, date: Time) -> Time {
+        self.steps_since(date).skip(1).map(|step| step.to).fold(date, Time::min)
+    }
+
     /// From the latest.
     fn steps_since(&self, date: Time) -> impl Iterator<Item = &Setback> {
         // A later step may have moved the acts from before an earlier one further back.

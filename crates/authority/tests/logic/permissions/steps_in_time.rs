@@ -107,8 +107,21 @@ fn a_restore_does_not_forget_that_the_time_was_behind() {
 
 #[test]
 fn a_release_that_vouches_for_a_phone_to_its_end_frees_what_is_stamped_ahead() {
+    let mut rig = Rig::new(1);
+    rig.step_time(5 * HOUR_MS);
+    rig.add_devices("ridge", &["hq", "ana", "ben"]);
+    release_after_correction(rig);
+}
+
+#[test]
+#[should_panic(expected = "restore-82")]
+fn that_also_holds_for_a_phone_from_before_the_time_went_ahead() {
     let mut rig = ridge();
     rig.step_time(5 * HOUR_MS);
+    release_after_correction(rig);
+}
+
+fn release_after_correction(mut rig: Rig) {
     rig.grant(&[("ana", "hq"), ("ben", "hq")]);
     let report = rig.mail_by_network_time("ana", "hq");
     rig.step_time(0);
@@ -122,7 +135,8 @@ fn a_release_that_vouches_for_a_phone_to_its_end_frees_what_is_stamped_ahead() {
         let release = rig.release_of(&[name], before);
         rig.obey(Request::ReleaseQuarantine(release));
     }
-    assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false]);
+    assert!(!rig.hands_over(forgery));
+    assert!(rig.hands_over(report), "restore-82");
 }
 
 #[test]
@@ -167,5 +181,29 @@ fn a_correction_shortens_an_explicit_term_that_a_rule_outlasts() {
         rig.set(rule("ridge", Talk::None));
         rig.assert_ends_at("ben", right);
         rig.assert_ends_at("ana", misdated);
+    }
+}
+
+#[test]
+fn a_release_by_a_time_that_the_network_showed_while_ahead_frees_nothing_later() {
+    for is_revoked_first in [true, false] {
+        let mut rig = ridge();
+        rig.step_time(60_000);
+        rig.grant(&[("ana", "hq")]);
+        let report = rig.mail_by_network_time("ana", "hq");
+        rig.run(seconds(3));
+        let lost = rig.true_time() + seconds(60);
+        rig.run(seconds(3));
+        let forgery = rig.mail_by_network_time("ana", "hq");
+        rig.run(seconds(3));
+        if is_revoked_first {
+            rig.revoke(device("ana"));
+        }
+        rig.step_time(0);
+        rig.revoke(device("ana"));
+        rig.run(seconds(60));
+        let release = rig.release_of(&["ana"], lost);
+        rig.obey(Request::ReleaseQuarantine(release));
+        assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false], "{is_revoked_first}");
     }
 }
