@@ -60,10 +60,26 @@ static int touches_bad_block(int file, size_t count, off64_t offset) {
     return offset < start + 4096 && offset + (long long)count > start;
 }
 
-/* As on a real disk, a write mends the block. */
-ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+/* As on a real disk, a write of the whole block mends it. One of a part has to read the rest first, and fails. */
+static int write_fails(int file, size_t count, off64_t offset) {
     char path[PATH_MAX];
-    if (touches_bad_block(file, count, offset)) unlink(place(path, "bad-inode"));
+    if (offset < 0 || !touches_bad_block(file, count, offset)) return 0;
+    long long start = setting("bad-block");
+    if (offset > start || offset + (long long)count < start + 4096 || setting("bad-for-good")) {
+        errno = EIO;
+        return 1;
+    }
+    unlink(place(path, "bad-inode"));
+    return 0;
+}
+
+ssize_t write(int file, const void *bytes, size_t count) {
+    if (write_fails(file, count, lseek64(file, 0, SEEK_CUR))) return -1;
+    return ((__typeof__(&write))dlsym(RTLD_NEXT, "write"))(file, bytes, count);
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    if (write_fails(file, count, offset)) return -1;
     return ((__typeof__(&pwrite64))dlsym(RTLD_NEXT, "pwrite64"))(file, bytes, count, offset);
 }
 

@@ -37,8 +37,9 @@ class Machines:
     def hang_reads(self) -> None:
         self._set("reads-hang", 1)
 
-    def spoil_block(self, file: Path, start: int) -> None:
-        """Reads of those 4 KiB fail until they are written again."""
+    def spoil_block(self, file: Path, start: int, for_good: bool = False) -> None:
+        """Reads of those 4 KiB fail until one write replaces them all. `for_good` makes that write fail too."""
+        self._set("bad-for-good", for_good)
         self._set("bad-block", start)
         self._set("bad-inode", file.stat().st_ino)
 

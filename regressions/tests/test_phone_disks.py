@@ -123,3 +123,25 @@ def test_a_store_that_is_cut_by_one_page_is_mended(net, control):
     if control:
         os.truncate(store, size)
     assert len(net.recv("ana").bundles) == 5
+
+
+@bug("phone-130")
+@pytest.mark.parametrize("for_good", [False, True])
+def test_a_wipe_goes_past_a_bad_block(net, control, for_good):
+    store, machine = five_collected_orders(net), Machines(net, "ana")
+    net.copy("ana", "whole")
+    for start in range(0, 6 * PAGE, PAGE):
+        net.copy("whole", "ana")
+        # A second name stands for the blocks that the disk keeps.
+        kept = net.root / f"kept-{start}"
+        kept.hardlink_to(store)
+        if not control:
+            machine.spoil_block(store, start, for_good)
+        code, left = net.dev("ana", "wipe", "--yes", must=False).code, bytearray(kept.read_bytes())
+        if for_good and not control:
+            assert code != 0
+            left[start : start + PAGE] = bytes(PAGE)
+            left = left.removeprefix(b"being wiped")
+        else:
+            assert code == 0, start
+        assert not any(left), start

@@ -14,6 +14,7 @@ pub(super) const MARGIN_BYTES: u64 = 256 << 10;
 const RESERVE_BYTES: u64 = 2 * MARGIN_BYTES;
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
+pub(super) const PAGE_BYTES: usize = 4_096;
 pub(super) const OWNER_ONLY: u32 = 0o600;
 
 pub(super) struct Disk {

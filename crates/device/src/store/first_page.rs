@@ -11,12 +11,11 @@ use std::path::Path;
 
 use rusqlite::{Connection, OpenFlags};
 
-use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, remove};
+use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, PAGE_BYTES, remove};
 use super::side_files::SideFiles;
 use super::wipe;
 use crate::{Error, Result};
 
-const PAGE_BYTES: usize = 4_096;
 /// The roots are among these.
 const FRONT_PAGES: usize = 6;
 /// The rest is from SQLite's file format.
@@ -98,7 +97,6 @@ fn proven_page(
         prove(&reader?).map(|()| page)
     };
     let page = attempt();
-    copy.rewind()?;
-    wipe::fill_with_zeros(&mut copy)?;
+    wipe::fill_with_zeros(&copy)?;
     page
 }

@@ -44,7 +44,7 @@ pub(super) fn salvage(
     scratch: &Path,
     schema: &str,
 ) -> Result<()> {
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(scratch)?;
+    let file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(scratch)?;
     let copy = Connection::open_with_flags(scratch, OpenFlags::SQLITE_OPEN_READ_WRITE);
     remove(scratch)?;
     let attempt = || {
@@ -67,7 +67,7 @@ pub(super) fn salvage(
         if step == StepResult::Done { Ok(()) } else { Err(Error::Busy) }
     };
     let salvaged = attempt();
-    salvaged.and(wipe::fill_with_zeros(&mut file).map_err(Error::from))
+    salvaged.and(wipe::fill_with_zeros(&file).map_err(Error::from))
 }
 
 fn copy_rows(from: &Connection, to: &Connection) -> Result<()> {

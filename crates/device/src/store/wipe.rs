@@ -1,14 +1,15 @@
 //! Erases a store without reading it, so that neither a lost key nor damage stands in the way.
 
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{self, Read, Seek, Write};
+use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::{Connection, OpenFlags};
 
-use super::disk::{OWNER_ONLY, folder, followed_by, remove};
+use super::disk::{OWNER_ONLY, PAGE_BYTES, folder, followed_by, remove};
 use super::side_files;
 
 /// The files that can hold records, by what follows the store's name.
@@ -17,6 +18,7 @@ const WITH_RECORDS: [&str; 3] = ["", "-wal", "-journal"];
 const WITHOUT_RECORDS: [&str; 2] = ["-shm", ".reserve"];
 /// A store starts with this until all behind it is erased. Zeros there would pass for a [lost page](super::first_page).
 pub(super) const MARK: &[u8] = b"being wiped";
+const ZEROS: [u8; PAGE_BYTES] = [0; _];
 /// A process that is frozen in a write delays the wipe by this much.
 const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -30,7 +32,11 @@ pub(crate) fn wipe(store: &Path) -> io::Result<bool> {
         let paths = ends.iter().map(|end| followed_by(&real, end));
         paths.filter(|path| path.symlink_metadata().is_ok()).collect::<Vec<_>>()
     });
-    let overwritten: Vec<_> = with_records.iter().map(|path| overwrite(path, *path == real)).collect();
+    let mut overwritten: Vec<_> =
+        with_records.iter().map(|path| overwrite(path, if *path == real { MARK } else { &[] })).collect();
+    if with_records.contains(&real) && overwritten.iter().all(Result::is_ok) {
+        overwritten.push(write_to(&real, |file| write_pages(file, &ZEROS, 0..PAGE_BYTES as u64)));
+    }
     let links = [store.into(), followed_by(store, ".reserve")];
     // Their keys were in the store.
     let side_files = side_files::paths(&real).unwrap_or_default();
@@ -54,28 +60,45 @@ fn keep_writers_out(store: &Path) -> Option<Connection> {
     Some(connection)
 }
 
-fn overwrite(path: &Path, is_store: bool) -> io::Result<()> {
+/// Puts `mark` at the file's start before anything else, and zeros behind it.
+fn overwrite(path: &Path, mark: &[u8]) -> io::Result<()> {
+    write_to(path, |file| {
+        if mark.is_empty() || file.metadata()?.len() < mark.len() as u64 {
+            return fill_with_zeros(file);
+        }
+        let mut page = ZEROS;
+        page[..mark.len()].copy_from_slice(mark);
+        let marked = write_pages(file, &page, 0..PAGE_BYTES as u64).and_then(|()| file.sync_data());
+        let erased = write_pages(file, &ZEROS, PAGE_BYTES as u64..u64::MAX);
+        marked.and(erased).and(file.sync_data())
+    })
+}
+
+fn write_to(path: &Path, work: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
     let attempt = || {
         if !path.symlink_metadata()?.is_file() {
             return Err(io::Error::other("it is a link, or no file"));
         }
         // Where this fails, the file may be writable all the same.
         fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY)).ok();
-        let mut file = OpenOptions::new().write(true).open(path)?;
-        if !is_store || file.metadata()?.len() < MARK.len() as u64 {
-            return fill_with_zeros(&mut file);
-        }
-        file.write_all(MARK)?;
-        file.sync_data()?;
-        fill_with_zeros(&mut file)?;
-        file.write_all_at(&[0; MARK.len()], 0)
+        work(&OpenOptions::new().write(true).open(path)?)
     };
     attempt().map_err(|error| io::Error::other(format!("{} was not overwritten: {error}", path.display())))
 }
 
-/// From the file's position on.
-pub(super) fn fill_with_zeros(file: &mut File) -> io::Result<()> {
-    let bytes = file.metadata()?.len().saturating_sub(file.stream_position()?);
-    io::copy(&mut io::repeat(0).take(bytes), file)?;
-    file.sync_data()
+pub(super) fn fill_with_zeros(file: &File) -> io::Result<()> {
+    write_pages(file, &ZEROS, 0..u64::MAX).and(file.sync_data())
+}
+
+/// Writes `page` over each of the file's pages in `range`, also behind one that fails.
+///
+/// The kernel reads a block before it changes a part of it, so only a whole page replaces one that cannot be read.
+fn write_pages(file: &File, page: &[u8; PAGE_BYTES], range: Range<u64>) -> io::Result<()> {
+    let end = range.end.min(file.metadata()?.len());
+    let mut outcome = Ok(());
+    for at in (range.start..end).step_by(PAGE_BYTES) {
+        let within_file = &page[..(end - at).min(PAGE_BYTES as u64) as usize];
+        outcome = outcome.and(file.write_all_at(within_file, at).or_else(|_| file.write_all_at(page, at)));
+    }
+    outcome
 }
