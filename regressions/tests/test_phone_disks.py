@@ -3,9 +3,10 @@
 import os
 
 import pytest
+from postern import PosternError
 
 from harness.command import MIB, need
-from harness.library import load, seconds
+from harness.library import HOUR, load, seconds
 from harness.machines import Machines
 
 bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
@@ -145,3 +146,42 @@ def test_a_wipe_goes_past_a_bad_block(net, control, for_good):
         else:
             assert code == 0, start
         assert not any(left), start
+
+
+def leave_the_mark_of_a_wipe(net):
+    """As a wipe does that is killed after its first write."""
+    with (net.home("ana") / "device.db").open("r+b") as store:
+        store.write(b"being wiped".ljust(PAGE, b"\0"))
+
+
+@bug("phone-131")
+def test_a_killed_applications_log_does_not_undo_a_wipe(net, control):
+    net.team("hq", "ana")
+    net.send("hq", "ana", "secret")
+    growth = "\nfor n in range(20): d.send(['hq'], os.urandom(3000), timedelta(hours=9))"
+    net.app("ana", COLLECT + growth + ("\nd.close()" if control else KILL))
+    leave_the_mark_of_a_wipe(net)
+    net.send("hq", "ana", "new order")
+    assert net.recv("ana").texts == []
+    net.dev("ana", "wipe", "--yes")
+    assert not list(net.home("ana").glob("device.db*"))
+
+
+@bug("phone-131")
+@pytest.mark.parametrize("end", ["close", "wipe"])
+def test_nor_does_a_running_application(net, control, end):
+    net.team("hq", "ana")
+    ana = load(net, "ana")
+    ana.sync(seconds(20))
+    for _ in range(20):
+        ana.send(["hq"], os.urandom(3000), HOUR)
+    if not control:
+        leave_the_mark_of_a_wipe(net)
+        with pytest.raises(PosternError):
+            ana.send(["hq"], b"report", HOUR)
+    getattr(ana, end)()
+    net.send("hq", "ana", "new order")
+    if end == "wipe":
+        assert not list(net.home("ana").glob("device.db*"))
+    else:
+        assert net.recv("ana").texts == (["new order"] if control else [])

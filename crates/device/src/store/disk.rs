@@ -2,11 +2,12 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
 
+use super::wipe;
 use crate::{Error, Result};
 
 /// What is never filled with bundles, so that the transactions that free space can still be written.
@@ -20,6 +21,8 @@ pub(super) const OWNER_ONLY: u32 = 0o600;
 pub(super) struct Disk {
     store: PathBuf,
     inode: u64,
+    /// For reading what SQLite would take from its cache or its log.
+    file: File,
     /// The log and its index, with the inodes that this process has open.
     companions: Vec<(PathBuf, u64)>,
     /// A file that holds the margin against other programs.
@@ -30,7 +33,7 @@ impl Disk {
     pub(super) fn under(store: &Path) -> io::Result<Self> {
         let store = std::path::absolute(store)?;
         let (reserve, inode) = (store.with_added_extension("reserve"), store.metadata()?.ino());
-        Ok(Self { reserve, inode, companions: Vec::new(), store })
+        Ok(Self { reserve, inode, file: File::open(&store)?, companions: Vec::new(), store })
     }
 
     /// For once SQLite has opened its log. No other SQLite removes that for as long as this one has it open.
@@ -51,7 +54,7 @@ impl Disk {
         // A wipe removes the store first.
         let lost = self.companions.iter().find(|(path, inode)| is_gone(path, *inode));
         match lost {
-            _ if self.is_wiped() => Err(Error::NotJoined),
+            _ if self.has_wipe_begun() => Err(Error::NotJoined),
             Some((path, _)) => Err(Error::Damaged(format!(
                 "{} was removed or replaced while it was open; close the device and open it again",
                 path.display()
@@ -63,6 +66,12 @@ impl Disk {
     /// Whether the store's file is gone, though the folder may have another device's by now.
     pub(super) fn is_wiped(&self) -> bool {
         is_gone(&self.store, self.inode)
+    }
+
+    /// Whether the store is gone, or has the mark of a wipe that is under way or was cut short.
+    pub(super) fn has_wipe_begun(&self) -> bool {
+        let mut start = [0; wipe::MARK.len()];
+        self.file.read_exact_at(&mut start, 0).is_ok() && start == wipe::MARK || self.is_wiped()
     }
 
     pub(super) fn store(&self) -> &Path {

@@ -38,7 +38,7 @@ pub(super) fn replace(
     let length = store.metadata()?.len();
     store.read_exact_at(&mut front[..length.min((FRONT_PAGES * PAGE_BYTES) as u64) as usize], 0)?;
     if front.starts_with(wipe::MARK) {
-        return Err(Error::damaged("its wipe was cut short, so wipe it again"));
+        return Err(wipe::cut_short());
     }
     let Some(roots) = roots(&front) else { return Ok(false) };
     if disk.free_bytes()? < length + MARGIN_BYTES {

@@ -98,7 +98,7 @@ impl SqliteStore {
         let result = self.table.begin_reading().and_then(|()| self.read_batches()).and_then(|_| read(self));
         self.table.roll_back();
         // Afterwards, since the zeros of a wipe that is under way read as damage, and cached pages as records.
-        if self.table.is_wiped() { Err(Error::NotJoined) } else { result }
+        if self.table.has_wipe_begun() { Err(Error::NotJoined) } else { result }
     }
 
     fn merge(&mut self) -> Result<()> {

@@ -19,7 +19,7 @@ use super::guard::{checked, guard_of, guard_without_parity};
 use super::salvage::salvage;
 use super::side_files::{FileNumber, SideFiles};
 use super::survey::{bytes, survey};
-use super::{KeyBytes, first_page, spares};
+use super::{KeyBytes, first_page, spares, wipe};
 use crate::{Error, Result};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
@@ -357,6 +357,10 @@ impl Table {
 
 /// Fails as damaged if SQLite cannot read the first page.
 fn connect(path: &Path, disk: &Disk) -> Result<Connection> {
+    // The log may have a first page without the mark.
+    if disk.has_wipe_begun() {
+        return Err(wipe::cut_short());
+    }
     let mut connection =
         Connection::open_with_flags_and_vfs(path, OpenFlags::default(), postern_sys::erasing_vfs())?;
     connection.busy_handler(Some(wait_while_busy))?;
@@ -645,6 +649,10 @@ impl Table {
         self.disk.is_wiped()
     }
 
+    pub(super) fn has_wipe_begun(&self) -> bool {
+        self.disk.has_wipe_begun()
+    }
+
     /// SQLite takes a damaged frame for the log's end, and drops all later commits with their spares.
     pub(super) fn has_unscrubbed_writes(&self) -> bool {
         self.bytes_since_scrub > 0 && self.disk.check_files().is_ok()
@@ -678,6 +686,11 @@ impl Table {
 impl Drop for Table {
     fn drop(&mut self) {
         self.roll_back();
+        if self.has_wipe_begun() && !self.is_wiped() {
+            // Closing would put the log's first page over the mark.
+            self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).ok();
+            return;
+        }
         if !self.is_prepared {
             return;
         }

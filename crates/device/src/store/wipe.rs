@@ -11,6 +11,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::disk::{OWNER_ONLY, PAGE_BYTES, folder, followed_by, remove};
 use super::side_files;
+use crate::Error;
 
 /// The files that can hold records, by what follows the store's name.
 const WITH_RECORDS: [&str; 3] = ["", "-wal", "-journal"];
@@ -49,6 +50,10 @@ pub(crate) fn wipe(store: &Path) -> io::Result<bool> {
         [store, &real].into_iter().try_for_each(|path| File::open(folder(path))?.sync_all())?;
     }
     Ok(!with_records.is_empty())
+}
+
+pub(super) fn cut_short() -> Error {
+    Error::damaged("its wipe was cut short, so wipe it again")
 }
 
 /// A write that is under way would put records back behind the zeros. Readers hold nothing up.
