@@ -306,7 +306,10 @@ impl Link {
                 due =
                     earliest(due, self.watcher.pump(tx, directory, outbox, &mut self.uplink, self.serving)?);
             }
-            self.submitter.awaits_outcomes = self.watcher.awaited_bytes() > 0 || self.overdue.awaits_batch();
+            // A retry that crosses the budget would end the link before the checkpoint comes.
+            self.submitter.awaits_outcomes = self.watcher.awaited_bytes() > 0
+                || self.overdue.awaits_batch()
+                || outbox.needs_checkpoint() && !self.is_stale();
             if self.has_to_confirm.is_none() {
                 self.has_to_confirm = Some(outbox.has_unconfirmed(tx)?);
             }
