@@ -185,3 +185,25 @@ def test_nor_does_a_running_application(net, control, end):
         assert not list(net.home("ana").glob("device.db*"))
     else:
         assert net.recv("ana").texts == (["new order"] if control else [])
+
+
+@bug("phone-133")
+@pytest.mark.parametrize("company", ["none", "log"])
+def test_an_unreadable_first_page_is_mended(net, control, company):
+    store = five_collected_orders(net)
+    if company == "log":
+        net.send("hq", "ana", "order 5")
+        net.app("ana", COLLECT + KILL)
+    lose_block(Machines(net, "ana"), store, 0, control)
+    assert net.recv("ana").texts == [f"order {number}" for number in range(6 if company == "log" else 5)]
+
+
+@open_bug("phone-134")
+def test_an_unreadable_block_of_the_log_stops_no_later_mail(net, control):
+    net.team("hq", "ana")
+    net.app("ana", QUEUE + KILL)
+    log = net.home("ana") / "device.db-wal"
+    need(log.stat().st_size > 3 * PAGE, "there is no log")
+    net.send("hq", "ana", "later")
+    lose_block(Machines(net, "ana"), log, 2 * PAGE, control)
+    assert any(net.recv("ana").texts == ["later"] for _ in range(3))

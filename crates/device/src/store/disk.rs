@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
 use super::wipe;
 use crate::{Error, Result};
@@ -15,6 +16,8 @@ pub(super) const MARGIN_BYTES: u64 = 256 << 10;
 const RESERVE_BYTES: u64 = 2 * MARGIN_BYTES;
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
+/// How a disk reports a lost block, and a file system a wrong checksum.
+const UNREADABLE: [Errno; 2] = [Errno::IO, Errno::BADMSG];
 pub(super) const PAGE_BYTES: usize = 4_096;
 pub(super) const OWNER_ONLY: u32 = 0o600;
 
@@ -140,6 +143,10 @@ impl Disk {
 
 fn is_gone(path: &Path, inode: u64) -> bool {
     path.metadata().map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |file| file.ino() != inode)
+}
+
+pub(super) fn is_lost_block(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|it| UNREADABLE.contains(&it))
 }
 
 pub(super) fn folder(store: &Path) -> &Path {

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use rusqlite::{Connection, OpenFlags};
 
-use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, PAGE_BYTES, remove};
+use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, PAGE_BYTES, is_lost_block, remove};
 use super::side_files::SideFiles;
 use super::wipe;
 use crate::{Error, Result};
@@ -36,7 +36,10 @@ pub(super) fn replace(
     let store = OpenOptions::new().read(true).write(true).open(disk.store())?;
     let mut front = vec![0; FRONT_PAGES * PAGE_BYTES];
     let length = store.metadata()?.len();
-    store.read_exact_at(&mut front[..length.min((FRONT_PAGES * PAGE_BYTES) as u64) as usize], 0)?;
+    let end = length.min((FRONT_PAGES * PAGE_BYTES) as u64) as usize;
+    let (first, rest) = front[..end].split_at_mut(end.min(PAGE_BYTES));
+    read_first_page(&store, first)?;
+    store.read_exact_at(rest, PAGE_BYTES as u64)?;
     if front.starts_with(wipe::MARK) {
         return Err(wipe::cut_short());
     }
@@ -51,7 +54,7 @@ pub(super) fn replace(
     };
     // A wipe may have begun meanwhile.
     let mut now = [0; PAGE_BYTES];
-    store.read_exact_at(&mut now, 0)?;
+    read_first_page(&store, &mut now)?;
     if front.starts_with(MAGIC) && front[USER_VERSION] != page[USER_VERSION] {
         return Ok(false);
     } else if front.starts_with(&now) {
@@ -60,6 +63,22 @@ pub(super) fn replace(
         store.sync_data()?;
     }
     Ok(true)
+}
+
+/// Whether the disk reports the page as lost.
+pub(super) fn is_unreadable(store: &Path) -> bool {
+    File::open(store)
+        .and_then(|file| file.read_at(&mut [0; PAGE_BYTES], 0))
+        .is_err_and(|it| is_lost_block(&it))
+}
+
+/// One that the disk has lost counts as zeros.
+fn read_first_page(store: &File, page: &mut [u8]) -> io::Result<()> {
+    match store.read_exact_at(page, 0) {
+        Err(error) if is_lost_block(&error) => page.fill(0),
+        read => read?,
+    }
+    Ok(())
 }
 
 /// The numbers of the root pages of the records and the spares. The records' index follows theirs.

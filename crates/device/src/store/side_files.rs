@@ -11,19 +11,16 @@ use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::KeyBytes;
-use super::disk::{OWNER_ONLY, folder, followed_by, remove};
+use super::disk::{OWNER_ONLY, folder, followed_by, is_lost_block, remove};
 use crate::{Error, Result};
 
 /// A file costs two syncs, which less than this does not repay.
 const SERIES_BYTES_MIN: usize = 512 << 10;
 /// A file takes no more values once it has this much, as its space comes back only with the last of them.
 const FILE_BYTES_MAX: u64 = 16 << 20;
-/// How a disk reports a lost block, and a file system a wrong checksum.
-const UNREADABLE: [Errno; 2] = [Errno::IO, Errno::BADMSG];
 const INFIX: &str = ".side-";
 
 /// Random, so that no two files of one store ever have the same.
@@ -100,8 +97,7 @@ impl SideFiles {
         });
         let mut value = read.map_err(|error| {
             let is_lost = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
-            let is_unreadable = Errno::from_io_error(&error).is_some_and(|it| UNREADABLE.contains(&it));
-            if is_lost || is_unreadable { damaged() } else { error.into() }
+            if is_lost || is_lost_block(&error) { damaged() } else { error.into() }
         })?;
         let length =
             cipher(&key).open_in_place(only_nonce(), Aad::empty(), &mut value).map_err(|_| damaged())?.len();

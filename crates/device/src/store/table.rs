@@ -361,8 +361,12 @@ fn connect(path: &Path, disk: &Disk) -> Result<Connection> {
     if disk.has_wipe_begun() {
         return Err(wipe::cut_short());
     }
-    let mut connection =
-        Connection::open_with_flags_and_vfs(path, OpenFlags::default(), postern_sys::erasing_vfs())?;
+    let connection =
+        Connection::open_with_flags_and_vfs(path, OpenFlags::default(), postern_sys::erasing_vfs());
+    let mut connection = match connection {
+        Err(error) if first_page::is_unreadable(path) => return Err(Error::damaged(error)),
+        connection => connection?,
+    };
     connection.busy_handler(Some(wait_while_busy))?;
     // Closing would move a killed process's log into the file. It only removes a log that it has made itself.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, disk.has_log()?)?;
