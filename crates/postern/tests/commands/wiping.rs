@@ -53,7 +53,8 @@ fn assert_wipes(desk: &Desk, home: &str) -> serde_json::Value {
 fn a_store_that_cannot_be_opened_is_wiped_all_the_same() {
     let desk = Desk::with_devices(&["damaged"]);
     let mut store = std::fs::read(desk.path("damaged/device.db")).unwrap();
-    store[..100].fill(7);
+    // The first page alone would be mended.
+    store[..6 * 4_096].fill(7);
     desk.write("damaged/device.db", store);
 
     desk.write("key", [1; 32]);
