@@ -1,28 +1,21 @@
 //! Dates the bundles that were queued while the time was unknown, or by a clock that was far ahead.
 
-use std::time::Duration;
-
 use postern_wire::{BundleId, Time, TimeBounds};
 
 use super::bundles::sent_bundle;
-use super::orders::mission_of;
 use crate::Result;
 use crate::records::{self, SentBundle};
 use crate::transaction::Transaction;
 
-/// A signed time that is no further behind is not worth a record.
-const LAG_MAX: Duration = Duration::from_secs(1);
-
 /// `queued_after` allows for the worst drift, so it falls behind by 1% of the time offline. A report holds for
 /// any signed time, provided that no later copy of the bundle has a later one.
+///
+/// No lag is too small to mend: recipients compare the times of two bundles to the millisecond.
 fn note_counted_time(tx: &mut Transaction, sent: &SentBundle, counted: Time) -> Result<()> {
-    let bundle = sent.summary().id;
-    // An order that is signed before its sender's joining loses its mission.
-    let lag_max = if mission_of(tx, bundle)?.is_some() { Duration::ZERO } else { LAG_MAX };
-    if counted - sent.queued_after <= lag_max {
+    if counted <= sent.queued_after {
         return Ok(());
     }
-    tx.records.put(&records::counted_times().id(&bundle.0), &counted)
+    tx.records.put(&records::counted_times().id(&sent.summary().id.0), &counted)
 }
 
 /// For a bundle that is queued now, by a clock that can date it.

@@ -125,7 +125,7 @@ tables! {
     signed_for_before = b"%": Time;
     /// By bundle and recipient, with failover: copies whose first attempt may have gone to an earlier phone of that name.
     after_replacement = b"*": ();
-    /// By bundle: when it was queued by this device's own count, where that is well after `queued_after`.
+    /// By bundle: when it was queued by this device's own count, where that is after `queued_after`.
     counted_times = b"q": Time;
     /// With failover: the time of queueing that the newest bundle's headers sign.
     last_signed_time = b"}": Time;

@@ -292,3 +292,22 @@ fn an_order_is_not_signed_early_for_the_age_of_a_reading() {
         assert!(signed.0.abs_diff(sent_at.0) < 100, "{signed:?} is not {sent_at:?}");
     }
 }
+
+/// Or a backup's order would not be marked late behind it.
+#[test]
+fn a_correction_is_signed_after_its_order() {
+    for has_failover in [false, true] {
+        let (authority, mut alice, _, _) = members();
+        alice.device.set_failover(has_failover).unwrap();
+        alice.wait(millis(30_000));
+        order(&mut alice, b"order");
+        alice.wait(millis(50));
+        alice.device.send_until(alice.now, &["bob".into()], b"correction", EPOCH + HOUR, None).unwrap();
+        let signed = |down: &Down| {
+            let Down::Parcel(parcel) = down else { panic!("not a parcel") };
+            postern_wire::Header::parse(&parcel.envelope).unwrap().queued_after
+        };
+        let parcels = alice.post(&authority);
+        assert_eq!(signed(&parcels[1]) - signed(&parcels[0]), millis(50));
+    }
+}
