@@ -180,8 +180,8 @@ impl Notes {
         let old = mailbox.notes.insert(subject, note);
         mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
         if let Subject::Cancelled(ATTEMPTS, mark) = subject {
-            old.iter().for_each(|old| mailbox.attempts.remove((old.attempted_after, mark)));
-            let dropped = mailbox.attempts.insert((new.attempted_after, mark), Time(new.until));
+            old.iter().for_each(|old| mailbox.attempts.remove((old.attempted_after, mark, old.until)));
+            let dropped = mailbox.attempts.insert((new.attempted_after, mark, Time(new.until)));
             let dropped = dropped.and_then(|mark| mailbox.notes.remove(&Subject::Cancelled(ATTEMPTS, mark)));
             dropped.iter().for_each(|note| note.free(store));
         }
@@ -314,7 +314,7 @@ impl Notes {
             for (subject, note) in notes.extract_if(.., |_, note| doomed(*partition, note)) {
                 *give_ups -= usize::from(subject.is_give_up());
                 if let Subject::Cancelled(ATTEMPTS, mark) = subject {
-                    attempts.remove((note.attempted_after, mark));
+                    attempts.remove((note.attempted_after, mark, note.until));
                 }
                 note.free(store);
             }

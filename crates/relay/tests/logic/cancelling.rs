@@ -476,7 +476,18 @@ fn a_cancelled_bundle_is_taken_back_from_a_socket_that_still_holds_it() {
 
 /// What the custodians answer to an attempt at each mark.
 fn attempt(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, attempted_after: u64) -> Vec<u64> {
-    let (sender, until) = (rig.connect(relay, SENDER), rig.start.0 + 3_600_000);
+    attempt_for(rig, relay, marks, attempted_after, 3_600_000)
+}
+
+/// The notes last for that many milliseconds from the rig's start.
+fn attempt_for(
+    rig: &mut Rig,
+    relay: usize,
+    marks: std::ops::Range<u128>,
+    attempted_after: u64,
+    span: u64,
+) -> Vec<u64> {
+    let (sender, until) = (rig.connect(relay, SENDER), rig.start.0 + span);
     let attempt = |mark: u128| pb::GiveUp {
         mark: mark.to_be_bytes().to_vec().into(),
         until,
@@ -484,7 +495,9 @@ fn attempt(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, attempted_
         attempt_detail: attempted_after.to_be_bytes().to_vec().into(),
         ..Default::default()
     };
-    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(attempt).collect() }));
+    for give_ups in Vec::from_iter(marks.map(attempt)).chunks(50) {
+        rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: give_ups.into() }));
+    }
     rig.run(600);
     let time = |it: &pb::GiveUp| {
         let detail = it.attempted_after.to_be_bytes();
@@ -539,5 +552,22 @@ fn attempts_that_are_awaited_one_by_one_are_all_answered() {
             rig.run(1);
             rig.told(sender).iter().any(|frame| matches!(frame, ToDevice::GiveUps(_)))
         }));
+    }
+}
+
+/// In large steps, so that no routine pruning comes between.
+#[test]
+fn attempts_that_have_expired_push_no_other_out() {
+    let (mut rig, limit) = (Rig::new(), postern_wire::limits::FIRST_ATTEMPTS_MAX as u128);
+    let [start, first, later] = [0, 2_000, 3_000].map(|passed| rig.start.0 + passed);
+    for from in (0..limit).step_by(1_000) {
+        attempt_for(&mut rig, 0, from..from + 1_000, start, 1_000);
+    }
+    for from in (limit..3 * limit).step_by(1_000) {
+        attempt(&mut rig, 0, from..from + 1_000, first);
+    }
+    (0..3).for_each(|relay| restart(&mut rig, relay));
+    for from in (limit..3 * limit).step_by(1_000) {
+        assert_eq!(attempt(&mut rig, 0, from..from + 1_000, later), [first; 1_000]);
     }
 }
