@@ -17,7 +17,7 @@ A bundle that outlasts it is no repeat, and any two custodians can keep its note
 **Tests.** The scene `test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied`, and `attempts_that_are_awaited_one_by_one_are_all_answered`.
 `test_a_standby_takes_no_repeat_for_new_while_its_note_is_out_of_reach` guards the other side, and passed before too.
 
-**What still waits.** An order from a process that started during the faults, such as each `postern send`, or one that expires no later than an earlier process's.
+**What still waits** is [phone-141](bug-phone-141-new-process-waits-for-whole-custodians.md). An order from a process that started during the faults, such as each `postern send`, or one that expires no later than an earlier process's.
 It may be a repeat whose note was on just those two relays, and nothing in reach can tell. With a restarted relay it waits about 12 s, and with an emptied one for the third.
 
 **Cost.** With failover on, one small poll for each connection that has no budget.

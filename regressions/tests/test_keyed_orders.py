@@ -73,6 +73,23 @@ def test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied(net, cont
     assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
 
 
+@pytest.mark.open_bug("phone-141")
+def test_a_new_process_has_a_keyed_order_accepted_with_one_relay_down_and_one_emptied(net, control):
+    """Control: the order has no key."""
+    net.team("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    down, emptied, _ = net.nodes.relays
+    net.nodes.kill(down)
+    time.sleep(1)
+    net.nodes.wipe(emptied)
+    net.nodes.start(emptied)
+    hq = load(net, "hq")
+    hq.follow()
+    sent = hq.send(["ana"], b"go", HOUR) if control else hq.send_until(["ana"], b"go", hq.time() + 3_600_000, "17")
+    assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
+
+
 @bug("phone-85")
 def test_a_standby_takes_no_repeat_for_new_while_its_note_is_out_of_reach(net, control):
     """Control: no relay loses its disk."""

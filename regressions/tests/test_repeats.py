@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.command import need, utc
+from harness.command import need, sleep_until, utc
 from harness.library import load, seconds
 
 bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
@@ -166,3 +166,58 @@ def test_a_busy_servers_standby_does_not_revive_what_was_withheld(net, control):
 @open_bug("truth-102")
 def test_a_busy_servers_standby_does_not_revive_what_was_withheld_long_ago(net, control):
     assert not repeat_a_withheld_order(net, 4_000, 3_000 if control else 4_500)
+
+
+@bug("truth-130")
+@pytest.mark.heavy
+@pytest.mark.parametrize("later", [0, 4_100])
+def test_expired_attempts_leave_room(net, control, later):
+    """4,100 keyed bundles have expired over a minute before the order, and more may follow it. Control: 100 have."""
+    net.team("hq", "ana")
+    key = make_standby(net)
+
+    def stand_by(prefix, count, until):
+        hq = load(net, "hq")
+        hq.sync(seconds(10))
+        for number in range(count):
+            hq.send_until(["ana"], b"stand by", until * 1000, f"{prefix}-{number}")
+        need(hq.sync(seconds(30)).is_done(), "not sent")
+        hq.close()
+
+    until = int(time.time()) + 40
+    stand_by("brief", 100 if control else 4_100, until)
+    sleep_until(until + 70)
+    order = net.order("hq", "ridge", "blow the bridge", *key("17")).last["id"]
+    need(net.dev("hq", "cancel", order).last["state"] == "cancelled", "not cancelled")
+    stand_by("lasting", later, until + 3600)
+    net.add("ben")
+    net.order(take_over(net, False), "ridge", "blow the bridge", *key("17"), must=False)
+    assert net.recv("ben").texts == []
+
+
+@open_bug("truth-131")
+@pytest.mark.heavy
+def test_a_standbys_cancellation_lists_nobody_who_was_never_sent_the_order(net, control):
+    """A mission of 900 loses a member. The server can also write to 20 others, of whom half have had mail."""
+    net.add("hq", "ben")
+    net.import_devices(*(f"member{n},ridge" for n in range(900)))
+    strangers = [f"stranger{n}" for n in range(20)]
+    net.join(net.import_devices(*(f"{name},dam" for name in strangers)))
+    net.grant_all(("hq", name) for name in [*strangers, "ben", *(f"member{n}" for n in range(900))])
+    time.sleep(4)
+    key = make_standby(net)
+    net.order("hq", "ridge", "blow the bridge", *key("17"), "--timeout", "5s", must=False)
+    net.op("mission", "leave", "ridge", "ben", "--yes")
+    for name in strangers[:10]:
+        net.send("hq", name, "hold on")
+        net.recv(name)
+    server = take_over(net, control)
+    order = net.order(server, "ridge", "blow the bridge", *key("17"), "--timeout", "5s", must=False).last["id"]
+    answers = [it for it in net.dev(server, "cancel", order, must=False).records if "member" not in it.get("to", "")]
+    for name in strangers:
+        net.send(server, name, "carry on")
+        got = net.recv(name)
+        missed = sum(it["count"] for it in got.of("skipped"))
+        need(got.texts == ["carry on"] and not missed, f"other mail to {name} is disturbed")
+    need(any(it.get("to") == "ben" for it in answers), "ben is not listed")
+    assert not [it for it in answers if it.get("to") in strangers]
