@@ -317,7 +317,9 @@ impl Selected {
         let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
         let is_misdated = |issue: Issue| {
             let moment = directory.dates().moment(issue.at).at;
-            moment < issue.at && since.is_some_and(|since| moment + CHECKPOINT_WIDTH_MAX < since)
+            let earliest = directory.dates().less_later_steps(issue.at);
+            (moment < issue.at && since.is_some_and(|since| moment + CHECKPOINT_WIDTH_MAX < since))
+                || (earliest < issue.at && Some(earliest) < selection.since && is_hit(&issue))
         };
         let (misdated, devices): (Vec<_>, Vec<_>) = devices
             .partition(|(_, it)| is_misdated(it.issue) && (it.joined_at.is_some() || !had_open_invite(it)));

@@ -66,6 +66,12 @@ impl Dates {
         self.steps_since(date).skip(1).map(|step| step.to).fold(date, Time::min)
     }
 
+    /// When the act of that date was, if the time was already ahead by all that it has been set back since.
+    pub(crate) fn less_later_steps(&self, date: Time) -> Time {
+        let steps = self.steps_since(date).map(|step| step.from.0.saturating_sub(step.to.0));
+        Time(steps.fold(date.0, u64::saturating_sub))
+    }
+
     /// From the latest.
     fn steps_since(&self, date: Time) -> impl Iterator<Item = &Setback> {
         // A later step may have moved the acts from before an earlier one further back.

@@ -207,3 +207,33 @@ fn a_release_by_a_time_that_the_network_showed_while_ahead_frees_nothing_later()
         assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false], "{is_revoked_first}");
     }
 }
+
+#[test]
+fn since_destroys_nothing_good_if_the_key_was_lost_before_the_correction_either() {
+    // After the longer wait, the acts' dates are no longer in the future at the correction.
+    for wait in [5, 90] {
+        let mut rig = ridge();
+        let key = rig.lose_key();
+        rig.step_time(60_000);
+        rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["cy"])));
+        rig.obey_thief(key, Request::AddGrants(grant_rows(&[("hq", "ben")])));
+        rig.grant(&[("hq", "cy")]);
+        let mail = ["cy", "ben"].map(|to| rig.mail("hq", to));
+        rig.run(seconds(5));
+        let since = Some(rig.true_time());
+        rig.run(seconds(wait));
+        rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["thief"])));
+        rig.step_time(0);
+        let revoked = [Action::Revoke, Action::Resume].map(|action| {
+            let mut restrict = rig.restriction(action, Vec::new());
+            (restrict.selection.issued_by, restrict.selection.since) = (Some("kim".into()), since);
+            let Response::Restricted(hit) = rig.obey(Request::Restrict(restrict)) else { panic!() };
+            hit.device_names
+        });
+        assert_eq!(revoked[0], ["thief"], "after {wait} s");
+        assert_eq!(mail.map(|it| rig.hands_over(it)), [false; 2]);
+        rig.restrict(Action::Resume, device("cy"));
+        rig.sync_grants(grant_rows(&[("hq", "cy"), ("hq", "ben")]));
+        assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
+    }
+}
