@@ -65,6 +65,8 @@ use crate::records::{Claim, CopyId, GivingUp, Sending, Unaddressed, Waiting};
 struct Fetches {
     wanted: u64,
     done: u64,
+    /// The last that a budget has worked on.
+    budgeted: u64,
 }
 
 #[derive(Default)]

@@ -182,7 +182,7 @@ impl ReceiptWatcher {
         uplink: &mut Uplink,
         is_serving: bool,
     ) -> Result<bool> {
-        let Fetches { wanted, done } = outbox.fetches;
+        let Fetches { wanted, done, budgeted } = outbox.fetches;
         if wanted == done {
             return Ok(true);
         }
@@ -191,6 +191,9 @@ impl ReceiptWatcher {
         if self.fetching.replace(wanted) != Some(wanted) {
             self.start_round(tx, outbox);
             self.lap = uplink.has_budget().then(|| Lap::resume(tx, &mut self.unwatched)).transpose()?;
+            if self.lap.is_some() {
+                outbox.fetches.budgeted = wanted;
+            }
             self.inquiries.forget_survey();
             // A call that can look at everything itself needs none.
             if self.lap.as_ref().is_some_and(|lap| {
@@ -234,6 +237,10 @@ impl ReceiptWatcher {
             (self.unwatched.is_empty() || has_lapped && uplink.is_over_budget()) && self.inquiries.is_idle();
         if is_done {
             (outbox.fetches.done, self.due) = (wanted, None);
+            // A device that stays connected ends the round after the call has run out. The next call goes on with the lap.
+            if self.lap.is_none() && budgeted == wanted {
+                return Ok(true);
+            }
             if tx.records.find(&records::next_watched())?.is_some() {
                 tx.records.delete(&records::next_watched())?;
             }
