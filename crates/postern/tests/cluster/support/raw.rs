@@ -145,7 +145,7 @@ impl Raw {
         let began = std::time::Instant::now();
         loop {
             self.send(Request::Submit(submit.clone()));
-            let Some(refusal) = self.answer() else { break };
+            let Some(refusal) = self.answer_for(|ticket| ticket == header.place.seq) else { break };
             match refusal.reason() {
                 Reason::BodyMissing if began.elapsed() < PATIENCE => {
                     self.upload(&header, body, refusal.next_chunk)
@@ -160,9 +160,20 @@ impl Raw {
 
     /// `None` if the bundle was stored.
     pub(crate) fn answer(&mut self) -> Option<pb::Refusal> {
+        self.answer_for(|_| true)
+    }
+
+    /// A ticket that was submitted again on `Resubmit` may be answered twice.
+    fn answer_for(&mut self, is_wanted: impl Fn(u64) -> bool) -> Option<pb::Refusal> {
         loop {
             match self.receive().expect("the relay answers") {
-                Reply::Answers(mut answers) => return answers.refused.pop(),
+                Reply::Answers(answers) => {
+                    let refusal = answers.refused.into_iter().rfind(|it| is_wanted(it.ticket));
+                    if refusal.is_some() || answers.stored.into_iter().any(&is_wanted) {
+                        return refusal;
+                    }
+                    eprintln!("an earlier ticket is answered again");
+                }
                 Reply::Resubmit(_) => {
                     return Some(pb::Refusal { reason: Reason::Busy.into(), ..Default::default() });
                 }
