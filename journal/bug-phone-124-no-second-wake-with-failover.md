@@ -8,6 +8,8 @@
 
 **Fix.** *Caught up* also ends the quiet time, at the relay that says it. Unlike a receipt it does not call for a wake by itself, or the unsigned mail would wake the phone again and again.
 
+**What failed.** The first version did nothing if the phone had caught up before the push bridge answered, and our scene had a pause that hid it. A reviewer found that. The pause is gone, and the scene also has a slow bridge.
+
 **Test.** The scene `test_a_phone_with_failover_that_has_collected_is_woken_for_new_mail_only`, seen to fail without the fix.
 
 **Cost.** None that we know of. If that relay then dies, the others still wait out their five minutes.

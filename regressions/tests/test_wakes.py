@@ -10,8 +10,9 @@ from harness.links import wake_calls
 
 
 @pytest.mark.bug("phone-124")
-def test_a_phone_with_failover_that_has_collected_is_woken_for_new_mail_only(net, control):
-    calls = wake_calls(net)
+@pytest.mark.parametrize("answers_after", [0, 2])
+def test_a_phone_with_failover_that_has_collected_is_woken_for_new_mail_only(net, control, answers_after):
+    calls = wake_calls(net, answers_after)
     net.pair("hq", "ana")
     ana = load(net, "ana")
     ana.set_failover(not control)
@@ -19,8 +20,6 @@ def test_a_phone_with_failover_that_has_collected_is_woken_for_new_mail_only(net
     ana.sync(seconds(20))
     net.send("hq", "ana", "advance")
     calls.get(timeout=60)
-    # Until every custodian has heard of that call.
-    time.sleep(2)
     need(ana.sync(seconds(20)).is_done(), "not collected")
     ana.confirm(bundles(ana)[-1].number)
     time.sleep(8)

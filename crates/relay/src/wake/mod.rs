@@ -60,6 +60,7 @@ struct Sleeper {
     /// When this relay began its last call, and when the phone last signed for mail.
     called_at: Option<BootTime>,
     collected_at: Option<BootTime>,
+    caught_up_at: Option<BootTime>,
     /// From a call until one has gone through.
     setback: Option<Setback>,
 }
@@ -97,6 +98,12 @@ impl Sleeper {
         let first = self.mail_since?.max(self.not_before).max(retry_at) + SETTLE;
         let ahead = view.layout.custodians(self.partition).iter().take_while(|it| it.relay != view.own);
         Some(first + SHIFT * ahead.filter(|it| peers.is_healthy(it.relay, view.now)).count() as u32)
+    }
+
+    /// Whether that was after the call that is being answered, which may be another custodian's.
+    fn is_since_call(&self, at: Option<BootTime>, now: BootTime) -> bool {
+        let is_recent = |at: &BootTime| now - *at <= SHIFT;
+        at.filter(is_recent) > self.called_at.filter(is_recent)
     }
 
     /// The last call has done its work, or cannot have told of what waits now.
@@ -191,6 +198,7 @@ impl Waking<'_> {
     /// With failover on, its receipts come only with its next call.
     pub(crate) fn caught_up(&mut self, device: DeviceId) {
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
+            sleeper.caught_up_at = Some(self.view.now);
             sleeper.end_quiet_soon();
         }
     }
@@ -315,20 +323,16 @@ impl Waking<'_> {
         // The call has also told of what the next round would have found.
         self.review(device);
         // A phone can collect, and get more mail, before the call is answered. The call has not told of that.
-        let is_overtaken = self.wakes.sleepers.get(&device).is_some_and(|sleeper| {
-            let is_recent = |at: &BootTime| now - *at <= SHIFT;
-            sleeper
-                .collected_at
-                .filter(is_recent)
-                .is_some_and(|at| Some(at) > sleeper.called_at.filter(is_recent))
-        });
+        let sleeper = self.wakes.sleepers.get(&device);
+        let is_overtaken = sleeper.is_some_and(|it| it.is_since_call(it.collected_at, now));
+        let has_come = is_overtaken || sleeper.is_some_and(|it| it.is_since_call(it.caught_up_at, now));
         if !is_overtaken {
             self.record_call(device);
         }
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
             *sleeper = Sleeper {
                 mail_since: is_overtaken.then_some(now),
-                not_before: now + if is_overtaken { QUIET_AFTER_COLLECTING } else { QUIET },
+                not_before: now + if has_come { QUIET_AFTER_COLLECTING } else { QUIET },
                 woken_at: Some(now),
                 setback: None,
                 ..*sleeper
