@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.command import CURRENT, need
+from harness.command import CURRENT, need, wait_for
 from harness.deployment import ZONES
 
 bug = pytest.mark.bug
@@ -198,3 +198,92 @@ def test_a_length_in_since_does_not_count_back_from_the_backup(small, control):
     need(ask(net, "revoke", "--issued-by", "lee", "--since", ago).code == PENDING, "it is not pending")
     end_hearing(net)
     assert states(net) == {"ana": "active", "ben": "active", "good": "active", "rogue": "revoked"}
+
+
+@bug("restore-140")
+def test_a_whole_list_with_no_last_line_break_is_carried_out_while_one_relay_is_away(small, control):
+    net = small
+    kim = net.add_operator("kim", "revoker")
+    backup = net.backup()
+    net.send("ana", "ben", "last night's orders")
+    begin_hearing(net, backup, relays_up=2)
+    lost = net.root / "lost.txt"
+    lost.write_text("ben\n" if control else "ben")
+    need(ask(net, "revoke", "--file", lost, key=kim).code in (0, PENDING), "refused")
+    ask(net, "operator", "revoke", "kim")
+    end_hearing(net, 2)
+    assert (states(net)["ben"], net.recv("ben", "5s").texts) == ("revoked", [])
+
+
+@bug("restore-140")
+def test_but_not_one_that_is_cut_in_a_name_newer_than_the_backup(small):
+    net = small
+    net.add("unit-1")
+    backup = net.backup()
+    net.add("unit-12")
+    begin_hearing(net, backup, relays_up=2)
+    lost = net.root / "lost.txt"
+    lost.write_text("ben\nunit-1")
+    ask(net, "revoke", "--file", lost)
+    end_hearing(net, 2)
+    assert states(net)["unit-1"] != "revoked"
+
+
+@bug("restore-141")
+def test_the_last_admin_is_not_locked_out_by_its_own_kept_revocation(small, control):
+    net = small
+    begin_hearing(net, net.backup())
+    if not control:
+        ask(net, "operator", "revoke", "admin")
+    net.nodes.start(RELAYS[1])
+    assert net.op("device", "list", "--timeout", "60s", must=False).code == 0
+
+
+def names_logged(net, node, names):
+    logged = b"".join(file.read_bytes() for file in net.nodes[node].data.iterdir() if file.is_file())
+    return {name for name in names if f'"name":"{name}"'.encode() in logged}
+
+
+def log_a_request_on_the_leader_alone(net, leader, names):
+    """It is a race, which is tried for four names at a time. The followers stay frozen."""
+    followers = [node for node in net.nodes.authorities if node != leader]
+    for start in range(0, len(names), 4):
+        some, until = names[start : start + 4], time.monotonic() + 2
+        revoke = ("--admin", net.admin, "revoke", "--yes", "--timeout", "2s", "--device")
+        commands = [net.spawn("operator", CURRENT, *revoke, name) for name in some]
+        while not names_logged(net, leader, some) and time.monotonic() < until:
+            pass
+        net.nodes.freeze(*followers)
+        time.sleep(0.3)
+        is_alone = names_logged(net, leader, some).difference(*(names_logged(net, it, some) for it in followers))
+        if not is_alone:
+            net.nodes.thaw(*followers)
+        for command in commands:
+            command.wait()
+        if is_alone:
+            return followers
+    return need(False, "no request is on the leader alone")
+
+
+@pytest.mark.heavy
+@pytest.mark.open_bug("restore-142")
+def test_a_restore_revives_no_request_that_only_a_dead_leader_has_logged(small, control):
+    """Control: that leader's data is wiped before the restore."""
+    net, names = small, [f"p{number:02}x" for number in range(24)]
+    net.add(*names)
+    begin_hearing(net)
+    leader = "authority-" + next(it["zone"] for it in net.status()["authority"] if it["state"] == "leading")
+    followers = log_a_request_on_the_leader_alone(net, leader, names)
+    net.nodes.kill(*net.nodes.authorities)
+    net.nodes.start(*followers, *RELAYS[1:])
+    need(wait_for(lambda: net.status().get("ready"), 60), "not ready")
+    net.op("revoke", "--device", *names, "--yes")
+    for name in names:
+        net.replace_phone(name, f"{name}-new")
+    backup = net.backup()
+    if control:
+        net.nodes.wipe(leader)
+    net.restore(backup)
+    time.sleep(5)
+    net.settle()
+    assert {it["name"] for it in net.op("device", "list").records if it["state"] == "active"} >= set(names)

@@ -55,7 +55,7 @@ pub(super) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         // Confirming the time starts deliveries, so the operator must first hear what is logged and what is not.
         _ if reign.lacks_only_time(turn) => false,
         // Such a revocation is then in the log before the first lease.
-        Request::Restrict(restrict) if is_by_name(state, restrict) => !has_taken_back,
+        Request::Restrict(restrict) if is_by_name(state, reign, restrict) => !has_taken_back,
         Request::ResumeAuthority { .. } => !is_stuck || !reign.opening().is_settled(&reign.log),
         Request::RotateSigner { .. } if wait.unheard().is_empty() => !has_taken_back,
         _ => !has_taken_back || !(is_stuck || lacks_time),
@@ -114,7 +114,7 @@ pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         return if must_wait { Err(Error::new(ErrorKind::Unavailable, NO_TIME)) } else { Ok(()) };
     }
     let is_allowed = match request {
-        Request::Restrict(restrict) => is_by_name(call.state(), restrict),
+        Request::Restrict(restrict) => is_by_name(call.state(), call.reign, restrict),
         // The log may lack clearances.
         _ if is_report(request) => false,
         Request::WriteOff(_)
@@ -135,7 +135,7 @@ pub(super) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
 }
 
 /// A name that is revoked may have a successor, and one that is cut short a longer one, which only an unheard relay knows of.
-fn is_by_name(state: &State, restrict: &Restrict) -> bool {
+fn is_by_name(state: &State, reign: &Reign, restrict: &Restrict) -> bool {
     let (directory, devices) = (&state.directory, state.directory.devices());
     let is_plain = |target: &Target| match target {
         Target::Device { name, .. } => {
@@ -155,7 +155,7 @@ fn is_by_name(state: &State, restrict: &Restrict) -> bool {
     state.revocations.number_of(restrict.request).is_some()
         || (restrict.action != Action::Resume
             && issued_by.is_none()
-            && open_end.is_none()
+            && (open_end.is_none() || reign.opening().wait(state).has_heard_of_every_name())
             && targets.iter().all(is_plain))
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, Exchange, Request, Role, Step};
 use postern_wire::{Approach, Hash, LinkId, Network, PublicKey, RequestId, Service};
 
+use super::operators::has_other_admin;
 use super::{Phase, Session, authorize, closed, open_end};
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
@@ -88,7 +89,9 @@ pub(super) fn keys_to_be_revoked(turn: &Turn, reign: &Reign) -> BTreeSet<Operato
             && authorize(turn, reign, asker, Role::Admin).is_ok()
             && !turn.state.has_judged(kept)
         {
-            revoked.extend(operators.named(name).into_iter().filter(|it| *it != ROOT_OPERATOR));
+            let time = reign.timekeeping().time(turn).late;
+            let may_go = |it: &OperatorIndex| *it != ROOT_OPERATOR && has_other_admin(turn.state, *it, time);
+            revoked.extend(operators.named(name).into_iter().filter(may_go));
         }
     }
     revoked

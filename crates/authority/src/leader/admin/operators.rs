@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use postern_admin::{AddOperator, Error, OperatorInfo, Response, Role};
 use postern_names::Looks;
+use postern_wire::Time;
 use postern_wire::pb::MeasureKind;
 
 use super::call::{Call, Outcome, done};
@@ -45,12 +46,16 @@ pub(super) fn list(state: &State) -> Outcome {
 
 /// Only the root key, which is kept offline, could add an operator after the last admin had gone.
 fn check_not_last_admin(call: &Call, index: OperatorIndex) -> Result<(), Error> {
-    let mut others = people(call.state())
-        .filter(|(other, _)| *other != index && call.state().operators.missions(*other).is_empty());
-    if others.any(|(_, operator)| operator.role == Role::Admin && operator.is_valid(call.time().late)) {
+    if has_other_admin(call.state(), index, call.time().late) {
         return Ok(());
     }
     Err(check::refused("this is the last admin; add another first"))
+}
+
+pub(super) fn has_other_admin(state: &State, index: OperatorIndex, time: Time) -> bool {
+    let mut others =
+        people(state).filter(|(other, _)| *other != index && state.operators.missions(*other).is_empty());
+    others.any(|(_, operator)| operator.role == Role::Admin && operator.is_valid(time))
 }
 
 pub(super) fn add(call: &mut Call, add: AddOperator) -> Outcome {

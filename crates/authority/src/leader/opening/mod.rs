@@ -235,6 +235,11 @@ impl Wait<'_> {
         self.restoring.has_majority(self.state, is_up)
     }
 
+    /// Whether the relays that have been heard had every confirmed device between them.
+    pub(super) fn has_heard_of_every_name(self) -> bool {
+        self.restoring.has_keys() && self.partitions_at_risk() == 0
+    }
+
     pub(super) fn partitions_at_risk(self) -> usize {
         self.restoring.partitions_at_risk(self.state, self.hearing)
     }
