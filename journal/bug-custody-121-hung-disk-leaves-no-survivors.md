@@ -10,4 +10,4 @@
 
 **Tests.** The heavy scene `test_survivors_may_restart_beside_a_disk_that_hangs`, seen to fail without the fix, and `survivors_pair_beside_a_custodian_that_answers_only_the_authority`.
 
-**Cost.** A cut of over 5 s between one relay and both its peers now makes new placements, as that relay's death does.
+**Cost.** A cut of over 5 s between one relay and both its peers now makes new placements, as that relay's death does. Only the authority ends a vacancy. So, as a reviewer showed, if such a cut heals during an outage of the authority and another custodian then dies, sends wait for the authority, where they used to be accepted.

@@ -63,3 +63,11 @@ def test_a_cancellation_ends_beside_a_revoked_relay_with_no_successor(net, contr
     net.op("relay", "write-off" if control else "revoke", "west-0", "--yes")
     assert net.dev("hq", "cancel", sent, "--timeout", "60s", must=False).code == 0
     assert not net.recv("ana").bundles
+
+
+@pytest.mark.open_bug("truth-127")
+def test_and_at_once_if_that_relay_is_the_senders_nearest_and_runs_on(net, control):
+    net.pair("hq", "ana", zone="north" if control else "west")
+    sent = net.send("hq", "ana", "first").last["id"]
+    net.op("relay", "revoke", "west-0", "--yes", "--timeout", "1s", must=False)
+    assert net.dev("hq", "cancel", sent, "--timeout", "35s", must=False).code == 0

@@ -115,7 +115,7 @@ def test_nor_does_one_of_a_queued_payload(net, control):
     assert net.recv("hq").texts == ["help"]
 
 
-@open_bug("phone-123")
+@bug("phone-123")
 def test_a_store_that_is_cut_by_one_page_is_mended(net, control):
     store = five_collected_orders(net)
     size = store.stat().st_size
