@@ -6,7 +6,7 @@
 
 **Cause.** That fix kept every list with an open end until the log was whole. A kept request is judged by what its key is then, since the log may have lost the key's end.
 
-**Fix.** Once the relays that have been heard had every confirmed device between them, such a list is checked and logged at once, as any other is.
+**Fix.** Once the relays that have been heard had every confirmed device between them, a list whose last name begins no other is logged at once. A doubtful one is still kept. Our first version refused that at once, and so revoked none of its other rows, which a test of restore-63 caught.
 
 **Tests.** Two scenes under this id. The first was seen to fail without the fix; the second checks that restore-63 stays fixed there.
 

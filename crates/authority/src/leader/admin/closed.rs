@@ -151,11 +151,15 @@ fn is_by_name(state: &State, reign: &Reign, restrict: &Restrict) -> bool {
         }
         Target::Mission { .. } => false,
     };
+    let is_whole = || {
+        reign.opening().wait(state).has_heard_of_every_name()
+            && super::open_end::check_whole(state, restrict).is_ok()
+    };
     let Selection { targets, issued_by, open_end, .. } = &restrict.selection;
     state.revocations.number_of(restrict.request).is_some()
         || (restrict.action != Action::Resume
             && issued_by.is_none()
-            && (open_end.is_none() || reign.opening().wait(state).has_heard_of_every_name())
+            && (open_end.is_none() || is_whole())
             && targets.iter().all(is_plain))
 }
 
