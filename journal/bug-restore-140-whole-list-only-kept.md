@@ -10,4 +10,4 @@
 
 **Tests.** Two scenes under this id. The first was seen to fail without the fix; the second checks that restore-63 stays fixed there.
 
-**Left.** A request that is only kept is still dropped if its key ends before the restore does. The README says so. That has no test of its own.
+**Left.** A request that is only kept is still dropped if its key ends before the restore does. That is [restore-143](bug-restore-143-kept-request-ends-with-its-key.md).

@@ -287,3 +287,15 @@ def test_a_restore_revives_no_request_that_only_a_dead_leader_has_logged(small, 
     time.sleep(5)
     net.settle()
     assert {it["name"] for it in net.op("device", "list").records if it["state"] == "active"} >= set(names)
+
+
+@pytest.mark.open_bug("restore-143")
+def test_a_kept_revocation_outlasts_a_later_end_of_its_key(small, control):
+    net = small
+    kim = net.add_operator("kim", "revoker")
+    begin_hearing(net, net.backup(), relays_up=2)
+    need(ask(net, "revoke", "--mission", "ridge", key=kim).code == PENDING, "not kept")
+    if not control:
+        ask(net, "operator", "revoke", "kim")
+    end_hearing(net, 2)
+    assert states(net)["ben"] == "revoked"

@@ -425,3 +425,11 @@ def test_a_row_that_is_not_approved_grants_nothing(net, control, heading, good, 
     net.op("grant", "import", net.sheet("grants.csv", *rows), must=control)
     net.send("hq", "eve", "orders", "--timeout", "10s", must=control)
     assert net.recv("eve", "5s").texts == (["orders"] if control else [])
+
+
+@pytest.mark.open_bug("roster-25")
+def test_nor_does_one_that_says_so_in_another_language(net, control):
+    net.add("hq", "ana", "eve")
+    heading, yes, no = ("Approved", "yes", "no") if control else ("Genehmigt", "ja", "nein")
+    rows = (f"from,to,valid_for,{heading}", f"hq,ana,90d,{yes}", f"hq,eve,90d,{no}")
+    assert net.op("grant", "import", net.sheet("grants.csv", *rows), must=False).code != 0
