@@ -84,26 +84,27 @@ def test_with_failover_a_restored_senders_mail_does_not_use_up_every_budget(net,
 
 
 @bug("phone-56")
-@pytest.mark.parametrize("budget", [None, 3_000])
-def test_questions_that_had_no_answer_get_one_from_a_later_sync(net, control, budget):
+@pytest.mark.parametrize(("count", "first_budget", "budget"), [(10, None, None), (10, None, 3_000), (2, 3_000, 3_000)])
+def test_questions_that_had_no_answer_get_one_from_a_later_sync(net, control, count, first_budget, budget):
+    """Nothing is asked once the relays' leases have run out, and a budget takes about that long over ten questions."""
     net.team("hq", "ana")
     ana = load(net, "ana", Paths(net, delay=0.02))
-    sent = ana.send_all([Outgoing(to=["hq"], payload=b"position", valid_for=seconds(10))] * 10)
+    sent = ana.send_all([Outgoing(to=["hq"], payload=b"position", valid_for=seconds(10))] * count)
     need(ana.sync(seconds(20)).is_done(), "not accepted")
     time.sleep(12)
     need(net.recv("hq", "20s").code == 0, "the expiry was not signed for")
     time.sleep(2)
 
-    def come_to(state):
+    def come_to(state, budget):
         syncs = (ana.sync(seconds(20), budget) for _ in range(40))
         return any({ana.deliveries(each.id)[0].state.name for each in sent} == {state} for _ in syncs)
 
     if not control:
         net.nodes.freeze(*net.nodes.authorities)
-        need(come_to("UNKNOWN"), "no outcome")
+        need(come_to("UNKNOWN", first_budget), "no outcome")
         net.nodes.thaw(*net.nodes.authorities)
         net.settle()
-    assert come_to("EXPIRED")
+    assert come_to("EXPIRED", budget)
 
 
 @bug("phone-57")
