@@ -369,3 +369,20 @@ def test_a_key_that_the_thief_adds_hides_nothing(net, control, act):
     net.op("mission", "set", "ridge", "--talk", "all")
     assert {grant["expires_at"] for grant in net.op("grant", "list").records} == {end * 1000}
     assert net.recv("ana", "4s").texts == []
+
+
+@bug("permit-130")
+@pytest.mark.parametrize("had_an_end", [False, True])
+def test_the_true_end_returns_though_its_key_is_revoked_too(net, control, had_an_end):
+    net.team("hq", "ana")
+    kim, lee = net.add_operator("kim", "admin"), net.add_operator("lee", "admin")
+    end = int(time.time()) + 3600
+    if had_an_end:
+        net.op("mission", "set", "ridge", "--until", utc(end + 30 * 86_400))
+    lost = moment_of_loss()
+    net.op("mission", "set", "ridge", "--until", utc(end), "--yes", key=lee)
+    net.op("mission", "set", "ridge", "--until", utc(end + 20 * 86_400), "--yes", key=kim)
+    for name in ["kim"] if control else ["kim", "lee"]:
+        net.op("operator", "revoke", name, "--yes")
+    net.op("revoke", "--issued-by", "kim", "--since", utc(lost), "--yes", plain=True, must=False)
+    assert net.op("mission", "list").last["until"] == end * 1000

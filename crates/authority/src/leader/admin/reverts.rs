@@ -49,7 +49,10 @@ impl Reverts {
             let Some((first, _)) = from_last_hit.filter(|(_, it)| is_void(it)).last() else { continue };
             let is_change = match of {
                 Some(Of::Mission(name)) => {
-                    this.add_end(state, name, changes[first].until.map(Time)).is_some()
+                    // The other key may have been a good one after all, and have set the true end.
+                    let after_others = changes[first..].windows(2).filter(|it| !is_hit(&issue(&it[0])));
+                    let ends = after_others.map(|it| it[1].until).chain([changes[first].until]);
+                    this.add_end(state, name, ends.flatten().min().map(Time)).is_some()
                 }
                 Some(Of::Device(name)) => this.add_person(state, name, &changes[first]),
                 None => false,
