@@ -6,10 +6,12 @@
 
 **Cause.** Read as a true time, that was after the revocation, so it vouched for all that the phone had sent. But a time that the network has shown twice can mean either.
 
-**Fix.** A release reaches past its own time only if the network cannot have shown that time while the phone was in use before the step. That is known when the phone's invite bears a later date.
+**Fix.** The fix of restore-82 is undone, so no release reaches past its own time.
+
+**What failed.** We first only narrowed it, to a time before the date of the phone's invite. A second reviewer then set the time back too far, to before the theft, and the forgery was freed again.
 
 **Test.** `test_a_release_by_a_time_from_before_the_correction_frees_no_forgery`, and `a_release_by_a_time_that_the_network_showed_while_ahead_frees_nothing_later`.
 
 **Not chosen.** Comparing with the revocation's date alone, which leaves the leak where the phone is revoked after the step. The logic test has that case.
 
-**Cost.** restore-82 is open again for phones from before the time went ahead. Their mail waits, and none is lost by it unless it expires.
+**Cost.** restore-82 is open again. Its mail waits, and none is lost by it unless it expires.

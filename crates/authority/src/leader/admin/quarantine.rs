@@ -1,6 +1,6 @@
 //! Releasing what revoked devices had sent, and the last reports of those that have left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use postern_admin::limits::LISTED_MAX;
@@ -102,7 +102,7 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
         return super::untagged::release(call, release);
     }
     let ReleaseQuarantine { request, devices, grant, before, is_list, reason, preview, shown, .. } = release;
-    let (state, mut grants, mut idle) = (call.state(), BTreeMap::new(), Faults::default());
+    let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
     let phone =
         |name: &String| Ok(vouched_for(state, super::lookup::sender(state, name, grant)?, grant, before));
     let phones = devices.iter().map(phone).collect::<Result<Vec<_>, Error>>()?;
@@ -111,39 +111,29 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     let (lost, before) = (before, Lag::earliest_stamp(&state.lags, before));
     for phone in phones {
         let spared = if dates_a_loss { check_not_lost_earlier(state, phone, lost) } else { Ok(()) };
-        let stamp = last_good_stamp(call, phone, before);
-        match spared.and_then(|()| releasable(state, phone, grant, (before, stamp))) {
-            Ok(edges) => grants.extend(edges.into_iter().map(|it| (it, stamp))),
+        match spared.and_then(|()| releasable(state, phone, grant, before)) {
+            Ok(edges) => grants.extend(edges),
             Err(error) => idle.add(0, error),
         }
     }
     check_subject_count(grants.len())?;
-    let (stamps, grants) = (grants.clone(), BTreeSet::from_iter(grants.into_keys()));
-    let release = |kind, applies: fn(&State, GrantIndex) -> bool, before: Time| {
-        let own = stamps.iter().filter(|(grant, stamp)| **stamp == before && applies(state, **grant));
-        pb::Measure {
-            before: before.0,
-            ..measure(kind, own.map(|(it, _)| state.directory.grants()[*it].id.0))
-        }
+    let release = |kind, applies: fn(&State, GrantIndex) -> bool| {
+        let ids =
+            grants.iter().filter(|it| applies(state, **it)).map(|it| state.directory.grants()[*it].id.0);
+        pb::Measure { before: before.0, ..measure(kind, ids) }
     };
-    let releases = Vec::from_iter(BTreeSet::from_iter(stamps.values()).into_iter().flat_map(|stamp| {
-        [
-            release(MeasureKind::ReleaseQuarantine, is_quarantined, *stamp),
-            release(MeasureKind::ReleaseHeld, has_last_reports, *stamp),
-        ]
-    }));
-    let hashes = Vec::from_iter(releases.iter().flat_map(|it| Hash::of(&[&it.subjects]).0));
+    let releases = vec![
+        release(MeasureKind::ReleaseQuarantine, is_quarantined),
+        release(MeasureKind::ReleaseHeld, has_last_reports),
+    ];
     let still_closed = Vec::from_iter(grants.iter().filter_map(|it| obstacle(state, *it, call.time().late)));
     let summary = Restricted {
         still_closed: still_closed.len(),
         still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
-        already: stamps
-            .iter()
-            .filter(|(grant, stamp)| released_before(state, **grant) >= Some(**stamp))
-            .count(),
+        already: grants.iter().filter(|grant| released_before(state, **grant) >= Some(before)).count(),
         skipped: idle.listed.clone(),
         skipped_count: idle.count,
-        fingerprint: Hash::of(&[&hashes]),
+        fingerprint: Hash::of(&[&Hash::of(&[&releases[0].subjects]).0, &releases[1].subjects]),
         ..Selected::of_grants(grants.clone()).summary(state)
     };
     if !preview && state.revocations.number_of(request).is_some() {
@@ -221,22 +211,6 @@ fn vouched_for(state: &State, holder: DeviceIndex, only: Option<GrantId>, before
     chosen.map_or_else(|| phone_at(state, holder, before), |grant| grant.sender)
 }
 
-/// What a phone sent before the time was set back bears stamps from before that step. Relays cannot tell those from
-/// later ones, so they are released only if the time vouches for the phone right up to its revocation. A time
-/// that may itself be such a stamp vouches only for what came before it.
-fn last_good_stamp(call: &Call, phone: DeviceIndex, before: Time) -> Time {
-    // A revocation bears the late bound of the time, and `now` just after it is the early one.
-    let (state, slack) = (call.state(), call.time().width() * 2);
-    let (device, dates) = (&state.directory.devices()[phone], state.directory.dates());
-    if before + slack >= dates.lowest_before_last_step(device.issue.at) {
-        return before;
-    }
-    let end = state.revocations.get(device.restriction.revoked).map(|it| it.issue.at);
-    let vouched_end = end.filter(|end| dates.moment(*end).at <= before + slack);
-    let peak = vouched_end.map(|end| dates.peak_between(device.issue.at, end));
-    peak.filter(|peak| *peak > before + slack).unwrap_or(before)
-}
-
 /// Of a revoked phone: when it was revoked, or suspended if that was first.
 fn cut_off_at(state: &State, phone: DeviceIndex) -> Option<Time> {
     let device = &state.directory.devices()[phone];
@@ -268,7 +242,7 @@ fn releasable(
     state: &State,
     phone: DeviceIndex,
     only: Option<GrantId>,
-    (before, stamp): (Time, Time),
+    before: Time,
 ) -> Result<Vec<GrantIndex>, Error> {
     let (directory, holder) = (&state.directory, state.directory.devices().holder(phone));
     let (device, name) = (&directory.devices()[phone], &directory.devices()[holder].name);
@@ -289,7 +263,7 @@ fn releasable(
         .filter(|grant| only.is_none_or(|id| directory.grants()[*grant].id == id))
         .filter(|grant| is_quarantined(state, *grant) || has_last_reports(state, *grant))
         .collect();
-    let is_freed_further = |grant: &GrantIndex| released_before(state, *grant) > Some(stamp);
+    let is_freed_further = |grant: &GrantIndex| released_before(state, *grant) > Some(before);
     if !device.restriction.is_revoked() && edges.is_empty() {
         refusal("is not revoked, and no report of it is held for someone who has stayed")
     } else if directory.dates().moment(device.issue.at).at > before && earlier().is_some() {

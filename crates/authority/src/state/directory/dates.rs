@@ -55,17 +55,6 @@ impl Dates {
         self.steps_since(date).map(|step| step.from).fold(now, Time::max)
     }
 
-    /// The same, up to a later act.
-    pub(crate) fn peak_between(&self, date: Time, later: Time) -> Time {
-        let between = self.steps_since(date).skip(self.steps_since(later).count());
-        between.map(|step| step.from).fold(later, Time::max)
-    }
-
-    /// The earliest that the network's time has been from the act of that date until it was last set back.
-    pub(crate) fn lowest_before_last_step(&self, date: Time) -> Time {
-        self.steps_since(date).skip(1).map(|step| step.to).fold(date, Time::min)
-    }
-
     /// When the act of that date was, if the time was already ahead by all that it has been set back since.
     pub(crate) fn less_later_steps(&self, date: Time) -> Time {
         let steps = self.steps_since(date).map(|step| step.from.0.saturating_sub(step.to.0));

@@ -106,6 +106,7 @@ fn a_restore_does_not_forget_that_the_time_was_behind() {
 }
 
 #[test]
+#[should_panic(expected = "restore-82")]
 fn a_release_that_vouches_for_a_phone_to_its_end_frees_what_is_stamped_ahead() {
     let mut rig = Rig::new(1);
     rig.step_time(5 * HOUR_MS);
