@@ -11,3 +11,5 @@
 **Test.** `test_phone_retries.py`.
 
 **Cost.** In such a call, a retry leaves a second or two later.
+
+In one run of a reviewer's, with a checkpoint awaited before each `sync` of 0.4 s, a resumed edge's bundle left on the fifth call and not the first.
