@@ -96,6 +96,11 @@ fn an_empty_reconnect_takes_700_bytes_at_most() {
     let site = Site::launch();
     site.a.send("c", "known");
     assert_eq!(site.c.receive(), ["known"]);
+    // A relay that has yet to get the receipt would send the bundle again.
+    eventually("the mailbox is empty at every relay", || {
+        let custodians = site.operate("why a c").remove(0)["custodians"].take();
+        custodians.as_array().unwrap().iter().all(|view| view["collected"] == 1 && view["bundles"] == 0)
+    });
     let bytes = record_visit(&site, &site.c, false).remove(0).map(|way| way.len());
     assert!(bytes[0] + bytes[1] <= 700, "{bytes:?}");
 }
