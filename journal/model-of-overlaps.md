@@ -14,10 +14,10 @@ A second test plays *eventful* seeds:
 **Left out.** Overlaps of two replacements, of `--broken` or a grant with a revocation, and of a typed grant with a roster: one of their orders is a refusal, and the authority takes the safer part of each.
 The repeat of a replacement, which the command decides. While days pass, releases and renewals for a revoked phone that has no successor. Direct tests cover those.
 
-**What it found** in the fixed code is in [the entry on outdated plans](bug-permit-6-planned-then-applied.md). It also showed that an ended mission's edges stayed held when its end was moved after a restore,
+**What it found** in the fixed code is in [the entry on outdated plans](bugs/permit-6-planned-then-applied.md). It also showed that an ended mission's edges stayed held when its end was moved after a restore,
 that a new phone's grant forgot the limit of the one before it, and that edges were reported as reopened although their mission was over.
 
-Of the eventful seeds 100,000 to 104,999, four disagreed. One was [a repeat that said done too early](bug-permit-3-repeats-said-done.md), and three were [permit-27](bug-permit-27-model-disagrees.md).
+Of the eventful seeds 100,000 to 104,999, four disagreed. One was [a repeat that said done too early](bugs/permit-3-repeats-said-done.md), and three were [permit-27](bugs/permit-27-model-disagrees.md).
 
 ## Further seeds
 
@@ -35,11 +35,11 @@ Of the seeds 200,000 to 209,999, eight disagreed, and of 300,000 to 319,999, fou
 | 201983, 202974, 311023 | The model: it did not hold a withdrawn edge that had lapsed, and changed a revoked one |
 | 205130, 206181, 206607 | Not traced. They agreed after the mending of the others |
 
-Of 320,000 to 324,999, one disagreed, and is [mended](bug-permit-35-issued-by-after-restores.md). Of 330,000 to 349,999, four did. [Two are mended](bug-permit-52-issued-by-missed-a-renewal-under-way.md), and [338624](bug-permit-53-release-outlives-repeated-leaving.md) and [343128](bug-permit-54-joining-amid-a-roster.md) were traced later.
+Of 320,000 to 324,999, one disagreed, and is [mended](bugs/permit-35-issued-by-after-restores.md). Of 330,000 to 349,999, four did. [Two are mended](bugs/permit-52-issued-by-missed-a-renewal-under-way.md), and [338624](bugs/permit-53-release-outlives-repeated-leaving.md) and [343128](bugs/permit-54-joining-amid-a-roster.md) were traced later.
 
-Of 350,000 to 369,999, four disagreed, and agree now: [353824 and 356512](bug-permit-55-issued-by-finds-too-much.md), 356668, where the model itself panicked on an index, and [368253](bug-permit-56-repeated-release-says-done.md).
+Of 350,000 to 369,999, four disagreed, and agree now: [353824 and 356512](bugs/permit-55-issued-by-finds-too-much.md), 356668, where the model itself panicked on an index, and [368253](bugs/permit-56-repeated-release-says-done.md).
 
-Of 400,000 to 413,999, two disagreed, and the model was wrong on both. One was [406869](bug-permit-56-repeated-release-says-done.md).
+Of 400,000 to 413,999, two disagreed, and the model was wrong on both. One was [406869](bugs/permit-56-repeated-release-says-done.md).
 In 413610 a leaving fell amid the roster that added the leaver, so two of her edges were never made, where the model had them held and empty. A later preview then did not count them as reopened.
 The model now forgets a held edge of an overlap's joiner if no relay has a grant for it.
 

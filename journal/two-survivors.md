@@ -81,5 +81,5 @@ twice that handshake. It now waits 10 s at most, which a test of the device show
 
 ## Left open
 
-- Both survivors restarting at once. If the placement recorded that they had merged, their two disks would be enough, as all three are today. [That was built later](bug-custody-7-two-restarted-survivors.md).
+- Both survivors restarting at once. If the placement recorded that they had merged, their two disks would be enough, as all three are today. [That was built later](bugs/custody-7-two-restarted-survivors.md).
 - With half of the relays dead no placement takes effect, so nothing is vacated.

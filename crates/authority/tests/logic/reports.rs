@@ -301,7 +301,7 @@ fn after_an_unnoticed_rollback_nothing_is_never_handed_that_a_lost_disk_may_have
     }
 }
 
-/// Expected to fail: see `journal/bug-restore-12-false-never-handed.md`.
+/// Expected to fail: see `journal/bugs/restore-12-false-never-handed.md`.
 #[test]
 #[should_panic(expected = "never handed, though it was cleared")]
 fn nothing_is_never_handed_that_machines_released_before_they_were_rolled_back_with_their_memory() {

@@ -520,7 +520,7 @@ fn a_rank_that_no_leader_could_earn_does_not_stop_commits_for_good() {
     rig.await_commit(number);
 }
 
-/// Expected to fail: see `journal/bug-restore-17-retirement-heard-from-nobody.md`.
+/// Expected to fail: see `journal/bugs/restore-17-retirement-heard-from-nobody.md`.
 #[test]
 #[should_panic(expected = "it asks for another restore")]
 fn a_log_that_first_hears_relays_which_missed_a_retirement_needs_no_second_restore() {
@@ -541,7 +541,7 @@ fn a_log_that_first_hears_relays_which_missed_a_retirement_needs_no_second_resto
     assert!(problems.iter().all(|it| !it.message.contains("once more")), "it asks for another restore");
 }
 
-/// Expected to fail: see `journal/bug-restore-18-forged-list-of-nodes.md`.
+/// Expected to fail: see `journal/bugs/restore-18-forged-list-of-nodes.md`.
 #[test]
 #[should_panic(expected = "the forged list is believed")]
 fn a_seized_relay_and_a_key_in_force_cannot_name_the_nodes() {
@@ -570,7 +570,7 @@ fn one_request_retires_the_key_of_a_lost_rotation_too() {
     rig.await_ready();
 }
 
-/// Expected to fail: see `journal/bug-restore-20-one-copy-after-a-retirement.md`.
+/// Expected to fail: see `journal/bugs/restore-20-one-copy-after-a-retirement.md`.
 #[test]
 #[should_panic(expected = "the device is lost")]
 fn a_device_outlasts_the_log_and_the_one_custodian_that_saw_a_retirement() {
@@ -593,7 +593,7 @@ fn a_device_outlasts_the_log_and_the_one_custodian_that_saw_a_retirement() {
     );
 }
 
-/// Expected to fail: see `journal/bug-restore-21-key-for-names.md`.
+/// Expected to fail: see `journal/bugs/restore-21-key-for-names.md`.
 #[test]
 #[should_panic(expected = "later names are under the leaked key")]
 fn a_retirement_ends_the_key_for_names_too() {

@@ -69,7 +69,7 @@ fn a_relay_that_only_an_impostor_answers_learns_of_the_retirement_from_its_peers
     assert!(has_parcel(&collected(&mut rig, 0)));
 }
 
-/// Expected to fail: see `journal/bug-restore-17-retirement-heard-from-nobody.md`.
+/// Expected to fail: see `journal/bugs/restore-17-retirement-heard-from-nobody.md`.
 #[test]
 #[should_panic(expected = "released under the retired key")]
 fn custodians_that_hear_of_a_retirement_from_nobody_release_nothing() {

@@ -192,7 +192,7 @@ fn may_lose(world: &mut World, zone: usize) -> bool {
 }
 
 /// P2 ends where a relay that saved a revocation is rolled back along with the authority, and cannot find out: see
-/// `journal/bug-restore-45-rollback-like-a-power-cut.md`. If it may be done now, counts it as done.
+/// `journal/bugs/restore-45-rollback-like-a-power-cut.md`. If it may be done now, counts it as done.
 fn may_roll_back(world: &mut World, what: Rollback) -> bool {
     let other = world.trouble.rollback.filter(|(earlier, _)| *earlier != what);
     let is_allowed = other.is_none_or(|(_, at)| is_repaired_since(world, at));

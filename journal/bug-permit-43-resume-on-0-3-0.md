@@ -1,5 +1,0 @@
-# The new command let an authority on 0.3.0 resume a missing phone
-
-**Found by** an independent tester of the operator's tools. After `suspend --device ben` and `suspend --mission ridge`, `resume --mission ridge` let `ben` collect.
-
-It is one case of [permit-32](bug-permit-32-more-that-0-3-0-misreads.md), which has the cause and the fix. The regression scene shows it.

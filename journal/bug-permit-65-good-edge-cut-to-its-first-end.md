@@ -1,11 +1,0 @@
-# permit-65: `revoke --issued-by` cut a good edge back to its very first end
-
-**Found by** an independent tester of the fixes to `--issued-by`. The fix for permit-57 had caused it.
-
-**How it showed.** An admin granted 10 seconds and then 10 days, the key 11 days, and the admin 12. After the command, the edge had lapsed. Its mail was kept.
-
-**Cause.** Merging gave the key's extension the earlier end of a good one before it.
-
-**Fix and cost.** As for [permit-63](bug-permit-63-renewals-hide-a-revived-edge.md).
-
-**Tests.** `test_a_good_edge_is_not_cut_back_to_its_first_end`, `permissions::lost_key`, and the model's check `cut_too_far`.
