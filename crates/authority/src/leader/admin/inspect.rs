@@ -10,13 +10,14 @@ use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::pb::Reason;
 use postern_wire::{Time, pb};
 
-use super::call::{Call, Outcome, Step, done, repeat};
-use super::custodians::{
+use super::devices::listing::{device_state, grant_info};
+use super::quarantine::{has_last_reports, is_quarantined, released_before, stopped_by_number};
+use super::session::call::{Call, Outcome, Step, done, repeat};
+use super::session::check;
+use super::session::custodians::{
     Answers, Question, ask_custodians, await_answers, most_on, partition_of, waiting_on,
 };
-use super::listing::{device_state, grant_info};
-use super::quarantine::{has_last_reports, is_quarantined, released_before, stopped_by_number};
-use super::{check, pages};
+use super::session::pages;
 use crate::leader::diagnosis::survey::survey;
 use crate::leader::wording::{argument, problem};
 use crate::state::{Device, Footing, Grant, GrantIndex, MissionIndex, State, relay_id};
@@ -180,7 +181,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         argument(to)
     );
     let counts_untagged =
-        super::untagged::may_be_held(state, index) && !state.directory.edges().is_held(grant);
+        super::quarantine::untagged::may_be_held(state, index) && !state.directory.edges().is_held(grant);
     await_answers(Question::put(call, &grants, counts_untagged), move |call, answers| {
         let (state, mut obstacles) = (call.state(), obstacles.clone());
         if most_on(state, &grants, answers, |edge| edge.untagged).iter().any(|bundles| *bundles > Some(0)) {

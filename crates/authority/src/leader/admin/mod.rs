@@ -1,65 +1,20 @@
 //! Operators' links. Each has at most one request under way, which is worked on in bounded steps.
 
-mod at_stake;
 mod audit;
-mod call;
-mod check;
-mod closed;
-mod custodians;
-mod cut_row;
-mod dead_invites;
-mod deferral;
 mod devices;
-mod discard;
-mod disks;
-mod dispatch;
-mod finder;
 mod grants;
-mod import;
 mod inspect;
-mod leaver_notes;
-mod listed;
-mod listing;
-mod lookup;
-mod lost;
-mod members;
+mod issued_by;
 mod missions;
-mod movers;
-mod names;
-mod newcomers;
-mod open_end;
 mod operators;
-mod overtaken;
-mod pages;
-mod parts;
-mod people;
 mod quarantine;
-mod queue;
-mod rearrange;
 mod relays;
-mod releases;
-mod renew;
-mod reopening;
-mod replace;
 mod report;
 mod restrict;
-mod resumptions;
-mod reverts;
-mod revocations;
-mod roster_sync;
-mod rule_parts;
-mod rules;
-mod scope;
-mod search;
-mod selection;
-mod slips;
-mod spelling;
+mod roster;
+mod session;
 mod status;
-mod undo;
-mod untagged;
-mod unusual;
 mod upkeep;
-mod write_off;
 
 use std::collections::BTreeMap;
 
@@ -73,10 +28,10 @@ use super::reign::Reign;
 use super::turn::Turn;
 use crate::guide;
 use crate::state::{Change, DeferredRequest, OperatorIndex, State};
-use call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
-use deferral::{Doubted, Replay};
-use dispatch::{RowsAhead, dispatch};
-use queue::Queue;
+use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
+use session::deferral::{Doubted, Replay};
+use session::dispatch::{RowsAhead, dispatch};
+use session::queue::Queue;
 
 #[derive(Default)]
 pub(super) struct Sessions {
@@ -138,18 +93,18 @@ impl Sessions {
         let Some(operator) = session.vet(turn, reign) else {
             if let Phase::Doubted(error) = &session.phase {
                 let kept = self.doubted.offer(turn, reign, key, &frame);
-                let error = closed::qualify_refusal(error, kept.is_some());
+                let error = session::closed::qualify_refusal(error, kept.is_some());
                 session.phase = Phase::Keeping(kept.unwrap_or_default(), error);
             }
             return;
         };
         turn.net.trust(link);
-        match queue::role_for_rows(&frame).map(|role| authorize(turn, reign, operator, role)) {
+        match session::queue::role_for_rows(&frame).map(|role| authorize(turn, reign, operator, role)) {
             Some(Err(error)) => session.rows = Err(error),
             _ => session.frames.push(frame),
         }
         let own = self.sessions.values().filter(|session| session.operator == Some(operator));
-        if let Err(error) = queue::check_share(own.map(|session| &session.frames)) {
+        if let Err(error) = session::queue::check_share(own.map(|session| &session.frames)) {
             fail(turn, link, error);
         }
     }
@@ -167,7 +122,7 @@ impl Sessions {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
         let (mut wanted_proof, is_replaying) = (None, self.replay.poll(turn, reign));
-        let to_be_revoked = deferral::keys_to_be_revoked(turn, reign);
+        let to_be_revoked = session::deferral::keys_to_be_revoked(turn, reign);
         for (&link, session) in &mut self.sessions {
             if reign.log.is_stalled(turn.now) {
                 guide::point_to_leader(turn.net, link, Service::Admin, None);
@@ -177,7 +132,7 @@ impl Sessions {
             session.vet(turn, reign);
             let is_to_be_revoked = session.operator.is_some_and(|it| to_be_revoked.contains(&it));
             session.work(turn, reign, link, is_replaying || is_to_be_revoked);
-            deferral::defer(session, turn, reign);
+            session::deferral::defer(session, turn, reign);
             if !matches!(session.phase, Phase::Working(..)) && session.so_far.lane.take().is_some() {
                 turn.wake_at(turn.now);
             }
@@ -227,9 +182,9 @@ impl Session {
         // A change that was logged while the key was valid is still answered.
         if !(matches!(self.phase, Phase::Working(..)) && self.so_far.is_proven) {
             let ticket = reign.log.next_ticket();
-            self.phase = match closed::may_have_forgotten(turn.state, reign, self.operator) {
+            self.phase = match session::closed::may_have_forgotten(turn.state, reign, self.operator) {
                 true if is_idle => Phase::Doubted(error),
-                true => Phase::Refusing(ticket, closed::qualify_refusal(&error, false)),
+                true => Phase::Refusing(ticket, session::closed::qualify_refusal(&error, false)),
                 false => Phase::Refusing(ticket, error),
             };
         }
@@ -270,8 +225,8 @@ impl Session {
                 return self.phase = waiting;
             }
         };
-        if (is_behind_deferred && !closed::needs_no_hearing(&request))
-            || closed::must_wait(&request, turn, reign)
+        if (is_behind_deferred && !session::closed::needs_no_hearing(&request))
+            || session::closed::must_wait(&request, turn, reign)
         {
             return self.phase = Phase::Parked(request);
         }
@@ -295,7 +250,7 @@ impl Session {
         self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
         let is_restoring = turn.state.restore.is_closed && !reign.lacks_only_time(turn);
         self.keepable =
-            is_restoring.then(|| deferral::to_keep(turn.state, reign, self.key, &request)).flatten();
+            is_restoring.then(|| session::deferral::to_keep(turn.state, reign, self.key, &request)).flatten();
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
@@ -304,9 +259,9 @@ impl Session {
             matches!(request, Request::DeviceRows(_) | Request::GrantRows(_) | Request::RosterRows(_));
         let admitted = allowed.and_then(|operator| {
             let call = &Call { turn, reign, link, operator, so_far: &mut self.so_far };
-            closed::check_request(call, &request)?;
-            check::repeat(call.state(), operator, &request)?;
-            scope::check_request(call, &request)?;
+            session::closed::check_request(call, &request)?;
+            session::check::repeat(call.state(), operator, &request)?;
+            session::scope::check_request(call, &request)?;
             Ok(operator)
         });
         match rows.and_then(|rows| Ok((admitted?, rows))) {
@@ -355,8 +310,10 @@ impl Session {
             Ok(Step::Done(response)) => self.answer(turn, reign, link, Reply::Done(*response).encode()),
             Ok(Step::Encoded(reply)) => self.answer(turn, reign, link, reply),
             Err(error) => {
-                let error =
-                    closed::qualify(&Call { turn, reign, link, operator, so_far: &mut self.so_far }, error);
+                let error = session::closed::qualify(
+                    &Call { turn, reign, link, operator, so_far: &mut self.so_far },
+                    error,
+                );
                 self.turn_away(turn, reign, link, error);
             }
         }
@@ -364,7 +321,7 @@ impl Session {
 
     fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, mut error: Error) {
         if let Some(request) = self.keepable.take() {
-            error = deferral::keep_refused(request, error, turn, reign);
+            error = session::deferral::keep_refused(request, error, turn, reign);
         }
         self.answer(turn, reign, link, Reply::Failed(error).encode());
     }

@@ -7,9 +7,10 @@ use postern_names::Looks;
 use postern_wire::Time;
 use postern_wire::pb::MeasureKind;
 
-use super::call::{Call, Outcome, done};
-use super::newcomers::NewMissions;
-use super::{check, revocations};
+use super::restrict::revocations;
+use super::roster::newcomers::NewMissions;
+use super::session::call::{Call, Outcome, done};
+use super::session::check;
 use crate::state::{Change, Operator, OperatorIndex, ROOT_OPERATOR, State, measure};
 
 const VALIDITY_MAX: Duration = Duration::from_secs(10 * 366 * 24 * 3600);

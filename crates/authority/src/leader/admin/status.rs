@@ -6,8 +6,8 @@ use std::time::Duration;
 use postern_admin::{Condition, RelayInfo, RelayState, Status};
 use postern_wire::RelayId;
 
-use super::call::Call;
-use super::disks::{largest_queues, largest_senders};
+use super::relays::disks::{largest_queues, largest_senders};
+use super::session::call::Call;
 use crate::leader::diagnosis::survey::is_fresh;
 use crate::leader::diagnosis::{Findings, diagnose};
 use crate::state::{Duty, Relay};

@@ -6,8 +6,8 @@ use postern_admin::{Error, ErrorKind, Response};
 use postern_wire::limits::CLOCK_DRIFT_PERCENT;
 use postern_wire::{Hash, RequestId, Time, TimeBounds};
 
-use super::call::{Call, Outcome, done};
-use super::check;
+use super::session::call::{Call, Outcome, done};
+use super::session::check;
 use crate::clock::Clock;
 use crate::state::{Change, Cut, Lag, Setback};
 pub(super) use rotation::rotate_signer;

@@ -13,9 +13,9 @@ use std::time::Duration;
 use postern_admin::*;
 use postern_wire::{DeviceId, Time};
 
-use super::call::{Call, Outcome, Step, done, repeat, when};
-use super::pages;
-use super::revocations::find;
+use super::restrict::revocations::find;
+use super::session::call::{Call, Outcome, Step, done, repeat, when};
+use super::session::pages;
 use accounts::Accounts;
 
 /// Testimony follows a confirmation closely, so a report asked for at once waits this long for it.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use postern_admin::{Error, ErrorKind, InviteKeys, NewSigner, Response, SkippedSigner};
 
-use crate::leader::admin::call::{Call, Outcome, done, when};
-use crate::leader::admin::check;
+use crate::leader::admin::session::call::{Call, Outcome, done, when};
+use crate::leader::admin::session::check;
 use crate::leader::opening::MISLED;
 use crate::leader::rotation::{have_saved, patience};
 use crate::proto::Proto;

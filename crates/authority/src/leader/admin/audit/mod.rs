@@ -1,0 +1,159 @@
+//! The audit trail.
+
+pub(super) mod finder;
+pub(super) mod search;
+
+use postern_admin::limits::NAME_BYTES_MAX;
+use postern_admin::{AuditEntry, AuditQuery, NodeRequest, Response};
+use postern_names::is_same_name;
+use postern_wire::pb;
+
+use super::restrict::names::{self, NAMES_IN_A_ROW};
+use super::session::call::{Call, Outcome, Step, done};
+use super::session::check;
+use crate::state::{DeviceIndex, Issued, Lag, State};
+use finder::Finder;
+use search::Search;
+
+/// In a subject, a device's name comes first, or after one of these.
+const BEFORE_NAMES: [&str; 3] = [", ", ": ", " to "];
+
+pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
+    let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
+    let AuditQuery { operator, since, paging, .. } = query;
+    let since = since.map(|since| Lag::earliest_stamp(&call.state().lags, since));
+    let is_own = |entry: &AuditEntry| operator.as_ref().is_none_or(|it| is_same_name(&entry.operator, it));
+    if let Some(name) = &operator
+        && state.operators.named(name).is_empty()
+        && !state.audit.as_logged().any(is_own)
+    {
+        return Err(check::not_found("operator", name));
+    }
+    let wanted =
+        state.audit.newest_first().filter(|(_, it)| since.is_none_or(|at| it.at >= at) && is_own(it));
+    finder::find(
+        call,
+        search,
+        wanted.map(|(index, _)| index).collect(),
+        is_found,
+        move |call, finder, found| {
+            done(Response::Audit(
+                paging.page(found.into_iter(), |index| describe(call.state(), finder, index)),
+            ))
+        },
+    )
+}
+
+fn is_found(state: &State, finder: &Finder, index: &u32) -> bool {
+    let entry = state.audit.entry(*index);
+    let (named, rest) = read_subject(state, finder, entry);
+    let texts = [&*entry.operator, &entry.action, &entry.reason].into_iter().chain(rest);
+    names::is_found(
+        state,
+        finder,
+        &measures(state, entry),
+        texts,
+        named.into_iter().chain(touched(state, entry)),
+    )
+}
+
+fn describe(state: &State, finder: &Finder, index: u32) -> AuditEntry {
+    let mut entry = state.audit.entry(index).clone();
+    let names = names::names(state, &measures(state, &entry), finder, NAMES_IN_A_ROW);
+    // One name is the subject itself, unless the request also named devices that it left as they were.
+    if names.count > 1
+        || (names.count == 1 && is_count(&entry) && names.first.iter().any(|it| *it != entry.subject))
+    {
+        entry.subject += &format!(": {names}");
+    } else if finder.has_hits() {
+        let (named, _) = read_subject(state, finder, &entry);
+        let devices = state.directory.devices();
+        let hits =
+            touched(state, &entry).filter(|it| finder.is_hit(*it) && !named.contains(&devices.holder(*it)));
+        let hits: Vec<_> = hits.take(NAMES_IN_A_ROW).map(|device| &*devices[device].name).collect();
+        if !hits.is_empty() {
+            entry.subject += &format!("; they include {}", hits.join(", "));
+        }
+    }
+    entry
+}
+
+fn measures(state: &State, entry: &AuditEntry) -> Vec<pb::Measure> {
+    // These name their devices themselves, in several entries that share one revocation.
+    let is_regrouping =
+        ["mission join", "mission leave", "mission move", "device sync"].contains(&&*entry.action);
+    let revocation =
+        entry.revocation.filter(|_| !is_regrouping).and_then(|number| state.revocations.get(number));
+    revocation.map_or_else(Vec::new, |it| it.measures())
+}
+
+fn is_count(entry: &AuditEntry) -> bool {
+    entry.subject.starts_with(|first: char| first.is_ascii_digit())
+}
+
+/// The devices of an entry that only counts them, such as `40000 devices`.
+fn touched<'a>(state: &'a State, entry: &'a AuditEntry) -> impl Iterator<Item = DeviceIndex> {
+    let noun = entry.subject.split([' ', ':']).nth(1).unwrap_or_default();
+    let issued: &[_] = match (entry.action.split(' ').next(), noun) {
+        _ if entry.revocation.is_some() || !is_count(entry) => &[],
+        (Some("device"), "id" | "ids") => &[Issued::Ids],
+        (Some("device"), "new") => &[Issued::Corrections],
+        (Some("device"), "device" | "devices") => &[Issued::Devices, Issued::Corrections],
+        (Some("device"), _) => &[Issued::Devices],
+        (Some("grant"), _) => &[Issued::Grants],
+        _ => &[],
+    };
+    issued.iter().flat_map(|it| state.touched.by(&state.operators, (&entry.operator, entry.at), *it))
+}
+
+/// The devices that a subject such as `ana to ben` or `ana joins ridge, ben leaves dam` names, and the texts
+/// between them. A name can hold a comma or start with another name, so the longest one counts.
+fn read_subject<'a>(
+    state: &State,
+    finder: &Finder,
+    entry: &'a AuditEntry,
+) -> (Vec<DeviceIndex>, Vec<&'a str>) {
+    let (mut devices, mut texts, mut rest) = (Vec::new(), Vec::new(), &*entry.subject);
+    let is_about_others =
+        ["relay ", "operator ", "authority ", "mission set"].map(|it| entry.action.starts_with(it));
+    if is_about_others.contains(&true) {
+        return (devices, vec![rest]);
+    }
+    if !finder.may_hit_in(rest) {
+        return (devices, texts);
+    }
+    while !rest.is_empty() {
+        let start = &rest[..rest.floor_char_boundary(NAME_BYTES_MAX + 1)];
+        let ends = [rest.len()].into_iter().filter(|end| *end <= NAME_BYTES_MAX);
+        let named = ends.chain(start.rmatch_indices([' ', ',']).map(|(end, _)| end)).find_map(|end| {
+            finder.charge(1);
+            Some((state.directory.devices().by_name(&rest[..end])?, end))
+        });
+        if let Some((device, end)) = named {
+            devices.push(device);
+            rest = &rest[end..];
+        }
+        let is_before_name =
+            |(at, _)| Some((at, BEFORE_NAMES.iter().find(|it| rest[at..].starts_with(**it))?.len()));
+        let (end, gap) = rest.char_indices().find_map(is_before_name).unwrap_or((rest.len(), 0));
+        texts.push(&rest[..end + gap]);
+        rest = &rest[end + gap..];
+    }
+    (devices, texts)
+}
+
+pub(super) fn pass_to_node(call: &mut Call, request: NodeRequest) -> Outcome {
+    match &request {
+        NodeRequest::List => {}
+        NodeRequest::Replace { zone, address, .. } => {
+            let audit = call.audit("authority replace", format!("{zone:.128} at {address:.260}"));
+            return call.log(vec![audit], |call| call.confirm(|_| Ok(Step::ToNode(request))));
+        }
+        // It changes nothing, and must work while relays are down.
+        NodeRequest::Backup => {
+            let audit = call.audit("authority backup", String::new());
+            call.reign.log.propose(call.turn.now, vec![audit]);
+        }
+    }
+    Ok(Step::ToNode(request))
+}

@@ -1,0 +1,205 @@
+//! Giving names new phones.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use postern_admin::{DeviceDetail, DeviceReplaced, DevicesAdded, Error, Reply, Response, SlowReplacement};
+use postern_wire::pb::MeasureKind;
+use postern_wire::{DeviceId, Hash, RequestId, pb};
+
+use super::listing;
+use crate::leader::admin::devices::{hand_out_invites, invite, invite_expiry};
+use crate::leader::admin::missions::rules;
+use crate::leader::admin::restrict::selection::check_as_shown;
+use crate::leader::admin::session::call::{Call, Outcome, REOPENING_GAP, done, when};
+use crate::leader::admin::session::check::{self, Faults};
+use crate::state::{Change, DeviceIndex, Issue, measure};
+
+/// Each takes its grants along, and one entry must not hold a checkpoint up.
+const DEVICES_AN_ENTRY: usize = 100;
+/// A relay stamps a bundle by its own late bound, which can be ahead of the leader's.
+const RELAY_CLOCK_LEAD: Duration = Duration::from_secs(10);
+/// For so long after a slow replacement's commit, another may be its repeat, and for so long it surely is.
+const REPEATS_WITHIN: Duration = Duration::from_secs(24 * 3600);
+const UNFINISHED_WITHIN: Duration = Duration::from_secs(600);
+const ID_DOMAIN: &[u8] = b"postern/1/replacement";
+
+pub(crate) fn preview(call: &mut Call, name: &str, is_broken: bool) -> Outcome {
+    let old = check::device(call.state(), name)?;
+    is_broken.then(|| release_all(call, old)).transpose()?;
+    let slow_replacement = slow_replacement(call, old);
+    done(Response::Device(DeviceDetail { slow_replacement, ..listing::detail(call, old) }))
+}
+
+/// Derived from the request, so that a repeat finds the phone that the first attempt made.
+fn new_phone(request: RequestId) -> DeviceId {
+    DeviceId(Hash::of(&[ID_DOMAIN, &request.0]).first_half())
+}
+
+/// A command that is run again has a new request id, and would revoke the phone that it has just invited.
+fn slow_replacement(call: &Call, phone: DeviceIndex) -> Option<SlowReplacement> {
+    let (state, now) = (call.state(), call.time().early);
+    let device = &state.directory.devices()[phone];
+    if device.line == phone || device.restriction.is_revoked() || device.restriction.is_suspended() {
+        return None;
+    }
+    let latest =
+        (1..=state.revocations.latest()).rev().filter_map(|it| Some((it, state.revocations.get(it)?)));
+    let mut recent = latest.take_while(|(_, it)| it.committed_at.is_none_or(|at| now - at <= REPEATS_WITHIN));
+    let (number, revocation) = recent.find(|(_, it)| new_phone(it.request) == device.id)?;
+    // No answer comes sooner, so none can have said *pending* of a quicker commit.
+    let is_slow = revocation.committed_at.is_none_or(|at| at - revocation.issue.at >= REOPENING_GAP);
+    let is_unreported =
+        |at| call.reign.unreported_replacements.contains(&number) && now - at <= UNFINISHED_WITHIN;
+    let is_unheard =
+        revocation.issue.by == call.operator && revocation.committed_at.is_none_or(is_unreported);
+    // After a quick commit the command may have timed out before its answer, or have printed the invite and died.
+    let is_unfinished = is_slow && is_unheard;
+    (is_slow || is_unheard).then_some(SlowReplacement {
+        revocation: number,
+        request: revocation.request,
+        is_unfinished,
+    })
+}
+
+pub(crate) fn one(
+    call: &mut Call,
+    request: RequestId,
+    name: String,
+    reason: String,
+    shown: Option<DeviceId>,
+    is_broken: bool,
+) -> Outcome {
+    check::reason(&reason)?;
+    check::request_id(request)?;
+    let state = call.state();
+    let old = check::device(state, &name)?;
+    let new = new_phone(request);
+    let (mut changes, mut releases) = (Vec::new(), false);
+    if state.revocations.number_of(request).is_none() {
+        let present = state.directory.devices()[old].id;
+        check_as_shown(shown, present)?;
+        let mut measures = vec![measure(MeasureKind::RevokeDevice, [present.0].into_iter())];
+        measures.extend(is_broken.then(|| release_all(call, old)).transpose()?);
+        releases = measures.get(1).is_some_and(|release| !release.subjects.is_empty());
+        let subject = if is_broken { format!("{name}, whose phone is broken") } else { name };
+        changes = call.order(request, measures, "device replace", subject, reason);
+        changes.push(Change::Replace {
+            old,
+            new,
+            issue: call.issue(),
+            invite_expiry: invite_expiry(call, None)?,
+        });
+    }
+    call.log(changes, move |call| {
+        let state = call.state();
+        let (Some(index), Some(revocation)) =
+            (state.directory.devices().by_id(new), state.revocations.number_of(request))
+        else {
+            return Err(check::refused("another request has just replaced this device"));
+        };
+        let devices = state.directory.devices();
+        if devices[index].line != devices[old].line {
+            return Err(check::bad_input("that id belongs to the replacement of another device"));
+        }
+        let invite = invite(call, &devices[index])
+            .ok_or_else(|| check::refused("another operator has invited its new phone since"))?;
+        call.reign.unreported_replacements.insert(revocation);
+        let grants = state
+            .directory
+            .edges()
+            .grants_of(index)
+            .filter(|it| !state.directory.grants()[*it].is_dormant())
+            .count();
+        let suspended = state.directory.edges().held_edges_of(index);
+        // The old phone is being shut out already. A send that follows the answer must reach the new one.
+        let open = call.turn.now + call.wait_for_senders(revocation);
+        let was_cut_off =
+            releases && state.revocations.get(revocation).is_some_and(|it| it.measures().len() == 1);
+        let answer =
+            Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants, suspended, was_cut_off });
+        call.spread([state.directory.devices()[index].partition], grants, move |call| {
+            rules::await_grants(call, vec![index], move |_| {
+                when(move |call| call.has_reached(open), |_| done(answer))
+            })
+        })
+    })
+}
+
+/// Keeps what a broken phone has sent out of quarantine.
+fn release_all(call: &Call, phone: DeviceIndex) -> Result<pb::Measure, Error> {
+    let (directory, device) = (&call.state().directory, &call.state().directory.devices()[phone]);
+    if device.restriction.is_revoked() || device.restriction.is_suspended() {
+        return Err(check::refused(format!(
+            "device {:?} was cut off already, so what it has sent is in doubt; replace it without --broken, \
+             and use `postern quarantine release` for what you trust",
+            device.name
+        )));
+    }
+    let grants = directory.edges().grants_from_name(phone).map(|grant| &directory.grants()[grant]);
+    let sent = grants.filter(|grant| grant.sender == phone && !directory.edges().is_dead(grant));
+    // What it sent before the time was set back bears stamps from before that step.
+    let before = (directory.dates().peak_since(device.issue.at, call.time().late) + RELAY_CLOCK_LEAD).0;
+    Ok(pb::Measure { before, ..measure(MeasureKind::ReleaseQuarantine, sent.map(|grant| grant.id.0)) })
+}
+
+/// It revokes nothing, so a repeat leaves the new phones alone.
+pub(crate) fn revoked(call: &mut Call, request: RequestId, names: &[String], reason: &str) -> Outcome {
+    check::reason(reason)?;
+    check::request_id(request)?;
+    let (state, mut listed, mut unknown) = (call.state(), BTreeSet::new(), Faults::default());
+    for name in names {
+        check::device(state, name)
+            .map_or_else(|error| unknown.add(0, error), |index| _ = listed.insert(index));
+    }
+    unknown.into_result()?;
+    let devices = state.directory.devices();
+    let names = listed.iter().map(|index| devices[*index].name.clone()).collect();
+    let left: Vec<_> =
+        listed.iter().copied().filter(|index| devices[*index].restriction.is_revoked()).collect();
+    let mut added =
+        DevicesAdded { added: left.len(), unchanged: listed.len() - left.len(), ..Default::default() };
+    // It is not done while a name's earlier phone can still collect.
+    let phones = listed.iter().flat_map(|index| devices.phones_of_name(*index));
+    let last = phones.map(|phone| devices[phone].restriction.revoked).max();
+    added.members.revocation = last.filter(|number| *number > state.revocations.committed());
+    let Some(last_revocation) = left.iter().map(|index| devices[*index].restriction.revoked).max() else {
+        return hand_out_invites(call, names, added);
+    };
+    let audit = call.audit_with_reason("device replace", check::count(left.len(), "device"), reason);
+    Batch { request, issue: call.issue(), left, last_revocation, names, added }.go_on(call, vec![audit])
+}
+
+struct Batch {
+    request: RequestId,
+    /// As in its audit entry.
+    issue: Issue,
+    left: Vec<DeviceIndex>,
+    last_revocation: u64,
+    names: Vec<Arc<str>>,
+    added: DevicesAdded,
+}
+
+impl Batch {
+    fn go_on(mut self, call: &mut Call, mut changes: Vec<Change>) -> Outcome {
+        let total = self.added.added;
+        if self.left.is_empty() {
+            let open = call.turn.now + call.wait_for_senders(self.last_revocation);
+            let phones =
+                self.names.iter().filter_map(|name| call.state().directory.devices().by_name(name)).collect();
+            let hand_out = |call: &mut Call| {
+                rules::await_grants(call, phones, |call| hand_out_invites(call, self.names, self.added))
+            };
+            return when(move |call| call.has_reached(open), hand_out);
+        }
+        call.send(&Reply::Progress { done: (total - self.left.len()) as u64, total: total as u64 });
+        let (issue, invite_expiry) = (self.issue, invite_expiry(call, None)?);
+        for old in self.left.split_off(self.left.len().saturating_sub(DEVICES_AN_ENTRY)) {
+            let old_id = call.state().directory.devices()[old].id;
+            let new = DeviceId(Hash::of(&[ID_DOMAIN, &self.request.0, &old_id.0]).first_half());
+            changes.push(Change::Replace { old, new, issue, invite_expiry });
+        }
+        call.log(changes, |call| self.go_on(call, Vec::new()))
+    }
+}

@@ -1,0 +1,139 @@
+//! Renews the explicit grants that are about to lapse.
+
+use std::time::Duration;
+
+use postern_admin::{GrantsRenewed, RenewGrants, Reply, Response};
+use postern_wire::Time;
+
+use crate::leader::admin::grants::expiry;
+use crate::leader::admin::quarantine::needs_renewals;
+use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat, when};
+use crate::leader::admin::session::check;
+use crate::leader::admin::session::scope::Scope;
+use crate::leader::lanes::Lane;
+use crate::leader::proposer::Ticket;
+use crate::leader::tending::RENEWALS_AN_ENTRY;
+use crate::state::{Change, GrantIndex, Issue, Part, State};
+
+/// In the audit trail.
+/// A few milliseconds of look-ups.
+const GRANTS_A_STEP: GrantIndex = 16_384;
+
+pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
+    let RenewGrants { expiring_within_ms, skip_lapsed, mission, validity, dry_run } = request;
+    let mission = mission.map(|name| check::mission(call.state(), &name)).transpose()?;
+    let (now, expires_at) = (call.time().late, expiry(validity, call.validity_start())?);
+    let horizon = now + Duration::from_millis(expiring_within_ms);
+    let (mut next, mut chosen, mut answer) =
+        (0, Vec::new(), GrantsRenewed { expires_at, ..Default::default() });
+    repeat(move |call| {
+        let (directory, scope) = (&call.state().directory, Scope::of(call));
+        let end = (directory.grants().len() as GrantIndex).min(next + GRANTS_A_STEP);
+        for index in std::mem::replace(&mut next, end)..end {
+            let (grant, until) = (&directory.grants()[index], directory.grants().explicit_until(index));
+            let (ends, has_lapsed) = ([grant.sender, grant.recipient], until <= now);
+            // Where a rule has taken over, a new explicit grant would outlast the membership.
+            let exists = directory.grants().has_explicit_term(index, now) && !(has_lapsed && skip_lapsed);
+            let is_held = directory.edges().is_held(grant);
+            let is_in_use = || match is_held {
+                true => directory.last_reports_need_renewal(index, now),
+                false => {
+                    !directory.edges().is_dead(grant)
+                        || directory.edges().is_holding(grant)
+                        || (needs_renewals(call.state(), index) && directory.edges().is_latest(index))
+                }
+            };
+            let is_due = until <= horizon
+                && until < expires_at
+                && exists
+                && !grant.is_dormant()
+                && is_in_use()
+                && scope.has_edge(grant.sender, grant.recipient)
+                && mission.is_none_or(|it| ends.iter().any(|end| directory.part(*end, it) != Part::Outsider));
+            if is_due && !is_held && directory.departed_end(grant.sender, grant.recipient).is_some() {
+                answer.parted += 1;
+            } else if is_due {
+                chosen.push(Chosen { grant: index, term: term_of_edge(call.state(), index), has_lapsed });
+                answer.lapsed += usize::from(has_lapsed);
+            }
+        }
+        call.go_on();
+        if (next as usize) < directory.grants().len() {
+            return Ok(Step::Wait);
+        }
+        let answer = GrantsRenewed { renewed: chosen.len(), ..answer.clone() };
+        if dry_run {
+            return done(Response::GrantsRenewed(answer));
+        }
+        let subject = format!("{} until {}", check::count(chosen.len(), "edge"), check::date(expires_at));
+        let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit("grant renew", subject)));
+        let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
+        Renewal { left, issue: call.issue(), last_sync, answer }.log(call, audit)
+    })
+}
+
+struct Chosen {
+    grant: GrantIndex,
+    /// Where its edge's explicit term ended at the time.
+    term: Time,
+    has_lapsed: bool,
+}
+
+fn term_of_edge(state: &State, index: GrantIndex) -> Time {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let latest = directory.edges().latest_grant(grant.sender, grant.recipient);
+    directory.grants().explicit_until(latest.unwrap_or(index))
+}
+
+/// It may take minutes, and no withdrawal is to wait for that. So it has its lane only for one entry at a time, and
+/// never while it waits for its turn.
+struct Renewal {
+    left: Vec<Chosen>,
+    issue: Issue,
+    /// When the grants were chosen.
+    last_sync: Ticket,
+    answer: GrantsRenewed,
+}
+
+impl Renewal {
+    fn log(mut self, call: &mut Call, mut changes: Vec<Change>) -> Outcome {
+        if self.left.is_empty() {
+            return self.finish(call);
+        }
+        let (done, total) = (self.answer.renewed - self.left.len(), self.answer.renewed);
+        if call.reign.lanes.last_sync() != self.last_sync {
+            return Err(check::refused(format!(
+                "a `grant sync` has set the terms anew, so this has stopped after {done} of {}; repeat it if the rest are to last longer",
+                check::count(total, "edge")
+            )));
+        }
+        call.send(&Reply::Progress { done: done as u64, total: total as u64 });
+        let grants = self.take_next(call.state());
+        call.reign.tending.pace.spend(grants.len(), call.turn.now);
+        changes.push(Change::Renew { grants, not_after: self.answer.expires_at, issue: self.issue });
+        call.log(changes, move |call| {
+            call.leave_lane();
+            if self.left.is_empty() {
+                return self.finish(call);
+            }
+            when(
+                |call| call.has_reached(call.reign.tending.pace.next()),
+                |_| Call::enter_lane(Lane::Grants, |call| self.log(call, Vec::new())),
+            )
+        })
+    }
+
+    /// Whatever has cut a term since it was chosen counts as coming after the renewal, so the term stays as it is.
+    fn take_next(&mut self, state: &State) -> Vec<GrantIndex> {
+        let next = self.left.split_off(self.left.len().saturating_sub(RENEWALS_AN_ENTRY));
+        let (cut, whole): (Vec<_>, Vec<_>) =
+            next.into_iter().partition(|it| term_of_edge(state, it.grant) < it.term);
+        self.answer.renewed -= cut.len();
+        self.answer.lapsed -= cut.iter().filter(|it| it.has_lapsed).count();
+        whole.into_iter().map(|it| it.grant).collect()
+    }
+
+    fn finish(self, call: &mut Call) -> Outcome {
+        call.spread(0..call.state().directory.partitions(), 0, |_| done(Response::GrantsRenewed(self.answer)))
+    }
+}

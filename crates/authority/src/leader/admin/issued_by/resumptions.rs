@@ -1,0 +1,145 @@
+//! The resumptions that `--issued-by` takes back. Left as they are, they would let a suspended phone collect.
+//!
+//! Each suspension returns under its own cause, so that `resume --issued-by` leaves it in place.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use postern_admin::{Action, Selection};
+use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant, RevokeGrant, SuspendDevice, SuspendGrant};
+use postern_wire::{DeviceId, GrantId, pb};
+
+use crate::leader::admin::restrict::selection::{Subject, earliest_date, was_issued, was_issued_in_doubt};
+use crate::state::{DeviceIndex, State, Suspensions, measure, subjects};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Resumed {
+    Phone(DeviceIndex),
+    /// By the lines of its names, since it outlasts their phones.
+    Edge(DeviceIndex, DeviceIndex),
+}
+
+impl Resumed {
+    fn by_id(state: &State, id: [u8; 16]) -> Option<Self> {
+        let directory = &state.directory;
+        directory.devices().by_id(DeviceId(id)).map(Self::Phone).or_else(|| {
+            let grant = &directory.grants()[directory.grants().by_id(GrantId(id))?];
+            let (from, to) = directory.edges().edge_key(grant.sender, grant.recipient);
+            Some(Self::Edge(from, to))
+        })
+    }
+
+    /// What a suspension of it would name now. Nothing, if it is revoked.
+    fn ids(self, state: &State) -> Vec<[u8; 16]> {
+        let (devices, grants, edges) =
+            (state.directory.devices(), state.directory.grants(), state.directory.edges());
+        match self {
+            Self::Phone(it) => {
+                Vec::from_iter((!devices[it].restriction.is_revoked()).then_some(devices[it].id.0))
+            }
+            Self::Edge(from, to) => {
+                let latest = edges.latest_grant(from, to).filter(|it| !grants[*it].restriction.is_revoked());
+                latest
+                    .into_iter()
+                    .flat_map(|it| edges.grants_in_force(it))
+                    .map(|it| grants[it].id.0)
+                    .collect()
+            }
+        }
+    }
+}
+
+/// The causes that only the key has lifted.
+#[derive(Default)]
+pub(crate) struct Resumptions(BTreeMap<Resumed, BTreeSet<Bytes>>);
+
+impl Resumptions {
+    /// It leaves out those of the `selected` that the action revokes.
+    pub(crate) fn of(
+        state: &State,
+        selection: &Selection,
+        action: Action,
+        selected: [&[Subject]; 2],
+    ) -> Self {
+        let mut this = Self::default();
+        if selection.issued_by.is_none() || action == Action::Resume {
+            return this;
+        }
+        let (is_hit, is_doubted) = (was_issued(state, selection), was_issued_in_doubt(state, selection));
+        let (since, mut suspensions) = (earliest_date(state, selection), Suspensions::default());
+        for (number, revocation) in (1..).map_while(|it| Some((it, state.revocations.get(it)?))) {
+            for measure in revocation.measures() {
+                match measure.kind() {
+                    SuspendDevice | SuspendGrant if !measure.lifts_cause => {
+                        this.forget(state, &measure, Some(&measure.cause))
+                    }
+                    SuspendDevice | SuspendGrant | ResumeDevice | ResumeGrant => {
+                        if is_hit(&revocation.issue) {
+                            this.note(state, &measure, &suspensions);
+                        } else if !is_doubted(&revocation.issue) {
+                            this.forget(state, &measure, Some(&measure.cause).filter(|it| !it.is_empty()));
+                        } else if since.is_none_or(|since| revocation.issue.at >= since) {
+                            // That key may have been undone while this one still passed for good. So a later
+                            // resumption by this one counts as if it had lifted the suspension.
+                            continue;
+                        }
+                    }
+                    // A regrant starts afresh.
+                    RevokeGrant if !measure.is_without_cause => {
+                        this.forget(state, &measure, None);
+                        continue;
+                    }
+                    _ => continue,
+                }
+                suspensions.take(&measure, number);
+            }
+        }
+        if action == Action::Revoke && !this.is_empty() {
+            let revoked = selected.into_iter().flatten().filter_map(|(id, _)| Resumed::by_id(state, *id));
+            revoked.for_each(|it| _ = this.0.remove(&it));
+        }
+        this.0.retain(|resumed, causes| !causes.is_empty() && !resumed.ids(state).is_empty());
+        this
+    }
+
+    fn note(&mut self, state: &State, resumption: &pb::Measure, before: &Suspensions) {
+        for id in subjects(resumption) {
+            let Some(resumed) = Resumed::by_id(state, id) else { continue };
+            let lifted = before.causes(id).filter(|it| !resumption.lifts_cause || **it == resumption.cause);
+            self.0.entry(resumed).or_default().extend(lifted.cloned());
+        }
+    }
+
+    /// One cause, or else all.
+    fn forget(&mut self, state: &State, measure: &pb::Measure, cause: Option<&Bytes>) {
+        if self.is_empty() {
+            return;
+        }
+        for resumed in subjects(measure).filter_map(|id| Resumed::by_id(state, id)) {
+            self.0.entry(resumed).and_modify(|own| own.retain(|it| cause.is_some_and(|gone| it != gone)));
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn describe(&self, state: &State) -> impl Iterator<Item = String> {
+        let name = |device| &state.directory.devices()[device].name;
+        self.0.keys().map(move |resumed| match *resumed {
+            Resumed::Phone(device) => format!("the resumption of {}", name(device)),
+            Resumed::Edge(from, to) => format!("the resumption of {}:{}", name(from), name(to)),
+        })
+    }
+
+    pub(crate) fn suspensions(&self, state: &State) -> impl Iterator<Item = pb::Measure> {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for (resumed, causes) in &self.0 {
+            let kind = if let Resumed::Phone(_) = resumed { SuspendDevice } else { SuspendGrant };
+            causes
+                .iter()
+                .for_each(|it| alike.entry((kind, it.clone())).or_default().extend(resumed.ids(state)));
+        }
+        alike.into_iter().map(|((kind, cause), ids)| pb::Measure { cause, ..measure(kind, ids.into_iter()) })
+    }
+}

@@ -1,0 +1,329 @@
+//! Joining, leaving and changing missions.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use postern_admin::limits::{LISTED_MAX, MEMBERSHIPS_MAX};
+use postern_admin::{
+    ChangeMembers, EdgesChanged, Error, MemberChange, MemberChangeKind, MembersChanged, Response,
+};
+use postern_wire::Hash;
+
+use super::at_stake::Count;
+use super::parts::Parts;
+use super::rearrange::{self, Forecast};
+use super::rules;
+use crate::leader::admin::restrict::selection::check_as_shown;
+use crate::leader::admin::roster::newcomers::NewMissions;
+use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
+use crate::leader::admin::session::check::{self, Faults};
+use crate::leader::admin::session::scope::Scope;
+use crate::leader::lanes::Lane;
+use crate::state::{DeviceIndex, GrantIndex, Move, Part, Rearrangement, State};
+
+/// A few milliseconds of work.
+pub(crate) const REGROUPINGS_A_STEP: usize = 2_048;
+
+/// What a request does to one name.
+pub(crate) struct Regrouping {
+    pub device: DeviceIndex,
+    /// Each mission in which its part changes, with the part before and after.
+    pub parts: Vec<(Arc<str>, Part, Part)>,
+    /// Whether its explicit grants end too.
+    pub is_leaver: bool,
+    /// Or else, those of its edges whose explicit grants end.
+    pub ended_grants: Vec<GrantIndex>,
+    /// A mission that it is to leave, though the log knows neither that it is in, nor that it has left. A restore may
+    /// have lost its joining, and only a leaving stops the orders that relays took meanwhile.
+    kept_out_of: Option<Arc<str>>,
+}
+
+impl Regrouping {
+    /// Leaves out what is so already. `Err` if the device would be in too many missions.
+    pub(crate) fn of(
+        state: &State,
+        device: DeviceIndex,
+        wanted: impl IntoIterator<Item = (Arc<str>, Wanted)>,
+    ) -> Result<Self, Error> {
+        let directory = &state.directory;
+        let parts = wanted.into_iter().map(|(name, wanted)| {
+            let before =
+                directory.missions().by_name(&name).map_or(Part::Outsider, |it| directory.part(device, it));
+            (name, before, wanted.part(before))
+        });
+        let this = Self {
+            device,
+            parts: parts.filter(|(_, before, after)| before != after).collect(),
+            is_leaver: false,
+            ended_grants: Vec::new(),
+            kept_out_of: None,
+        };
+        let missions = directory.missions().memberships(device).len() + this.count(MemberChangeKind::Joins)
+            - this.count(MemberChangeKind::Leaves);
+        check_memberships(&directory.devices()[device].name, missions)?;
+        Ok(this)
+    }
+
+    /// Keeps what the name loses, and returns what it gains.
+    pub(crate) fn split_off_gains(&mut self) -> Option<Self> {
+        let gains =
+            self.parts.extract_if(.., |(_, before, after)| *before == Part::Outsider || *after == Part::Lead);
+        let (device, parts) = (self.device, Vec::from_iter(gains));
+        (!parts.is_empty()).then(|| Self {
+            device,
+            parts,
+            is_leaver: false,
+            ended_grants: Vec::new(),
+            kept_out_of: None,
+        })
+    }
+
+    fn changes(&self) -> impl Iterator<Item = (&Arc<str>, MemberChangeKind)> {
+        self.parts.iter().map(|(mission, before, after)| match (before, after) {
+            (_, Part::Outsider) => (mission, MemberChangeKind::Leaves),
+            (Part::Outsider, _) => (mission, MemberChangeKind::Joins),
+            (_, Part::Lead) => (mission, MemberChangeKind::Leads),
+            (_, Part::Member) => (mission, MemberChangeKind::StopsLeading),
+        })
+    }
+
+    fn count(&self, kind: MemberChangeKind) -> usize {
+        self.changes().filter(|(_, change)| *change == kind).count()
+    }
+
+    pub(crate) fn moves(&self) -> impl Iterator<Item = Move> {
+        let kept_out = self.kept_out_of.iter().map(|mission| (mission, Part::Outsider));
+        let parts = kept_out.chain(self.parts.iter().map(|(mission, _, part)| (mission, *part)));
+        parts.map(|(mission, part)| Move { device: self.device, mission: mission.clone(), part })
+    }
+
+    pub(crate) fn describe(&self, state: &State) -> String {
+        let deed = |(mission, before, after): &(Arc<str>, Part, Part)| match (before, after) {
+            (_, Part::Outsider) => format!("leaves {mission}"),
+            (_, Part::Lead) => format!("leads {mission}"),
+            (Part::Lead, _) => format!("stops leading {mission}"),
+            _ => format!("joins {mission}"),
+        };
+        let deeds = self.parts.iter().map(deed).chain(self.is_leaver.then(|| "is off the roster".into()));
+        let deeds = deeds.chain(self.kept_out_of.iter().map(|mission| format!("stays out of {mission}")));
+        format!("{} {}", state.directory.devices()[self.device].name, deeds.collect::<Vec<_>>().join(" and "))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wanted {
+    Out,
+    /// With whether it leads, if that is said.
+    In(Option<bool>),
+}
+
+impl Wanted {
+    pub(crate) fn part(self, before: Part) -> Part {
+        match self {
+            Self::Out => Part::Outsider,
+            Self::In(leads) if leads.unwrap_or(before == Part::Lead) => Part::Lead,
+            Self::In(_) => Part::Member,
+        }
+    }
+}
+
+pub(crate) fn check_memberships(name: &str, missions: usize) -> Result<(), Error> {
+    if missions > MEMBERSHIPS_MAX {
+        return Err(check::refused(format!(
+            "device {name:?} would be in more than {MEMBERSHIPS_MAX} missions"
+        )));
+    }
+    Ok(())
+}
+
+pub(crate) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
+    let devices = call.state().directory.devices();
+    let mut named = change.names.iter().filter_map(|name| check::device(call.state(), name).ok());
+    let is_being_added = |device| call.reign.lanes.is_being_added(devices[device].line, &call.reign.log);
+    // A leaving waits for no roster: that passes over the missions which its joiners have left meanwhile.
+    if change.dry_run || change.join.is_none() || !named.any(is_being_added) {
+        return change_members(call, change);
+    }
+    call.leave_lane();
+    Call::enter_lane(Lane::Roster, |call| change_members(call, change))
+}
+
+fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
+    let ChangeMembers { names, join, leads, leave, reason, dry_run, shown } = change;
+    check::reason(&reason)?;
+    let (state, mut wanted) = (call.state(), Vec::new());
+    if let Some(name) = &leave {
+        // Even one that is empty now, since this may be the repeat of its last member's leaving.
+        let mission =
+            state.directory.missions().by_name(name).ok_or_else(|| check::not_found("mission", name))?;
+        wanted.push((state.directory.missions()[mission].name.clone(), Wanted::Out));
+    }
+    if let Some(name) = &join {
+        check::name("mission", name)?;
+        wanted.push((NewMissions::default().open(state, name)?, Wanted::In(leads)));
+    }
+    let action = match &wanted[..] {
+        _ if names.is_empty() => return Err(check::bad_input("no device is named")),
+        [(_, Wanted::Out)] => "mission leave",
+        [_] => "mission join",
+        [(from, _), (to, _)] if from != to => "mission move",
+        _ => return Err(check::bad_input("name a mission to join, or another to leave")),
+    };
+    let is_leaving = join.is_none();
+    let (mut devices, mut regroupings, mut faults) = (BTreeSet::new(), Vec::new(), Faults::default());
+    let scope = Scope::of(call);
+    for name in &names {
+        let mut take = || {
+            let device = check::device(state, name)?;
+            let mut regrouping = Regrouping::of(state, device, wanted.clone())?;
+            if let (mission, Wanted::Out) = &wanted[0]
+                && regrouping.parts.is_empty()
+                && scope.shares(device)
+                && !state
+                    .directory
+                    .leavings()
+                    .has_left(device, state.directory.missions().tag_of_name(mission))
+            {
+                regrouping.kept_out_of = Some(mission.clone());
+            }
+            if !devices.insert(device) || regrouping.moves().next().is_none() {
+                return Ok(());
+            }
+            // The device would stay where it really is, and the operator would think it moved.
+            if wanted.len() == 2
+                && regrouping.kept_out_of.is_none()
+                && regrouping.count(MemberChangeKind::Leaves) == 0
+            {
+                return Err(check::refused(format!("device {name:?} is not in mission {:?}", wanted[0].0)));
+            }
+            regroupings.push(regrouping);
+            Ok(())
+        };
+        take().unwrap_or_else(|error| faults.add(0, error));
+    }
+    faults.into_result()?;
+    rules::check_sizes(state, sizes(&regroupings))?;
+    summarize(call, regroupings, dry_run, move |call, regroupings, mut summary, count| {
+        if dry_run {
+            return done(Response::MembersChanged(summary));
+        }
+        check_as_shown(shown, summary.fingerprint)?;
+        log(call, regroupings, (action, &reason), move |call, revocation| {
+            let foreseen = std::mem::take(&mut summary.edges);
+            let partitions: Vec<_> =
+                devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
+            let devices = Vec::from_iter(devices);
+            rearrange::count_kept(call, devices.clone(), move |call, kept| {
+                let answer = move |mut edges: EdgesChanged| {
+                    edges.ended = edges.ended.saturating_sub(kept.saturating_sub(edges.kept));
+                    done(Response::MembersChanged(MembersChanged {
+                        edges: EdgesChanged { kept, ..edges },
+                        revocation,
+                        ..summary
+                    }))
+                };
+                let rows = foreseen.ended;
+                let finish = |call: &mut Call| match count {
+                    Some(count) => count.finish(call, move |_, edges| answer(edges)),
+                    None => answer(foreseen),
+                };
+                rules::await_grants(call, devices, move |call| match revocation {
+                    Some(_) if is_leaving => call.spread_if_there_is_room(partitions, rows, finish),
+                    _ => call.spread(partitions, rows, finish),
+                })
+            })
+        })
+    })
+}
+
+pub(crate) fn sizes(regroupings: &[Regrouping]) -> impl Iterator<Item = (&Arc<str>, Part, Part)> {
+    regroupings.iter().flat_map(|it| &it.parts).map(|(mission, before, after)| (mission, *before, *after))
+}
+
+/// Works out what the changes would do, and hands them back with that.
+pub(crate) fn summarize(
+    call: &mut Call,
+    regroupings: Vec<Regrouping>,
+    counts_bundles: bool,
+    then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Option<Count>) -> Outcome + Send + 'static,
+) -> Outcome {
+    in_steps(
+        call,
+        (regroupings, REGROUPINGS_A_STEP),
+        Sums::default(),
+        Sums::add,
+        move |call, regroupings, sums| {
+            let Sums { mut summary, first, new_missions, change } = sums;
+            let listed = first.into_iter().map(|(change, device, mission)| MemberChange {
+                device: call.state().directory.devices()[device].name.to_string(),
+                mission: mission.to_string(),
+                change,
+            });
+            summary.changes = listed.collect();
+            summary.new_missions =
+                new_missions.iter().take(LISTED_MAX).map(|name| name.to_string()).collect();
+            rearrange::forecast(call, change, counts_bundles, move |call, forecast| {
+                let Forecast { edges, count, fingerprint, .. } = forecast;
+                let fingerprint = Hash::of(&[&summary.fingerprint.0, &fingerprint.0]);
+                then(call, regroupings, MembersChanged { edges, fingerprint, ..summary }, count)
+            })
+        },
+    )
+}
+
+#[derive(Default)]
+struct Sums {
+    summary: MembersChanged,
+    /// The changes that are listed.
+    first: BTreeSet<(MemberChangeKind, DeviceIndex, Arc<str>)>,
+    new_missions: BTreeSet<Arc<str>>,
+    change: Rearrangement,
+}
+
+impl Sums {
+    fn add(
+        state: &State,
+        Self { summary, first, new_missions, change }: &mut Self,
+        regroupings: &[Regrouping],
+    ) {
+        use MemberChangeKind::*;
+        for it in regroupings {
+            summary.joined += it.count(Joins);
+            summary.left += it.count(Leaves);
+            summary.kept_out += usize::from(it.kept_out_of.is_some());
+            summary.recast += it.count(Leads) + it.count(StopsLeading);
+            summary.leavers += usize::from(it.is_leaver || it.count(Leaves) > it.count(Joins));
+            summary.fingerprint = Hash::of(&[&summary.fingerprint.0, it.describe(state).as_bytes()]);
+            for (mission, kind) in it.changes() {
+                new_missions.extend(check::mission(state, mission).is_err().then(|| mission.clone()));
+                first.insert((kind, it.device, mission.clone()));
+                if first.len() > LISTED_MAX {
+                    first.pop_last();
+                }
+            }
+        }
+        let Rearrangement { moves, leavers, closing, .. } = rearrangement(regroupings);
+        change.moves.extend(moves);
+        change.leavers.extend(leavers);
+        change.closing.extend(closing);
+    }
+}
+
+/// `then` gets the revocation to wait for.
+pub(crate) fn log(
+    call: &mut Call,
+    regroupings: Vec<Regrouping>,
+    (action, reason): (&'static str, &str),
+    then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
+) -> Outcome {
+    Parts::new(regroupings, action, reason).log(call, None, then)
+}
+
+pub(crate) fn rearrangement(regroupings: &[Regrouping]) -> Rearrangement {
+    Rearrangement {
+        moves: regroupings.iter().flat_map(Regrouping::moves).collect(),
+        leavers: regroupings.iter().filter(|it| it.is_leaver).map(|it| it.device).collect(),
+        closing: regroupings.iter().flat_map(|it| it.ended_grants.iter().copied()).collect(),
+        ..Default::default()
+    }
+}

@@ -1,0 +1,164 @@
+//! The list of missions, and their rules.
+
+pub(super) mod at_stake;
+pub(super) mod members;
+pub(super) mod movers;
+pub(super) mod parts;
+pub(super) mod rearrange;
+pub(super) mod rule_parts;
+pub(super) mod rules;
+
+use std::collections::BTreeMap;
+
+use postern_admin::limits::{GRANT_VALIDITY_MAX, RULE_TERM_DEFAULT, RULE_TERM_MIN};
+use postern_admin::{
+    DeviceState, Error, ErrorKind, MissionInfo, MissionsSet, Response, SearchQuery, SetMissions, Talk,
+};
+
+use super::audit::search::{Search, plain};
+use super::devices::listing::device_state;
+use super::devices::spelling::is_slip;
+use super::roster::newcomers::NewMissions;
+use super::session::call::{Call, Outcome, done};
+use super::session::check;
+use crate::leader::lanes::Lane;
+use crate::state::{DeviceIndex, Footing, Rearrangement, Rule, State};
+use rule_parts::RuleParts;
+
+pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
+    let (directory, search) = (&call.state().directory, Search::new(query.search.as_deref())?);
+    let missions = directory.missions().in_use().map(|index| (index, &directory.missions()[index]));
+    let matches = missions.filter(|(_, mission)| search.finds_in([&*mission.name]));
+    done(Response::Missions(query.paging.page(matches, |(index, mission)| MissionInfo {
+        rule_suspended: directory.leavings().is_suspended(Footing::Rule(index)),
+        ..describe(call, &mission.name, mission.rule)
+    })))
+}
+
+pub(super) fn show(call: &Call, name: &str) -> Outcome {
+    let (directory, index) = (&call.state().directory, check::mission(call.state(), name)?);
+    let (mission, rule_suspended) =
+        (&directory.missions()[index], directory.leavings().is_suspended(Footing::Rule(index)));
+    done(Response::Mission(MissionInfo { rule_suspended, ..describe(call, &mission.name, mission.rule) }))
+}
+
+pub(super) fn members<'a>(state: &'a State, name: &str) -> impl Iterator<Item = DeviceIndex> + use<'a> {
+    let mission = state.directory.missions().by_name(name);
+    mission.into_iter().flat_map(|mission| &state.directory.missions().members(mission).all).copied()
+}
+
+fn describe(call: &Call, name: &str, rule: Option<Rule>) -> MissionInfo {
+    let (directory, now) = (&call.state().directory, call.time().late);
+    let mut mission = MissionInfo {
+        name: name.to_owned(),
+        talk: rule.map(|rule| rule.talk).unwrap_or_default(),
+        until: rule.and_then(|rule| rule.until),
+        term_ms: rule.map(|rule| rule.term.as_millis() as u64),
+        leads: directory
+            .missions()
+            .by_name(name)
+            .map_or(0, |mission| directory.missions().members(mission).leads.len()),
+        ..MissionInfo::default()
+    };
+    for member in members(call.state(), name) {
+        mission.devices += 1;
+        *match device_state(&directory.devices()[member], now) {
+            DeviceState::Active => &mut mission.active,
+            DeviceState::Invited | DeviceState::InviteExpired => &mut mission.unjoined,
+            DeviceState::Suspended => &mut mission.suspended,
+            DeviceState::Revoked => &mut mission.revoked,
+        } += 1;
+    }
+    mission
+}
+
+pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
+    let missions = call.state().directory.missions();
+    if set.dry_run
+        || set.missions.iter().all(|name| missions.by_name(name).is_some_and(|it| missions.is_in_use(it)))
+    {
+        return set_rules(call, set);
+    }
+    // A roster that is under way may be about to add its joiners to that mission.
+    call.leave_lane();
+    Call::enter_lane(Lane::Roster, |call| set_rules(call, set))
+}
+
+fn set_rules(call: &mut Call, set: SetMissions) -> Outcome {
+    let SetMissions { missions, talk, until, open_ended, term_ms, reason, dry_run } = set;
+    check::reason(&reason)?;
+    let term = term_ms.map(|millis| check::validity(millis, GRANT_VALIDITY_MAX)).transpose()?;
+    if term.is_some_and(|term| term < RULE_TERM_MIN) {
+        return Err(check::bad_input("a rule's grants must last a minute or more"));
+    } else if until.is_some_and(|until| until <= call.time().early) {
+        return Err(check::bad_input("the mission's end has passed; `--talk none` ends its edges now"));
+    } else if missions.is_empty() {
+        return Err(check::bad_input("no mission is named"));
+    }
+    let (state, directory) = (call.state(), &call.state().directory);
+    let (mut new_missions, mut new_rules, mut answer) =
+        (NewMissions::default(), BTreeMap::new(), MissionsSet::default());
+    for name in &missions {
+        check::name("mission", name)?;
+        let name = new_missions.open(state, name)?;
+        if directory.missions().by_name(&name).is_none_or(|it| !directory.missions().is_in_use(it)) {
+            check_may_make(state, &name, talk, until.is_some())?;
+        }
+        let old = directory.missions().by_name(&name).and_then(|mission| directory.missions()[mission].rule);
+        let mut rule = Rule {
+            talk: talk.or(old.map(|old| old.talk)).unwrap_or_default(),
+            until: until.or(old.and_then(|old| old.until).filter(|_| !open_ended)),
+            term: term.or(old.map(|old| old.term)).unwrap_or(RULE_TERM_DEFAULT),
+            issue: call.issue(),
+        };
+        let is_suspended = talk.is_none()
+            && directory
+                .missions()
+                .by_name(&name)
+                .is_some_and(|it| directory.leavings().is_suspended(Footing::Rule(it)));
+        // Whoever gives no more than the rule did must not hide who made it.
+        if let Some(old) = old.filter(|old| is_suspended || (talk.is_none() && !outlasts(&rule, old))) {
+            rule.issue = old.issue;
+        }
+        let info = MissionInfo { rule_suspended: is_suspended, ..describe(call, &name, Some(rule)) };
+        rules::check_size(&name, rule.talk, info.devices, info.leads)?;
+        answer.missions.extend(new_rules.insert(name, rule).is_none().then_some(info));
+    }
+    let change = Rearrangement {
+        rules: new_rules.into_iter().collect(),
+        keeps_talk: talk.is_none(),
+        ..Default::default()
+    };
+    rearrange::forecast(call, change, dry_run, move |call, forecast| {
+        answer.edges = forecast.edges;
+        if dry_run {
+            return done(Response::MissionsSet(answer));
+        }
+        let devices = forecast.change.devices(&call.state().directory).into_iter().collect();
+        RuleParts::new(call.state(), forecast.change, reason).log(call, None, move |call, revocation| {
+            answer.revocation = revocation;
+            rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
+        })
+    })
+}
+
+/// An operator who mistypes a mission that she means to narrow must not be told that it is done.
+fn check_may_make(state: &State, name: &str, talk: Option<Talk>, has_end: bool) -> Result<(), Error> {
+    let (missions, own) = (state.directory.missions(), plain(name));
+    let digits = |name: &str| name.matches(char::is_numeric).collect::<String>();
+    let is_meant = |other: &&str| digits(other) == digits(name) && is_slip(&own, &plain(other));
+    let meant = || missions.in_use().map(|it| &*missions[it].name).find(is_meant);
+    let advice = match talk {
+        None | Some(Talk::None) => "only `--talk all` or `--talk leads` makes one".to_owned(),
+        Some(Talk::All) if !has_end => return Ok(()),
+        Some(_) => match meant() {
+            Some(other) => format!("if you do not mean {other:?}, put a device into the new one first"),
+            None => return Ok(()),
+        },
+    };
+    Err(Error::new(ErrorKind::NotFound, format!("{}; {advice}", check::not_found("mission", name))))
+}
+
+fn outlasts(new: &Rule, old: &Rule) -> bool {
+    old.until.is_some_and(|old| new.until.is_none_or(|new| new > old))
+}

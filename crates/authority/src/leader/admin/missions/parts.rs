@@ -1,0 +1,136 @@
+//! Logs a change of memberships that is too large for one entry, so that checkpoints and revocations pass between.
+//!
+//! The parts must add up to the one difference that was previewed. Say that `ana` moves in the first part and `ben` in
+//! the last. If the change closes their edge, the first part holds it, along with her leaving. Otherwise nothing looks at
+//! the edge until `ben` has moved too: each part names him as undecided, and the leader tends neither device meanwhile.
+//! If the request dies half way, tending makes the edges fit what was logged, and a repeat does the rest.
+//!
+//! So a roster logs all that it takes away before anything that it gives. Otherwise half of it could have `ana` in her new
+//! mission and `ben` still in his old one, and if those are the same, they would get an edge that neither roster permits.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use postern_admin::Reply;
+
+use super::members::{REGROUPINGS_A_STEP, Regrouping, rearrangement};
+use super::rearrange;
+use crate::leader::admin::session::call::{Call, Outcome, in_steps};
+use crate::state::{DeviceIndex, Outlook, Rearrangement, State};
+
+/// Edges and memberships, beside those of the part's largest device. An ordinary day of 40,000 devices has fewer.
+pub(crate) const COST_A_PART: usize = 32_768;
+
+pub(crate) struct Parts {
+    left: VecDeque<Regrouping>,
+    action: &'static str,
+    reason: String,
+    takes_away_first: bool,
+    /// Only if there are several parts.
+    whole: Option<Whole>,
+}
+
+struct Whole {
+    after: Outlook,
+    /// The names' lines, each with how many of its regroupings no part has had yet.
+    undecided: BTreeMap<DeviceIndex, usize>,
+    /// Tending passes over these for as long as this is kept.
+    lines: Arc<BTreeSet<DeviceIndex>>,
+}
+
+impl Parts {
+    pub(crate) fn new(regroupings: Vec<Regrouping>, action: &'static str, reason: &str) -> Self {
+        Self {
+            left: regroupings.into(),
+            action,
+            reason: reason.to_owned(),
+            takes_away_first: false,
+            whole: None,
+        }
+    }
+
+    pub(crate) fn of_roster(regroupings: Vec<Regrouping>, action: &'static str, reason: &str) -> Self {
+        Self { takes_away_first: true, ..Self::new(regroupings, action, reason) }
+    }
+
+    /// `then` gets the last revocation, which commits after all the others.
+    pub(crate) fn log(
+        mut self,
+        call: &mut Call,
+        earlier: Option<u64>,
+        then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        let (state, length) = (call.state(), self.next_length(call.state()));
+        if length < self.left.len() && self.whole.is_none() {
+            let all = Vec::from(std::mem::take(&mut self.left));
+            let leavers = all.iter().filter(|it| it.is_leaver).map(|it| it.device).collect();
+            let after = Outlook::after(&state.directory, &Rearrangement { leavers, ..Default::default() });
+            let enter = |state: &State, after: &mut Outlook, some: &[Regrouping]| {
+                some.iter().for_each(|it| after.enter(&state.directory, &Vec::from_iter(it.moves())))
+            };
+            return in_steps(call, (all, REGROUPINGS_A_STEP), after, enter, move |call, mut all, after| {
+                if self.takes_away_first {
+                    let gains = Vec::from_iter(all.iter_mut().filter_map(Regrouping::split_off_gains));
+                    all.retain(|it| it.is_leaver || !it.parts.is_empty());
+                    all.extend(gains);
+                }
+                let whole = Some(Whole::begin(call, &all, after));
+                Self { left: all.into(), whole, ..self }.log(call, earlier, then)
+            });
+        }
+        let part = Vec::from_iter(self.left.drain(..length));
+        let mut change = rearrangement(&part);
+        let measures = Vec::from_iter(state.directory.explicit_endings(&change.closing));
+        if let Some(whole) = &mut self.whole {
+            whole.foresee(call, &part, &mut change);
+        }
+        let (deeds, reason) = (part.iter().map(|it| it.describe(state)).collect(), self.reason.clone());
+        rearrange::log_with(call, change, measures, (self.action, deeds, &reason), move |call, revocation| {
+            if self.left.is_empty() {
+                return then(call, revocation.max(earlier));
+            }
+            self.log(call, revocation.max(earlier), then)
+        })
+    }
+
+    fn next_length(&self, state: &State) -> usize {
+        let (mut sum, mut largest) = (0, 0);
+        let fits = |it: &&Regrouping| {
+            let cost = 1 + it.parts.len() + state.directory.edges().grants_of_name(it.device).count();
+            (sum, largest) = (sum + cost, cost.max(largest));
+            sum - largest <= COST_A_PART
+        };
+        self.left.iter().take_while(fits).count()
+    }
+}
+
+impl Whole {
+    fn begin(call: &mut Call, all: &[Regrouping], after: Outlook) -> Self {
+        let directory = &call.state().directory;
+        let mut undecided = BTreeMap::new();
+        all.iter().for_each(|it| *undecided.entry(directory.devices()[it.device].line).or_default() += 1);
+        let lines = Arc::new(undecided.keys().copied().collect());
+        call.reign.tending.pass_over(&lines);
+        Self { after, undecided, lines }
+    }
+
+    /// Tells a part what the later ones will do to its edges.
+    fn foresee(&mut self, call: &mut Call, part: &[Regrouping], change: &mut Rearrangement) {
+        let (directory, now, total) = (&call.state().directory, call.time().early, self.lines.len());
+        call.send(&Reply::Progress { done: (total - self.undecided.len()) as u64, total: total as u64 });
+        for line in part.iter().map(|it| directory.devices()[it.device].line) {
+            let left = self.undecided.remove(&line).filter(|left| *left > 1);
+            self.undecided.extend(left.map(|left| (line, left - 1)));
+        }
+        let own = part.iter().map(|it| directory.devices()[it.device].line);
+        change.undecided.extend(own.filter(|line| self.undecided.contains_key(line)));
+        for index in part.iter().flat_map(|it| directory.edges().grants_of_name(it.device)) {
+            let grant = &directory.grants()[index];
+            let lines = <[_; 2]>::from(directory.edges().edge_key(grant.sender, grant.recipient));
+            if let Some(line) = lines.into_iter().find(|line| self.undecided.contains_key(line)) {
+                change.undecided.insert(line);
+                change.closing.extend(self.after.holds(directory, index, now).then_some(index));
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Takes a change to missions from its preview to its commit.
+
+use postern_admin::EdgesChanged;
+use postern_wire::{Hash, RequestId, pb};
+
+use super::at_stake::{Carriers, Count};
+use crate::leader::admin::restrict::selection::check_subject_count;
+use crate::leader::admin::roster::newcomers::claim_missions;
+use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
+use crate::leader::admin::session::scope::Scope;
+use crate::state::{Change, DeviceIndex, Difference, Part, Rearrangement, RulePart};
+
+/// A few milliseconds of look-ups.
+const EDGES_A_STEP: usize = 8_192;
+/// The audit trail names every change, in as many lines of about this length as that takes.
+const SUBJECT_BYTES_A_LINE: usize = 3_000;
+
+pub(crate) struct Forecast {
+    pub change: Rearrangement,
+    pub edges: EdgesChanged,
+    /// Still under way, if it was not waited for.
+    pub count: Option<Count>,
+    /// Stands for the edges that close.
+    pub fingerprint: Hash,
+}
+
+/// Works out what the change would do. Counting bundles takes a question to custodians, which a leaving that
+/// nobody previews should not wait for.
+pub(crate) fn forecast(
+    call: &mut Call,
+    change: Rearrangement,
+    counts_bundles: bool,
+    then: impl FnOnce(&mut Call, Forecast) -> Outcome + Send + 'static,
+) -> Outcome {
+    let difference = Difference::begin(&call.state().directory, &change, call.time().early);
+    let mut work = Some((difference, Carriers::default(), change, then));
+    repeat(move |call| {
+        let directory = &call.state().directory;
+        call.go_on();
+        let is_known = |(difference, carriers, change, _): &mut (Difference, Carriers, Rearrangement, _)| {
+            difference.advance(directory, change, EDGES_A_STEP)
+                && carriers.advance(call.state(), &change.moves, difference, EDGES_A_STEP)
+        };
+        let Some((difference, carriers, change, then)) = work.take_if(is_known) else {
+            return Ok(Step::Wait);
+        };
+        let Difference { held, reopened, ending_later, kept, .. } = &difference;
+        check_subject_count(held.len() + reopened.len() + ending_later.len() + change.moves.len())?;
+        Scope::of(call).check_overruled(&difference.overruled(directory))?;
+        let edges = EdgesChanged {
+            ended: held.len(),
+            ending_later: ending_later.len(),
+            reopened: difference.count_reopened(directory),
+            kept: kept.len(),
+            ..Default::default()
+        };
+        let fingerprint = difference.fingerprint(directory);
+        let count =
+            Count::begin(call, edges.clone(), counts_bundles.then_some(difference.held), carriers.edges);
+        if !counts_bundles {
+            return then(call, Forecast { change, edges, count: Some(count), fingerprint });
+        }
+        count
+            .finish(call, move |call, edges| then(call, Forecast { change, edges, count: None, fingerprint }))
+    })
+}
+
+/// Counts the devices' edges that only explicit grants keep open. A forecast knows neither a grant that is ahead of it in
+/// the log, nor what an earlier attempt has kept.
+pub(crate) fn count_kept(
+    call: &mut Call,
+    reviewed: Vec<DeviceIndex>,
+    then: impl FnOnce(&mut Call, usize) -> Outcome + Send + 'static,
+) -> Outcome {
+    let change = Rearrangement { reviewed, ..Default::default() };
+    let mut work = Some((Difference::begin(&call.state().directory, &change, call.time().early), then));
+    repeat(move |call| {
+        call.go_on();
+        let counted = work.take_if(|(it, _)| it.advance(&call.state().directory, &change, EDGES_A_STEP));
+        counted.map_or(Ok(Step::Wait), |(difference, then)| then(call, difference.kept.len()))
+    })
+}
+
+/// Logs the change as one entry, with `deeds` in the audit trail. `then` gets the revocation to wait for.
+pub(crate) fn log(
+    call: &mut Call,
+    change: Rearrangement,
+    audit: (&str, Vec<String>, &str),
+    then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
+) -> Outcome {
+    log_with(call, change, Vec::new(), audit, then)
+}
+
+/// The same, with further measures in its revocation.
+pub(crate) fn log_with(
+    call: &mut Call,
+    change: Rearrangement,
+    measures: Vec<pb::Measure>,
+    (action, deeds, reason): (&str, Vec<String>, &str),
+    then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
+) -> Outcome {
+    // A repeat needs no id to be known by: it finds nothing left to do.
+    let request = RequestId(call.turn.entropy.bytes());
+    let joined = change.moves.iter().filter(|it| it.part != Part::Outsider).map(|it| &it.mission);
+    let claim = claim_missions(call, joined.chain(change.rules.iter().map(|(name, _)| name)))?;
+    let mut lines: Vec<String> = Vec::new();
+    for deed in deeds {
+        match lines.last_mut().filter(|line| line.len() < SUBJECT_BYTES_A_LINE) {
+            Some(line) => *line += &format!(", {deed}"),
+            None => lines.push(deed),
+        }
+    }
+    let mut changes = Vec::new();
+    if !lines.is_empty() {
+        changes.push(with_order(call, change, request, measures, reason));
+        changes.extend(lines.into_iter().map(|line| call.audit_of_revocation(request, action, line, reason)));
+    }
+    call.log(changes, move |call| {
+        drop(claim);
+        let own = call.state().revocations.number_of(request);
+        // An earlier attempt may have logged what a repeat finds done, and the repeat must wait for that too.
+        then(call, own.or_else(|| call.state().revocations.pending_rearrangement()))
+    })
+}
+
+/// The change, in one revocation with `measures`.
+pub(crate) fn with_order(
+    call: &Call,
+    change: Rearrangement,
+    request: RequestId,
+    measures: Vec<pb::Measure>,
+    reason: &str,
+) -> Change {
+    let (order, now) = (call.bare_order(request, measures, reason), call.time().early);
+    if let Some(members) = change.only {
+        let Rearrangement { rules, keeps_talk, was_over, .. } = change;
+        let part = RulePart { rules, keeps_talk, members, was_over };
+        return Change::SetRuleInPart { part, order, now };
+    }
+    match change.keeps_talk {
+        true => Change::Retime { rules: change.rules, order, now },
+        false => Change::Rearrange { change, order, now },
+    }
+}

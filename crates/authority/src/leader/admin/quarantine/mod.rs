@@ -1,0 +1,303 @@
+//! Releasing what revoked devices had sent, and the last reports of those that have left.
+
+pub(super) mod discard;
+pub(super) mod untagged;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use postern_admin::limits::LISTED_MAX;
+use postern_admin::{Error, ReleaseQuarantine, Response, Restricted};
+use postern_wire::limits::RECEIPT_VALIDITY_MAX;
+use postern_wire::pb::MeasureKind;
+use postern_wire::{DeviceId, GrantId, Hash, RequestId, Time, pb};
+
+use super::missions::rules;
+use super::restrict::revocations;
+use super::restrict::selection::{Selected, check_as_shown, check_subject_count};
+use super::restrict::{answer, subject};
+use super::session::call::{Call, Outcome, done};
+use super::session::check::{self, Faults};
+use super::session::custodians::{count_waiting, partition_of};
+use crate::state::{Change, DeviceIndex, GrantIndex, Lag, Outlook, State, measure, subjects};
+
+/// A grant that lasts longer gets its renewal in good time.
+const LAPSE_MARGIN: Duration = Duration::from_secs(60);
+const LAPSED: &str = "its grant has lapsed, until `postern grant renew --expiring`";
+
+/// The edges on which a revoked sender's bundles may wait for a recipient that could have them.
+pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
+    let [_, sender, recipient] = state.directory.edges().restrictions(&state.directory.grants()[grant]);
+    let is_discarded = state.revocations.is_discarded(state.directory.grants()[grant].id);
+    let is_closed = state.directory.edges().is_closed(&state.directory.grants()[grant]);
+    let is_dormant = state.directory.grants()[grant].is_dormant();
+    sender.is_revoked() && !is_closed && !is_dormant && !recipient.is_revoked() && !is_discarded
+}
+
+/// Whether the grant's sender is revoked, and its quarantine may outlast it.
+pub(super) fn needs_renewals(state: &State, index: GrantIndex) -> bool {
+    let grant = &state.directory.grants()[index];
+    let revoked_at = || revoked_at(state, state.directory.devices()[grant.sender].restriction.revoked);
+    is_quarantined(state, index)
+        && revoked_at()
+            .is_some_and(|at| grant.not_after.max(state.lead.time.early) < at + RECEIPT_VALIDITY_MAX)
+}
+
+/// The edges on which a sender's bundles may wait because the sender has left.
+pub(super) fn has_last_reports(state: &State, grant: GrantIndex) -> bool {
+    last_reports_end(state, grant).is_some()
+}
+
+fn last_reports_end(state: &State, index: GrantIndex) -> Option<Time> {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let may_wait = directory.edges().is_held(grant)
+        && !grant.is_dormant()
+        && !directory.devices()[grant.recipient].restriction.is_revoked()
+        && !state.revocations.is_discarded(grant.id);
+    let reports = may_wait.then(|| Outlook::PRESENT.last_reports(directory, index))?;
+    reports.filter(|it| it.may_be_released(state.lead.time.early)).map(|it| it.end())
+}
+
+/// What else keeps the edge's bundles from their recipient, once they are released.
+fn obstacle(state: &State, index: GrantIndex, now: Time) -> Option<String> {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let [edge, sender, recipient] = directory.edges().restrictions(grant);
+    let latest = directory.edges().latest_grant(grant.sender, grant.recipient).unwrap_or(index);
+    let why =
+        if edge.is_suspended() || recipient.is_suspended() || (sender.is_suspended() && !sender.is_revoked())
+        {
+            "suspended"
+        } else if let Some(end) = last_reports_end(state, index) {
+            (end <= now).then_some(LAPSED)?
+        } else if directory.edges().is_held(grant) {
+            "nothing permits the edge"
+        } else if Outlook::PRESENT.permitted_until(directory, latest) <= now {
+            LAPSED
+        } else {
+            return None;
+        };
+    let [from, to] = [grant.sender, grant.recipient].map(|end| &directory.devices()[end].name);
+    Some(format!("{from}:{to} ({why})"))
+}
+
+/// What a release has freed on an edge, from its quarantine and from its hold alike.
+pub(super) fn released_before(state: &State, grant: GrantIndex) -> Option<Time> {
+    let (directory, id) = (&state.directory, state.directory.grants()[grant].id);
+    let from_quarantine = is_quarantined(state, grant).then(|| directory.grants().released_before(id));
+    let from_hold = has_last_reports(state, grant).then(|| directory.holds().on(id)?.released_before);
+    from_quarantine.into_iter().chain(from_hold).min().flatten()
+}
+
+/// The phones that this number revoked or took out of a mission. An earlier one may have done so first, as when a
+/// phone is revoked and then replaced.
+pub(super) fn stopped_by_number(state: &State, number: u64) -> Result<BTreeSet<DeviceIndex>, Error> {
+    let stops =
+        |it: &&pb::Measure| matches!(it.kind(), MeasureKind::RevokeDevice | MeasureKind::LeaveMission);
+    let measures = revocations::find(state, number)?.measures();
+    let ids = measures.iter().filter(stops).flat_map(subjects);
+    Ok(ids.filter_map(|id| state.directory.devices().by_id(DeviceId(id))).collect())
+}
+
+pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
+    check::reason(&release.reason)?;
+    if release.before > call.time().late {
+        return Err(check::bad_input("a release cannot reach into the future"));
+    } else if !release.untagged_to.is_empty() {
+        return self::untagged::release(call, release);
+    }
+    let ReleaseQuarantine { request, devices, grant, before, is_list, reason, preview, shown, .. } = release;
+    let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
+    let phone = |name: &String| {
+        Ok(vouched_for(state, super::devices::lookup::sender(state, name, grant)?, grant, before))
+    };
+    let phones = devices.iter().map(phone).collect::<Result<Vec<_>, Error>>()?;
+    let dates_a_loss = phones.iter().any(|phone| cut_off_at(state, *phone) >= Some(before))
+        || (is_list && has_loss_since(state, before));
+    let (lost, before) = (before, Lag::earliest_stamp(&state.lags, before));
+    for phone in phones {
+        let spared = if dates_a_loss { check_not_lost_earlier(state, phone, lost) } else { Ok(()) };
+        match spared.and_then(|()| releasable(state, phone, grant, before)) {
+            Ok(edges) => grants.extend(edges),
+            Err(error) => idle.add(0, error),
+        }
+    }
+    check_subject_count(grants.len())?;
+    let release = |kind, applies: fn(&State, GrantIndex) -> bool| {
+        let ids =
+            grants.iter().filter(|it| applies(state, **it)).map(|it| state.directory.grants()[*it].id.0);
+        pb::Measure { before: before.0, ..measure(kind, ids) }
+    };
+    let releases = vec![
+        release(MeasureKind::ReleaseQuarantine, is_quarantined),
+        release(MeasureKind::ReleaseHeld, has_last_reports),
+    ];
+    let still_closed = Vec::from_iter(grants.iter().filter_map(|it| obstacle(state, *it, call.time().late)));
+    let summary = Restricted {
+        still_closed: still_closed.len(),
+        still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
+        already: grants.iter().filter(|grant| released_before(state, **grant) >= Some(before)).count(),
+        skipped: idle.listed.clone(),
+        skipped_count: idle.count,
+        fingerprint: Hash::of(&[&Hash::of(&[&releases[0].subjects]).0, &releases[1].subjects]),
+        ..Selected::of_grants(grants.clone()).summary(state)
+    };
+    if !preview && state.revocations.number_of(request).is_some() {
+        return answer(call, request, summary);
+    }
+    if summary.edges == 0 {
+        return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));
+    }
+    let order =
+        QuarantineOrder { request, measures: releases, action: "quarantine release", reason, preview, shown };
+    order.count_and_log(call, grants, summary)
+}
+
+pub(super) struct QuarantineOrder {
+    pub request: RequestId,
+    pub measures: Vec<pb::Measure>,
+    pub action: &'static str,
+    pub reason: String,
+    pub preview: bool,
+    pub shown: Option<Hash>,
+}
+
+impl QuarantineOrder {
+    pub(super) fn count_and_log(
+        self,
+        call: &mut Call,
+        grants: BTreeSet<GrantIndex>,
+        summary: Restricted,
+    ) -> Outcome {
+        let Self { request, measures, action, reason, preview, shown } = self;
+        count_waiting(call, grants.iter().copied().collect(), move |call, waiting| {
+            let summary = Restricted { waiting: Some(waiting), ..summary };
+            if preview {
+                return done(Response::Restricted(summary));
+            }
+            check_as_shown(shown, summary.fingerprint)?;
+            check::request_id(request)?;
+            let is_release = measures.iter().all(|it| it.kind() != MeasureKind::DiscardQuarantine);
+            let order = call.bare_order(request, measures, &reason);
+            let change = if is_release { Change::Release(order) } else { Change::Restrict(order) };
+            let audit = call.audit_of_revocation(request, action, subject(&summary), &reason);
+            let ends = |it: GrantIndex| call.state().directory.grants()[it].not_after;
+            let terms = Vec::from_iter(grants.into_iter().filter(|_| is_release).map(|it| (it, ends(it))));
+            call.log(vec![change, audit], move |call| {
+                await_renewals(call, terms, move |call| answer(call, request, summary))
+            })
+        })
+    }
+}
+
+/// Goes on with `then` once custodians have the new terms of those released grants that would else stop the mail.
+fn await_renewals(
+    call: &mut Call,
+    mut ends_before: Vec<(GrantIndex, Time)>,
+    then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+) -> Outcome {
+    let (state, soon) = (call.state(), call.time().late + LAPSE_MARGIN);
+    ends_before.retain(|(_, end)| *end <= soon);
+    if ends_before.is_empty() {
+        return then(call);
+    }
+    let grants = || ends_before.iter().map(|(grant, _)| *grant);
+    let senders = BTreeSet::from_iter(grants().map(|it| state.directory.grants()[it].sender));
+    let partitions = Vec::from_iter(grants().map(|it| partition_of(state, it)));
+    rules::await_grants(call, senders.into_iter().collect(), move |call| {
+        call.spread(partitions, ends_before.len(), then)
+    })
+}
+
+/// The one phone of the name that the time vouches for, or else the one that has the grant.
+fn vouched_for(state: &State, holder: DeviceIndex, only: Option<GrantId>, before: Time) -> DeviceIndex {
+    let directory = &state.directory;
+    let mut sent = directory.edges().grants_from_name(holder).map(|grant| &directory.grants()[grant]);
+    let chosen = sent.find(|grant| Some(grant.id) == only);
+    chosen.map_or_else(|| phone_at(state, holder, before), |grant| grant.sender)
+}
+
+/// Of a revoked phone: when it was revoked, or suspended if that was first.
+fn cut_off_at(state: &State, phone: DeviceIndex) -> Option<Time> {
+    let device = &state.directory.devices()[phone];
+    let suspension = state.directory.holds().causes.first(device.id.0).unwrap_or(u64::MAX);
+    revoked_at(state, device.restriction.revoked.min(suspension))
+}
+
+fn has_loss_since(state: &State, time: Time) -> bool {
+    use MeasureKind::{RevokeDevice, RevokeOperator, SuspendDevice};
+    let all = (1..=state.revocations.latest()).rev().filter_map(|number| state.revocations.get(number));
+    let mut measures = all
+        .take_while(|it| state.directory.dates().moment(it.issue.at).at >= time)
+        .flat_map(|it| it.measures());
+    measures.any(|it| matches!(it.kind(), RevokeDevice | RevokeOperator | SuspendDevice))
+}
+
+/// That its owner had it at the time of a later loss is not what the operator can mean.
+fn check_not_lost_earlier(state: &State, phone: DeviceIndex, before: Time) -> Result<(), Error> {
+    let Some(at) = cut_off_at(state, phone).filter(|at| *at < before) else { return Ok(()) };
+    Err(check::refused(format!(
+        "device {:?} was cut off earlier, at {}, so what it sent stays in quarantine; release it by itself, with --device",
+        state.directory.devices()[phone].name,
+        check::date(at)
+    )))
+}
+
+/// The phone's quarantined or held edges, or why there are none.
+fn releasable(
+    state: &State,
+    phone: DeviceIndex,
+    only: Option<GrantId>,
+    before: Time,
+) -> Result<Vec<GrantIndex>, Error> {
+    let (directory, holder) = (&state.directory, state.directory.devices().holder(phone));
+    let (device, name) = (&directory.devices()[phone], &directory.devices()[holder].name);
+    let earlier = || {
+        let others = senders(state, holder).filter(|other| *other != phone);
+        let ended = others.map(|other| directory.devices()[other].restriction.revoked);
+        ended.filter(|number| revoked_at(state, *number).is_some_and(|at| at < before)).max()
+    };
+    let refusal = |why: &str| {
+        let hint = earlier().map_or_else(String::new, |number| {
+            format!("; for the phone that revocation {number} ended, give a time before that revocation")
+        });
+        Err(check::refused(format!("device {name:?} {why}{hint}")))
+    };
+    let own =
+        directory.edges().grants_from_name(phone).filter(|grant| directory.grants()[*grant].sender == phone);
+    let edges: Vec<_> = own
+        .filter(|grant| only.is_none_or(|id| directory.grants()[*grant].id == id))
+        .filter(|grant| is_quarantined(state, *grant) || has_last_reports(state, *grant))
+        .collect();
+    let is_freed_further = |grant: &GrantIndex| released_before(state, *grant) > Some(before);
+    if !device.restriction.is_revoked() && edges.is_empty() {
+        refusal("is not revoked, and no report of it is held for someone who has stayed")
+    } else if directory.dates().moment(device.issue.at).at > before && earlier().is_some() {
+        refusal("had no phone at that time")
+    } else if edges.is_empty() {
+        refusal("has no quarantined edge")
+    } else if edges.iter().all(is_freed_further) {
+        Err(check::refused(format!(
+            "device {name:?} is released up to a later time, which cannot be taken back"
+        )))
+    } else {
+        Ok(edges)
+    }
+}
+
+/// The first of a name's phones that was not yet revoked at that time, or else its present one. That the
+/// owner had this one says nothing for the phones before it, which thieves may have used.
+fn phone_at(state: &State, holder: DeviceIndex, time: Time) -> DeviceIndex {
+    let ended =
+        senders(state, holder).map(|phone| (state.directory.devices()[phone].restriction.revoked, phone));
+    let later = ended.filter(|(number, _)| revoked_at(state, *number) >= Some(time));
+    later.min().map_or(holder, |(_, phone)| phone)
+}
+
+/// The phones of a name that could ever send, some more than once.
+fn senders(state: &State, holder: DeviceIndex) -> impl Iterator<Item = DeviceIndex> {
+    state.directory.edges().grants_from_name(holder).map(|grant| state.directory.grants()[grant].sender)
+}
+
+fn revoked_at(state: &State, number: u64) -> Option<Time> {
+    state.revocations.get(number).map(|revocation| state.directory.dates().moment(revocation.issue.at).at)
+}

@@ -1,0 +1,445 @@
+//! Which devices and edges a request's selectors mean.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
+use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
+use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
+use postern_wire::pb::MeasureKind;
+use postern_wire::{GrantId, Partition, Time, pb};
+
+use crate::leader::admin::devices::lost;
+use crate::leader::admin::session::check::{self, Faults};
+use crate::state::{
+    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, Lag, MissionIndex, Restriction, State,
+    UNKNOWN_OPERATOR, subjects,
+};
+
+/// A device's or a grant's id, and what holds for it now.
+pub(crate) type Subject = ([u8; 16], Restriction);
+
+pub(crate) fn check_subject_count(subjects: usize) -> Result<(), Error> {
+    if subjects > SUBJECTS_MAX {
+        return Err(check::bad_input(format!(
+            "one revocation is limited to {SUBJECTS_MAX} devices and edges"
+        )));
+    }
+    Ok(())
+}
+
+/// What an operator agreed to must still be what the request would do.
+pub(crate) fn check_as_shown<T: PartialEq>(shown: Option<T>, present: T) -> Result<(), Error> {
+    if shown.is_some_and(|shown| shown != present) {
+        return Err(check::refused("what this would hit has changed since the preview; nothing was changed"));
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+pub(crate) struct Selected {
+    devices: BTreeSet<DeviceIndex>,
+    /// One grant for each edge.
+    edges: BTreeSet<GrantIndex>,
+    /// The further edges that the key has issued, but not alone: others have too, or it has before `since`.
+    shared: BTreeSet<GrantIndex>,
+    /// The further devices that only a date from before the time was set back puts after `since`.
+    misdated: BTreeSet<DeviceIndex>,
+    /// Those that were named.
+    missions: BTreeSet<MissionIndex>,
+}
+
+impl Selected {
+    /// Also returns the names that it cannot place.
+    pub(crate) fn by(state: &State, selection: &Selection) -> Result<(Self, Faults), Error> {
+        let (mut selected, mut unknown) = (Self::default(), Faults::default());
+        for target in &selection.targets {
+            selected.add(state, target).unwrap_or_else(|error| unknown.add(line(target), error));
+        }
+        if let Some(name) = &selection.issued_by {
+            selected.add_issued(state, name, selection)?;
+        }
+        lost::name_the_doubtful(state, selection, &selected.devices, &mut unknown);
+        check_subject_count(selected.devices.len() + selected.edges.len() + selected.shared.len())?;
+        Ok((selected, unknown))
+    }
+
+    pub(crate) fn include_devices(&mut self, devices: impl Iterator<Item = DeviceIndex>) {
+        self.devices.extend(devices);
+    }
+
+    pub(crate) fn include_shared(&mut self) {
+        self.edges.append(&mut self.shared);
+        self.devices.append(&mut self.misdated);
+    }
+
+    /// They are good if `since` is a true time, and a thief's if it is a date from the audit. So a revocation only
+    /// suspends them, as if by name.
+    pub(crate) fn misdated(&self, state: &State) -> Vec<DeviceIndex> {
+        let further = self.misdated.difference(&self.devices).copied();
+        further.filter(|it| !state.directory.devices()[*it].restriction.is_revoked()).collect()
+    }
+
+    /// A revocation would destroy mail that may be good, so it only suspends these.
+    pub(crate) fn take_shared(&mut self, state: &State) -> Self {
+        let mut shared = Self::of_grants(&std::mem::take(&mut self.shared) - &self.edges);
+        shared.leave_out_revoked(state);
+        shared
+    }
+
+    /// Takes from these edges' explicit terms what the key has given: all of one that it has begun or brought back, as a
+    /// sync would that left the edge out, and else what it has added.
+    pub(crate) fn cuts(&self, state: &State, selection: &Selection, now: Time) -> Vec<Cut> {
+        let (directory, is_hit) = (&state.directory, was_issued(state, selection));
+        let reopened = if self.edges.is_empty() { BTreeMap::new() } else { reopened_by(state, &is_hit) };
+        let cut = |grant: GrantIndex| {
+            let (reopening, moment) =
+                (reopened.get(&grant).copied().flatten(), |at| directory.dates().moment(at));
+            let is_own = |origin: Issue| {
+                is_hit(&origin) || reopening.is_some_and(|at| moment(origin.at) <= moment(at))
+            };
+            let until = match directory.explicit_origin(grant).is_some_and(is_own) {
+                true => None,
+                false => {
+                    let added = directory.extensions(grant).iter().filter(|it| is_hit(&it.issue));
+                    Some(added.map(|it| it.earlier_end).min()?)
+                }
+            };
+            Some(Cut { grant, until, only_if_withdrawn: false })
+        };
+        let explicit = self.edges.iter().copied().filter(|it| directory.grants().has_explicit_term(*it, now));
+        explicit.filter_map(cut).filter(|cut| directory.loss(*cut, now).is_some()).collect()
+    }
+
+    /// The devices and grants that each part of the selection means, with the cause that it gives their suspension.
+    pub(crate) fn by_cause(
+        state: &State,
+        selection: &Selection,
+    ) -> Result<BTreeMap<Bytes, [Vec<Subject>; 2]>, Error> {
+        let mut parts = BTreeMap::<_, Self>::new();
+        for target in &selection.targets {
+            let cause = match target {
+                Target::Mission { name, .. } => match check::mission(state, name) {
+                    Ok(mission) => cause_of_mission(state, mission),
+                    Err(_) => continue,
+                },
+                Target::Device { .. } | Target::Edge { .. } => Bytes::new(),
+            };
+            // The caller has dealt with unknown names.
+            _ = parts.entry(cause).or_default().add(state, target);
+        }
+        if let Some(name) = &selection.issued_by {
+            parts.entry(cause_of_operator(state, name)).or_default().add_issued(state, name, selection)?;
+        }
+        let subjects = |(cause, mut part): (Bytes, Self)| {
+            part.include_shared();
+            part.leave_out_revoked(state);
+            (cause, part.subjects(state))
+        };
+        Ok(parts.into_iter().map(subjects).collect())
+    }
+
+    /// One line for each device and edge that these resumptions leave suspended.
+    pub(crate) fn still_suspended(&self, state: &State, measures: &[pb::Measure]) -> Vec<String> {
+        let (directory, outlasting) = (&state.directory, state.directory.holds().causes.outlasting(measures));
+        let name = |device: DeviceIndex| &directory.devices()[device].name;
+        let devices = self.devices.iter().filter_map(|device| {
+            Some((name(*device).to_string(), outlasting.get(&directory.devices()[*device].id.0)?))
+        });
+        let edges = self.edges.iter().map(|grant| &directory.grants()[*grant]).filter_map(|grant| {
+            let number = outlasting.get(&grant.id.0)?;
+            Some((format!("{}:{}", name(grant.sender), name(grant.recipient)), number))
+        });
+        devices.chain(edges).map(|(name, number)| format!("{name} (suspended by number {number})")).collect()
+    }
+
+    /// One line for each device whose membership or rule `suspend --issued-by` has suspended. Resuming the device leaves that.
+    pub(crate) fn on_suspended_footing(&self, state: &State) -> Vec<String> {
+        let directory = &state.directory;
+        let describe = |device: &DeviceIndex| {
+            let missions = directory.missions().memberships(*device).iter().map(|it| it.mission);
+            let mut footings = missions.flat_map(|mission| {
+                [("membership", Footing::Membership(*device, mission)), ("rule", Footing::Rule(mission))]
+                    .map(|(word, footing)| (word, footing, mission))
+            });
+            let (word, _, mission) =
+                footings.find(|(_, footing, _)| directory.leavings().is_suspended(*footing))?;
+            let (name, mission) = (&directory.devices()[*device].name, &directory.missions()[mission].name);
+            Some(format!(
+                "{name} (the {word} in {mission} is suspended, until `postern resume --issued-by KEY`)"
+            ))
+        };
+        self.devices.iter().filter_map(describe).collect()
+    }
+
+    pub(crate) fn of_grants(edges: BTreeSet<GrantIndex>) -> Self {
+        Self { edges, ..Self::default() }
+    }
+
+    /// Returns how many it has left out.
+    pub(crate) fn leave_out_revoked(&mut self, state: &State) -> usize {
+        let before = self.devices.len() + self.edges.len();
+        self.devices.retain(|device| !state.directory.devices()[*device].restriction.is_revoked());
+        self.edges.retain(|grant| !state.directory.grants()[*grant].restriction.is_revoked());
+        before - self.devices.len() - self.edges.len()
+    }
+
+    /// Those of the recipients whose edges get a grant only when they are resumed.
+    pub(crate) fn held_partitions(&self, state: &State) -> Vec<Partition> {
+        let directory = &state.directory;
+        let held = self
+            .edges
+            .iter()
+            .map(|grant| &directory.grants()[*grant])
+            .filter(|it| directory.edges().is_holding(it));
+        held.map(|grant| directory.devices()[grant.recipient].partition).collect()
+    }
+
+    /// One end of each edge.
+    pub(crate) fn senders(&self, state: &State) -> Vec<DeviceIndex> {
+        let senders = self
+            .edges
+            .iter()
+            .map(|grant| state.directory.devices().holder(state.directory.grants()[*grant].sender));
+        senders.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The devices, and every grant that the edges have in force.
+    pub(crate) fn subjects(&self, state: &State) -> [Vec<Subject>; 2] {
+        let directory = &state.directory;
+        let devices = self.devices.iter().map(|index| &directory.devices()[*index]);
+        let grants: BTreeSet<_> =
+            self.edges.iter().flat_map(|edge| directory.edges().grants_in_force(*edge)).collect();
+        let grants = grants.into_iter().map(|index| &directory.grants()[index]);
+        [
+            devices.map(|device| (device.id.0, device.restriction)).collect(),
+            grants.map(|grant| (grant.id.0, grant.restriction)).collect(),
+        ]
+    }
+
+    pub(crate) fn count_ended(&self, state: &State) -> usize {
+        let directory = &state.directory;
+        let held = self.edges.iter().filter(|grant| directory.edges().is_held(&directory.grants()[**grant]));
+        held.count() + self.devices.iter().filter(|device| directory.leavings().is_leaver(**device)).count()
+    }
+
+    pub(crate) fn count_as_wanted(&self, state: &State, action: Action) -> usize {
+        let devices = self.devices.iter().map(|device| state.directory.devices()[*device].restriction);
+        let edges = self.edges.iter().map(|grant| state.directory.grants()[*grant].restriction);
+        let is_as_wanted = |restriction: &Restriction| match action {
+            Action::Revoke => restriction.is_revoked(),
+            Action::Suspend => restriction.is_suspended(),
+            Action::Resume => !restriction.is_suspended(),
+        };
+        devices.chain(edges).filter(is_as_wanted).count()
+    }
+
+    pub(crate) fn summary(&self, state: &State) -> Restricted {
+        let mut summary =
+            Restricted { devices: self.devices.len(), edges: self.edges.len(), ..Default::default() };
+        let name = |device| state.directory.devices()[device].name.to_string();
+        self.devices
+            .iter()
+            .for_each(|device| check::push_listed(&mut summary.device_names, || name(*device)));
+        for grant in self.edges.iter().map(|grant| &state.directory.grants()[*grant]) {
+            check::push_listed(&mut summary.edge_names, || (name(grant.sender), name(grant.recipient)));
+        }
+        let others = self.other_missions(state);
+        summary.other_mission_count = others.len();
+        summary.other_missions = others.into_iter().take(LISTED_MAX).collect();
+        summary
+    }
+
+    /// The missions that lose a lead, or a member who was selected for being in another. Those with leads come first.
+    fn other_missions(&self, state: &State) -> Vec<OtherMission> {
+        let (directory, mut others) = (&state.directory, BTreeMap::<_, OtherMission>::new());
+        for device in self.devices.iter().filter(|it| !directory.devices()[**it].restriction.is_revoked()) {
+            let memberships = directory.missions().memberships(*device);
+            let is_by_mission = memberships.iter().any(|it| self.missions.contains(&it.mission));
+            for membership in memberships.iter().filter(|it| !self.missions.contains(&it.mission)) {
+                if is_by_mission || membership.leads {
+                    let other = others.entry(&directory.missions()[membership.mission].name).or_default();
+                    other.devices += 1;
+                    other
+                        .leads
+                        .extend(membership.leads.then(|| directory.devices()[*device].name.to_string()));
+                }
+            }
+        }
+        let mut others: Vec<_> = others
+            .into_iter()
+            .map(|(name, other)| OtherMission { name: name.to_string(), ..other })
+            .collect();
+        others.sort_by_key(|other| other.leads.is_empty());
+        others
+    }
+
+    /// The edges whose queues a revocation drops.
+    pub(crate) fn dropped_queues(&self, state: &State) -> Vec<GrantIndex> {
+        let (grants, edges) = (state.directory.grants(), state.directory.edges());
+        let incoming = self.devices.iter().flat_map(|device| grants.to(*device));
+        let all = incoming.chain(self.edges.iter().flat_map(|edge| edges.grants_in_force(*edge)));
+        all.filter(|grant| !edges.is_closed(&grants[*grant])).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    fn add(&mut self, state: &State, target: &Target) -> Result<(), Error> {
+        match target {
+            Target::Device { name, .. } => _ = self.devices.insert(check::device(state, name)?),
+            Target::Mission { name, .. } => {
+                let mission = check::mission(state, name)?;
+                self.missions.insert(mission);
+                self.devices.extend(&state.directory.missions().members(mission).all);
+            }
+            // A list cannot tell the edge `unit:7` from a device of that name.
+            Target::Edge { from, to, .. } => {
+                match (edge(state, from, to), state.directory.devices().by_name(&format!("{from}:{to}"))) {
+                    (Err(_), Some(device)) => _ = self.devices.insert(device),
+                    (edge, _) => _ = self.edges.insert(edge?),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_issued(&mut self, state: &State, name: &str, selection: &Selection) -> Result<(), Error> {
+        let (directory, keys) = (&state.directory, state.operators.named(name));
+        if keys.is_empty() {
+            return Err(check::not_found("operator", name));
+        }
+        let is_hit = was_issued(state, selection);
+        let since = selection.since.map(|since| Lag::earliest_stamp(&state.lags, since));
+        let had_open_invite = |device: &Device| {
+            let was_open =
+                |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
+            selection.open_invites && keys.contains(&device.issue.by) && since.is_some_and(was_open)
+        };
+        let (devices, grants) = (directory.devices().indexed(), directory.grants().indexed());
+        let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
+        let is_misdated = |issue: Issue| {
+            let moment = directory.dates().moment(issue.at).at;
+            let earliest = directory.dates().less_later_steps(issue.at);
+            (moment < issue.at && since.is_some_and(|since| moment + CHECKPOINT_WIDTH_MAX < since))
+                || (earliest < issue.at && Some(earliest) < selection.since && is_hit(&issue))
+        };
+        let (misdated, devices): (Vec<_>, Vec<_>) = devices
+            .partition(|(_, it)| is_misdated(it.issue) && (it.joined_at.is_some() || !had_open_invite(it)));
+        self.misdated.extend(misdated.into_iter().map(|(index, _)| index));
+        let hits = |index: GrantIndex| directory.issues(index).map(|it| is_hit(&it));
+        let edges = grants
+            .map(|(index, _)| index)
+            .filter(|it| hits(*it).any(|hit| hit) && directory.edges().is_latest(*it));
+        let (own, shared): (Vec<_>, Vec<_>) = edges.partition(|it| {
+            directory.issues(*it).all(|it| is_hit(&it) && !is_misdated(it))
+                && !has_forgotten_issue(state, *it)
+        });
+        // Building a set from sorted rows is many times faster than inserting each.
+        self.devices.append(&mut devices.into_iter().map(|(index, _)| index).collect());
+        self.edges.append(&mut own.into_iter().collect());
+        self.shared.append(&mut shared.into_iter().collect());
+        // To reopen an edge is to grant it, though the grant keeps its issuers. One that is all the key's is in `edges` too.
+        self.shared.extend(reopened_by(state, is_hit).into_keys());
+        Ok(())
+    }
+}
+
+/// The edges that the key has reopened, each with the date of that, unless another has reopened it since.
+fn reopened_by(state: &State, is_hit: impl Fn(&Issue) -> bool) -> BTreeMap<GrantIndex, Option<Time>> {
+    let (directory, mut edges) = (&state.directory, BTreeMap::new());
+    let all = (1..).map_while(|number| state.revocations.get(number));
+    for revocation in all.skip_while(|it| !is_hit(&it.issue)) {
+        for reopening in revocation.measures().iter().filter(|it| it.kind() == MeasureKind::ReopenGrant) {
+            let grants = subjects(reopening)
+                .filter_map(|id| Some(&directory.grants()[directory.grants().by_id(GrantId(id))?]));
+            for edge in grants.filter_map(|it| directory.edges().latest_grant(it.sender, it.recipient)) {
+                match is_hit(&revocation.issue) {
+                    true => _ = edges.insert(edge, Some(revocation.issue.at)),
+                    false => _ = edges.entry(edge).and_modify(|at| *at = None),
+                }
+            }
+        }
+    }
+    edges
+}
+
+/// Whether the grant was there before its first known issue. Releases before 0.4.0 kept only the last one.
+///
+/// A grant begins at the early bound of the time, and its issue bears the late bound. A new phone's grant begins later
+/// and inherits the issue, so earlier phones' grants tell too.
+fn has_forgotten_issue(state: &State, index: GrantIndex) -> bool {
+    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
+    let first = |index| directory.issues(index).next();
+    let Some(known) = first(index) else { return false };
+    let known_at = directory.dates().moment(known.at).at;
+    let mut grants = directory.edges().grants_between(grant.sender, grant.recipient);
+    grants.any(|it| {
+        first(it) == Some(known) && directory.grants()[it].not_before + CHECKPOINT_WIDTH_MAX < known_at
+    })
+}
+
+pub(crate) fn cause_of_mission(state: &State, mission: MissionIndex) -> Bytes {
+    state.cause("mission", &state.directory.missions()[mission].name)
+}
+
+pub(crate) fn cause_of_operator(state: &State, name: &str) -> Bytes {
+    let first_key = state.operators.named(name).first().copied();
+    state.cause("operator", first_key.map_or(name, |key| state.operators.name(key)))
+}
+
+/// Tells the acts that `issued_by` and `since` mean.
+pub(crate) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
+    let keys = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
+    let since = earliest_date(state, selection);
+    move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
+}
+
+/// That an act from after `since` can bear.
+pub(crate) fn earliest_date(state: &State, selection: &Selection) -> Option<Time> {
+    selection.since.map(|since| state.audit.earliest_date_since(Lag::earliest_stamp(&state.lags, since)))
+}
+
+/// Tells the acts of other keys that are revoked. Two stolen keys would else each keep the other's act in force.
+pub(crate) fn was_issued_in_doubt(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
+    let own = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
+    move |&Issue { by, .. }| {
+        by != UNKNOWN_OPERATOR && !own.contains(&by) && state.operators.all[by].revoked.is_some()
+    }
+}
+
+/// Fails if any target that is named by itself is revoked.
+pub(crate) fn check_none_revoked(state: &State, targets: &[Target]) -> Result<(), Error> {
+    let mut faults = Faults::default();
+    for target in targets {
+        if let Some(fate) = fate(state, target) {
+            faults.add(line(target), check::refused(fate));
+        }
+    }
+    faults.into_result()
+}
+
+fn fate(state: &State, target: &Target) -> Option<String> {
+    let (what, restriction, way_back) = match target {
+        Target::Device { name, .. } => (
+            format!("device {name:?}"),
+            state.directory.devices()[state.directory.devices().by_name(name)?].restriction,
+            "`postern device replace` gives its name a new phone",
+        ),
+        Target::Edge { from, to, .. } => (
+            format!("the edge from {from:?} to {to:?}"),
+            state.directory.grants()[edge(state, from, to).ok()?].restriction,
+            "an admin's `postern grant add --regrant` makes a new one",
+        ),
+        Target::Mission { .. } => return None,
+    };
+    let number = restriction.revoked;
+    restriction.is_revoked().then(|| format!("{what} is revoked for good (number {number}); {way_back}"))
+}
+
+fn edge(state: &State, from: &str, to: &str) -> Result<GrantIndex, Error> {
+    let latest = state.directory.edges().latest_grant(check::device(state, from)?, check::device(state, to)?);
+    latest.ok_or_else(|| check::not_found("edge", &format!("{from}:{to}")))
+}
+
+fn line(target: &Target) -> u64 {
+    let (Target::Device { line, .. } | Target::Edge { line, .. } | Target::Mission { line, .. }) = target;
+    *line
+}

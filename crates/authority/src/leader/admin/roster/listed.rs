@@ -1,0 +1,67 @@
+//! What an import and a sync both do for the people whom they list, besides missions.
+
+use postern_admin::{DeviceRow, DevicesAdded, Error, RowError};
+use postern_wire::Time;
+
+use super::dead_invites::DeadInvites;
+use super::leaver_notes::LeaverNotes;
+use super::people::{self, People};
+use crate::leader::admin::session::call::{Call, Outcome};
+use crate::leader::admin::session::check;
+use crate::leader::admin::session::scope::Scope;
+use crate::state::DeviceIndex;
+
+#[derive(Default)]
+pub(crate) struct ListedPeople {
+    people: People,
+    notes: LeaverNotes,
+    pub invites: DeadInvites,
+}
+
+impl ListedPeople {
+    /// Gives the row its device's name, and returns that device if it exists. Where leavers `may_return`, a row
+    /// that leaves that in doubt is reported, and made a leaver's.
+    pub(crate) fn take(
+        &mut self,
+        call: &Call,
+        scope: &Scope,
+        row: &mut DeviceRow,
+        may_return: bool,
+    ) -> Result<Option<DeviceIndex>, Error> {
+        let known = self.people.place(call, row)?;
+        let doubt = known
+            .filter(|_| may_return)
+            .and_then(|it| people::doubt_of_return(call.state(), row, it, call.time().early));
+        if let Some(message) = doubt {
+            let (kept_out, line) = (&mut self.people.matched.kept_out, row.line);
+            if kept_out.last().is_none_or(|last| last.line != line) {
+                check::push_listed(kept_out, || RowError { line, message });
+            }
+            row.has_left = true;
+        } else if may_return {
+            self.notes.take(call.state(), row);
+        }
+        known.into_iter().filter(|_| !row.has_left).for_each(|it| self.invites.note(call, scope, it));
+        Ok(known)
+    }
+
+    pub(crate) fn summary(&self) -> DevicesAdded {
+        let (renewed_invites, others_invites) = self.invites.counts();
+        DevicesAdded {
+            people: self.people.matched.clone(),
+            renewed_invites,
+            others_invites,
+            ..Default::default()
+        }
+    }
+
+    pub(crate) fn log(
+        self,
+        call: &mut Call,
+        (action, invite_expiry): (&'static str, Time),
+        then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        let renew = move |call: &mut Call| self.invites.renew(call, (action, invite_expiry), then);
+        self.people.log(call, action, move |call| self.notes.log(call, renew))
+    }
+}

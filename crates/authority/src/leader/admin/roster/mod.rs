@@ -1,0 +1,12 @@
+//! Imports and syncs of whole rosters.
+
+pub(super) mod cut_row;
+pub(super) mod dead_invites;
+pub(super) mod leaver_notes;
+pub(super) mod listed;
+pub(super) mod newcomers;
+pub(super) mod open_end;
+pub(super) mod people;
+pub(super) mod roster_sync;
+pub(super) mod slips;
+pub(super) mod unusual;

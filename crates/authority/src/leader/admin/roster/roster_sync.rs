@@ -1,0 +1,336 @@
+//! Takes a whole roster: joiners, movers and leavers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use postern_admin::limits::ROWS_MAX;
+use postern_admin::{DevicesAdded, Error, Response, RosterRow, SyncRoster};
+use postern_names::name_key;
+use postern_wire::Hash;
+
+use super::listed::ListedPeople;
+use super::newcomers::{NewMissions, Newcomers};
+use super::people;
+use super::slips::Slips;
+use super::unusual::{self, Allowance, Effects};
+use crate::leader::admin::devices::{Zones, hand_out_invites, invite_expiry};
+use crate::leader::admin::missions::members::{self, Regrouping, Wanted};
+use crate::leader::admin::missions::parts::Parts;
+use crate::leader::admin::missions::rules;
+use crate::leader::admin::restrict::names;
+use crate::leader::admin::restrict::selection::check_as_shown;
+use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
+use crate::leader::admin::session::check::{self, Faults};
+use crate::leader::admin::session::scope::Scope;
+use crate::leader::lanes::{Lane, Place};
+use crate::state::{DeviceIndex, NewDevice, Part, State};
+
+/// A few milliseconds of look-ups.
+const DEVICES_A_STEP: DeviceIndex = 4_096;
+/// A device's rows.
+struct Listed {
+    name: Arc<str>,
+    zone: Arc<str>,
+    missions: Vec<(Arc<str>, Wanted)>,
+}
+
+/// The rows of one request, checked as their frames come.
+#[derive(Default)]
+pub(crate) struct RosterRows {
+    count: usize,
+    /// By their lines.
+    known: BTreeMap<DeviceIndex, Listed>,
+    /// By [`name_key`].
+    joiners: BTreeMap<String, Listed>,
+    newcomers: Newcomers,
+    people: ListedPeople,
+    missions: NewMissions,
+    slips: Slips,
+    /// The leavers who come back by their ids alone.
+    returning: BTreeSet<DeviceIndex>,
+    /// The leavers whose rows may be namesakes'. Their old phones are out of use, and they inherit no place as a lead.
+    unproven: BTreeSet<DeviceIndex>,
+    last: Option<RosterRow>,
+    faults: Faults,
+}
+
+impl RosterRows {
+    pub(crate) fn extend(&mut self, call: &Call, rows: Vec<RosterRow>) {
+        let (zones, scope) = (Zones::of(call.state()), Scope::of(call));
+        for mut row in rows {
+            self.count += 1;
+            if self.count <= ROWS_MAX
+                && let Err(error) = self
+                    .people
+                    .take(call, &scope, &mut row.device, true)
+                    .and_then(|known| self.take(call, &zones, &row, known))
+            {
+                self.faults.add(row.device.line, error);
+            }
+            self.last = Some(row).filter(|row| !row.device.has_left);
+        }
+    }
+
+    fn take(
+        &mut self,
+        call: &Call,
+        zones: &Zones,
+        RosterRow { device: row, leads }: &RosterRow,
+        known: Option<DeviceIndex>,
+    ) -> Result<(), Error> {
+        if row.has_left {
+            return Ok(());
+        }
+        let state = call.state();
+        check::name("mission", &row.mission)?;
+        let (mission, zone) =
+            (self.missions.open(state, &row.mission)?, Arc::<str>::from(zones.spell(&row.zone)?));
+        let name = Arc::<str>::from(&*row.name);
+        let blank = || Listed { name: name.clone(), zone: zone.clone(), missions: Vec::new() };
+        let listed = if let Some(known) = known {
+            if !row.is_vouched_for && state.directory.leavings().is_leaver(known) {
+                self.returning.insert(known);
+            }
+            self.unproven.extend(
+                (!people::is_proven(row))
+                    .then_some(known)
+                    .filter(|it| state.directory.leavings().is_leaver(*it)),
+            );
+            self.slips.take(state, row.line, known, &mission);
+            self.known.entry(state.directory.devices()[known].line).or_insert_with(blank)
+        } else {
+            let key = name_key(&name).into_owned();
+            if !self.joiners.contains_key(&key) {
+                self.newcomers.admit(
+                    state,
+                    NewDevice { name: name.clone(), mission: mission.clone(), zone: zone.clone() },
+                )?;
+            }
+            self.joiners.entry(key).or_insert_with(blank)
+        };
+        let conflict = |what| Err(check::bad_input(format!("device {name:?} is listed {what}")));
+        match listed.missions.iter().find(|(other, _)| *other == mission) {
+            _ if listed.zone != zone => return conflict("with two zones"),
+            Some((_, wanted)) if *wanted != Wanted::In(*leads) => {
+                return conflict("both as a lead and as none");
+            }
+            Some(_) => {}
+            None => listed.missions.push((mission, Wanted::In(*leads))),
+        }
+        members::check_memberships(&name, listed.missions.len())
+    }
+
+    /// `ridge-12` that is cut to `ridge-1` would put a phone into the wrong mission.
+    fn check_last_cell(&self, state: &State) -> Result<(), Error> {
+        let (directory, Some(RosterRow { device: last, .. })) = (&state.directory, &self.last) else {
+            return Ok(());
+        };
+        let known = directory.devices().by_name(&last.name).zip(directory.missions().by_name(&last.mission));
+        let mut all = directory
+            .missions()
+            .in_use()
+            .map(|it| &*directory.missions()[it].name)
+            .chain(self.missions.names());
+        let cell = name_key(&last.mission);
+        let whole =
+            all.find(|other| name_key(other).strip_prefix(&*cell).is_some_and(|rest| !rest.is_empty()));
+        match whole.filter(|_| {
+            known.is_none_or(|(device, mission)| directory.part(device, mission) == Part::Outsider)
+        }) {
+            Some(whole) => Err(check::bad_input(format!(
+                "line {}: the file ends without a line break, and {:?} may be {whole:?} cut short; \
+                 if the file is whole, end it with a line break",
+                last.line, last.mission
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Compares the roster with the state, one device after the other.
+#[derive(Default)]
+struct Comparison {
+    rows: RosterRows,
+    next: DeviceIndex,
+    /// The devices that the key could have changed.
+    population: usize,
+    regroupings: Vec<Regrouping>,
+    corrections: Vec<NewDevice>,
+}
+
+impl Comparison {
+    fn compare(&mut self, state: &State, scope: &Scope, index: DeviceIndex) -> Result<(), Error> {
+        let (directory, device) = (&state.directory, &state.directory.devices()[index]);
+        let listed = self.rows.known.get(&device.line);
+        let is_joiner = || self.rows.joiners.contains_key(&*name_key(&device.name));
+        if !device.holds_name || (listed.is_none() && (!scope.shares(index) || is_joiner())) {
+            return Ok(());
+        }
+        let wanted = listed.map_or(&[][..], |listed| &listed.missions);
+        let own = directory.missions().memberships(index).iter().filter(|it| scope.has(it.mission));
+        let own = own.map(|it| &directory.missions()[it.mission].name);
+        let dropped = own.filter(|name| wanted.iter().all(|(other, _)| other != *name));
+        let dropped = dropped.map(|name| (name.clone(), Wanted::Out));
+        // A file that says nothing of leads gives a leaver back the part that a file took from her.
+        let as_before = |(mission, wanted): &(Arc<str>, Wanted)| {
+            let has_led =
+                || directory.leavings().led_until_unlisted(index, directory.missions().tag_of_name(mission));
+            (
+                mission.clone(),
+                if *wanted == Wanted::In(None) && !self.rows.unproven.contains(&index) && has_led() {
+                    Wanted::In(Some(true))
+                } else {
+                    *wanted
+                },
+            )
+        };
+        let mut regrouping = Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)))?;
+        regrouping.is_leaver = listed.is_none()
+            && regrouping.parts.len() == directory.missions().memberships(index).len()
+            && (!regrouping.parts.is_empty()
+                || directory.leavings().is_between_missions(index)
+                || directory.edges().grants_of_name(index).any(|it| directory.edges().is_open(it)));
+        if regrouping.is_leaver
+            && let Some(own) = scope.own_edges_if_others_remain(index)
+        {
+            (regrouping.is_leaver, regrouping.ended_grants) = (false, own);
+        }
+        self.population += usize::from(listed.is_some() || !regrouping.parts.is_empty());
+        if let Some(Listed { zone, missions, .. }) =
+            listed.filter(|it| !it.zone.is_empty() && it.zone != device.zone)
+        {
+            self.corrections.push(NewDevice {
+                name: device.name.clone(),
+                mission: missions[0].0.clone(),
+                zone: zone.clone(),
+            });
+        }
+        self.regroupings.extend((regrouping.is_leaver || !regrouping.parts.is_empty()).then_some(regrouping));
+        Ok(())
+    }
+}
+
+pub(crate) fn sync(call: &mut Call, mut rows: RosterRows, mut sync: SyncRoster) -> Outcome {
+    rows.extend(call, std::mem::take(&mut sync.rows));
+    check::reason(&sync.reason)?;
+    check::row_count(rows.count)?;
+    std::mem::take(&mut rows.faults).into_result()?;
+    if rows.count == 0 {
+        return Err(check::bad_input("no device is listed, so everyone would leave"));
+    } else if sync.ends_abruptly {
+        rows.check_last_cell(call.state())?;
+    }
+    let mut comparison = Comparison { rows, ..Default::default() };
+    repeat(move |call| {
+        let (state, scope) = (call.state(), Scope::of(call));
+        let end = (state.directory.devices().len() as DeviceIndex).min(comparison.next + DEVICES_A_STEP);
+        let devices = std::mem::replace(&mut comparison.next, end)..end;
+        if devices.is_empty() {
+            return review(call, std::mem::take(&mut comparison), std::mem::take(&mut sync));
+        }
+        devices.into_iter().try_for_each(|device| comparison.compare(state, &scope, device))?;
+        call.go_on();
+        Ok(Step::Wait)
+    })
+}
+
+fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outcome {
+    let regroupings = std::mem::take(&mut comparison.regroupings);
+    let joining = comparison.rows.joiners.values().flat_map(|joiner| &joiner.missions);
+    let joining = joining.map(|(mission, wanted)| (mission, Part::Outsider, wanted.part(Part::Outsider)));
+    rules::check_sizes(call.state(), members::sizes(&regroupings).chain(joining))?;
+    members::summarize(call, regroupings, true, move |call, regroupings, mut summary, _| {
+        let Comparison { rows, population, corrections, .. } = &comparison;
+        let effects = Effects {
+            population: *population,
+            leavers: summary.leavers,
+            regroupings: &regroupings,
+            edges: &summary.edges,
+            returning: rows.returning.len(),
+            slip: rows.slips.objection(),
+        };
+        let allowance = Allowance { leavers: sync.leavers_max, ended: sync.ended_max };
+        summary.objection = unusual::objection(call, &effects, allowance);
+        if let Some(objection) = summary.objection.as_ref().filter(|_| !sync.dry_run) {
+            return Err(unusual::refusal(objection));
+        }
+        let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
+        summary.fingerprint = Hash::of(&[&summary.fingerprint.0, joiners.join("\n").as_bytes()]);
+        let changed = regroupings.iter().map(|it| &*call.state().directory.devices()[it.device].name);
+        let changed: BTreeSet<_> = changed.chain(corrections.iter().map(|it| &*it.name)).collect();
+        let unlisted = regroupings
+            .iter()
+            .filter(|it| !rows.known.contains_key(&call.state().directory.devices()[it.device].line));
+        let mut added = DevicesAdded {
+            added: joiners.len(),
+            corrected: corrections.len(),
+            unchanged: rows.known.len() + unlisted.count() - changed.len(),
+            members: summary,
+            ..rows.people.summary()
+        };
+        rows.newcomers
+            .devices
+            .iter()
+            .for_each(|new| check::push_listed(&mut added.names, || new.name.to_string()));
+        if sync.dry_run {
+            return done(Response::DevicesAdded(added));
+        }
+        check_as_shown(sync.shown, added.members.fingerprint)?;
+        carry_out(call, comparison, regroupings, sync, added)
+    })
+}
+
+/// Leavers and movers go first, so that no joiner gets an edge to one who is about to leave.
+fn carry_out(
+    call: &mut Call,
+    comparison: Comparison,
+    regroupings: Vec<Regrouping>,
+    sync: SyncRoster,
+    mut added: DevicesAdded,
+) -> Outcome {
+    let Comparison { rows: RosterRows { known, joiners, newcomers, people, .. }, corrections, .. } =
+        comparison;
+    let invite_expiry = invite_expiry(call, sync.invite_valid_ms)?;
+    let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
+    let (mut changed, deed): (Vec<_>, _) =
+        (regroupings.iter().map(|it| it.device).collect(), ("device sync", sync.reason));
+    Parts::of_roster(regroupings, deed.0, &deed.1).log(call, None, move |call, revocation| {
+        let imports = [("joiner", &newcomers.devices), ("new zone", &corrections)].into_iter();
+        let audit = imports.filter(|(_, rows)| !rows.is_empty()).map(|(noun, rows)| {
+            let subject = format!("{}: {}", check::count(rows.len(), noun), names::of_import(rows));
+            call.audit_with_reason(deed.0, subject, &deed.1)
+        });
+        let audit = audit.collect();
+        let finish = move |call: &mut Call| {
+            // A new device starts as a plain member of its first mission.
+            let (state, mut rest) = (call.state(), Vec::new());
+            let is_plain =
+                |it: &&Listed| it.missions.len() == 1 && it.missions[0].1 != Wanted::In(Some(true));
+            for joiner in joiners.values().filter(|it| !is_plain(it)) {
+                let (device, leavings) = (check::device(state, &joiner.name)?, state.directory.leavings());
+                // It is new, so another command has taken it out since it was added.
+                let has_left = |mission: &str| {
+                    leavings.is_leaver(device)
+                        || leavings.has_left(device, state.directory.missions().tag_of_name(mission))
+                };
+                let wanted = joiner.missions.iter().filter(|(mission, _)| !has_left(mission));
+                rest.push(Regrouping::of(state, device, wanted.cloned())?);
+            }
+            rest.retain(|it| !it.parts.is_empty());
+            changed.extend(rest.iter().map(|it| it.device));
+            let listed = known.into_values().chain(joiners.into_values()).map(|listed| listed.name).collect();
+            members::log(call, rest, (deed.0, &deed.1), move |call, later| {
+                drop(only_roster);
+                added.members.revocation = revocation.or(later);
+                // All of them: an earlier attempt may have changed devices that are no longer listed.
+                let (partitions, rows) = (0..call.state().directory.partitions(), added.members.edges.ended);
+                rules::await_grants(call, changed, move |call| {
+                    call.spread(partitions, rows, |call| hand_out_invites(call, listed, added))
+                })
+            })
+        };
+        people.log(call, ("device sync", invite_expiry), move |_| {
+            newcomers.issue(corrections, invite_expiry, audit, |_| Call::enter_lane(Lane::Missions, finish))
+        })
+    })
+}

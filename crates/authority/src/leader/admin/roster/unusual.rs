@@ -1,0 +1,159 @@
+//! Tells an ordinary day's sync from that of a damaged file, by what the sync would do.
+//!
+//! Files go wrong in too many ways to list: rows are cut off, a column comes out empty, a name is spelled anew.
+//! So this counts devices, edges and bundles, each against the size of the network.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use postern_admin::{EdgesChanged, Error};
+
+use crate::leader::admin::missions::members::Regrouping;
+use crate::leader::admin::session::call::Call;
+use crate::leader::admin::session::check;
+use crate::leader::admin::session::scope::Scope;
+use crate::leader::diagnosis::survey::copies;
+use crate::state::Part;
+
+/// An ordinary day has no more leavers than one in so many devices, or than the second number.
+const LEAVERS_ONE_IN: usize = 50;
+const LEAVERS_ALWAYS_ALLOWED: usize = 2;
+/// Nor does it close more than one in so many edges, or move as many devices, or stop as many waiting bundles.
+const CLOSED_ONE_IN: usize = 10;
+/// In a small network it may close the edges of so many average devices, unless those are nearly all edges.
+const DEVICES_WORTH_ALLOWED: usize = 3;
+const EDGES_ALWAYS_ALLOWED: usize = 4;
+const BUNDLES_ALWAYS_ALLOWED: usize = 500;
+/// In a small network so many may move, unless they are over one in the second number.
+const MOVERS_ALLOWED: usize = 10;
+const FEW_MOVERS_ONE_IN: usize = 3;
+/// So many missions may be disbanded or move as a whole on one day, however large they are.
+const MISSIONS_ALWAYS_ALLOWED: usize = 2;
+
+/// What an operator has said to expect.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Allowance {
+    pub leavers: Option<usize>,
+    /// An operator who gives this has looked at the preview, so only the leavers are checked besides.
+    pub ended: Option<usize>,
+}
+
+/// What a sync would do.
+pub(crate) struct Effects<'a> {
+    /// The devices that it could have changed.
+    pub population: usize,
+    pub leavers: usize,
+    /// The leavers who would come back without the operator's word.
+    pub returning: usize,
+    pub regroupings: &'a [Regrouping],
+    pub edges: &'a EdgesChanged,
+    /// What the order of its rows gives away.
+    pub slip: Option<String>,
+}
+
+/// Why the sync is to be refused, and how to insist on it.
+pub(crate) fn objection(call: &Call, effects: &Effects, allowance: Allowance) -> Option<String> {
+    let Effects { population, leavers, returning, edges, .. } = *effects;
+    let (mut reasons, mut options) = (Vec::new(), Vec::new());
+    let usual = (population / LEAVERS_ONE_IN).max(LEAVERS_ALWAYS_ALLOWED);
+    if returning > usual {
+        reasons.push(format!(
+            "{returning} leavers would come back, and more than {usual} suggests an old file, or one that has lost its statuses"
+        ));
+        options.push("--same-people".into());
+    }
+    let allowed = allowance.leavers.unwrap_or(usual);
+    if leavers > allowed {
+        let devices = check::count(leavers, "device");
+        reasons.push(format!(
+            "{devices} of {population} would leave, and more than {allowed} suggests a file that is cut short"
+        ));
+        options.push(format!("--max-leavers {leavers}"));
+    }
+    let losses = match allowance.ended {
+        Some(most) if edges.ended <= most => None,
+        Some(most) => {
+            Some(format!("{} would end, and --max-ended allows {most}", check::count(edges.ended, "edge")))
+        }
+        None => renamed_mission(call, effects.regroupings)
+            .or_else(|| many_edges(call, effects, allowance.leavers))
+            .or_else(|| many_movers(effects))
+            .or_else(|| effects.slip.clone())
+            .or_else(|| many_bundles(call, effects)),
+    };
+    options.extend(losses.is_some().then(|| format!("--max-ended {}", edges.ended)));
+    reasons.extend(losses);
+    (!reasons.is_empty())
+        .then(|| format!("{}. If that is right, pass {}", reasons.join("; "), options.join(" ")))
+}
+
+pub(crate) fn refusal(objection: &str) -> Error {
+    check::refused(format!("nothing was changed, since {objection}; --dry-run shows what would be"))
+}
+
+/// One mission among a thousand is too small for any share of the network to show that its name has changed.
+fn renamed_mission(call: &Call, regroupings: &[Regrouping]) -> Option<String> {
+    let (state, mut moves) = (call.state(), BTreeMap::<_, usize>::new());
+    for Regrouping { parts, .. } in regroupings {
+        let joined = parts.iter().filter(|(name, ..)| check::mission(state, name).is_err());
+        for (new, ..) in joined.take(1) {
+            let left = parts.iter().filter(|(_, _, after)| *after == Part::Outsider);
+            left.for_each(|(old, ..)| *moves.entry((old, new)).or_default() += 1);
+        }
+    }
+    moves.into_iter().find_map(|((old, new), movers)| {
+        let members = state.directory.missions().members(check::mission(state, old).ok()?).all.len();
+        (movers > LEAVERS_ALWAYS_ALLOWED && 2 * movers > members).then(|| {
+            format!("{movers} of the {members} members of {old:?} would move to {new:?}, which is no mission yet and may be a typing error")
+        })
+    })
+}
+
+fn many_edges(call: &Call, effects: &Effects, leavers_allowed: Option<usize>) -> Option<String> {
+    let (directory, scope, ended) = (&call.state().directory, Scope::of(call), effects.edges.ended);
+    if ended <= EDGES_ALWAYS_ALLOWED {
+        return None;
+    }
+    let open = directory.grants().indexed().filter(|(index, grant)| {
+        directory.edges().is_open(*index) && scope.shares(grant.sender) && scope.shares(grant.recipient)
+    });
+    // It stops counting once the sync is sure to be ordinary.
+    let open = open.take(ended * CLOSED_ONE_IN).count();
+    let edges_of = |devices: usize| (2 * open).saturating_mul(devices) / effects.population.max(1);
+    let allowed = (open / CLOSED_ONE_IN)
+        .max(edges_of(DEVICES_WORTH_ALLOWED).min(open - open.div_ceil(CLOSED_ONE_IN)))
+        .max(edges_of(leavers_allowed.unwrap_or(0).min(effects.leavers)));
+    (ended > allowed).then(|| {
+        format!("{ended} of the {open} open edges would end, and more than {allowed} suggests a damaged file")
+    })
+}
+
+/// A column that has slipped by a row ends no edge where one server leads all missions, but misdirects every order.
+fn many_movers(Effects { population, leavers, regroupings, .. }: &Effects) -> Option<String> {
+    let parts =
+        || regroupings.iter().map(|it| it.parts.iter().filter(|(_, _, after)| *after == Part::Outsider));
+    let movers = parts().filter_map(|mut left| left.next()).count().saturating_sub(*leavers);
+    let left = BTreeSet::from_iter(parts().flatten().map(|(mission, ..)| mission));
+    let moving = regroupings.iter().filter(|it| it.parts.iter().any(|(.., after)| *after == Part::Outsider));
+    let mut joined = moving.flat_map(|it| &it.parts).filter(|(_, before, _)| *before == Part::Outsider);
+    let is_reshuffle =
+        left.len() > MISSIONS_ALWAYS_ALLOWED || joined.any(|(mission, ..)| left.contains(mission));
+    let few = (population / FEW_MOVERS_ONE_IN).clamp(LEAVERS_ALWAYS_ALLOWED, MOVERS_ALLOWED);
+    let allowed = (population / CLOSED_ONE_IN).max(few);
+    (movers > allowed && is_reshuffle).then(|| {
+        format!("{movers} of {population} devices would change missions, and more than {allowed} suggests a damaged file")
+    })
+}
+
+fn many_bundles(call: &Call, effects: &Effects) -> Option<String> {
+    let held =
+        [effects.edges.waiting, effects.edges.waiting_on_open].into_iter().flatten().sum::<u64>() as usize;
+    if held <= BUNDLES_ALWAYS_ALLOWED.max(effects.population) {
+        return None;
+    }
+    let partitions = copies(call.state(), &call.reign.relays().tracker, call.turn.now);
+    let most = partitions.iter().filter_map(|copies| copies.iter().map(|(_, _, copy)| copy.bundles).max());
+    let waiting = most.fold(0, u64::saturating_add) as usize;
+    (held > waiting / CLOSED_ONE_IN).then(|| {
+        format!("{held} bundles might be held or dropped, which is more than a tenth of all that wait")
+    })
+}

@@ -1,0 +1,249 @@
+//! What operators can do while a restored log is closed, and what they are told.
+
+use postern_admin::{
+    ADVICE_IN_DOUBT, Action, DeviceQuery, Error, ErrorKind, NodeRequest, Request, Response, Restrict,
+    Resumption, Role, Selection, Target,
+};
+
+use super::call::{Call, Outcome, done};
+use super::check;
+use crate::genesis::Past;
+use crate::leader::diagnosis::restoring::{explain, has_majority, unheard};
+use crate::leader::opening::UNFOUNDED;
+use crate::leader::reign::Reign;
+use crate::leader::turn::Turn;
+use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
+
+const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
+    deliveries at once, so first cut off any phone that must not collect";
+pub(crate) const KEPT: &str =
+    "the request is kept, and is tried before the first delivery; repeat it afterwards to see the outcome";
+const NOT_KEPT: &str = "NOTHING of this is logged, and deliveries may start once they are";
+const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
+
+/// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
+/// every relay in reach is over in moments, so most requests wait for that too.
+pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bool {
+    let (state, wait) = (turn.state, reign.opening().wait(turn.state));
+    let expected_until = wait.expects_relays_until();
+    if reign.opening().is_open() {
+        return false;
+    } else if turn.now < expected_until {
+        turn.wake_at(expected_until);
+    }
+    let is_stuck = state.restore.is_closed && turn.now >= expected_until && !wait.needs_nobody();
+    let has_taken_back = reign.opening().is_informed()
+        && state.restore.is_closed
+        && !reign.opening().is_taking_back(turn, &reign.log);
+    let lacks_time = reign.lacks_time();
+    match request {
+        _ if needs_no_hearing(request) => false,
+        // It is told why it cannot be served.
+        _ if is_unfounded(turn) && turn.now >= expected_until => false,
+        // A list must be read before it can be kept. An old log shows a key only what that could see at the time.
+        Request::FindNames { .. } | Request::ListDevices(DeviceQuery { may_be_old: true, .. })
+            if is_held_up(turn, reign) =>
+        {
+            false
+        }
+        Request::WriteOff(write_off) if write_off.preview || write_off.root_order.is_some() => false,
+        Request::ConfirmClocks { .. } => !reign.opening().is_informed() && !reign.timekeeping().is_unknown(),
+        // These need no cards or grants, and a seized relay must not hold them up with a long answer.
+        Request::RevokeRelay { .. } | Request::RevocationStatus { .. } | Request::WriteOff(_) => {
+            !reign.opening().is_informed()
+        }
+        // Confirming the time starts deliveries, so the operator must first hear what is logged and what is not.
+        _ if reign.lacks_only_time(turn) => false,
+        // Such a revocation is then in the log before the first lease.
+        Request::Restrict(restrict) if is_by_name(state, reign, restrict) => !has_taken_back,
+        Request::ResumeAuthority { .. } => !is_stuck || !reign.opening().is_settled(&reign.log),
+        Request::RotateSigner { .. } if wait.unheard().is_empty() => !has_taken_back,
+        _ => !has_taken_back || !(is_stuck || lacks_time),
+    }
+}
+
+/// Whether relays are still waited for, although every one in reach has had its time.
+pub(crate) fn is_held_up(turn: &Turn, reign: &Reign) -> bool {
+    let opening = reign.opening();
+    (!opening.is_informed() || (turn.state.restore.is_closed && !reign.lacks_only_time(turn)))
+        && !is_unfounded(turn)
+        && turn.now >= opening.wait(turn.state).expects_relays_until()
+}
+
+pub(crate) fn needs_no_hearing(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) | Request::Found
+    )
+}
+
+/// Whether it only gives permission, and so loses nothing by waiting. Whatever may take any away must be in the log
+/// before deliveries start.
+fn only_gives(request: &Request) -> bool {
+    match request {
+        Request::Restrict(restrict) => restrict.action == Action::Resume,
+        Request::AddDevices(_)
+        | Request::Reinvite { .. }
+        | Request::ReplaceRevoked { .. }
+        | Request::RenewGrants(_)
+        | Request::ReleaseQuarantine(_)
+        | Request::AddRelays(_) => true,
+        _ => false,
+    }
+}
+
+fn is_report(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::RevocationReport { .. } | Request::Exposure { .. } | Request::ReportedBundles { .. }
+    )
+}
+
+/// The log may be a new network's or a lost one, and nothing has shown which.
+fn is_unfounded(turn: &Turn) -> bool {
+    turn.has_lost_placement() && !turn.state.restore.is_closed && turn.past == Past::Unknown
+}
+
+/// A closed log does only what no unheard relay could change the meaning of.
+pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error> {
+    if is_unfounded(call.turn) && !needs_no_hearing(request) {
+        return Err(Error::new(ErrorKind::Unavailable, UNFOUNDED));
+    }
+    if call.reign.lacks_only_time(call.turn) {
+        let must_wait = only_gives(request) || is_report(request);
+        return if must_wait { Err(Error::new(ErrorKind::Unavailable, NO_TIME)) } else { Ok(()) };
+    }
+    let is_allowed = match request {
+        Request::Restrict(restrict) => is_by_name(call.state(), call.reign, restrict),
+        // The log may lack clearances.
+        _ if is_report(request) => false,
+        Request::WriteOff(_)
+        | Request::RevokeRelay { .. }
+        | Request::RevokeOperator { .. }
+        | Request::RotateSigner { .. }
+        | Request::ResumeAuthority { .. }
+        | Request::Found
+        | Request::ConfirmClocks { .. }
+        | Request::Node(_) => true,
+        _ => request.role() == Role::Viewer,
+    };
+    if is_allowed || !call.state().restore.is_closed {
+        return Ok(());
+    }
+    let message = format!("{}; until then it only revokes and suspends by name", explain(call.view()).0);
+    Err(Error::new(ErrorKind::Unavailable, message))
+}
+
+/// A name that is revoked may have a successor, and one that is cut short a longer one, which only an unheard relay knows of.
+fn is_by_name(state: &State, reign: &Reign, restrict: &Restrict) -> bool {
+    let (directory, devices) = (&state.directory, state.directory.devices());
+    let is_plain = |target: &Target| match target {
+        Target::Device { name, .. } => {
+            devices.by_name(name).is_none_or(|it| !devices[it].restriction.is_revoked())
+        }
+        Target::Edge { from, to, .. } => {
+            devices.by_name(from).zip(devices.by_name(to)).is_none_or(|(from, to)| {
+                directory
+                    .edges()
+                    .grants_between(from, to)
+                    .any(|it| !directory.edges().is_dead(&directory.grants()[it]))
+            })
+        }
+        Target::Mission { .. } => false,
+    };
+    let is_whole = || {
+        reign.opening().wait(state).has_heard_of_every_name()
+            && crate::leader::admin::roster::open_end::check_whole(state, restrict).is_ok()
+    };
+    let Selection { targets, issued_by, open_end, .. } = &restrict.selection;
+    state.revocations.number_of(restrict.request).is_some()
+        || (restrict.action != Action::Resume
+            && issued_by.is_none()
+            && (open_end.is_none() || is_whole())
+            && targets.iter().all(is_plain))
+}
+
+/// What the log does not have, an unheard relay may.
+pub(crate) fn qualify(call: &Call, error: Error) -> Error {
+    if error.kind != ErrorKind::NotFound || !call.state().restore.is_closed {
+        return error;
+    }
+    Error::new(ErrorKind::Unavailable, format!("{}, but {}", error.message, explain(call.view()).0))
+}
+
+/// Until the hearing is over, the log may only have forgotten the caller's key or its renewal.
+pub(crate) fn may_have_forgotten(state: &State, reign: &Reign, caller: Option<OperatorIndex>) -> bool {
+    !reign.opening().is_informed()
+        && caller.is_none_or(|caller| state.operators.all[caller].revoked.is_none())
+}
+
+/// For such a caller.
+pub(crate) fn qualify_refusal(error: &Error, is_kept: bool) -> Error {
+    let fate = if is_kept {
+        KEPT.to_owned()
+    } else {
+        format!("{NOT_KEPT}, so {ADVICE_IN_DOUBT}, or else with an older key")
+    };
+    let message = format!(
+        "{}, unless the relays know better, who are yet to be heard; {fate}; {ROOT_HINT}",
+        error.message
+    );
+    Error::new(ErrorKind::Unavailable, message)
+}
+
+pub(crate) fn found(call: &mut Call) -> Outcome {
+    let state = call.state();
+    if call.operator != ROOT_OPERATOR {
+        return Err(Error::new(ErrorKind::Forbidden, "only the root key can say that a network is new"));
+    }
+    if state.roster.placed.is_none() {
+        if call.turn.past == Past::InUse || call.reign.opening().has_met_placement() {
+            return Err(check::refused("this network has had relays, so it is not new; start them"));
+        }
+        tracing::info!("the root key says that the network is new");
+        call.turn.past = Past::New;
+        call.go_on();
+    }
+    done(Response::Done)
+}
+
+pub(crate) fn resume(call: &mut Call, agreed: Option<Resumption>) -> Outcome {
+    if call.operator != ROOT_OPERATOR {
+        return Err(Error::new(ErrorKind::Forbidden, "only the root key can go on without relays"));
+    }
+    let (state, wait) = (call.state(), call.reign.opening().wait(call.state()));
+    if !state.restore.is_closed {
+        return done(Response::Resumption(Resumption::default()));
+    }
+    let mut stands = Resumption {
+        is_closed: true,
+        unheard: unheard(call.view()),
+        unvouched: wait.unvouched().into_iter().map(|card| card.address).collect(),
+        partitions_at_risk: wait.partitions_at_risk(),
+        is_resumed: wait.is_resumed(),
+    };
+    let has_placement = !call.turn.has_lost_placement();
+    let may_go_on = !stands.unvouched.is_empty() || (has_placement && has_majority(call.view()));
+    if state.restore.is_misled || !may_go_on {
+        return Err(check::refused(explain(call.view()).0));
+    } else if !agreed.is_some_and(|agreed| covers(&agreed, &stands)) {
+        return done(Response::Resumption(stands));
+    }
+    let placement = call.reign.take_unvouched_placement(call.turn);
+    stands.is_resumed |= placement.is_none();
+    let mut changes = placement.unwrap_or(vec![Change::Resume]);
+    changes.push(call.audit("authority resume", format!("without {}", stands.unheard.join(", "))));
+    call.log(changes, |call| {
+        // A closed log feeds nobody, so the audit entry cannot be waited for.
+        call.so_far.is_unconfirmed = false;
+        done(Response::Resumption(stands))
+    })
+}
+
+/// Whether the operator has agreed to all that is at stake now. A request may be repeated or come late: a yes to
+/// "are these relays yours?" must not then count as a yes to going on without some of them.
+fn covers(agreed: &Resumption, stands: &Resumption) -> bool {
+    let is_no_worse = stands.unheard.iter().all(|relay| agreed.unheard.contains(relay))
+        && stands.partitions_at_risk <= agreed.partitions_at_risk;
+    agreed.unvouched == stands.unvouched && (is_no_worse || !stands.unvouched.is_empty())
+}

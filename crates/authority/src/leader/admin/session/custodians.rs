@@ -1,0 +1,117 @@
+//! Asks custodians what waits on edges.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use postern_admin::Waiting;
+use postern_wire::{BootTime, GrantId, IdMap, Partition, RelayId, pb};
+
+use super::call::{Call, Outcome, Step, repeat};
+use crate::state::{GrantIndex, State, relay_id};
+
+/// A round trip to the farthest region, and some more.
+const ANSWER_WAIT: Duration = Duration::from_millis(250);
+const ANSWER_WAIT_AN_EDGE: Duration = Duration::from_micros(10);
+
+/// Only the relays that answered.
+pub(crate) type Answers = BTreeMap<RelayId, Vec<pb::EdgeReport>>;
+
+pub(crate) fn partition_of(state: &State, grant: GrantIndex) -> Partition {
+    state.directory.devices()[state.directory.grants()[grant].recipient].partition
+}
+
+pub(crate) fn ask_custodians(
+    call: &mut Call,
+    grants: &[GrantIndex],
+    then: impl FnOnce(&mut Call, &Answers) -> Outcome + Send + 'static,
+) -> Outcome {
+    await_answers(Question::put(call, grants, false), then)
+}
+
+pub(crate) fn await_answers(
+    mut question: Question,
+    then: impl FnOnce(&mut Call, &Answers) -> Outcome + Send + 'static,
+) -> Outcome {
+    let mut then = Some(then);
+    repeat(move |call| {
+        then.take_if(|_| question.is_settled(call))
+            .map_or(Ok(Step::Wait), |then| then(call, &question.answers))
+    })
+}
+
+pub(crate) struct Question {
+    open: Vec<(RelayId, u64)>,
+    deadline: BootTime,
+    pub answers: Answers,
+}
+
+impl Question {
+    pub(crate) fn put(call: &mut Call, grants: &[GrantIndex], counts_untagged: bool) -> Self {
+        let (state, mut questions) = (call.state(), BTreeMap::<_, Vec<_>>::new());
+        let mut shelves = vec![Vec::new(); state.directory.partitions() as usize];
+        for &grant in grants {
+            shelves[partition_of(state, grant) as usize].push(state.directory.grants()[grant].id);
+        }
+        for (partition, ids) in (0..).zip(&shelves).filter(|(_, ids)| !ids.is_empty()) {
+            for relay in state.roster.custodians(partition) {
+                questions.entry(relay_id(relay)).or_default().extend_from_slice(ids);
+            }
+        }
+        let asked = questions.iter().filter_map(|(relay, ids)| {
+            Some((*relay, call.reign.inspect(call.turn, *relay, ids, counts_untagged)?))
+        });
+        let open = asked.collect();
+        let deadline = call.turn.now + ANSWER_WAIT + ANSWER_WAIT_AN_EDGE * grants.len() as u32;
+        Self { open, deadline, answers: Answers::new() }
+    }
+
+    /// Whether all have answered, or have had their time.
+    pub(crate) fn is_settled(&mut self, call: &mut Call) -> bool {
+        self.open.retain(|(relay, request)| {
+            let Some(edges) = call.reign.take_inspection(*request) else { return true };
+            self.answers.insert(*relay, edges);
+            false
+        });
+        self.open.is_empty() || call.has_reached(self.deadline)
+    }
+}
+
+/// For each grant: its bundles at the custodian that has most, unless too few have answered.
+pub(crate) fn waiting_on(state: &State, grants: &[GrantIndex], answers: &Answers) -> Vec<Option<u64>> {
+    most_on(state, grants, answers, |edge| edge.bundles)
+}
+
+pub(crate) fn most_on(
+    state: &State,
+    grants: &[GrantIndex],
+    answers: &Answers,
+    bundles: impl Fn(&pb::EdgeReport) -> u64,
+) -> Vec<Option<u64>> {
+    let mut most = IdMap::<_, u64>::default();
+    for edge in answers.values().flatten().filter(|edge| bundles(edge) > 0) {
+        let Ok(grant) = GrantId::parse(&edge.grant) else { continue };
+        most.entry(grant).and_modify(|most| *most = bundles(edge).max(*most)).or_insert(bundles(edge));
+    }
+    // An accepted bundle is in two zones, so one custodian alone cannot say that there is none.
+    let has_two_answers = |partition| {
+        state.roster.custodians(partition).filter(|relay| answers.contains_key(&relay_id(relay))).count() > 1
+    };
+    let answered: Vec<_> = (0..state.directory.partitions()).map(has_two_answers).collect();
+    let count = |&index| {
+        let none = answered[partition_of(state, index) as usize].then_some(0);
+        most.get(&state.directory.grants()[index].id).copied().or(none)
+    };
+    grants.iter().map(count).collect()
+}
+
+pub(crate) fn count_waiting(
+    call: &mut Call,
+    grants: Vec<GrantIndex>,
+    then: impl FnOnce(&mut Call, Waiting) -> Outcome + Send + 'static,
+) -> Outcome {
+    ask_custodians(call, &grants.clone(), move |call, answers| {
+        let counts = waiting_on(call.state(), &grants, answers);
+        let bundles = counts.iter().flatten().copied().fold(0, u64::saturating_add);
+        then(call, Waiting { bundles, uncounted_edges: counts.iter().filter(|it| it.is_none()).count() })
+    })
+}
