@@ -23,41 +23,8 @@
 //! # Ok(()) }
 //! ```
 
-// The rules are in `clippy.toml`.
-#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
-
-mod added_later;
-mod budget;
-mod change_log;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod client;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
-mod clock;
-mod device;
-mod directory;
-mod error;
-mod identity;
-mod inbox;
-mod links;
-mod migrate;
-mod outbox;
-mod parts;
-mod per_edge;
-mod records;
-mod store;
-mod timing;
-mod transaction;
-mod types;
-mod uplink;
-mod words;
 
 pub use client::{Client, Options, SyncLimits, Synced};
-pub use device::Device;
-pub use error::{Error, Result};
-pub use postern_wire::pb::Reason;
-pub use postern_wire::{BundleId, DeviceId, Time};
-pub use store::{MemoryStore, SqliteStore, Store};
-pub use types::{
-    Bundle, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Event, Mode, Outgoing,
-    Pending, Sent, Settings, Skip, Skipped, State, Status, ToMission, Wait,
-};
+pub use postern_device_core::*;
+pub use postern_device_store::SqliteStore;

@@ -407,7 +407,7 @@ impl Client {
     /// As [`wipe`](Self::wipe), for a folder that is not open here or cannot be opened. It needs no store key.
     pub fn wipe_folder(home: &Path) -> Result<()> {
         let home = std::path::absolute(home)?;
-        let had_store = crate::store::wipe(&home.join(STORE_FILE));
+        let had_store = postern_device_store::wipe(&home.join(STORE_FILE));
         // It is empty, and only there if the device has collected.
         std::fs::remove_file(home.join(COLLECTOR_LOCK_FILE)).ok();
         if had_store? { Ok(()) } else { Err(Error::NotJoined) }

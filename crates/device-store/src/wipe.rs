@@ -25,7 +25,7 @@ const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Overwrites and removes the store's files, and returns whether there were any. One that fails does not keep
 /// the others from going.
-pub(crate) fn wipe(store: &Path) -> io::Result<bool> {
+pub fn wipe(store: &Path) -> io::Result<bool> {
     let lock = keep_writers_out(store);
     // A link is followed only to what has proved to be a database.
     let real = lock.as_ref().and_then(|_| store.canonicalize().ok()).unwrap_or_else(|| store.into());

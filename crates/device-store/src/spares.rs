@@ -7,8 +7,8 @@ use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::guard::{checked, has_parity};
 use super::survey::bytes;
-use crate::Result;
-use crate::records::is_payload;
+use crate::is_payload;
+use crate::{Result, failure};
 
 /// A spare's id is its row's.
 pub(super) const CREATE: &str = "CREATE TABLE spares (id INTEGER PRIMARY KEY, key, value, guard)";
@@ -27,8 +27,10 @@ pub(super) fn is_place(key: &[u8], value: &[u8], guard: &[u8]) -> bool {
 pub(super) fn put(connection: &Connection, key: &[u8], value: &[u8], guard: &[u8]) -> Result<()> {
     let (value, guard) = (!has_parity(guard)).then_some((value, guard)).unzip();
     connection
-        .prepare_cached("INSERT OR REPLACE INTO spares SELECT rowid, ?1, ?2, ?3 FROM records WHERE key = ?1")?
-        .execute((key, value, guard))?;
+        .prepare_cached("INSERT OR REPLACE INTO spares SELECT rowid, ?1, ?2, ?3 FROM records WHERE key = ?1")
+        .map_err(failure)?
+        .execute((key, value, guard))
+        .map_err(failure)?;
     Ok(())
 }
 
@@ -37,8 +39,10 @@ pub(super) fn delete(connection: &Connection, from: &[u8], to: &[u8]) -> Result<
     connection
         .prepare_cached(
             "DELETE FROM spares WHERE id IN (SELECT rowid FROM records WHERE key >= ? AND key < ?)",
-        )?
-        .execute([from, to])?;
+        )
+        .map_err(failure)?
+        .execute([from, to])
+        .map_err(failure)?;
     Ok(())
 }
 
@@ -52,10 +56,11 @@ pub(super) fn first(connection: &Connection, key: &[u8]) -> Result<Option<Vec<u8
 }
 
 fn whole(connection: &Connection, key: &[u8], clause: &str, values: impl Params) -> Result<Option<Vec<u8>>> {
-    let mut select = connection.prepare(&format!("SELECT value, guard FROM spares {clause}"))?;
+    let mut select =
+        connection.prepare(&format!("SELECT value, guard FROM spares {clause}")).map_err(failure)?;
     let value = select.query_row(values, |row| {
         let stored = bytes(row, 0).ok().zip(bytes(row, 1).ok());
         Ok(stored.and_then(|(value, guard)| checked(key, value.to_vec(), guard)))
     });
-    Ok(value.optional()?.flatten())
+    Ok(value.optional().map_err(failure)?.flatten())
 }

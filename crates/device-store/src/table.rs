@@ -21,6 +21,7 @@ use super::side_files::{FileNumber, SideFiles};
 use super::survey::{bytes, survey};
 use super::{KeyBytes, first_page, spares, wipe};
 use crate::{Error, Result};
+use postern_device_core::store::BUSY_TIME_MAX;
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
 const VERSION: i64 = 4;
@@ -37,7 +38,6 @@ const AMPLE_BYTES: u64 = 1 << 30;
 const UNHELD_GROWTH_BYTES_MAX: u64 = MARGIN_BYTES / 4;
 /// A store that has taken this much since the last scrub is about to use its free pages again.
 const INFLOW_BYTES: u64 = 1 << 20;
-pub(crate) const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
 /// Emptying the log keeps every writer out, a wipe too, for as long as it waits for a reader.
 const READER_WAIT_MAX: Duration = Duration::from_millis(250);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
@@ -90,22 +90,25 @@ impl Table {
             }
             connection => connection,
         }?;
-        let version = checked_version(&*connection.unchecked_transaction()?, cipher.as_ref())?;
-        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+        let version =
+            checked_version(&*connection.unchecked_transaction().map_err(failure)?, cipher.as_ref())?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map_err(failure)?;
         std::fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY))?;
 
         enter_wal_mode(&connection)?;
-        connection.execute_batch(
-            "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
+        connection
+            .execute_batch(
+                "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
              PRAGMA temp_store = MEMORY; PRAGMA cache_size = -32768",
-        )?;
+            )
+            .map_err(failure)?;
         // A process that died before its sync leaves a commit that SQLite recovers but does not sync. A receipt
         // must not rest on it, and a checkpoint syncs the log first.
-        match connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").map_err(Error::from) {
+        match connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").map_err(failure) {
             Ok(()) | Err(Error::DiskFull) => {}
             Err(error) => return Err(error),
         }
-        connection.query_row("PRAGMA user_version", [], |_| Ok(()))?;
+        connection.query_row("PRAGMA user_version", [], |_| Ok(())).map_err(failure)?;
         disk.note_log()?;
         let mut store = Self {
             connection,
@@ -131,7 +134,8 @@ impl Table {
     }
 
     fn look_over(&mut self) -> Result<()> {
-        let has_new_first_page = !self.connection.prepare(SIDE_FILES_INDEXED)?.exists([])?;
+        let has_new_first_page =
+            !self.connection.prepare(SIDE_FILES_INDEXED).map_err(failure)?.exists([]).map_err(failure)?;
         let surveyed = self.begin_reading().and_then(|()| survey(&self.connection));
         self.roll_back();
         self.may_mend = true;
@@ -162,7 +166,8 @@ impl Table {
         let mut attempt = || {
             self.check_room_to_mend()?;
             let (flags, vfs) = (OpenFlags::SQLITE_OPEN_READ_WRITE, postern_sys::erasing_vfs());
-            let reader = Connection::open_with_flags_and_vfs(self.disk.store(), flags, vfs)?;
+            let reader =
+                Connection::open_with_flags_and_vfs(self.disk.store(), flags, vfs).map_err(failure)?;
             salvage(&mut self.connection, &reader, &self.side_files.scratch_path()?, &schema())
         };
         let mended = attempt();
@@ -199,9 +204,11 @@ impl Table {
                      WHERE rowid > ? AND guard IS NULL ORDER BY rowid";
                 let row: Option<(i64, Vec<u8>, Vec<u8>, bool)> = self
                     .connection
-                    .prepare_cached(next)?
+                    .prepare_cached(next)
+                    .map_err(failure)?
                     .query_row([after], |row| row.try_into())
-                    .optional()?;
+                    .optional()
+                    .map_err(failure)?;
                 let Some((rowid, key, value, is_place)) = row else { return self.commit() };
                 let bytes = 4 * value.len() as u64 + 2 * PAGE_BYTES;
                 if self.room()? < GUARDING_BYTES + bytes {
@@ -223,13 +230,14 @@ impl Table {
         // Another process may have come first.
         match checked_version(&self.connection, self.cipher.as_ref())? {
             0 => {
-                self.connection.execute_batch(&schema())?;
+                self.connection.execute_batch(&schema()).map_err(failure)?;
                 self.put(KEY_CHECK, &[])?;
             }
             1 | 2 => self
                 .connection
-                .execute_batch(&format!("{ADD_SIDE_FILES}; {INDEX_SIDE_FILES}; {leave_format_3}"))?,
-            3 => self.connection.execute_batch(&leave_format_3)?,
+                .execute_batch(&format!("{ADD_SIDE_FILES}; {INDEX_SIDE_FILES}; {leave_format_3}"))
+                .map_err(failure)?,
+            3 => self.connection.execute_batch(&leave_format_3).map_err(failure)?,
             _ => {}
         }
         self.commit()?;
@@ -238,11 +246,23 @@ impl Table {
     }
 
     fn run(&self, statement: &str, values: impl rusqlite::Params) -> Result<()> {
-        self.watching(|| Ok(self.connection.prepare_cached(statement)?.execute(values).map(drop)?))
+        self.watching(|| {
+            self.connection
+                .prepare_cached(statement)
+                .map_err(failure)?
+                .execute(values)
+                .map(drop)
+                .map_err(failure)
+        })
     }
 
     fn number(&self, pragma: &str) -> Result<u64> {
-        Ok(self.connection.prepare_cached(pragma)?.query_row([], |row| row.get::<_, i64>(0))? as u64)
+        Ok(self
+            .connection
+            .prepare_cached(pragma)
+            .map_err(failure)?
+            .query_row([], |row| row.get::<_, i64>(0))
+            .map_err(failure)? as u64)
     }
 
     fn total_bytes(&self) -> Result<u64> {
@@ -273,11 +293,11 @@ impl Table {
 
     /// Returns false if a reader is in the way.
     fn empty_log(&mut self) -> Result<bool> {
-        self.connection.busy_timeout(READER_WAIT_MAX)?;
+        self.connection.busy_timeout(READER_WAIT_MAX).map_err(failure)?;
         let is_busy = self.number("PRAGMA wal_checkpoint(TRUNCATE)");
-        self.connection.busy_handler(Some(wait_while_busy))?;
+        self.connection.busy_handler(Some(wait_while_busy)).map_err(failure)?;
         // The file's pages have been cleaned of leftovers, and the cached ones would bring those back.
-        self.connection.execute_batch("PRAGMA shrink_memory")?;
+        self.connection.execute_batch("PRAGMA shrink_memory").map_err(failure)?;
         Ok(is_busy? == 0)
     }
 
@@ -286,7 +306,7 @@ impl Table {
         if self.number("PRAGMA auto_vacuum")? == 0 {
             let used = self.total_bytes()? - self.unused_bytes()?;
             if used <= REWRITE_BYTES_MAX && 2 * used < self.disk.free_bytes()? {
-                self.connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM")?;
+                self.connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM").map_err(failure)?;
             }
             return Ok(());
         }
@@ -294,7 +314,7 @@ impl Table {
             let pages = self.disk.free_bytes()? / PAGE_BYTES / 4;
             let pages = pages.clamp(*SHRINK_PAGES.start(), *SHRINK_PAGES.end());
             self.watching(|| {
-                Ok(self.connection.pragma(None, "incremental_vacuum", pages as i64, |_| Ok(()))?)
+                self.connection.pragma(None, "incremental_vacuum", pages as i64, |_| Ok(())).map_err(failure)
             })?;
             // If the file still has to grow for this, a later step will have made that unnecessary.
             self.empty_log().ok();
@@ -309,8 +329,11 @@ impl Table {
             return Ok(());
         }
         let unused = self.begin().and_then(|()| {
-            let mut select = self.connection.prepare_cached("SELECT 1 FROM records WHERE side_file = ?")?;
-            let is_unused = |number| Ok((!select.exists([number])?).then_some(number));
+            let mut select = self
+                .connection
+                .prepare_cached("SELECT 1 FROM records WHERE side_file = ?")
+                .map_err(failure)?;
+            let is_unused = |number| Ok((!select.exists([number]).map_err(failure)?).then_some(number));
             self.watching(|| numbers.into_iter().map(is_unused).collect::<Result<Vec<_>>>())
         });
         self.roll_back();
@@ -322,9 +345,12 @@ impl Table {
         self.begin()?;
         let keys: Vec<Vec<u8>> = self
             .connection
-            .prepare_cached("SELECT key FROM records WHERE side_file = ?")?
-            .query_map([number], |row| row.get(0))?
-            .collect::<rusqlite::Result<_>>()?;
+            .prepare_cached("SELECT key FROM records WHERE side_file = ?")
+            .map_err(failure)?
+            .query_map([number], |row| row.get(0))
+            .map_err(failure)?
+            .collect::<rusqlite::Result<_>>()
+            .map_err(failure)?;
         for key in keys {
             let value = self.get(&key)?.unwrap_or_default();
             if self.room()? < value.len() as u64 {
@@ -343,7 +369,7 @@ impl Table {
                 return decrypt(self.cipher.as_ref(), key, spares::get(&self.connection, key)?.ok_or(error)?);
             }
         };
-        let side_file = row.get_ref(2)?;
+        let side_file = row.get_ref(2).map_err(failure)?;
         let is_place =
             bytes(row, 1).map_or(side_file != ValueRef::Null, |guard| spares::is_place(key, &value, guard));
         let value = decrypt(self.cipher.as_ref(), key, value)?;
@@ -365,12 +391,12 @@ fn connect(path: &Path, disk: &Disk) -> Result<Connection> {
         Connection::open_with_flags_and_vfs(path, OpenFlags::default(), postern_sys::erasing_vfs());
     let mut connection = match connection {
         Err(error) if first_page::is_unreadable(path) => return Err(Error::damaged(error)),
-        connection => connection?,
+        connection => connection.map_err(failure)?,
     };
-    connection.busy_handler(Some(wait_while_busy))?;
+    connection.busy_handler(Some(wait_while_busy)).map_err(failure)?;
     // Closing would move a killed process's log into the file. It only removes a log that it has made itself.
-    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, disk.has_log()?)?;
-    connection.prepare(SIDE_FILES_INDEXED)?.exists([])?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, disk.has_log()?).map_err(failure)?;
+    connection.prepare(SIDE_FILES_INDEXED).map_err(failure)?.exists([]).map_err(failure)?;
     Ok(connection)
 }
 
@@ -411,8 +437,8 @@ fn is_malformed(error: &Error) -> bool {
 /// 0 for a file that has nothing yet.
 fn checked_version(connection: &Connection, cipher: Option<&RandomizedNonceKey>) -> Result<i64> {
     let number = |query| connection.query_row(query, [], |row| row.get::<_, i64>(0));
-    match number("PRAGMA user_version")? {
-        0 if number("SELECT count(*) FROM sqlite_schema")? == 0 => Ok(0),
+    match number("PRAGMA user_version").map_err(failure)? {
+        0 if number("SELECT count(*) FROM sqlite_schema").map_err(failure)? == 0 => Ok(0),
         0 => Err(Error::Damaged("it is another program's database".into())),
         version @ 1..=VERSION => {
             let guard = if version == VERSION { "guard" } else { "NULL" };
@@ -420,7 +446,7 @@ fn checked_version(connection: &Connection, cipher: Option<&RandomizedNonceKey>)
             let select = format!("SELECT value, {guard} FROM records NOT INDEXED ORDER BY rowid LIMIT 1");
             let check = connection.query_row(&select, [], |row| Ok(guarded_value(KEY_CHECK, row))).optional();
             let missing = || Error::damaged("its first record is missing");
-            let check = match check.map_err(Error::from).and_then(|check| check.ok_or_else(missing)?) {
+            let check = match check.map_err(failure).and_then(|check| check.ok_or_else(missing)?) {
                 Err(error @ Error::Damaged(_)) if version == VERSION => {
                     spares::first(connection, KEY_CHECK)?.ok_or(error)?
                 }
@@ -436,7 +462,7 @@ fn checked_version(connection: &Connection, cipher: Option<&RandomizedNonceKey>)
 /// For a row that starts with its value and its guard.
 fn guarded_value(key: &[u8], row: &Row) -> Result<Vec<u8>> {
     let value = bytes(row, 0)?.to_vec();
-    match row.get_ref(1)?.as_bytes_or_null().map_err(Error::damaged)? {
+    match row.get_ref(1).map_err(failure)?.as_bytes_or_null().map_err(Error::damaged)? {
         Some(guard) => {
             checked(key, value, guard).ok_or_else(|| Error::Damaged("a record has changed".into()))
         }
@@ -466,7 +492,9 @@ impl Table {
         let free_bytes = self.disk.free_bytes()?;
         let is_tight = free_bytes < self.total_bytes()? + 2 * MARGIN_BYTES;
         if is_tight != self.is_tight {
-            self.connection.pragma_update(None, "secure_delete", if is_tight { "FAST" } else { "ON" })?;
+            self.connection
+                .pragma_update(None, "secure_delete", if is_tight { "FAST" } else { "ON" })
+                .map_err(failure)?;
         }
         (self.is_tight, self.has_deleted, self.room_left) = (is_tight, false, 0);
         self.is_roomy = !is_tight && free_bytes >= AMPLE_BYTES;
@@ -474,9 +502,9 @@ impl Table {
     }
 
     fn lock_for_writing(&mut self) -> Result<()> {
-        self.connection.busy_timeout(Duration::ZERO)?;
+        self.connection.busy_timeout(Duration::ZERO).map_err(failure)?;
         let begun = while_busy(self.patience, || self.run("BEGIN IMMEDIATE", []));
-        self.connection.busy_handler(Some(wait_while_busy))?;
+        self.connection.busy_handler(Some(wait_while_busy)).map_err(failure)?;
         begun
     }
 
@@ -484,12 +512,12 @@ impl Table {
     pub(super) fn raise_mark(&mut self, number: u64) -> Result<()> {
         self.begin()?;
         let mark = i32::try_from(number.max(self.mark()?)).map_err(|_| Error::DiskFull)?;
-        self.connection.pragma_update(None, MARK, mark)?;
+        self.connection.pragma_update(None, MARK, mark).map_err(failure)?;
         self.commit()
     }
 
     pub(super) fn mark(&self) -> Result<u64> {
-        let mark: i32 = self.connection.pragma_query_value(None, MARK, |row| row.get(0))?;
+        let mark: i32 = self.connection.pragma_query_value(None, MARK, |row| row.get(0)).map_err(failure)?;
         Ok(mark.try_into().unwrap_or(0))
     }
 
@@ -555,9 +583,19 @@ impl Table {
     }
 
     pub(super) fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
-        let mut select =
-            self.connection.prepare_cached("SELECT value, guard, side_file FROM records WHERE key = ?")?;
-        self.watching(|| select.query([key])?.next()?.map(|row| self.value(key, row)).transpose())
+        let mut select = self
+            .connection
+            .prepare_cached("SELECT value, guard, side_file FROM records WHERE key = ?")
+            .map_err(failure)?;
+        self.watching(|| {
+            select
+                .query([key])
+                .map_err(failure)?
+                .next()
+                .map_err(failure)?
+                .map(|row| self.value(key, row))
+                .transpose()
+        })
     }
 
     /// Shows the rows in `from..to`, in order, for as long as `take` returns true.
@@ -567,12 +605,15 @@ impl Table {
         to: &[u8],
         mut take: impl FnMut(&[u8], Bytes) -> bool,
     ) -> Result<()> {
-        let mut select = self.connection.prepare_cached(
-            "SELECT value, guard, side_file, key FROM records WHERE key >= ? AND key < ? ORDER BY key",
-        )?;
-        let mut rows = select.query([from, to])?;
+        let mut select = self
+            .connection
+            .prepare_cached(
+                "SELECT value, guard, side_file, key FROM records WHERE key >= ? AND key < ? ORDER BY key",
+            )
+            .map_err(failure)?;
+        let mut rows = select.query([from, to]).map_err(failure)?;
         self.watching(|| {
-            while let Some(row) = rows.next()? {
+            while let Some(row) = rows.next().map_err(failure)? {
                 let key = bytes(row, 3)?;
                 if !take(key, self.value(key, row)?) {
                     break;
@@ -583,19 +624,26 @@ impl Table {
     }
 
     pub(super) fn count(&self, from: &[u8], to: &[u8]) -> Result<usize> {
-        let mut select =
-            self.connection.prepare_cached("SELECT count(*) FROM records WHERE key >= ? AND key < ?")?;
-        self.watching(|| Ok(select.query_row([from, to], |row| row.get::<_, i64>(0))? as usize))
+        let mut select = self
+            .connection
+            .prepare_cached("SELECT count(*) FROM records WHERE key >= ? AND key < ?")
+            .map_err(failure)?;
+        self.watching(|| {
+            Ok(select.query_row([from, to], |row| row.get::<_, i64>(0)).map_err(failure)? as usize)
+        })
     }
 
     /// The first and the last key in `from..to`.
     pub(super) fn span(&self, from: &[u8], to: &[u8]) -> Result<Option<(KeyBytes, KeyBytes)>> {
-        let mut select = self.connection.prepare_cached(
-            "SELECT (SELECT min(key) FROM records WHERE key >= ?1 AND key < ?2),
+        let mut select = self
+            .connection
+            .prepare_cached(
+                "SELECT (SELECT min(key) FROM records WHERE key >= ?1 AND key < ?2),
                     (SELECT max(key) FROM records WHERE key >= ?1 AND key < ?2)",
-        )?;
+            )
+            .map_err(failure)?;
         let (first, last): (Option<Vec<u8>>, Option<Vec<u8>>) =
-            self.watching(|| Ok(select.query_row([from, to], |row| row.try_into())?))?;
+            self.watching(|| select.query_row([from, to], |row| row.try_into()).map_err(failure))?;
         Ok(first.map(KeyBytes::from).zip(last.map(KeyBytes::from)))
     }
 
@@ -731,7 +779,7 @@ fn wait_while_busy(tries: i32) -> bool {
 
 /// Two processes that switch a new file at once get "busy" without the handler being asked.
 fn enter_wal_mode(connection: &Connection) -> Result<()> {
-    while_busy(BUSY_TIME_MAX, || Ok(connection.execute_batch("PRAGMA journal_mode = WAL")?))
+    while_busy(BUSY_TIME_MAX, || connection.execute_batch("PRAGMA journal_mode = WAL").map_err(failure))
 }
 
 fn while_busy(patience: Duration, attempt: impl Fn() -> Result<()>) -> Result<()> {
@@ -744,14 +792,12 @@ fn while_busy(patience: Duration, attempt: impl Fn() -> Result<()>) -> Result<()
     }
 }
 
-impl From<rusqlite::Error> for Error {
-    fn from(error: rusqlite::Error) -> Self {
-        match error.sqlite_error_code() {
-            Some(ErrorCode::DatabaseCorrupt) => Self::damaged(MALFORMED),
-            Some(ErrorCode::NotADatabase) => Self::damaged(error),
-            Some(ErrorCode::DiskFull) => Self::DiskFull,
-            Some(ErrorCode::DatabaseBusy) => Self::Busy,
-            _ => Self::Io(format!("the device's store failed: {error}")),
-        }
+pub(crate) fn failure(error: rusqlite::Error) -> Error {
+    match error.sqlite_error_code() {
+        Some(ErrorCode::DatabaseCorrupt) => Error::damaged(MALFORMED),
+        Some(ErrorCode::NotADatabase) => Error::damaged(error),
+        Some(ErrorCode::DiskFull) => Error::DiskFull,
+        Some(ErrorCode::DatabaseBusy) => Error::Busy,
+        _ => Error::Io(format!("the device's store failed: {error}")),
     }
 }

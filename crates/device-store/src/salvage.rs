@@ -16,7 +16,7 @@ use super::guard::checked;
 use super::survey::{INDEXED_KEYS, bytes};
 use super::table::MARK;
 use super::{spares, wipe};
-use crate::{Error, Result};
+use crate::{Error, Result, failure};
 
 /// As the table has it. A guard that is empty fits no value.
 #[derive(Default)]
@@ -48,22 +48,28 @@ pub(super) fn salvage(
     let copy = Connection::open_with_flags(scratch, OpenFlags::SQLITE_OPEN_READ_WRITE);
     remove(scratch)?;
     let attempt = || {
-        let copy = copy?;
+        let copy = copy.map_err(failure)?;
         copy.execute_batch(&format!(
             "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON;
              PRAGMA temp_store = MEMORY; PRAGMA auto_vacuum = INCREMENTAL; {schema}"
-        ))?;
-        let backup = Backup::new(&copy, store)?;
+        ))
+        .map_err(failure)?;
+        let backup = Backup::new(&copy, store).map_err(failure)?;
         // The first step takes the store's write lock, and keeps it to the last.
-        if backup.step(0)? != StepResult::More {
+        if backup.step(0).map_err(failure)? != StepResult::More {
             return Err(Error::Busy);
         }
-        copy.execute_batch("BEGIN")?;
-        copy.pragma_update(None, MARK, reader.pragma_query_value(None, MARK, |row| row.get::<_, i32>(0))?)?;
-        copy_rows(&*reader.unchecked_transaction()?, &copy)?;
-        copy.execute_batch("COMMIT")?;
+        copy.execute_batch("BEGIN").map_err(failure)?;
+        copy.pragma_update(
+            None,
+            MARK,
+            reader.pragma_query_value(None, MARK, |row| row.get::<_, i32>(0)).map_err(failure)?,
+        )
+        .map_err(failure)?;
+        copy_rows(&*reader.unchecked_transaction().map_err(failure)?, &copy)?;
+        copy.execute_batch("COMMIT").map_err(failure)?;
         // SQLite reads each page before it overwrites it.
-        let step = postern_sys::with_unreadable_pages_as_zeros(|| backup.step(-1))?;
+        let step = postern_sys::with_unreadable_pages_as_zeros(|| backup.step(-1)).map_err(failure)?;
         if step == StepResult::Done { Ok(()) } else { Err(Error::Busy) }
     };
     let salvaged = attempt();
@@ -94,10 +100,13 @@ fn copy_rows(from: &Connection, to: &Connection) -> Result<()> {
 }
 
 fn read_index(from: &Connection, index: &mut BTreeMap<i64, Vec<u8>>) -> Result<()> {
-    let mut select = from.prepare(INDEXED_KEYS)?;
-    let mut rows = select.query([])?;
-    while let Some(row) = rows.next()? {
-        index.insert(row.get_ref(1)?.as_i64().map_err(Error::damaged)?, bytes(row, 0)?.to_vec());
+    let mut select = from.prepare(INDEXED_KEYS).map_err(failure)?;
+    let mut rows = select.query([]).map_err(failure)?;
+    while let Some(row) = rows.next().map_err(failure)? {
+        index.insert(
+            row.get_ref(1).map_err(failure)?.as_i64().map_err(Error::damaged)?,
+            bytes(row, 0)?.to_vec(),
+        );
     }
     Ok(())
 }
@@ -105,9 +114,8 @@ fn read_index(from: &Connection, index: &mut BTreeMap<i64, Vec<u8>>) -> Result<(
 /// `None` if that page is lost.
 fn next_id(from: &Connection, table: &str, last: i64) -> Result<Option<Option<i64>>> {
     let select = format!("SELECT rowid FROM {table} NOT INDEXED WHERE rowid > ? ORDER BY rowid LIMIT 1");
-    let next = from.prepare_cached(&select)?.query_row([last], |row| row.get(0)).optional();
-    Ok(unless_damaged(next.map_err(Error::from))?
-        .filter(|next| next.is_none_or(|id| last < id && id < i64::MAX)))
+    let next = from.prepare_cached(&select).map_err(failure)?.query_row([last], |row| row.get(0)).optional();
+    Ok(unless_damaged(next.map_err(failure))?.filter(|next| next.is_none_or(|id| last < id && id < i64::MAX)))
 }
 
 /// Each value that its guard bears out, under whichever key does. A damaged id leads to another record's, which then
@@ -144,8 +152,8 @@ fn read(from: &Connection, select: &str, wanted: impl ToSql) -> Result<Option<St
         let (key, value) = (column(0)?.unwrap_or_default(), column(1)?.unwrap_or_default());
         Ok(Stored { key, value, guard: column(2)?, side_file: row.get_ref(3)?.as_i64().ok() })
     };
-    let row = from.prepare_cached(select)?.query_row([wanted], stored).optional();
-    Ok(unless_damaged(row.map_err(Error::from))?.flatten())
+    let row = from.prepare_cached(select).map_err(failure)?.query_row([wanted], stored).optional();
+    Ok(unless_damaged(row.map_err(failure))?.flatten())
 }
 
 /// A damaged id can list a record twice. The whole one counts.
@@ -154,8 +162,10 @@ fn insert(to: &Connection, Stored { key, value, guard, side_file }: &Stored) -> 
         .prepare_cached(
             "INSERT INTO records VALUES (?1, ?2, ?3, ?4)
              ON CONFLICT DO UPDATE SET value = ?2, side_file = ?3, guard = ?4 WHERE guard = x''",
-        )?
-        .execute((key, value, side_file, guard))?;
+        )
+        .map_err(failure)?
+        .execute((key, value, side_file, guard))
+        .map_err(failure)?;
     guard.as_ref().filter(|_| written > 0).map_or(Ok(()), |guard| spares::put(to, key, value, guard))
 }
 

@@ -183,7 +183,7 @@ impl Device {
         erased
     }
 
-    pub(crate) fn is_wiped(&self) -> bool {
+    pub fn is_wiped(&self) -> bool {
         self.parts.is_wiped()
     }
 
@@ -203,7 +203,7 @@ impl Device {
         self.budget.left()
     }
 
-    pub(crate) fn spent_bytes(&self) -> u64 {
+    pub fn spent_bytes(&self) -> u64 {
         self.budget.spent_bytes
     }
 
@@ -213,12 +213,12 @@ impl Device {
     }
 
     /// See [`Store::set_patience`].
-    pub(crate) fn set_patience(&mut self, patience: Duration) {
+    pub fn set_patience(&mut self, patience: Duration) {
         self.parts.tx.records.0.set_patience(patience);
     }
 
     /// After a panic, so that other processes can write again.
-    pub(crate) fn abandon_transaction(&mut self) {
+    pub fn abandon_transaction(&mut self) {
         self.parts.abandon_transaction();
     }
 
@@ -344,7 +344,7 @@ impl Device {
     }
 
     /// Whether reading events has left something for a poll to do.
-    pub(crate) fn wants_poll(&self) -> bool {
+    pub fn wants_poll(&self) -> bool {
         self.must_hang_up
     }
 
@@ -519,7 +519,7 @@ impl Device {
     }
 
     /// For a caller that has asked for this mode, which may be less than the device's.
-    pub(crate) fn unfinished_as(&self, mode: Mode) -> Option<Delay> {
+    pub fn unfinished_as(&self, mode: Mode) -> Option<Delay> {
         if self.busy_since.is_some() {
             return Some(Delay::Store);
         }
@@ -530,7 +530,7 @@ impl Device {
     }
 
     /// Whether frames wait behind a long directory, of which each poll verifies a part.
-    pub(crate) fn has_backlog(&self) -> bool {
+    pub fn has_backlog(&self) -> bool {
         self.links.has_backlog()
     }
 

@@ -14,7 +14,7 @@ use rusqlite::{Connection, OpenFlags};
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, PAGE_BYTES, is_lost_block, remove};
 use super::side_files::SideFiles;
 use super::wipe;
-use crate::{Error, Result};
+use crate::{Error, Result, failure};
 
 /// The roots are among these.
 const FRONT_PAGES: usize = 6;
@@ -101,11 +101,14 @@ fn proven_page(
         [(); 2].map(|()| Connection::open_with_flags(scratch, OpenFlags::SQLITE_OPEN_READ_WRITE));
     remove(scratch)?;
     let attempt = || {
-        maker?.execute_batch(&format!(
-            "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {tables}; PRAGMA writable_schema = ON;
+        maker
+            .map_err(failure)?
+            .execute_batch(&format!(
+                "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {tables}; PRAGMA writable_schema = ON;
              UPDATE sqlite_schema SET rootpage =
                  CASE name WHEN 'records' THEN {records} WHEN 'spares' THEN {spares} ELSE {records} + 1 END"
-        ))?;
+            ))
+            .map_err(failure)?;
         let mut page = [0; PAGE_BYTES];
         copy.read_exact(&mut page)?;
         // SQLite then goes by the file's length.
@@ -113,7 +116,7 @@ fn proven_page(
         copy.write_all_at(&page, 0)?;
         store.seek(SeekFrom::Start(PAGE_BYTES as u64))?;
         io::copy(&mut store, &mut copy)?;
-        prove(&reader?).map(|()| page)
+        prove(&reader.map_err(failure)?).map(|()| page)
     };
     let page = attempt();
     wipe::fill_with_zeros(&copy)?;

@@ -211,7 +211,7 @@ const FILED_TABLES: &[u8] = b"oab";
 const NUMBERS_KEPT_MAX: usize = 16_384;
 
 /// Whether the store's key is that of an inbox item, or of a chunk of a body or a download.
-pub(crate) fn is_payload(key: &[u8]) -> bool {
+pub fn is_payload(key: &[u8]) -> bool {
     let letter = if key.starts_with(&filed().0) { key.get(1 + size_of::<u64>()) } else { key.first() };
     letter.is_some_and(|letter| [inbox().0[0], bodies().0[0], downloads().0[0]].contains(letter))
 }

@@ -46,12 +46,12 @@ pub enum Error {
 
 impl Error {
     /// For stored bytes that do not decode.
-    pub(crate) fn damaged(cause: impl std::fmt::Display) -> Self {
+    pub fn damaged(cause: impl std::fmt::Display) -> Self {
         Self::Damaged(cause.to_string())
     }
 
     /// The transaction has met a damaged page, and the store is mended as that is rolled back.
-    pub(crate) fn mending() -> Self {
+    pub fn mending() -> Self {
         Self::Io("the device's store had a damaged page; try again".into())
     }
 

@@ -4,4 +4,5 @@ mod layouts;
 mod tables;
 
 pub(crate) use layouts::*;
+pub use tables::is_payload;
 pub(crate) use tables::*;

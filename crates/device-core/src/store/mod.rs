@@ -1,35 +1,20 @@
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
-mod disk;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
-mod first_page;
-mod guard;
+//! What a device needs of its store, and one in memory.
+
 mod memory;
-mod recent;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
-mod salvage;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
-mod side_files;
-mod spares;
-mod sqlite;
-mod survey;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
-mod table;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
-mod wipe;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 
 pub use memory::MemoryStore;
-pub use sqlite::SqliteStore;
-pub(crate) use table::BUSY_TIME_MAX;
-pub(crate) use wipe::wipe;
 
+pub use crate::records::is_payload;
 use crate::{Error, Result};
 
+pub const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
+
 /// Every key fits without an allocation.
-pub(crate) type KeyBytes = smallvec::SmallVec<[u8; 48]>;
+pub type KeyBytes = smallvec::SmallVec<[u8; 48]>;
 
 /// An ordered map with transactions. Several devices may have one store open, one transaction at a time.
 pub trait Store: Send {
