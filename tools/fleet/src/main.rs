@@ -118,6 +118,9 @@ struct RunArgs {
     /// Restart each sender's application after this many bundles, as a phone would.
     #[arg(long, value_name = "BUNDLES")]
     restart_after: Option<NonZeroU32>,
+    /// End where this phase would start, with figures but no check of the history.
+    #[arg(long, value_name = "PHASE")]
+    stop_before: Option<String>,
     /// How the fault `pause` stops a node. The cgroup freezers need root.
     #[arg(long, value_enum, default_value_t, conflicts_with = "admin")]
     pause_by: PauseBy,
@@ -246,6 +249,7 @@ impl RunArgs {
             round_trips: self.round_trips.and_then(|times| times.try_into().ok()),
             history: self.history,
             restart_after: self.restart_after,
+            stop_before: self.stop_before,
             freezer: self.pause_by.freezer(),
             threads: self.threads,
             worker_program: Some(this),

@@ -17,6 +17,8 @@ pub struct Options {
     pub round_trips: Option<[Duration; 3]>,
     /// Each sender's application restarts after this many bundles.
     pub restart_after: Option<NonZeroU32>,
+    /// Ends the run where this phase would start. It then has figures, but no finale and no check.
+    pub stop_before: Option<String>,
     /// What a `pause` of a node uses in place of SIGSTOP.
     pub freezer: Option<Freezer>,
     /// Threads that play devices. By default it follows the machine's cores and the fleet's size.
@@ -60,6 +62,7 @@ impl Options {
             stage,
             round_trips: None,
             restart_after: None,
+            stop_before: None,
             freezer: None,
             threads: None,
             worker_program: None,

@@ -37,7 +37,9 @@ impl Display for Report {
         self.check.iter().try_for_each(|check| write!(f, "\n{check}"))?;
         match &self.check {
             Some(check) if check.passed() == self.passed => Ok(()),
-            _ if self.passed => write!(f, "settled; put all shares' histories in one folder and check it"),
+            _ if self.passed => {
+                write!(f, "not checked; if it was played in shares, check all their histories in one folder")
+            }
             _ => write!(f, "\nFAILED: the run did not come to rest"),
         }
     }

@@ -16,20 +16,27 @@ use crate::{clock, lock, search_into};
 impl Run<'_> {
     /// Plays the rest of the workload and the finale, checks the history, and writes `report.json`.
     pub fn finish(mut self) -> Result<Outcome> {
-        self.play(None)?;
-        self.begin_phase("finale".into(), false)?;
-        // Now, while the queues are full, and again at the end.
-        self.search()?;
-        let settled = self.recover()?;
+        let stop = self.options.stop_before.clone();
+        self.play(stop.as_deref())?;
+        let is_whole = self.events.peek().is_none();
+        let mut settled = true;
+        if is_whole {
+            self.begin_phase("finale".into(), false)?;
+            // Now, while the queues are full, and again at the end.
+            self.search()?;
+            settled = self.recover()?;
+        }
         let end = clock::now();
         self.shared.check()?;
-        if settled {
+        if is_whole && settled {
             self.record_reports()?;
         }
         let mut figures = self.shared.crew.finish()?;
         self.shared.share.zone(self.workload).into_iter().for_each(|zone| figures.ascribe_to(zone));
         let figures = self.shared.meeting.pool(figures)?;
-        self.search()?;
+        if is_whole {
+            self.search()?;
+        }
         self.shared.flush_history()?;
 
         let (mut outages, mut usage, mut nodes) = Default::default();
@@ -48,10 +55,12 @@ impl Run<'_> {
             }
         }
         let history = self.options.history_dir();
-        self.shared.say(format_args!("checking the history"));
         let check_began = Instant::now();
-        let check = (self.shared.share.count == 1)
-            .then(|| check_folder(&history, &self.options.check))
+        let check = (is_whole && self.shared.share.count == 1)
+            .then(|| {
+                self.shared.say(format_args!("checking the history"));
+                check_folder(&history, &self.options.check)
+            })
             .transpose()?;
         // A repair may outlast its wait while a fault is in force, but a phone that never settles is a failure.
         let has_timed_out = |wait: &Wait| wait.op == "settle" && wait.timed_out;
