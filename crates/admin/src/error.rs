@@ -1,14 +1,12 @@
 use serde::{Deserialize, Serialize};
 
-/// What a leader that cannot yet tell whether a key is valid advises, if it has kept nothing of that key's request.
-/// Such a leader says nothing else of itself, so clients know by these words that it keeps revocations.
-pub const ADVICE_IN_DOUBT: &str = "cut a phone off with `revoke --yes`";
-
 /// Why a request changed nothing. Messages may quote users' text, so escape them before showing them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
     pub kind: ErrorKind,
+    #[serde(default, skip_serializing_if = "Cause::is_other")]
+    pub cause: Cause,
     pub message: String,
     /// The first [`crate::limits::LISTED_MAX`] faulty rows.
     pub rows: Vec<RowError>,
@@ -31,16 +29,54 @@ pub enum ErrorKind {
     Unavailable,
 }
 
+/// Narrows an [`ErrorKind`], for callers that act on the difference. Messages are for people, and may change.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The leader's log does not accept the key, but relays that are yet to be heard may know better.
+    KeyInDoubt,
+    /// A revocation or a leaving closed the row's edge while the request was under way.
+    Overtaken,
+    /// An end of the row's edge has left its mission, so only a grant that is typed opens it.
+    NeedsGrantByHand,
+    /// Also stands for the causes of later releases.
+    #[default]
+    #[serde(other)]
+    Other,
+}
+
+impl Cause {
+    fn is_other(&self) -> bool {
+        *self == Self::Other
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowError {
     /// The `line` that the request gave the row. 0 means that it came from no file.
     pub line: u64,
+    #[serde(default, skip_serializing_if = "Cause::is_other")]
+    pub cause: Cause,
     pub message: String,
+}
+
+impl RowError {
+    pub fn new(line: u64, message: impl Into<String>) -> Self {
+        Self { line, cause: Cause::Other, message: message.into() }
+    }
 }
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), rows: Vec::new(), row_count: 0 }
+        Self { kind, cause: Cause::Other, message: message.into(), rows: Vec::new(), row_count: 0 }
+    }
+
+    pub fn because(self, cause: Cause) -> Self {
+        Self { cause, ..self }
+    }
+
+    pub fn in_row(self, line: u64) -> RowError {
+        RowError { line, cause: self.cause, message: self.message }
     }
 
     /// The code with which a command exits.

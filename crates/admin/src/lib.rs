@@ -23,7 +23,7 @@ mod status;
 
 pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SkippedSigner};
 pub use device::*;
-pub use error::{ADVICE_IN_DOUBT, Error, ErrorKind, RowError};
+pub use error::{Cause, Error, ErrorKind, RowError};
 pub use exchange::{Exchange, Step};
 pub use grant::*;
 pub use message::{Replacement, Reply, Request};

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use postern_admin::{
-    ADVICE_IN_DOUBT, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step,
+    Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step,
 };
 use postern_wire::{PublicKey, Service, SigningKey};
 
@@ -385,7 +385,7 @@ impl Client {
                 }
                 Probed::Doubts(doubt) => {
                     // An earlier release keeps nothing, and might misread the request if its doubt has ended.
-                    doubters.extend(doubt.message.contains(ADVICE_IN_DOUBT).then(|| contact.clone()));
+                    doubters.extend((doubt.cause == Cause::KeyInDoubt).then(|| contact.clone()));
                     call.doubt = Some(doubt);
                     Some(contact.key)
                 }

@@ -70,7 +70,7 @@ pub(crate) fn bad_sheet(path: &Path, Problems(rows): Problems) -> anyhow::Error 
         format!("{} has {}, so nothing was changed", path.display(), human::count(rows.len(), "problem"));
     let row_count = rows.len();
     let rows: Vec<RowError> = rows.into_iter().take(postern_admin::limits::LISTED_MAX).collect();
-    postern_admin::Error { kind: ErrorKind::BadInput, message, rows, row_count }.into()
+    postern_admin::Error { rows, row_count, ..postern_admin::Error::new(ErrorKind::BadInput, message) }.into()
 }
 
 pub(crate) fn read_root(path: &Path, admin: &Client) -> Result<SigningKey> {

@@ -10,7 +10,7 @@ pub struct Problems(pub Vec<RowError>);
 
 impl Problems {
     pub(super) fn one(line: u64, message: impl Into<String>) -> Self {
-        Self(vec![RowError { line, message: message.into() }])
+        Self(vec![RowError::new(line, message)])
     }
 
     pub(super) fn with_advice(mut self, advice: &str) -> Self {
@@ -19,7 +19,7 @@ impl Problems {
     }
 
     pub fn push(&mut self, line: u64, message: impl Into<String>) {
-        self.0.push(RowError { line, message: message.into() });
+        self.0.push(RowError::new(line, message));
     }
 
     pub fn into_result<T>(self, value: T) -> Result<T, Self> {

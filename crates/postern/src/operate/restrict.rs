@@ -3,9 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
-use postern_admin::{
-    ADVICE_IN_DOUBT, Action, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting,
-};
+use postern_admin::{Action, Cause, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting};
 use postern_operator::{Client, millis, new_request_id, normal_name};
 use postern_wire::{Hash, Time};
 use serde_json::json;
@@ -95,7 +93,7 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
 fn start_of_selection(since: Past, context: &Context) -> Result<Time> {
     let Past::Ago(length) = since else { return since.time(context) };
     let now = context.admin()?.likely_now().inspect_err(|error| {
-        if error.message.contains(ADVICE_IN_DOUBT) {
+        if error.cause == Cause::KeyInDoubt {
             context.out.note(
                 "The leader cannot tell this key the time yet. It keeps the request if --since is a date.",
             );

@@ -72,8 +72,8 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     if rows.is_empty() || caution.dry_run {
         return Ok(());
     }
-    let message = "these rows have brought no phone back, and the rest of the file is applied".into();
-    Err(Error { kind: ErrorKind::Refused, message, row_count: rows.len(), rows }.into())
+    let message = "these rows have brought no phone back, and the rest of the file is applied";
+    Err(Error { row_count: rows.len(), rows, ..Error::new(ErrorKind::Refused, message) }.into())
 }
 
 fn describe(synced: &DevicesAdded) -> String {

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use postern_admin::{
-    Action, AddGrants, CommitState, GrantRow, GrantsAdded, ReleaseQuarantine, Request, Response, Restrict,
-    Selection, Target, Validity,
+    Action, AddGrants, Cause, CommitState, GrantRow, GrantsAdded, ReleaseQuarantine, Request, Response,
+    Restrict, Selection, Target, Validity,
 };
 use postern_history::{Event, Subjects};
 use postern_wire::{RequestId, SigningKey};
@@ -136,14 +136,14 @@ impl World {
             let Response::GrantsAdded(added) = response else {
                 unreachable!("{response:?} answered a grant")
             };
-            if added.skipped.iter().any(|row| row.message.contains("has just closed"))
+            if added.skipped.iter().any(|row| row.cause == Cause::Overtaken)
                 && (world.trouble.has_restored_authority || world.mission.may_have_parted(ends))
             {
                 trace::count("grant repeated, since a leaving had overtaken it");
                 return world.see_granted(ends, order, then);
             }
             let is_advised =
-                !order.is_by_hand && added.skipped.iter().any(|row| row.message.contains("grant add"));
+                !order.is_by_hand && added.skipped.iter().any(|row| row.cause == Cause::NeedsGrantByHand);
             if !(is_advised && (world.trouble.has_restored_authority || world.mission.may_have_parted(ends)))
             {
                 return then(world, added);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use postern_admin::limits::{GRANT_VALIDITY_MAX, ROWS_MAX};
 use postern_admin::{
     AddGrants, ChangeKind, EdgesChanged, Error, ErrorKind, GrantChange, GrantRow, GrantsAdded, MissionGrant,
-    Response, Role, RowError, Validity,
+    Response, Role, Validity,
 };
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, Partition, RequestId, Time};
@@ -193,9 +193,9 @@ impl Plan {
                 let may_skip = self.sync.is_some() || (leaving.is_err() && !self.manner.is_by_hand);
                 match leaving.and_then(|()| self.take(state, &row)) {
                     // What is closed stays closed, and must not keep the rest from being renewed or withdrawn.
-                    Err(Error { kind: ErrorKind::Refused, message, .. }) if may_skip => {
+                    Err(error) if error.kind == ErrorKind::Refused && may_skip => {
                         self.added.skipped_count += 1;
-                        check::push_listed(&mut self.added.skipped, || RowError { line: row.line, message });
+                        check::push_listed(&mut self.added.skipped, || error.in_row(row.line));
                     }
                     outcome => outcome.unwrap_or_else(|error| self.faults.add(row.line, error)),
                 }

@@ -1,6 +1,6 @@
 //! Finishes a request for grants, some of whose rows a revocation, a change of members or a hold has overtaken.
 
-use postern_admin::{ChangeKind, GrantsAdded, RowError};
+use postern_admin::{Cause, ChangeKind, GrantsAdded, RowError};
 
 use super::reopening::Reopening;
 use crate::leader::admin::session::check;
@@ -38,6 +38,10 @@ pub(crate) fn take_out(state: &State, (added, reopening): &mut (GrantsAdded, Reo
         added.changes.retain(|it| (&*it.from, &*it.to) != (from, to));
         let message =
             || format!("a revocation or a leaving has just closed the edge from {from:?} to {to:?}");
-        check::push_listed(&mut added.skipped, || RowError { line: *line, message: message() });
+        check::push_listed(&mut added.skipped, || RowError {
+            line: *line,
+            cause: Cause::Overtaken,
+            message: message(),
+        });
     }
 }

@@ -1,6 +1,6 @@
 //! Which closed edges a request for grants may open again.
 
-use postern_admin::{Error, ErrorKind};
+use postern_admin::{Cause, Error, ErrorKind};
 use postern_wire::RequestId;
 
 use crate::leader::admin::session::call::Call;
@@ -26,16 +26,24 @@ impl Manner {
     pub(crate) fn check_nobody_has_left(self, state: &State, (from, to): Ends) -> Result<(), Error> {
         let directory = &state.directory;
         let leaver = [from, to].into_iter().find(|end| directory.leavings().is_leaver(*end));
-        let (end, fate) = if let Some(leaver) = leaver {
-            (leaver, "is no longer on the roster; only `device sync` or `mission join` brings it back")
+        let (end, cause, fate) = if let Some(leaver) = leaver {
+            (
+                leaver,
+                Cause::Other,
+                "is no longer on the roster; only `device sync` or `mission join` brings it back",
+            )
         } else if !self.is_by_hand
             && let Some(end) = directory.departed_end(from, to)
         {
-            (end, "has left its mission, and no file undoes that; `postern grant add` grants this edge")
+            (
+                end,
+                Cause::NeedsGrantByHand,
+                "has left its mission, and no file undoes that; `postern grant add` grants this edge",
+            )
         } else {
             return Ok(());
         };
-        Err(check::refused(format!("device {:?} {fate}", directory.devices()[end].name)))
+        Err(check::refused(format!("device {:?} {fate}", directory.devices()[end].name)).because(cause))
     }
 
     pub(crate) fn check_regrant(self, state: &State, ends: Ends, fate: &str) -> Result<(), Error> {

@@ -35,7 +35,7 @@ impl ListedPeople {
         if let Some(message) = doubt {
             let (kept_out, line) = (&mut self.people.matched.kept_out, row.line);
             if kept_out.last().is_none_or(|last| last.line != line) {
-                check::push_listed(kept_out, || RowError { line, message });
+                check::push_listed(kept_out, || RowError::new(line, message));
             }
             row.has_left = true;
         } else if may_return {

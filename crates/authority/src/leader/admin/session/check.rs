@@ -136,7 +136,7 @@ impl Faults {
             self.kind = Some(error.kind);
         }
         self.count += 1;
-        push_listed(&mut self.listed, || RowError { line, message: error.message });
+        push_listed(&mut self.listed, || error.in_row(line));
     }
 
     pub(crate) fn into_result(mut self) -> Result<(), Error> {
@@ -147,6 +147,6 @@ impl Faults {
             (1, line) => format!("line {line}: {}; nothing was changed", first.message),
             (count, _) => format!("{count} rows cannot be taken; nothing was changed"),
         };
-        Err(Error { kind, message, rows: self.listed, row_count: self.count })
+        Err(Error { rows: self.listed, row_count: self.count, ..Error::new(kind, message) })
     }
 }

@@ -1,8 +1,8 @@
 //! What operators can do while a restored log is closed, and what they are told.
 
 use postern_admin::{
-    ADVICE_IN_DOUBT, Action, DeviceQuery, Error, ErrorKind, NodeRequest, Request, Response, Restrict,
-    Resumption, Role, Selection, Target,
+    Action, Cause, DeviceQuery, Error, ErrorKind, NodeRequest, Request, Response, Restrict, Resumption, Role,
+    Selection, Target,
 };
 
 use super::call::{Call, Outcome, done};
@@ -182,13 +182,13 @@ pub(crate) fn qualify_refusal(error: &Error, is_kept: bool) -> Error {
     let fate = if is_kept {
         KEPT.to_owned()
     } else {
-        format!("{NOT_KEPT}, so {ADVICE_IN_DOUBT}, or else with an older key")
+        format!("{NOT_KEPT}, so cut a phone off with `revoke --yes`, or else with an older key")
     };
     let message = format!(
         "{}, unless the relays know better, who are yet to be heard; {fate}; {ROOT_HINT}",
         error.message
     );
-    Error::new(ErrorKind::Unavailable, message)
+    Error::new(ErrorKind::Unavailable, message).because(Cause::KeyInDoubt)
 }
 
 pub(crate) fn found(call: &mut Call) -> Outcome {
