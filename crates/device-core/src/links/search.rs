@@ -186,8 +186,8 @@ impl Search {
     pub(super) fn end(&mut self, tx: &mut Transaction, id: LinkId, fault: Fault) {
         for dial in self.dials.extract_if(.., |dial| dial.id == id) {
             self.approaches.note_tried(&dial.target.address, dial.way);
-            // A quick refusal shows a quick link as well.
-            if tx.now - dial.dialled_at < SLOW_CONNECT {
+            // A quick refusal shows a quick link as well, even if the connect had to wait for the relay.
+            if tx.now - dial.link().map_or(dial.dialled_at, |link| link.uplink.spoke_at) < SLOW_CONNECT {
                 self.is_slow = Some(false);
             }
             if dial.is_unanswered_call() && matches!(fault, Fault::Intercepted) {

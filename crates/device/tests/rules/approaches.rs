@@ -99,6 +99,20 @@ fn a_refused_call_is_followed_at_once_by_tls_which_lasts_only_if_the_pass_was_go
 }
 
 #[test]
+fn so_it_is_if_the_connect_had_to_wait_for_the_relay_to_boot() {
+    let (authority, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    bob.wires.unreachable = [&ZONES[..], &["authority"]].concat();
+    give_pass(&mut bob, &authority, 0);
+    bob.wait(millis(2_500));
+    bob.wires.unreachable.remove(0);
+    bob.poll();
+    bob.wait(millis(10));
+    refuse(&mut bob);
+    assert_eq!(last_dial(&bob), ("north", "tls"));
+}
+
+#[test]
 fn where_calls_vanish_tls_is_greeted_within_seconds() {
     let (authority, _, mut bob, _) = pair();
     bob.set_mode(Mode::Collect);

@@ -19,6 +19,7 @@ use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Partiti
 
 use super::Delivering;
 use super::comparing::{Finding, Round};
+use super::load::BUSY_INTERVAL;
 use super::stream::{EDGES_AT_ONCE, Stream, take_some};
 use crate::coverage::Coverage;
 use crate::custody::{Edge, ValidCount};
@@ -44,6 +45,9 @@ pub(super) struct Request {
     round_began_at: BootTime,
     retry_delay: Duration,
     told: Option<Reason>,
+    /// Whether the last look at it ended with the wait for a checkpoint from after `asked_at`.
+    awaits_checkpoint: bool,
+    told_to_stay_at: BootTime,
 }
 
 enum Progress {
@@ -138,6 +142,8 @@ impl Delivering<'_> {
             round_began_at: self.view.now,
             retry_delay: RETRY_DELAY_MIN,
             told: None,
+            awaits_checkpoint: false,
+            told_to_stay_at: self.view.now,
         });
         Ok(())
     }
@@ -234,6 +240,14 @@ impl Delivering<'_> {
                 link,
                 ToDevice::Verdict(pb::Verdict { request: request.id, delayed: reason.into(), held }),
             );
+        }
+        // Another custodian would begin that wait anew, so a device that took it for a stall might never see its end.
+        if std::mem::take(&mut request.awaits_checkpoint)
+            && self.view.now - request.told_to_stay_at >= BUSY_INTERVAL
+            && net.backlog(link) == 0
+        {
+            request.told_to_stay_at = self.view.now;
+            self.fence.tell(net, link, ToDevice::Answers(pb::Answers::default()));
         }
         (session.request, session.stream) = (Some(request), Some(stream));
     }
@@ -344,6 +358,11 @@ impl Delivering<'_> {
             Err(reason @ (Reason::UpdateNeeded | Reason::TimeUncertain)) => Err(reason),
             // Mail is flowing, and word of a delay would send the device to another custodian.
             Err(Reason::Busy) if stream.care.puts_lasting_first() => Ok(None),
+            // It comes before the lease is stale, or the gate closes and the device is told so.
+            Err(Reason::CheckpointStale) if !self.has_checkpoint_after(request.asked_at) => {
+                request.awaits_checkpoint = true;
+                Ok(None)
+            }
             Err(reason) if self.view.now - request.asked_at >= DOUBT_PATIENCE => Err(reason),
             _ => Ok(None),
         }
@@ -352,11 +371,15 @@ impl Delivering<'_> {
     /// Whether a grant that had lapsed may have been renewed before the device asked. Only a checkpoint from after that
     /// names every renewal, and the stream takes a moment to try a renewed edge again.
     fn may_be_renewed(&self, edge: &Edge, asked_at: BootTime) -> bool {
+        let gate = self.view.gate;
+        !self.has_checkpoint_after(asked_at) || !gate.is_over(gate.end(&edge.terms), self.view.now)
+    }
+
+    fn has_checkpoint_after(&self, asked_at: BootTime) -> bool {
         let (gate, now) = (self.view.gate, self.view.now);
-        let (Some(lease), Some(time)) = (gate.lease(), gate.time(now)) else { return true };
+        let (Some(lease), Some(time)) = (gate.lease(), gate.time(now)) else { return false };
         let asked_by = time.late.before(now - asked_at);
-        let is_recent = lease.age(now) <= now - asked_at || lease.checkpoint().time().early > asked_by;
-        !is_recent || !gate.is_over(gate.end(&edge.terms), now)
+        lease.age(now) <= now - asked_at || lease.checkpoint().time().early > asked_by
     }
 
     /// Strikes off the edges that are written or held. Returns whether none is left, or what is in doubt.

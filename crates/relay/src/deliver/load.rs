@@ -10,7 +10,7 @@ use super::{Delivering, Sessions};
 use crate::fence::Sockets;
 
 /// Well within the 0.9 s after which a device leaves a relay that sends it nothing but pongs.
-const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk that does fewer reads in that time is sick, not busy, and devices should try another custodian.
 const READS_MIN: u64 = 8;
 /// With this much read or queued ahead in all, every stream gets the smallest window.

@@ -419,3 +419,24 @@ fn mail_under_a_lapsed_grant_counts_as_held_only_by_a_checkpoint_from_after_the_
         assert_eq!(crate::rig::is_caught_up(&rig.told(recipient), 1), !is_cut);
     }
 }
+
+#[test]
+fn a_device_is_told_to_stay_while_that_checkpoint_is_slow_to_come() {
+    let mut rig = Rig::new();
+    let sender = rig.connect(0, SENDER);
+    assert_eq!(send(&mut rig, sender, EDGE, 1, 10), Ok(()));
+    set_expiry(&mut rig, 20, START.0);
+    rig.members[0].is_cut_from_authority = true;
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, collect(1));
+    // Each step is half a second. A device leaves a relay that says nothing for 0.9 s.
+    for _ in 0..8 {
+        rig.run(50);
+        let told = rig.told(recipient);
+        assert!(told.contains(&ToDevice::Answers(pb::Answers::default())), "{told:?}");
+        assert!(!told.iter().any(|frame| matches!(frame, ToDevice::Verdict(_))), "{told:?}");
+    }
+    rig.members[0].is_cut_from_authority = false;
+    rig.run(200);
+    assert!(crate::rig::is_caught_up(&rig.told(recipient), 1));
+}
