@@ -1,5 +1,7 @@
 # restore-16: a retirement spared keys that the backup and all relays had lost
 
+A root key without its note is now refused: see [leases that most nodes sign](../countersigned-leases.md#retirements).
+
 **Found by** reading the journal's admitted limits, and shown on real processes.
 
 **How it showed.** After three rotations, all relays lost their disks and the authority went back to a backup with key 1. `rotate-key --retire-older` made keys 2 and 3, and reported success.

@@ -1,4 +1,6 @@
-# restore-20: after a retirement, one relay can be all that has a partition's devices (open)
+# restore-20: after a retirement, one relay can be all that has a partition's devices
+
+**Ended:** a retirement waits for two custodians. See [leases that most nodes sign](../countersigned-leases.md#retirements).
 
 **Found by** reading [retired keys](../retired-keys.md), and shown on the logic.
 

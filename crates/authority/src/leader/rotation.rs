@@ -3,7 +3,8 @@
 //! 1. Nothing is signed with a key until most relays have saved its card. So any hearing learns of each key that
 //!    may have been used, and of what it retires.
 //! 2. Relays are all that is left of the directory if the authority is lost, and nothing under a retired key is taken
-//!    back from them. So they first save everything under the new key, and only then is the old one retired.
+//!    back from them. So they first save everything under the new key, in as many copies as made it confirmed, and
+//!    only then is the old one retired.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -69,7 +70,7 @@ pub(super) fn patience(state: &State) -> Duration {
         + PATIENCE_A_SIGNATURE * (state.directory.devices().len() + state.directory.grants().len()) as u32
 }
 
-/// Whether a majority is ready, with a custodian of each partition, and until `due` every other relay that reports.
+/// Whether a majority is ready, with two custodians of each partition, and until `due` every other relay that reports.
 pub(super) fn have_saved(
     state: &State,
     tracker: &RelayTracker,

@@ -205,10 +205,14 @@ impl Roster {
         short.max().unwrap_or(0)
     }
 
-    /// Whether every partition has a custodian that counts.
+    /// Whether every partition has two custodians that count, or one if only that is left in service.
     pub(crate) fn covers_all_partitions(&self, counts: impl Fn(RelayId) -> bool) -> bool {
         let partitions = self.placement().map_or(0, |placement| placement.partitions.len()) as Partition;
-        (0..partitions).all(|partition| self.custodians(partition).map(relay_id).any(&counts))
+        (0..partitions).all(|partition| {
+            let custodians = || self.custodians(partition).map(relay_id);
+            let in_service = custodians().filter(|relay| self.refusal(*relay).is_none()).count();
+            custodians().filter(|relay| counts(*relay)).count() >= in_service.clamp(1, 2)
+        })
     }
 
     /// How many more witnesses a new leader must hear. Half of a set is enough to meet any majority.

@@ -184,15 +184,17 @@ fn a_key_retires_only_once_most_relays_have_its_papers_anew_and_one_relay_cannot
 }
 
 #[test]
-fn a_key_does_not_retire_while_some_partition_has_its_directory_only_under_that_key() {
+fn a_key_does_not_retire_until_two_custodians_of_each_partition_have_its_papers_anew() {
     let mut rig = Rig::new(3);
     let custodians: Vec<_> = (0..9).filter(|index| rig.relays[*index].partitions().contains(&0)).collect();
     custodians.iter().for_each(|index| rig.relays[*index].ignores_rotation = true);
     let retire = rig.rotation(true);
-    assert_eq!(rig.ask(retire.clone()).unwrap_err().kind, ErrorKind::Unavailable);
-    assert!(rig.authority.oldest_signer() <= 1);
-    rig.relays[custodians[0]].ignores_rotation = false;
-    rig.relays[custodians[0]].wipe();
+    for custodian in &custodians[..2] {
+        assert_eq!(rig.ask(retire.clone()).unwrap_err().kind, ErrorKind::Unavailable);
+        assert!(rig.authority.oldest_signer() <= 1);
+        rig.relays[*custodian].ignores_rotation = false;
+        rig.relays[*custodian].wipe();
+    }
     assert_eq!(rig.ask(retire), Ok(Response::Done));
 }
 
@@ -570,9 +572,7 @@ fn one_request_retires_the_key_of_a_lost_rotation_too() {
     rig.await_ready();
 }
 
-/// Expected to fail: see `journal/bugs/restore-20-one-copy-after-a-retirement.md`.
 #[test]
-#[should_panic(expected = "the device is lost")]
 fn a_device_outlasts_the_log_and_the_one_custodian_that_saw_a_retirement() {
     let mut rig = Rig::new(3);
     let backup = rig.backup();
@@ -581,7 +581,9 @@ fn a_device_outlasts_the_log_and_the_one_custodian_that_saw_a_retirement() {
     let keepers = Vec::from_iter((0..9).filter(|index| rig.relays[*index].cards.contains_key(&id)));
     assert_eq!(keepers.len(), 3);
     keepers[1..].iter().for_each(|index| rig.relays[*index].ignores_rotation = true);
-    rig.rotate(true);
+    let retire = rig.rotation(true);
+    // Whether or not it is done.
+    _ = rig.ask(retire);
     rig.relays[keepers[0]].wipe();
     rig.take_over(Some(&backup));
     rig.run(seconds(5));

@@ -1,5 +1,5 @@
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use postern_admin::{ErrorKind, Member, NodeRequest, Request, Resumption};
@@ -8,7 +8,7 @@ use postern_operator::{Contact, authority_time};
 use postern_wire::PublicKey;
 use serde_json::json;
 
-use super::certifier::Certifier;
+use super::certifier::{Certifier, RootKey};
 use crate::context::Context;
 use crate::files::{ensure_absent, read_root};
 use crate::human;
@@ -72,18 +72,16 @@ pub(crate) enum Command {
     },
     /// Give the authority a new signing key
     RotateKey {
-        /// The root.key that `postern init` made
-        #[arg(long, value_name = "FILE")]
-        root_key: PathBuf,
+        #[command(flatten)]
+        root_key: RootKey,
         /// For when a key has leaked: also refuse checkpoints under all earlier keys, and void all unused invites
         #[arg(long)]
         retire_older: bool,
     },
     /// Have a restored authority go on without the relays that it cannot hear. This retires all earlier signing keys
     Resume {
-        /// The root.key that `postern init` made
-        #[arg(long, value_name = "FILE")]
-        root_key: PathBuf,
+        #[command(flatten)]
+        root_key: RootKey,
         /// Do not ask
         #[arg(long)]
         yes: bool,
@@ -148,7 +146,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         }
         Command::RotateKey { root_key, retire_older } => {
             let mut admin = context.admin()?;
-            let root = read_root(&root_key, &admin)?;
+            let root = read_root(&root_key.file, &admin)?;
             // A restored authority may have lost the operator's own key.
             admin.act_as(&root);
             let epoch = Certifier::new(&root, &root_key, out).rotate(&mut admin, retire_older)?;
@@ -170,9 +168,9 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     }
 }
 
-fn resume(root_key: &Path, yes: bool, context: &Context) -> Result<()> {
+fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
-    let root = read_root(root_key, &admin)?;
+    let root = read_root(&root_key.file, &admin)?;
     admin.act_as(&root);
     let mut certifier = Certifier::new(&root, root_key, out);
     let without = loop {
@@ -186,6 +184,8 @@ fn resume(root_key: &Path, yes: bool, context: &Context) -> Result<()> {
             certifier.rotate(&mut admin, false)?;
             continue;
         }
+        // Going on ends in a retirement.
+        certifier.certified()?;
         out.note(stakes(&stands));
         out.confirm("Go on?", yes)?;
         let stands: Resumption = admin.ask(Request::ResumeAuthority { agreed: Some(stands) })?;

@@ -11,38 +11,66 @@ use postern_admin::{ErrorKind, OperatorInfo, Request, SkippedSigner};
 use postern_operator::{Client, takes_skipped_signers};
 use postern_wire::{Entropy, SigningKey};
 
+use crate::exit::bad_input;
 use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct RootKey {
+    /// The root.key that `postern init` made
+    #[arg(long = "root-key", value_name = "FILE")]
+    pub(super) file: PathBuf,
+    /// If FILE.epoch is missing: the number of the newest signing key that was ever made, or any higher one
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u16).range(1..=NEWEST_KEY_MAX))]
+    newest_key: Option<u16>,
+}
+
+/// Each epoch up to it costs a card, which phones fetch too.
+const NEWEST_KEY_MAX: i64 = 200;
 
 pub(super) struct Certifier<'a> {
     root: &'a SigningKey,
     /// `None` if the key came through a pipe, or the note has proved unwritable.
     note: Option<PathBuf>,
-    /// The highest epoch that this copy of the root key is known to have certified.
-    highest: u32,
+    /// The highest epoch that the root key has certified, or why that is not known.
+    highest: Result<u32, String>,
     out: Output,
 }
 
+/// For a root key that has certified only the genesis.
+pub(super) fn write_first_note(root_file: &Path) -> io::Result<()> {
+    write_note(&note_beside(root_file), 1)
+}
+
 impl<'a> Certifier<'a> {
-    pub(super) fn new(root: &'a SigningKey, file: &Path, out: Output) -> Self {
-        let file = fs::canonicalize(file).ok().filter(|file| file.is_file());
-        let note = file.map(|file| file.with_added_extension("epoch"));
-        let highest = note.as_deref().map_or(0, |note| {
-            read_note(note).unwrap_or_else(|error| {
-                let path = note.display();
-                out.note(format!(
-                    "{path} cannot be read ({error}), so only keys that the network knows of count."
-                ));
-                0
-            })
+    pub(super) fn new(root: &'a SigningKey, RootKey { file, newest_key }: &RootKey, out: Output) -> Self {
+        let note = fs::canonicalize(file).ok().filter(|file| file.is_file()).map(|file| note_beside(&file));
+        let noted = note.as_deref().ok_or("the root key is not in a file".to_owned()).and_then(|note| {
+            read_note(note).map_err(|error| format!("{} cannot be read: {error}", note.display()))
         });
+        let highest = match newest_key.map(u32::from) {
+            Some(said) => Ok(noted.unwrap_or(0).max(said)),
+            None => noted,
+        };
         Self { root, note, highest, out }
+    }
+
+    /// The highest epoch that a retirement must cover.
+    pub(super) fn certified(&self) -> Result<u32> {
+        self.highest.clone().map_err(|why| {
+            bad_input(format!(
+                "{why}\nWithout that note a retirement could spare a key that the network has forgotten, so nothing \
+                 was changed. Put the note beside the root key, or pass --newest-key NUMBER. That is 1 if the key was \
+                 never changed. Each change has added up to 2, and too high a number does no harm"
+            ))
+        })
     }
 
     /// Returns the new key's epoch.
     pub(super) fn rotate(&mut self, admin: &mut Client, retire_older: bool) -> Result<u32> {
+        let certified = if retire_older { self.certified()? } else { 0 };
         // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
         admin.ask::<OperatorInfo>(Request::WhoAmI)?;
-        let (status, certified) = (admin.status()?, self.highest);
+        let status = admin.status()?;
         let plain =
             |root: &SigningKey, epoch, key: &SigningKey| Request::rotate_signer(root, epoch, key, false);
         let mut epoch = status.signer;
@@ -90,21 +118,27 @@ impl<'a> Certifier<'a> {
         }
     }
 
-    /// A root key on a read-only medium must still be able to retire a stolen key.
+    /// A root key on a read-only medium must still be able to retire a stolen key. A missing note is not begun
+    /// from what the network remembers, since it would then pass for complete.
     fn note_epoch(&mut self, epoch: u32) {
-        self.highest = self.highest.max(epoch);
-        let Some(note) = &self.note else { return };
-        if let Err(error) = postern_net::write_secret(note, format!("{}\n", self.highest).as_bytes()) {
+        let (Ok(highest), Some(note)) = (&mut self.highest, &self.note) else { return };
+        *highest = epoch.max(*highest);
+        if let Err(error) = write_note(note, *highest) {
             self.out.note(format!("The new key's number cannot be noted beside the root key: {error}"));
             self.note = None;
         }
     }
 }
 
+fn note_beside(root_file: &Path) -> PathBuf {
+    root_file.with_added_extension("epoch")
+}
+
+fn write_note(path: &Path, epoch: u32) -> io::Result<()> {
+    postern_net::write_secret(path, format!("{epoch}\n").as_bytes())
+}
+
 fn read_note(path: &Path) -> io::Result<u32> {
-    match fs::read_to_string(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-        // No network has had more keys, and each epoch up to it costs a card.
-        text => text?.trim().parse::<u16>().map(u32::from).map_err(io::Error::other),
-    }
+    // No network has had more keys, and each epoch up to it costs a card.
+    fs::read_to_string(path)?.trim().parse::<u16>().map(u32::from).map_err(io::Error::other)
 }

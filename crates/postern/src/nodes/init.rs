@@ -53,6 +53,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         Founding { operator, partitions, nodes: authorities.into_iter().enumerate().map(node).collect() };
     let founded = postern_authority_node::init(&founding)?;
     postern_net::write_key(&root_file, &founded.root)?;
+    super::certifier::write_first_note(&root_file)?;
     let root = founded.root.public();
     let contacts =
         founded.authorities.into_iter().map(|node| Contact { address: node.address, key: node.key });
@@ -67,7 +68,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
 1. Copy each authority node's folder to its machine, and run `postern authority run --dir FOLDER` there:{}
 2. Set POSTERN_ADMIN to {}, and run `postern authority found --root-key {}`.
 3. Invite a relay in each zone with `postern relay add`, and start them.
-4. Move the root key and the folders to offline storage. They are needed only to rotate keys and after a disaster.",
+4. Move the root key, root.key.epoch and the folders to offline storage. They are needed only to rotate keys and after a disaster.",
         root.network(),
         moves.collect::<String>(),
         admin_file.display(),

@@ -46,6 +46,20 @@ fn writing_off_most_relays_says_what_may_be_lost_and_takes_the_root_key() {
 }
 
 #[test]
+fn a_copy_of_the_root_key_without_its_note_retires_nothing_until_it_is_told_the_newest_key() {
+    let desk = Desk::with_devices(&[]);
+    desk.copy("net/root.key", "copy.key");
+    let retire = "authority rotate-key --root-key copy.key --retire-older";
+    // A plain change of key must not leave a note that passes for complete.
+    assert_eq!(desk.json("authority rotate-key --root-key copy.key")["signer"], 2);
+    desk.run(retire).exits(2).says("copy.key.epoch").says("--newest-key");
+    assert_eq!(desk.json("status")["signer"], 2);
+    desk.json(&format!("{retire} --newest-key 5"));
+    assert_eq!(desk.json("status")["oldest_signer"], 7);
+    assert_eq!(desk.json(retire)["signer"], 9);
+}
+
+#[test]
 fn the_authority_is_rekeyed_backed_up_and_restored() {
     let desk = Desk::with_devices(&["a", "b", "c"]);
     desk.run("authority rotate-key --root-key net/authority-west/node.key").exits(2).says("root key");

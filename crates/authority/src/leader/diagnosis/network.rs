@@ -100,8 +100,8 @@ fn time_problem(view: View) -> Option<Problem> {
 fn retirement(state: &State) -> Option<Problem> {
     let outgoing_before = state.keys.ring().outgoing_before(u32::MAX);
     let message = format!(
-        "signing keys before {outgoing_before} are being retired, and still count until most relays, with a \
-         custodian of each partition, have saved everything under a new key"
+        "signing keys before {outgoing_before} are being retired, and still count until most relays, with two \
+         custodians of each partition, have saved everything under a new key"
     );
     (outgoing_before > state.roster.oldest_signer).then(|| problem("retirement_pending", message, None))
 }
