@@ -386,3 +386,20 @@ def test_the_true_end_returns_though_its_key_is_revoked_too(net, control, had_an
         net.op("operator", "revoke", name, "--yes")
     net.op("revoke", "--issued-by", "kim", "--since", utc(lost), "--yes", plain=True, must=False)
     assert net.op("mission", "list").last["until"] == end * 1000
+
+
+@bug("x-4")
+def test_a_routine_later_end_does_not_adopt_a_thiefs_rule(net, control):
+    net.add("hq", "ana", "eve")
+    net.op("mission", "join", "ridge", "hq", "--lead")
+    net.op("mission", "set", "ridge", "--talk", "leads", "--until", utc(time.time() + 86400))
+    kim = net.add_operator("kim", "admin")
+    lost = moment_of_loss()
+    net.op("mission", "set", "ridge", "--talk", "all", key=kim)
+    if not control:
+        net.op("mission", "set", "ridge", "--until", utc(time.time() + 2 * 86400))
+    undo_kim(net, lost)
+    net.add("zoe")
+    for sender in ("zoe", "ana"):
+        net.send(sender, "eve", "secret", "--timeout", "8s", must=False)
+    assert not net.recv("eve", "5s").texts

@@ -52,7 +52,17 @@ impl State {
         self.witness_operator(index);
     }
 
-    pub(super) fn set_rule(&mut self, name: &Arc<str>, rule: Rule) {
+    /// Who last said who may talk in the mission. A later end does not vouch for that.
+    pub(crate) fn talk_issue(&self, mission: &str) -> Option<Issue> {
+        let card = self.directory.keyless_card(self.card_id(b"postern/1/mission-id", mission))?;
+        let Some(Kind::Mission(rule)) = &card.dossier.0.kind else { return None };
+        let (by, at) =
+            rule.talk_issue.as_ref().map_or((&rule.issuer, rule.issued_at), |it| (&it.issuer, it.at));
+        Some(Issue { by: self.operators.by_id(by), at: Time(at) })
+    }
+
+    pub(super) fn set_rule(&mut self, name: &Arc<str>, rule: Rule, keeps_talk: bool) {
+        let talk_issue = self.talk_issue(name).filter(|it| keeps_talk && *it != rule.issue);
         let mission = self.directory.set_rule(name, rule);
         let name = self.directory.missions()[mission].name.to_string();
         let id = self.card_id(b"postern/1/mission-id", &name);
@@ -63,6 +73,8 @@ impl State {
             term_ms: rule.term.as_millis() as u64,
             issuer: self.operators.id(rule.issue.by).to_bytes(),
             issued_at: rule.issue.at.0,
+            talk_issue: talk_issue
+                .map(|it| pb::Issue { issuer: self.operators.id(it.by).to_bytes(), at: it.at.0 }),
         };
         self.witness(id, Kind::Mission(dossier));
     }

@@ -17,6 +17,8 @@ pub(super) struct Missions {
     /// By name and mission: whether it leads, and since when.
     members: BTreeMap<(Name, Name), (bool, Issue)>,
     rules: BTreeMap<Name, (Talk, u64, Issue)>,
+    /// By mission: who last said who may talk.
+    talk_issues: BTreeMap<Name, Issue>,
     /// By mission: who has changed its end, and what that was.
     earlier_ends: BTreeMap<Name, Vec<(Issue, u64)>>,
     /// By name and mission, until it returns.
@@ -33,6 +35,7 @@ impl Missions {
     pub(super) fn set_rule(&mut self, mission: Name, talk: Talk, until_day: u64, issue: Issue) {
         self.note_end(mission, until_day, issue);
         self.rules.insert(mission, (talk, until_day, issue));
+        self.talk_issues.insert(mission, issue);
         self.suspended.remove(&(RULE, mission));
     }
 
@@ -213,6 +216,7 @@ impl Missions {
         only.suspended.retain(|it| it.1 == mission);
         only.resumed.retain(|it, _| it.1 == mission);
         only.earlier_ends.retain(|it, _| *it == mission);
+        only.talk_issues.retain(|it, _| *it == mission);
         only.rules.retain(|it, _| *it == mission);
         only
     }
@@ -229,11 +233,16 @@ impl Missions {
             (RULE, mission) => self.rules.get(mission).filter(|it| it.0 != Talk::None).map(|it| it.2),
             _ => self.members.get(&it).map(|it| it.1),
         };
+        let is_rule_hit = |mission: Name| {
+            let (talk, _, issue) = self.rules[mission];
+            talk != Talk::None && (is_hit(issue) || is_hit(self.talk_issues[mission]))
+        };
         let resumed = self.resumed.iter().filter(|&(&it, &by)| {
             action != Action::Resume
                 && is_hit(by)
                 && !self.suspended.contains(&it)
                 && made(it).is_some_and(|made| !is_hit(made) && made.step <= by.step)
+                && !(it.0 == RULE && is_rule_hit(it.1))
         });
         let resumed = Vec::from_iter(resumed.map(|(it, _)| (*it, Action::Suspend)));
         let is_spared = |name| {
@@ -243,7 +252,7 @@ impl Missions {
             .members
             .iter()
             .filter(|(it, (_, issue))| is_hit(*issue) && (action == Action::Resume || !is_spared(it.0)));
-        let rules = self.rules.iter().filter(|(_, (talk, _, issue))| *talk != Talk::None && is_hit(*issue));
+        let rules = self.rules.iter().filter(|(mission, _)| is_rule_hit(mission));
         let mut hit: Vec<_> =
             members.map(|(it, _)| *it).chain(rules.map(|(mission, _)| (RULE, *mission))).collect();
         hit.retain(|it| action != Action::Resume || self.suspended.contains(it));

@@ -317,6 +317,25 @@ fn a_missions_end_comes_back_unless_a_good_key_has_given_another() {
 }
 
 #[test]
+fn a_good_keys_later_end_does_not_adopt_the_keys_rule() {
+    for is_restored in [false, true] {
+        let mut rig = ridge();
+        let (key, start) = (rig.lose_key(), rig.true_time());
+        let until = |hours: u64| SetMissions { until: Some(start + seconds(hours * 3_600)), ..of("ridge") };
+        rig.set(SetMissions { talk: Some(Talk::Leads), ..until(1) });
+        let backup = rig.backup();
+        rig.obey_thief(key, Request::SetMissions(rule("ridge", Talk::All)));
+        (2..4).for_each(|hours| rig.set(until(hours)));
+        if is_restored {
+            rig.take_over(Some(&backup));
+            rig.await_ready();
+        }
+        rig.undo_key();
+        assert!(!rig.is_open("ana", "ben"), "restored: {is_restored}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "permit-74")]
 fn a_huge_missions_rule_is_taken_back_in_parts() {
     let mut rig = ridge();

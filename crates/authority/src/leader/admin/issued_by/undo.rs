@@ -12,7 +12,7 @@ use super::reverts::Reverts;
 use crate::leader::admin::restrict::selection::{Subject, was_issued};
 use crate::leader::admin::session::call::Call;
 use crate::state::{
-    DeviceIndex, Difference, Footing, Issue, Move, Part, RULE, Rearrangement, Rule, State, subjects,
+    DeviceIndex, Difference, Footing, Issue, Mission, Move, Part, RULE, Rearrangement, Rule, State, subjects,
 };
 
 pub(crate) struct Undoing {
@@ -28,10 +28,13 @@ impl Undoing {
             return Self { action, footings, resumed: Vec::new() };
         }
         let is_hit = was_issued(state, selection);
-        let is_rule_hit = |rule: Rule| rule.talk != Talk::None && is_hit(&rule.issue);
-        footings.extend(
-            missions.in_use().filter(|it| missions[*it].rule.is_some_and(is_rule_hit)).map(Footing::Rule),
-        );
+        let is_rule_hit = |mission: &Mission| {
+            let rule = mission.rule.filter(|it| it.talk != Talk::None);
+            rule.is_some_and(|it| {
+                is_hit(&it.issue) || state.talk_issue(&mission.name).as_ref().is_some_and(&is_hit)
+            })
+        };
+        footings.extend(missions.in_use().filter(|it| is_rule_hit(&missions[*it])).map(Footing::Rule));
         for (device, phone) in directory.devices().indexed().filter(|(_, phone)| phone.holds_name) {
             let memberships = missions.memberships(device);
             // A name that has all from this key is cut off whole, and keeps its missions for its next phone.
@@ -45,7 +48,8 @@ impl Undoing {
             footings.extend(joined.map(|it| Footing::Membership(device, it.mission)));
         }
         footings.retain(|it| action != Action::Resume || directory.leavings().is_suspended(*it));
-        let resumed = if action == Action::Resume { Vec::new() } else { resumed_by(state, is_hit) };
+        let mut resumed = if action == Action::Resume { Vec::new() } else { resumed_by(state, is_hit) };
+        resumed.retain(|it| !footings.contains(it));
         Self { action, footings, resumed }
     }
 
