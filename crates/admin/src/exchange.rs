@@ -1,3 +1,4 @@
+use postern_wire::Time;
 use serde::Serialize;
 
 use crate::limits::FRAME_ROWS_MAX;
@@ -25,6 +26,11 @@ impl Request {
 impl Reply {
     pub fn encode(&self) -> Vec<u8> {
         encode(self)
+    }
+
+    /// For one that may hold times.
+    pub fn encode_in_utc(&self, utc: impl Fn(Time) -> Time) -> Vec<u8> {
+        crate::retime::to_json(self, &utc)
     }
 }
 

@@ -18,6 +18,7 @@ mod page;
 mod relay;
 mod report;
 mod response;
+mod retime;
 mod revocation;
 mod status;
 
@@ -34,5 +35,6 @@ pub use page::{Page, Paging, SearchQuery};
 pub use relay::*;
 pub use report::*;
 pub use response::{Answer, KnownNames, Response};
+pub use retime::retimed;
 pub use revocation::*;
 pub use status::*;

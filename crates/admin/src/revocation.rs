@@ -38,6 +38,8 @@ pub struct Selection {
     pub issued_by: Option<String>,
     /// Narrows `issued_by` to what was issued from then on.
     pub since: Option<Time>,
+    /// As [`ReleaseQuarantine::clocks_were_right`], for `since`.
+    pub clocks_were_right: bool,
     /// With `since`: also the devices that it invited earlier, and that had not joined by then.
     pub open_invites: bool,
     /// The name in the last target, if that is the end of a file with no final line break. It may be cut short, so
@@ -57,6 +59,9 @@ pub enum Target {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Restricted {
+    /// How much earlier the given time counts than it would with [`ReleaseQuarantine::clocks_were_right`].
+    #[serde(default)]
+    pub moved_back_ms: u64,
     /// Selected devices and edges, of which `already` were in the wanted state.
     pub devices: usize,
     pub edges: usize,
@@ -224,6 +229,10 @@ pub struct ReleaseQuarantine {
     #[serde(default)]
     pub grant: Option<GrantId>,
     pub before: Time,
+    /// The operator's word that the network's clocks were right before each gap since, and that `before` is by today's.
+    /// Otherwise it counts as the earliest time that it may stand for.
+    #[serde(default)]
+    pub clocks_were_right: bool,
     /// A phone that was cut off before `before` is left out if that time dates a later loss: if another of the phones
     /// was cut off since, or, for the names of a list, if any phone or operator's key was.
     #[serde(default)]

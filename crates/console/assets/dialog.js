@@ -1,7 +1,7 @@
 // The dialog of every change: preview first, then confirm exactly that.
 
 import { ask } from "./api.js";
-import { count, el, fill, number, route } from "./dom.js";
+import { count, el, fill, number, route, span } from "./dom.js";
 
 const ROWS_SHOWN = 20;
 const UNSURE = "It may or may not have been done. Trying again is safe, and Revocations shows it if it was.";
@@ -28,6 +28,8 @@ function describe(hit, fate) {
       el("p.missions", hit.other_missions.map(otherMission)),
     ],
     hit.suspended > 0 && el("p.error", `Only suspended, since the key has not issued them alone: ${count(hit.suspended, "edge")}.`),
+    hit.moved_back_ms > 0 &&
+      el("p.error", `Your time counts as ${span(hit.moved_back_ms)} earlier, since the network's clocks may have been off by that much then. The command's --clocks-were-right takes it as it stands.`),
     hit.skipped_count > 0 && [el("p.error", `Skipped ${count(hit.skipped_count, "name")}:`), faults(hit.skipped)],
     hit.ended > 0 && el("p.error", `Still closed afterwards, since they have left or nothing permits them: ${number(hit.ended)}.`),
     hit.still_closed > 0 && [

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use postern_wire::{BootId, BootTime, Entropy, Reading, Time, TimeBounds};
 
 use crate::Clocks;
-use crate::records::{Anchor, Moment};
+use crate::records::{Anchor, Moment, Steps};
 
 /// A relay's time may be this far from the device's own count. With the age at which a relay calls its lease
 /// stale, that makes the 10 s for which a lease holds.
@@ -19,18 +19,16 @@ const SAVED_ERROR_MAX: Duration = Duration::from_millis(100);
 const DOUBT_MAX: Duration = Duration::from_secs(300);
 /// A first answer that took longer may have waited in the socket, as while the application was suspended.
 const FIRST_LAG_MAX: Duration = Duration::from_secs(2);
-/// A wall clock that is this close to the network's time is taken to be set right.
-const WALL_ERROR_MAX: Duration = Duration::from_secs(60);
 
-/// How the network's time has been set between two anchors.
-#[derive(Clone, Copy)]
-pub(crate) enum Correction {
-    Ahead(Duration),
-    Back(Duration),
-    /// Ahead, unless the device's own clock has stood still.
-    Doubtful(Duration),
-    /// No monotonic clock connects them.
-    Unknown,
+/// What a new anchor says of the bundles that were dated by the one before it.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Correction {
+    /// How far the time has stepped forward, in which none of their validity was spent.
+    pub stepped: Duration,
+    /// How much further it is ahead of the count, as if the device's own clock had stood still.
+    pub missed: Duration,
+    /// The offset to UTC, before and after.
+    pub offsets: [Duration; 2],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,6 +51,7 @@ pub(crate) struct Clock {
     saved: Option<Anchor>,
     reading: Reading,
     footing: Footing,
+    utc_offset: Duration,
 }
 
 impl Clock {
@@ -75,7 +74,14 @@ impl Clock {
                 (Reading::exact(bounds, start.now), footing)
             }
         };
-        Self { start, boot, saved, reading, footing }
+        Self {
+            start,
+            boot,
+            saved,
+            reading,
+            footing,
+            utc_offset: saved.map(Anchor::utc_offset).unwrap_or_default(),
+        }
     }
 
     /// False while only the wall clock connects the present to the last authority time.
@@ -117,7 +123,7 @@ impl Clock {
     }
 
     /// Returns an anchor if it is worth a write.
-    pub(crate) fn set(&mut self, told: Reading, saved: Option<Anchor>) -> Option<Anchor> {
+    pub(crate) fn set(&mut self, told: Reading, steps: Steps, saved: Option<Anchor>) -> Option<Anchor> {
         let now = told.answered;
         // A reading that overturns the count is a first one too.
         let is_borne_out = self.reading.at(now).meets(told.at(now));
@@ -133,10 +139,14 @@ impl Clock {
             let age = now - BootTime(saved.since_boot);
             let counted = saved.bounds.early + age;
             let error = (counted - bounds.early).max(bounds.early - counted);
-            saved.boot == self.start.boot && age < SAVE_INTERVAL && error < SAVED_ERROR_MAX
+            saved.boot == self.start.boot
+                && saved.steps == Some(steps)
+                && age < SAVE_INTERVAL
+                && error < SAVED_ERROR_MAX
         });
         let (lag, boot, wall) = (now - asked, self.start.boot, self.wall(now));
-        (self.is_sure() && !is_saved).then_some(Anchor { bounds, lag, since_boot: now.0, boot, wall })
+        let anchor = Anchor { bounds, lag, since_boot: now.0, boot, wall, steps: Some(steps) };
+        (self.is_sure() && !is_saved).then_some(anchor).inspect(|_| self.utc_offset = steps.utc_offset)
     }
 
     /// Whether the time has been set between this anchor and what the clock has heard.
@@ -148,6 +158,7 @@ impl Clock {
 
     /// Takes a correction that another process has stored, so that all of them date by the same time.
     pub(crate) fn follow(&mut self, saved: Option<Anchor>) {
+        self.utc_offset = saved.map(Anchor::utc_offset).unwrap_or_default();
         if let Some(anchor) = saved.filter(|_| self.is_sure() && self.disputes(saved)) {
             (self.reading, self.saved) = (anchor.reading(), saved);
         }
@@ -207,6 +218,11 @@ impl Clock {
         self.reading.bounds.early + (now - self.reading.answered)
     }
 
+    /// How far authority time is ahead of UTC.
+    pub(crate) fn utc_offset(&self) -> Duration {
+        self.utc_offset
+    }
+
     /// A time that has not come yet.
     pub(crate) fn latest(&self, now: BootTime) -> Time {
         self.reading.at(now).late
@@ -232,26 +248,25 @@ fn are_apart(one: Reading, other: Reading) -> bool {
 }
 
 impl Anchor {
-    /// A time that has jumped ahead looks just like a monotonic clock that has stood still, as in a paused machine.
-    /// Bundles would then gain validity. So it counts only if the wall clock had the new time all along.
+    /// A step counts as far as it is both signed and seen. The signed sum has outages in it, through which the
+    /// device's clock has run. And a jump that nobody has signed is a pause of that clock.
     pub(crate) fn correction_since(self, old: Self) -> Option<Correction> {
+        let offsets = [old, self].map(Self::utc_offset);
+        let unmeasured = Correction { offsets, ..Correction::default() };
         if self.boot.is_none() || self.boot != old.boot || self.since_boot < old.since_boot {
-            return Some(Correction::Unknown);
+            return Some(unmeasured);
         } else if !are_apart(old.reading(), self.reading()) {
-            return None;
+            return (offsets[0] != offsets[1]).then_some(unmeasured);
         }
-        let (counted, told) = (old.bounds.early + (self.since_boot - old.since_boot), self.bounds.early);
-        let (ahead, wall_ahead) = (told - counted, old.wall - old.bounds.early);
-        if told < counted {
-            Some(Correction::Back(counted - told))
-        } else {
-            let is_borne_out = ahead.abs_diff(wall_ahead) <= WALL_ERROR_MAX.min(ahead / 2);
-            Some(if is_borne_out {
-                Correction::Ahead(ahead.min(wall_ahead))
-            } else {
-                Correction::Doubtful(ahead)
-            })
-        }
+        let seen = self.bounds.early - (old.bounds.early + (self.since_boot - old.since_boot));
+        let signed = self.steps.zip(old.steps).map(|(new, old)| new.forward.saturating_sub(old.forward));
+        let stepped = seen.min(signed.unwrap_or_default());
+        let missed = Some(seen - stepped).filter(|it| *it > DISAGREEMENT_MAX).unwrap_or_default();
+        Some(Correction { stepped, missed, offsets })
+    }
+
+    fn utc_offset(self) -> Duration {
+        self.steps.unwrap_or_default().utc_offset
     }
 
     fn reading(self) -> Reading {

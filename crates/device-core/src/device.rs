@@ -17,6 +17,7 @@ use crate::parts::Parts;
 use crate::records::{self, Records};
 use crate::store::BUSY_TIME_MAX;
 use crate::timing::earliest;
+use crate::utc::InUtc;
 use crate::{
     Cancellation, Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result,
     Sent, Settings, Status, Store, ToMission, Wait,
@@ -286,8 +287,8 @@ impl Device {
 
     /// Whom it may reach, as of its last connection.
     pub fn contacts(&mut self) -> Result<Vec<Contact>> {
-        self.parts
-            .transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| outbox.contacts(tx, directory))
+        let contacts = |Parts { tx, directory, outbox, .. }: &mut Parts| outbox.contacts(tx, directory);
+        self.parts.transact(self.parts.tx.now, contacts).map(|all| self.in_utc(all))
     }
 
     /// All or none, in one transaction.
@@ -299,12 +300,17 @@ impl Device {
         })
     }
 
-    fn queue<T>(&mut self, now: BootTime, queue: impl Fn(&mut Parts) -> Result<T>) -> Result<T> {
-        match self.parts.transact(now, &queue) {
+    fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Parts) -> Result<T>) -> Result<T> {
+        let sent = match self.parts.transact(now, &queue) {
             // The store's log may be what takes the room.
             Err(Error::DiskFull) if self.parts.tx.records.0.scrub() => self.parts.transact(now, queue),
             result => result,
-        }
+        };
+        sent.map(|sent| self.in_utc(sent))
+    }
+
+    fn in_utc<T: InUtc>(&self, value: T) -> T {
+        value.in_utc(self.parts.tx.clock.utc_offset())
     }
 
     /// Stores a request to take a bundle back from the recipients in `to`, or from all if that is empty.
@@ -333,7 +339,7 @@ impl Device {
 
     fn next_item(&mut self) -> Result<Option<Event>> {
         let lost = match self.parts.inbox.next_item(&mut self.parts.tx)? {
-            Next::Item(item) => return Ok(item),
+            Next::Item(item) => return Ok(self.in_utc(item)),
             Next::Lost(number) => number,
         };
         self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.note_lost(tx, lost))?;
@@ -415,7 +421,7 @@ impl Device {
 
     /// A sent bundle as it is dated now. `None` if it is unknown or forgotten.
     pub fn sent(&mut self, id: BundleId) -> Result<Option<Sent>> {
-        outbox::sent(&mut self.parts.tx, id)
+        outbox::sent(&mut self.parts.tx, id).map(|sent| self.in_utc(sent))
     }
 
     /// If not, what it sends waits undated until a relay has told it.
@@ -423,9 +429,9 @@ impl Device {
         self.parts.tx.clock.can_date()
     }
 
-    /// Authority time, if the device [knows it](Self::knows_time).
+    /// UTC by the authority's clock, if the device [knows it](Self::knows_time).
     pub fn time(&self, now: BootTime) -> Option<Time> {
-        self.knows_time().then(|| self.parts.tx.clock.counted(now))
+        self.knows_time().then(|| self.in_utc(self.parts.tx.clock.counted(now)))
     }
 
     /// Whether the device knows of a grant to that name that has not ended.
@@ -479,9 +485,10 @@ impl Device {
     /// All that recipients have not signed for yet, oldest first.
     pub fn outbox(&mut self) -> Result<Vec<Pending>> {
         let wait_on = |grant| if self.must_hang_up { Wait::Connection } else { self.links.wait_on(grant) };
-        self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
+        let pending = self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
             outbox.pending(tx, directory, wait_on)
-        })
+        });
+        pending.map(|all| self.in_utc(all))
     }
 
     pub fn status(&self) -> Status {

@@ -24,6 +24,7 @@ mod timing;
 mod transaction;
 mod types;
 mod uplink;
+mod utc;
 mod words;
 
 pub use device::Device;

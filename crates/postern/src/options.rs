@@ -59,6 +59,21 @@ pub(crate) fn past_moment(text: &str) -> Result<Past, String> {
     }
 }
 
+/// For a command that is given the time of a loss.
+#[derive(clap::Args, Clone, Copy)]
+pub(crate) struct Vouching {
+    /// Take that time as it stands. Otherwise it counts as earlier by each later gap in which every machine was off, and as the first moment at which the network showed it
+    #[arg(long)]
+    clocks_were_right: bool,
+}
+
+impl Vouching {
+    /// No step in the time lies after *now*.
+    pub(crate) fn covers(self, time: Past) -> bool {
+        self.clocks_were_right || matches!(time, Past::Ago(Duration::ZERO))
+    }
+}
+
 impl Past {
     /// By the authority's clock, since this machine's may be wrong.
     pub(crate) fn time(self, context: &Context) -> Result<Time> {

@@ -89,6 +89,10 @@ impl TimeBounds {
         }
     }
 
+    pub fn later_by(self, span: Duration) -> Self {
+        Self { early: self.early + span, late: self.late + span }
+    }
+
     pub fn width(self) -> Duration {
         self.late - self.early
     }

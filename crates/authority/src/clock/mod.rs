@@ -33,7 +33,7 @@ const UNATTENDED_GAP_MAX: Duration = Duration::from_secs(3600);
 /// Machines that boot with the time of their shutdown agree, and are all behind until they are set.
 const GUESS_TIME: Duration = Duration::from_secs(3600);
 
-/// What a majority of each set of wall clocks shows. `None` until a majority has been read.
+/// What a majority of each set of wall clocks shows, with the offset to UTC added. `None` until a majority has been read.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Walls {
     pub nodes: Option<TimeBounds>,
@@ -79,7 +79,7 @@ impl Clock {
         // Whoever has missed an operator's step forward is behind the log.
         let kept = kept.filter(|kept| kept.at(now).late >= logged.early);
         let own = kept.map(|kept| kept.at(now));
-        // A step back shows only in that the wall clocks disagree, and then the relays have a say.
+        // If the wall clocks disagree with it, the relays have a say.
         let is_borne_out = own.zip(walls.nodes.and_then(named)).is_some_and(|(own, wall)| own.meets(wall));
         let relays = if is_borne_out { relays.flatten() } else { relays? };
         let carried = match (own, relays.filter(|relays| relays.late >= logged.early)) {
@@ -105,11 +105,6 @@ impl Clock {
 
     pub(crate) fn at(&self, now: BootTime) -> TimeBounds {
         self.reading.at(now)
-    }
-
-    /// When the time was taken from wall clocks alone after a reboot, or else 0.
-    pub(crate) fn guessed_at(&self) -> Time {
-        Time(self.guess_until.0.saturating_sub(GUESS_TIME.as_millis() as u64))
     }
 
     pub(crate) fn narrow(&mut self, walls: Walls, now: BootTime) {

@@ -65,7 +65,7 @@ impl Leader {
     }
 
     pub(crate) fn clock(&self) -> Option<Clock> {
-        self.reign.timekeeping().clock()
+        self.reign.timekeeping().clock().filter(|_| self.reign.opening().has_logged_step(&self.reign.log))
     }
 
     pub(crate) fn has_lost_time(&self) -> bool {

@@ -56,13 +56,13 @@ impl Timekeeping {
         self.clock.as_ref().map_or(guess, |clock| clock.at(turn.now))
     }
 
-    /// The time by which relays last stamped bundles, as running machines have carried it on, however doubtful it is.
-    /// `None` if all have rebooted since.
-    pub(super) fn carried_time(&self, turn: &Turn) -> Option<TimeBounds> {
+    /// The time by which relays last stamped bundles, as running machines have carried it on since it was `logged`,
+    /// however wide it has grown. `None` if all have rebooted.
+    pub(super) fn carried_time(&self, turn: &Turn, logged: TimeBounds) -> Option<TimeBounds> {
         let kept = turn.clocks.kept().filter(|_| turn.state.lead.has_leased);
-        let is_recent = |time: &TimeBounds| time.late >= turn.state.lead.time.early;
+        let is_recent = |time: &TimeBounds| time.late >= logged.early;
         let own = self.clock.or(kept).map(|clock| clock.at(turn.now)).filter(is_recent);
-        own.or_else(|| median(self.carried.values().map(|reading| reading.at(turn.now))).filter(is_recent))
+        own.or_else(|| self.carried(turn, self.walls(turn)).flatten().filter(is_recent))
     }
 
     /// Not the late bound, which can be lower in the next reign than it was in a lost one.
@@ -179,7 +179,7 @@ impl Timekeeping {
             return Walls { nodes, relays: nodes };
         }
         let walls = self.walls.iter().map(|(relay, reading)| (*relay, *reading));
-        Walls { nodes, relays: shown_by_most(walls, is_majority, turn.now) }
+        Walls { nodes, relays: shown_by_most(walls, is_majority, turn.now).map(|it| turn.with_offset(it)) }
     }
 
     fn ask(&mut self, turn: &mut Turn) {

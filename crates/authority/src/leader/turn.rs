@@ -63,9 +63,14 @@ impl Turn<'_> {
         self.members.filter(|members| *members != self.state.roster.authorities)
     }
 
-    /// The wall clocks of a majority of the nodes.
+    /// The time by the wall clocks of a majority of the nodes.
     pub(super) fn agreed_wall(&self) -> Option<TimeBounds> {
-        self.clocks.wall(self.members.unwrap_or(&self.state.roster.authorities).len() / 2 + 1, self.now)
+        let majority = self.members.unwrap_or(&self.state.roster.authorities).len() / 2 + 1;
+        self.clocks.wall(majority, self.now).map(|wall| self.with_offset(wall))
+    }
+
+    pub(super) fn with_offset(&self, utc: TimeBounds) -> TimeBounds {
+        utc.later_by(self.state.steps.utc_offset())
     }
 }
 

@@ -39,6 +39,11 @@ impl Audit {
         self.entries.iter()
     }
 
+    /// The earliest that any entry bears, or 0. Entries from before the network had a time bear none.
+    pub(crate) fn first_date(&self) -> Time {
+        self.entries.iter().map(|entry| entry.at).filter(|at| *at > Time(0)).min().unwrap_or_default()
+    }
+
     /// The earliest date that an operator's act from `time` on can bear. It is earlier if the time was unknown then.
     pub(crate) fn earliest_date_since(&self, time: Time) -> Time {
         let (mut earliest, mut last_act) = (time, None);

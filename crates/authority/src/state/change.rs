@@ -13,10 +13,10 @@ use super::directory::{
     Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule, RulePart, Setback,
 };
 use super::keys::NextKey;
-use super::lags::Lag;
 use super::operators::{Issue, Operator};
 use super::revocations::Order;
 use super::roster::{Duty, Relay};
+use super::steps::Lag;
 use crate::Contact;
 use crate::proto::Proto;
 
@@ -242,8 +242,8 @@ pub(crate) enum Change {
     /// The first of those has been carried out or refused.
     EndDeferred,
     NoteLag(Lag),
+    /// This and the next: only in logs of release 0.4.0, whose time could go back.
     SetBack(Setback),
-    /// The time was taken from wall clocks then, so what is dated earlier may be by another time.
     NoteTimeSet(Time),
     /// Follows the changes that put old values back, and leaves the records as they were before those were replaced.
     SetOverwritten(Vec<Proto<pb::OverwrittenDossier>>),
@@ -257,5 +257,13 @@ pub(crate) enum Change {
     AddDormantGrants {
         holding: Vec<GrantIndex>,
         now: Time,
+    },
+    /// As [`Change::NoteLag`], for a step that no running machine has spanned.
+    NoteGap(Lag),
+    /// See [`pb::OffsetDossier`].
+    SetUtcOffset {
+        at: Time,
+        offset: std::time::Duration,
+        founded_at: Time,
     },
 }

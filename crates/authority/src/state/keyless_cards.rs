@@ -13,7 +13,6 @@ use super::State;
 use super::audit::is_adoption;
 use super::deferred::DeferredRequest;
 use super::directory::{Rule, Setback};
-use super::lags::Lag;
 use super::operators::{Issue, Operator, OperatorIndex};
 use super::roster::{Duty, Relay};
 
@@ -89,13 +88,6 @@ impl State {
         for it in self.directory.dates().dossiers(step) {
             let name = format!("{} {} {}", it.checkpoint, it.from, it.first_turn);
             self.witness(self.card_id(b"postern/1/setback-id", &name), Kind::Setback(it));
-        }
-    }
-
-    pub(super) fn witness_lags(&mut self) {
-        for it in self.lags.clone().into_iter().map(Lag::dossier) {
-            let name = format!("{} {}", it.checkpoint, it.at_most_ms);
-            self.witness(self.card_id(b"postern/1/lag-id", &name), Kind::Lag(it));
         }
     }
 
@@ -243,10 +235,7 @@ impl State {
                 self.directory.dates.adopt(step);
                 Some(())
             }
-            Some(Kind::Lag(lag)) => {
-                Lag::adopt(&mut self.lags, lag);
-                Some(())
-            }
+            Some(Kind::Lag(_) | Kind::Offset(_)) => Some(()),
             Some(Kind::LeftMission(name)) => {
                 self.directory.adopt_mission(name);
                 Some(())
@@ -264,9 +253,12 @@ impl State {
         let is_outdated = matches!(&opened.kind, Some(Kind::Relay(said))
             if said.duty() != pb::Duty::WrittenOff && self.roster.relays[&relay].duty == Duty::WrittenOff);
         self.directory.skip_to(card.number);
+        let is_step = matches!(opened.kind, Some(Kind::Lag(_) | Kind::Offset(_)));
         self.directory.set_keyless_card(id.0, opened, Some(card.revision));
         if is_outdated {
             self.witness_relay(relay);
+        } else if is_step {
+            self.index_steps();
         }
     }
 

@@ -11,7 +11,6 @@ mod deferred;
 mod directory;
 mod keyless_cards;
 mod keys;
-mod lags;
 mod measures;
 mod operators;
 mod overwritten;
@@ -21,6 +20,7 @@ mod restore;
 mod restrict;
 mod revocations;
 mod roster;
+mod steps;
 mod table;
 mod touched;
 
@@ -42,7 +42,6 @@ pub(crate) use directory::*;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
 pub(crate) use keys::{Keys, NextKey};
-pub(crate) use lags::Lag;
 pub(crate) use measures::{describe, measure, subjects};
 pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR, UNKNOWN_OPERATOR};
 use restore::Restore;
@@ -50,6 +49,7 @@ pub(crate) use restrict::closes;
 pub(crate) use revocations::{Order, Revocation};
 use revocations::{RevocationRecords, Revocations};
 pub(crate) use roster::{Duty, Relay, Roster, relay_id};
+pub(crate) use steps::{Lag, Steps};
 use table::Table;
 pub(crate) use touched::Issued;
 use touched::Touched;
@@ -88,9 +88,7 @@ pub(crate) struct State {
     pub restore: Restore,
     pub clearances: Clearances,
     pub deferred: Deferred,
-    pub lags: Vec<Lag>,
-    /// Since when one clock has carried the time on, as far as this log knows.
-    pub time_set_at: Option<Time>,
+    pub steps: Steps,
 }
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
@@ -130,9 +128,10 @@ pub(crate) struct Version4 {
     joinings: Joinings,
     earlier_issues: EarlierIssues,
     deferred: Deferred,
-    lags: Vec<Lag>,
+    /// Unread, since each has a card.
+    _lags: Vec<Lag>,
     dates: Dates,
-    time_set_at: Option<Time>,
+    _time_set_at: Option<Time>,
     newly_dropped_witnesses: usize,
 }
 
@@ -191,6 +190,7 @@ impl State {
             roster: image.roster,
             revocations,
             people: people::People::open(directory.keyless_dossiers()),
+            steps: Steps::open(directory.keyless_dossiers()),
             directory,
             has_tagged_grants: image.has_tagged_grants,
             has_marked_outsiders: image.version_4.has_marked_outsiders,
@@ -200,8 +200,6 @@ impl State {
             restore: image.restore,
             clearances: image.clearances,
             deferred: image.version_4.deferred,
-            lags: image.version_4.lags,
-            time_set_at: image.version_4.time_set_at,
         })
     }
 
@@ -242,8 +240,8 @@ impl State {
                 joinings: self.directory.joinings.clone(),
                 earlier_issues: self.directory.earlier_issues.clone(),
                 deferred: self.deferred.clone(),
-                lags: self.lags.clone(),
-                time_set_at: self.time_set_at,
+                _lags: Vec::new(),
+                _time_set_at: None,
                 dates: self.directory.dates.clone(),
                 newly_dropped_witnesses: self.roster.newly_dropped,
             },
@@ -295,6 +293,8 @@ impl State {
             nonce_root: self.lead.nonce_root.to_bytes(),
             rank: self.rank,
             pending: self.revocations.latest() - self.revocations.committed(),
+            utc_offset_ms: self.steps.utc_offset().as_millis() as u64,
+            stepped_ms: self.steps.sum_forward().as_millis() as u64,
         }
     }
 
@@ -432,17 +432,14 @@ impl State {
             }
             Change::WitnessCommits => self.witness_commits(),
             Change::SetBack(step) => {
-                self.lags.iter_mut().for_each(|lag| lag.end_by(step.to));
                 directory.set_back(*step, (1..).map_while(|number| Some(revocations.get(number)?.issue.at)));
                 self.witness_setback(*step);
-                self.witness_lags();
+                self.end_lags_by(step.to);
             }
             Change::SetOverwritten(all) => all.iter().for_each(|it| self.set_overwritten(it.0.clone())),
-            Change::NoteTimeSet(at) => self.time_set_at = Some(*at),
-            Change::NoteLag(lag) => {
-                self.lags.push(*lag);
-                self.witness_lags();
-            }
+            Change::NoteLag(lag) => self.note_lag(lag.dossier(false)),
+            Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
+            Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),
             Change::NoteLeavers(notes) => {
                 notes.iter().for_each(|(device, by)| self.note_leaver(device, by.clone()))
             }
@@ -469,6 +466,7 @@ impl State {
             }
             Change::RotateSigner { .. }
             | Change::VoidInvites
+            | Change::NoteTimeSet(_)
             | Change::SetInviteKey(..)
             | Change::Lapse { .. }
             | Change::SetRecovering(_) => {}

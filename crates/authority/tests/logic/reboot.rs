@@ -290,8 +290,12 @@ fn whatever_takes_permission_away_while_the_time_is_unknown_is_in_the_first_chec
 fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_is_known() {
     let mut rig = without_the_time(false);
     let edges_since = |rig: &mut Rig, since| {
-        let selection =
-            Selection { issued_by: Some("first".into()), since: Some(since), ..Default::default() };
+        let selection = Selection {
+            issued_by: Some("first".into()),
+            since: Some(since),
+            clocks_were_right: true,
+            ..Default::default()
+        };
         let restrict = Restrict { selection, preview: true, ..rig.restriction(Action::Suspend, Vec::new()) };
         let found = ask!(rig, Request::Restrict(restrict) => Restricted);
         (found.devices, found.edges)

@@ -5,10 +5,13 @@
 //! does not, one of the two is wrong, and the relay is *doubted* until it shows a lease that answers a challenge
 //! from this device. That takes up to a second, and no relay without the authority behind it can do it.
 
+use std::time::Duration;
+
 use postern_wire::limits::LEASE_FENCE_AGE;
 use postern_wire::{BootTime, Nonce, PublicKey, Reading, Time, TimeBounds, merkle, pb};
 
 use super::Directory;
+use crate::records::Steps;
 use crate::transaction::Transaction;
 
 /// What a relay's Welcome proved.
@@ -71,9 +74,12 @@ impl Directory {
                 (asked_at, tx.clock.credit(Reading { bounds: present, asked: asked_at, answered: tx.now }))
             }
         };
+        let [forward, utc_offset] =
+            [checkpoint.stepped_ms, checkpoint.utc_offset_ms].map(Duration::from_millis);
+        let steps = Steps { forward, utc_offset };
         // Under a stale lease the time is the relay's word alone, and is taken only for want of any other.
         if let Some(time) = time.filter(|_| !stale || !tx.clock.is_sure())
-            && let Some(anchor) = tx.clock.set(time, self.known.anchor)
+            && let Some(anchor) = tx.clock.set(time, steps, self.known.anchor)
         {
             self.known_mut().anchor = Some(anchor);
         }

@@ -29,7 +29,7 @@ pub(super) fn fix_signed_time(tx: &mut Transaction, sent: &SentBundle) -> Result
     }
     let signed = signed_time(tx, sent)?.early;
     match tx.records.find(&records::last_signed_time())? {
-        // One that has not come yet is from before the network's time was set back.
+        // One that has not come yet is from a count that has proved to be ahead.
         Some(last) if signed < last && last <= sent.queued_by => {
             tx.records.put(&records::counted_times().id(&sent.summary().id.0), &last)
         }

@@ -4,6 +4,7 @@
 //! link's Welcome has borne that count out, so those that it has dated wrongly can still be signed again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use postern_wire::{BundleId, Envelope, GrantId, Header};
 
@@ -23,17 +24,6 @@ impl Outbox {
         directory: &Directory,
         correction: Correction,
     ) -> Result<()> {
-        let unfollowed = match correction {
-            Correction::Doubtful(span) => {
-                tx.records.put(&records::unfollowed_step(), &(tx.counters.sent, span))?;
-                None
-            }
-            Correction::Back(_) => tx.records.find(&records::unfollowed_step())?,
-            _ => None,
-        };
-        if unfollowed.is_some() {
-            tx.records.delete(&records::unfollowed_step())?;
-        }
         let mut edges = Vec::new();
         for &grant in &self.unaccepted {
             edges.push((grant, self.never_submitted(tx, directory, grant)?));
@@ -43,13 +33,6 @@ impl Outbox {
         let mut copies = BTreeMap::<BundleId, u16>::new();
         placed.chain(waiting.map(|it| it.copy)).for_each(|copy| *copies.entry(copy.bundle).or_default() += 1);
         for (bundle, count) in std::mem::take(&mut copies) {
-            let correction = match (correction, unfollowed) {
-                // It was dated before the step that this one undoes.
-                (Correction::Back(back), Some((last, ahead))) if sent_bundle(tx, bundle)?.number <= last => {
-                    Correction::Back(back.saturating_sub(ahead))
-                }
-                _ => correction,
-            };
             if date_anew(tx, bundle, count, correction)? {
                 copies.insert(bundle, count);
             }
@@ -89,7 +72,7 @@ impl Outbox {
     }
 }
 
-/// No correction moves the expiry of this bundle.
+/// No correction moves the expiry of this bundle, in UTC.
 pub(crate) fn keep_deadline(tx: &mut Transaction, sent: Sent) -> Result<Sent> {
     tx.records.put(&records::deadlines().id(&sent.id.0), &()).map(|()| sent)
 }
@@ -106,33 +89,29 @@ fn date_anew(
         return Ok(false);
     }
     let (queued, latest) = (signed_time(tx, &sent)?.early, latest_expiry(tx, &sent)?);
-    let deadline = tx.records.find(&records::deadlines().id(&bundle.0))?.map(|()| sent.expires_at);
-    let back = match correction {
-        Correction::Back(span) => span,
-        // It was not queued in the future.
-        Correction::Unknown if queued > tx.clock.latest(tx.now) => queued - tx.clock.counted(tx.now),
-        Correction::Unknown => return Ok(false),
-        // As after a snapshot, it may have been queued that much later. Its header then claims no close time, and so
-        // does not go ahead of what the machine has sent meanwhile. It gains no validity.
-        Correction::Doubtful(span) => {
-            sent.queued_by = (sent.queued_by + span).min(tx.clock.latest(tx.now)).max(sent.queued_by);
-            return tx.records.put(&records::sent_bundles().id(&bundle.0), &sent).map(|()| true);
-        }
-        // When it was queued stays as it is: a later time could take it past a revocation.
-        Correction::Ahead(span) => {
-            sent.expires_at = sent.expires_at + span;
-            Default::default()
-        }
+    let (old, Correction { stepped, missed, offsets }) = ((sent.queued_by, sent.expires_at), correction);
+    // It was not queued in the future. The count runs ahead of a time that has lost an outage, or after a reboot.
+    let is_ahead = queued > tx.clock.latest(tx.now);
+    let back = if is_ahead { queued - tx.clock.counted(tx.now) } else { Duration::ZERO };
+    // When it was queued does not follow a step: a later time could take it past a revocation. But after a pause it may
+    // have been queued that much later. Its header then claims no close time, and so does not go ahead of what the
+    // machine has sent meanwhile.
+    let queued_by = sent.queued_by.max((sent.queued_by + missed).min(tx.clock.latest(tx.now)));
+    (sent.queued_after, sent.queued_by) = (sent.queued_after.before(back), queued_by.before(back));
+    sent.expires_at = match tx.records.find(&records::deadlines().id(&bundle.0))? {
+        Some(()) => (sent.expires_at + offsets[1]).before(offsets[0]),
+        None => (sent.expires_at + stepped).before(back),
     };
-    for time in [&mut sent.queued_after, &mut sent.queued_by, &mut sent.expires_at] {
-        *time = time.before(back);
+    if (sent.queued_by, sent.expires_at) == old {
+        return Ok(false);
     }
-    sent.expires_at = deadline.unwrap_or(sent.expires_at);
     if queued.before(back) > sent.queued_after {
         tx.records.put(&records::counted_times().id(&bundle.0), &queued.before(back))?;
     }
-    // A copy of this device may have sent it as it was.
-    tx.records.put(&records::latest_expiries().id(&bundle.0), &latest.max(sent.expires_at))?;
+    if is_ahead || sent.expires_at != old.1 {
+        // A copy of this device may have sent it as it was.
+        tx.records.put(&records::latest_expiries().id(&bundle.0), &latest.max(sent.expires_at))?;
+    }
     tx.records.put(&records::sent_bundles().id(&bundle.0), &sent)?;
     Ok(true)
 }

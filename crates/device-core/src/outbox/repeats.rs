@@ -58,9 +58,9 @@ pub(crate) fn check_relative_validity(tx: &Transaction, idempotency_key: Option<
     Ok(())
 }
 
-/// The validity that ends at the deadline, for a bundle that is queued in this transaction.
+/// The validity that ends at the deadline in UTC, for a bundle that is queued in this transaction.
 pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
-    match deadline - tx.clock.counted(tx.now) {
+    match deadline + tx.clock.utc_offset() - tx.clock.counted(tx.now) {
         _ if !tx.clock.can_date() => Err(Error::TimeUnknown),
         Duration::ZERO => Err(Error::BadInput("its deadline has passed, so nothing is queued")),
         left => Ok(left),

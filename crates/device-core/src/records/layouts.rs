@@ -59,6 +59,17 @@ pub(crate) struct Anchor {
     pub since_boot: Duration,
     pub boot: Option<BootId>,
     pub wall: Time,
+    /// Unknown to release 0.4.0. An anchor must stay the last field of its record for this.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub steps: Option<Steps>,
+}
+
+/// What a checkpoint signs of the corrections of authority time.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Steps {
+    /// The sum of its steps forward.
+    pub forward: Duration,
+    pub utc_offset: Duration,
 }
 
 #[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -105,8 +105,7 @@ tables! {
     order_keys = b"1": Hash;
     /// By bundle: those whose expiry the application gave as a time.
     deadlines = b"9": ();
-    /// The last bundle's number when the time went ahead and bundles were left as they were, and by how much.
-    unfollowed_step = b"_": (u64, Duration);
+    // Release 0.4.0 may have left a record under `_`.
     /// By bundle.
     intents = b"j": Intent;
     /// When a bundle was queued and how long it is valid, by bundle, until it can be dated.

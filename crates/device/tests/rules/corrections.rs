@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_device::{Clocks, Config, Device, Mode, Outgoing, State};
+use postern_device::{Clocks, Config, Device, Event, Mode, Outgoing, State};
 use postern_wire::{BootId, BootTime, Entropy, Time, pb};
 
 use crate::stage::*;
@@ -27,37 +27,49 @@ fn assert_near(times: &[Time], expected: &[Time]) {
     );
 }
 
-/// Alice has last heard a time that is off, while her wall clock is `wall_ahead` of the stage's.
-fn alice_who_heard(ahead: Duration, wall_ahead: Duration) -> (Authority, Phone, Phone) {
+/// Alice has last heard a time that is that far ahead of the stage's.
+fn alice_who_heard(ahead: Duration) -> (Authority, Phone, Phone) {
     let (authority, mut alice, bob, _) = pair();
-    alice.restart_on(
-        alice.store.clone(),
-        Clocks { wall: EPOCH + wall_ahead, boot: Some(BootId([2; 16])), ..clocks(alice.now) },
-    );
+    alice.restart_on(alice.store.clone(), Clocks { boot: Some(BootId([2; 16])), ..clocks(alice.now) });
     alice.booted_after = ahead;
     expiries(&mut alice, &authority);
     (authority, alice, bob)
 }
 
 #[test]
-fn a_time_that_was_ahead_lengthens_no_validity() {
-    let (authority, mut alice, mut bob) = alice_who_heard(HOUR, Duration::ZERO);
+fn a_time_that_was_ahead_lengthens_no_validity_and_applications_see_utc() {
+    let (mut authority, mut alice, mut bob) = alice_who_heard(HOUR);
     let sent = ["1", "2"].map(|text| alice.send_for(&["bob"], text.as_bytes(), 10 * MINUTE));
     alice.wait(MINUTE);
-    alice.booted_after = Duration::ZERO;
+    (authority.utc_offset, bob.booted_after) = (HOUR, HOUR);
     alice.connect(&authority, Mode::SendOnly);
     bob.connect(&authority, Mode::Collect);
+    bob.answer_challenge(&authority);
     bob.hear_all(alice.post_on_link());
-    assert_near(
-        &sent.map(|it| alice.device.sent(it.id).unwrap().unwrap().expires_at),
-        &[EPOCH + 10 * MINUTE; 2],
-    );
-    assert_eq!(bob.story(), ["1", "2"]);
+    let mut ends = Vec::from_iter(sent.map(|it| alice.device.sent(it.id).unwrap().unwrap().expires_at));
+    ends.extend(alice.device.outbox().unwrap().iter().map(|it| it.sent.expires_at));
+    for event in bob.events() {
+        if let Event::Bundle(bundle) = event {
+            ends.extend([bundle.expires_at, bundle.sent_at.unwrap() + 10 * MINUTE]);
+        }
+    }
+    ends.push(alice.send_for(&["bob"], b"3", 9 * MINUTE).expires_at);
+    assert_near(&ends, &[EPOCH + 10 * MINUTE; 9]);
+    alice.restart_on(alice.store.clone(), Clocks { boot: Some(BootId([2; 16])), ..clocks(alice.now) });
+    assert_near(&[alice.device.time(alice.now).unwrap()], &[EPOCH + MINUTE]);
+}
+
+#[test]
+fn a_count_that_was_ahead_dates_nothing_in_the_future() {
+    let (authority, mut alice, _) = alice_who_heard(HOUR);
+    alice.send_for(&["bob"], b"", 10 * MINUTE);
+    alice.booted_after = Duration::ZERO;
+    assert_near(&expiries(&mut alice, &authority), &[EPOCH + 10 * MINUTE]);
 }
 
 #[test]
 fn nor_does_it_across_a_reboot() {
-    let (authority, mut alice, _) = alice_who_heard(HOUR, Duration::ZERO);
+    let (authority, mut alice, _) = alice_who_heard(HOUR);
     alice.send_for(&["bob"], b"", 10 * MINUTE);
     alice.booted_after = Duration::ZERO;
     alice.restart_on(
@@ -67,19 +79,32 @@ fn nor_does_it_across_a_reboot() {
     assert_near(&expiries(&mut alice, &authority), &[EPOCH + 10 * MINUTE]);
 }
 
+/// The phone's wall clock was as wrong as the network's.
 #[test]
 fn a_time_that_was_behind_shortens_none() {
-    let (authority, mut alice, _) = alice_who_heard(Duration::ZERO, HOUR);
+    let (mut authority, mut alice, _) = alice_who_heard(Duration::ZERO);
     let sent = alice.send_for(&["bob"], b"", 10 * MINUTE);
     alice.wait(MINUTE);
-    alice.booted_after = HOUR;
+    (alice.booted_after, authority.stepped) = (HOUR, HOUR);
     assert_near(&expiries(&mut alice, &authority), &[EPOCH + HOUR + 10 * MINUTE]);
     assert_eq!(alice.state(sent), State::Accepted);
 }
 
 #[test]
+fn a_step_counts_only_as_far_as_it_is_both_signed_and_seen() {
+    // An outage that the phone has counted through, one that hid a lag, and a pause of the phone beside a step.
+    for (signed, seen, gained) in [(60, 0, 0), (60, 20, 20), (20, 60, 20)] {
+        let (mut authority, mut alice, _) = alice_who_heard(Duration::ZERO);
+        alice.send_for(&["bob"], b"", 3 * HOUR);
+        alice.wait(MINUTE);
+        (authority.stepped, alice.booted_after) = (signed * MINUTE, seen * MINUTE);
+        assert_near(&expiries(&mut alice, &authority), &[EPOCH + 3 * HOUR + gained * MINUTE]);
+    }
+}
+
+#[test]
 fn a_phone_that_may_have_stood_still_gains_no_time_and_hears_no_accepted() {
-    let (authority, mut alice, _) = alice_who_heard(Duration::ZERO, Duration::ZERO);
+    let (authority, mut alice, _) = alice_who_heard(Duration::ZERO);
     alice.send_for(&["bob"], b"", 10 * MINUTE);
     alice.booted_after = HOUR;
     alice.connect(&authority, Mode::SendOnly);
@@ -92,34 +117,42 @@ fn a_phone_that_may_have_stood_still_gains_no_time_and_hears_no_accepted() {
 
 #[test]
 fn a_process_dates_by_the_correction_that_another_has_heard() {
-    let (authority, mut alice, _) = alice_who_heard(HOUR, Duration::ZERO);
+    let (mut authority, mut alice, _) = alice_who_heard(HOUR);
     let clocks = Clocks { boot: Some(BootId([2; 16])), ..clocks(alice.now) };
     let mut other =
         Device::open(Box::new(alice.store.clone()), Config::default(), Entropy::from_seed(1), clocks)
             .unwrap();
-    alice.booted_after = Duration::ZERO;
+    (alice.booted_after, authority.stepped, authority.utc_offset) = (2 * HOUR, HOUR, 2 * HOUR);
     expiries(&mut alice, &authority);
     let outgoing = Outgoing { to: &["bob".into()], payload: b"", valid_for: MINUTE, idempotency_key: None };
     assert_near(&[other.send(alice.now, outgoing).unwrap().expires_at], &[EPOCH + MINUTE]);
 }
 
 #[test]
-fn a_deadline_stays_where_it_is() {
-    let (authority, mut alice, _) = alice_who_heard(HOUR, Duration::ZERO);
-    alice.device.send_until(alice.now, &["bob".into()], b"", EPOCH + 2 * HOUR, None).unwrap();
-    alice.booted_after = Duration::ZERO;
-    assert_near(&expiries(&mut alice, &authority), &[EPOCH + 2 * HOUR]);
+fn a_deadline_stays_where_it_is_in_utc() {
+    let (mut authority, mut alice, _) = alice_who_heard(Duration::ZERO);
+    let mut send = |authority: &Authority, ahead| {
+        alice.device.send_until(alice.now, &["bob".into()], b"", EPOCH + 2 * HOUR, None).unwrap();
+        alice.booted_after = ahead;
+        expiries(&mut alice, authority)
+    };
+    authority.stepped = HOUR;
+    assert_near(&send(&authority, HOUR), &[EPOCH + 2 * HOUR]);
+    authority.utc_offset = HOUR;
+    // It is queued before the phone has heard of the offset, and then after.
+    assert_near(&send(&authority, HOUR), &[EPOCH + 3 * HOUR]);
+    assert_near(&send(&authority, HOUR), &[EPOCH + 3 * HOUR]);
 }
 
 #[test]
 fn a_wrong_step_and_its_correction_cut_no_validity() {
-    let (mut authority, mut alice, _) = alice_who_heard(Duration::ZERO, Duration::ZERO);
+    let (mut authority, mut alice, _) = alice_who_heard(Duration::ZERO);
     let unjoined = postern_wire::DeviceId::parse(&authority.invite("carol").subject).unwrap();
     authority.grant(alice.device.id(), unjoined, EPOCH);
     expiries(&mut alice, &authority);
     let sent = alice.send_for(&["carol"], b"", 3 * HOUR);
-    for ahead in [HOUR, Duration::ZERO] {
-        alice.booted_after = ahead;
+    for offset in [Duration::ZERO, HOUR] {
+        (alice.booted_after, authority.stepped, authority.utc_offset) = (HOUR, HOUR, offset);
         expiries(&mut alice, &authority);
     }
     assert_near(&[alice.device.sent(sent.id).unwrap().unwrap().expires_at], &[sent.expires_at]);
@@ -127,7 +160,7 @@ fn a_wrong_step_and_its_correction_cut_no_validity() {
 
 #[test]
 fn a_phone_whose_clocks_went_back_claims_no_close_time_for_what_it_queued() {
-    let (authority, mut alice, _) = alice_who_heard(Duration::ZERO, Duration::ZERO);
+    let (authority, mut alice, _) = alice_who_heard(Duration::ZERO);
     let sent = alice.send("1");
     alice.booted_after = MINUTE;
     alice.connect(&authority, Mode::SendOnly);

@@ -35,6 +35,8 @@ pub(crate) fn sign<T: Signable>(message: &T) -> pb::Signed {
 
 #[derive(Default)]
 pub(crate) struct Authority {
+    pub stepped: Duration,
+    pub utc_offset: Duration,
     cards: BTreeMap<DeviceId, pb::DeviceCard>,
     grants: BTreeMap<GrantId, pb::Grant>,
     number: u64,
@@ -182,6 +184,8 @@ impl Authority {
             time_early: time.0,
             time_late: time.0,
             directory: self.number,
+            stepped_ms: self.stepped.as_millis() as u64,
+            utc_offset_ms: self.utc_offset.as_millis() as u64,
             nonce_root: merkle::leaf(relay_key(address), boot, nonce).to_bytes(),
             ..Default::default()
         };

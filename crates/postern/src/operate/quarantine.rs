@@ -9,7 +9,7 @@ use super::listing::Limit;
 use crate::context::Context;
 use crate::files::CodePage;
 use crate::human;
-use crate::options::{self, Caution, Past, past_moment};
+use crate::options::{self, Caution, Past, Vouching, past_moment};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -37,6 +37,8 @@ pub(crate) enum Command {
         /// The last moment at which it was surely in its owner's hands. A date in UTC, or a length such as 12h for that long ago
         #[arg(long, value_name = "WHEN", value_parser = past_moment)]
         before: Past,
+        #[command(flatten)]
+        vouching: Vouching,
         /// Only what they had sent to these from release 0.2.0, which is held since either end left a mission
         #[arg(long, value_name = "NAME", num_args = 1.., value_parser = options::name)]
         untagged_to: Vec<String>,
@@ -99,7 +101,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 }))?)
             })
         }
-        Command::Release { mut devices, file, code_page, before, untagged_to, caution } => {
+        Command::Release { mut devices, file, code_page, before, vouching, untagged_to, caution } => {
+            let clocks_were_right = vouching.covers(before);
             let (is_list, before) = (file.is_some(), before.time(context)?);
             if let Some(file) = file {
                 devices.extend(list_file::devices(&file, &code_page, context)?);
@@ -109,6 +112,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 request: new_request_id(),
                 devices,
                 before,
+                clocks_were_right,
                 is_list,
                 untagged_to,
                 reason,

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::exit::{bad_input, rows_text};
 use crate::files::CodePage;
 use crate::human::{self, count};
-use crate::options::{self, Caution, Past, past_moment};
+use crate::options::{self, Caution, Past, Vouching, past_moment};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -23,6 +23,8 @@ pub(crate) struct Options {
     /// With --issued-by: only what was issued from then on. A date in UTC, or a length such as 12h for that long ago
     #[arg(long, value_name = "WHEN", requires = "issued_by", value_parser = past_moment)]
     since: Option<Past>,
+    #[command(flatten)]
+    vouching: Vouching,
     /// With --since: also the devices whose earlier invites were still unused then, since the key can fetch those
     #[arg(long, requires = "since")]
     open_invites: bool,
@@ -56,7 +58,7 @@ struct Selectors {
 }
 
 pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result<()> {
-    let Options { selectors, since, open_invites, code_page, skip_unknown, caution } = options;
+    let Options { selectors, since, vouching, open_invites, code_page, skip_unknown, caution } = options;
     let mut targets = selectors.edges;
     targets.extend(selectors.devices.into_iter().map(|name| Target::Device { line: 0, name }));
     targets.extend(selectors.missions.into_iter().map(|name| Target::Mission { line: 0, name }));
@@ -67,8 +69,16 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
         targets.extend(listed.targets);
         open_end = listed.open_end;
     }
+    let clocks_were_right = since.is_some_and(|since| vouching.covers(since));
     let since = since.map(|since| start_of_selection(since, context)).transpose()?;
-    let selection = Selection { targets, issued_by: selectors.issued_by, since, open_invites, open_end };
+    let selection = Selection {
+        targets,
+        issued_by: selectors.issued_by,
+        since,
+        clocks_were_right,
+        open_invites,
+        open_end,
+    };
     let reason = caution.consent.reason.clone();
     let restrict =
         Restrict { request: new_request_id(), action, selection, reason, skip_unknown, ..Default::default() };
@@ -167,6 +177,13 @@ fn describe(hit: &Restricted) -> String {
         if total > 0 {
             text += &format!("\n  {}", human::some_of(names, total));
         }
+    }
+    if hit.moved_back_ms > 0 {
+        text += &format!(
+            "\nYour time counts as {} earlier, since the network's clocks may have been off by that much then. \
+             If you know that it is right as it stands, add --clocks-were-right.",
+            human::span_ms(hit.moved_back_ms)
+        );
     }
     if hit.suspended > 0 {
         let edges: Vec<_> = hit.suspended_names.iter().map(|(from, to)| format!("{from}:{to}")).collect();

@@ -70,8 +70,8 @@ pub(crate) struct Sessions {
     excuses: Allowances,
     /// Bundles, since the boot.
     handed: u64,
-    /// At the last tick.
-    last_time: Option<postern_wire::Reading>,
+    /// At the last tick, with its offset to UTC.
+    last_time: Option<(postern_wire::Reading, u64)>,
 }
 
 pub(crate) struct Delivering<'a> {

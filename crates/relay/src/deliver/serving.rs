@@ -119,9 +119,13 @@ impl Delivering<'_> {
     /// Devices date bundles by counting on from their Welcome. When the time is set, they have to greet again.
     fn follow_time(&mut self, net: &mut Sockets) {
         let Some(time) = self.view.gate.time(self.view.now) else { return };
-        let Some(last) = self.sessions.last_time.replace(Reading::exact(time, self.view.now)) else { return };
+        let offset = self.view.gate.lease().map_or(0, |lease| lease.checkpoint().utc_offset_ms);
+        let seen = (Reading::exact(time, self.view.now), offset);
+        let Some((last, last_offset)) = self.sessions.last_time.replace(seen) else { return };
         let expected = last.at(self.view.now);
-        if (time.early - expected.late).max(expected.early - time.late) > TIME_STEP_MAX {
+        if offset != last_offset
+            || (time.early - expected.late).max(expected.early - time.late) > TIME_STEP_MAX
+        {
             Vec::from_iter(self.sessions.all.keys().copied())
                 .into_iter()
                 .for_each(|link| self.reset(net, link));

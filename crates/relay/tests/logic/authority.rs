@@ -202,6 +202,7 @@ impl Authority {
             effective_epoch: epoch,
             directory: 14,
             nonce_root: merkle::leaf(key(relay).public(), boot, nonce).to_bytes(),
+            ..Default::default()
         };
         let lease = pb::Lease {
             checkpoint: Some(sign(checkpoint)),

@@ -196,7 +196,9 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
             waiting.filter(|(it, bundles)| *bundles > Some(0) && is_quarantined(state, **it))
         {
             let fate = match released_before(state, own) {
-                Some(before) => format!("in quarantine, but for those from before {}", check::date(before)),
+                Some(before) => {
+                    format!("in quarantine, but for those from before {}", check::date(state, before))
+                }
                 None => "in quarantine".to_owned(),
             };
             let count = check::count(bundles.unwrap_or(0) as usize, "bundle");
@@ -273,8 +275,9 @@ fn why_held(
             ),
         };
     let released = directory.holds().on(grant.id).and_then(|hold| hold.released_before);
-    let but = released
-        .map_or_else(String::new, |before| format!(", but for those from before {}", check::date(before)));
+    let but = released.map_or_else(String::new, |before| {
+        format!(", but for those from before {}", check::date(state, before))
+    });
     problem("edge_ended", format!("{cause}, so the edge's bundles are held until they expire{but}"), mend)
 }
 

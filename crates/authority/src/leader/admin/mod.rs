@@ -244,6 +244,7 @@ impl Session {
         request: Request,
         lane: Option<Place>,
     ) {
+        let request = turn.state.steps.in_network_time(request);
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven =
             !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
@@ -307,7 +308,9 @@ impl Session {
                 let outcome = call.confirm(|_| Ok(Step::Done(response)));
                 self.go_on(turn, reign, link, operator, outcome);
             }
-            Ok(Step::Done(response)) => self.answer(turn, reign, link, Reply::Done(*response).encode()),
+            Ok(Step::Done(response)) => {
+                self.answer(turn, reign, link, turn.state.steps.encode(&Reply::Done(*response)))
+            }
             Ok(Step::Encoded(reply)) => self.answer(turn, reign, link, reply),
             Err(error) => {
                 let error = session::closed::qualify(

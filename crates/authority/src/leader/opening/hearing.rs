@@ -2,6 +2,7 @@
 //! signs or numbers anything, and closes the log as soon as any relay proves it old. `restore` goes on from there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use postern_wire::{BootTime, KeyRing, RelayId, Time, TimeBounds, WireError, pb};
 
@@ -176,10 +177,21 @@ impl Hearing {
     pub(super) fn last_time(&self, state: &State) -> TimeBounds {
         let newest = self.newest();
         if newest.number > state.lead.checkpoint || !state.lead.has_leased {
-            TimeBounds { early: Time(newest.time_early), late: Time(newest.time_late) }
+            newest.time()
         } else {
             state.lead.time
         }
+    }
+
+    /// The change that takes the offset to UTC from a witness. Wall clocks say nothing without it, and its card comes later.
+    pub(super) fn lost_offset(&self, state: &State) -> Option<Change> {
+        let newest = self.newest_believed(state);
+        let (at, offset) = (newest.time().early, Duration::from_millis(newest.utc_offset_ms));
+        (offset > state.steps.utc_offset()).then_some(Change::SetUtcOffset {
+            at,
+            offset,
+            founded_at: Time(0),
+        })
     }
 
     /// The next numbers for checkpoints and the directory. They go on from the time, which takes them past those

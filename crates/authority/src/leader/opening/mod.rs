@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use postern_wire::{BootTime, LinkId, RelayId, TimeBounds, pb};
 
-use super::proposer::Proposer;
+use super::proposer::{Proposer, Ticket};
 use super::timekeeping::Timekeeping;
 use super::turn::Turn;
 use crate::clock::Clock;
-use crate::state::{Change, State};
+use crate::state::{Change, Lag, State};
 pub(super) use admission::Admitting;
 use admission::Applicant;
 pub(super) use evidence::MISLED;
@@ -54,6 +54,8 @@ pub(super) struct Opening {
     sending: BTreeSet<RelayId>,
     hearing: Hearing,
     restoring: Restoring,
+    /// The last proposal of a step in the time.
+    step: Ticket,
 }
 
 impl Opening {
@@ -66,6 +68,7 @@ impl Opening {
             sending: BTreeSet::new(),
             hearing: Hearing::default(),
             restoring: Restoring::new(now),
+            step: Ticket::default(),
         }
     }
 
@@ -149,6 +152,9 @@ impl Opening {
         if !has_heard {
             return timekeeping.call_off_search();
         } else if timekeeping.clock().is_none() {
+            if let Some(offset) = self.hearing.lost_offset(state) {
+                return self.hearing.learn(turn, log, vec![offset]);
+            }
             let clock = timekeeping.search(turn, self.hearing.last_time(state));
             let is_in_doubt = !is_closed && !was_informed && self.hearing.awaits_stragglers(turn);
             if is_in_doubt && clock.is_none_or(|clock| !have_run_through(turn, clock.at(turn.now))) {
@@ -194,18 +200,42 @@ impl Opening {
         clock: Clock,
     ) {
         let is_first = timekeeping.clock().is_none();
+        let mut changes = Vec::from_iter(self.step_to(turn, timekeeping, clock.at(turn.now)));
+        if !changes.is_empty() {
+            self.step = log.next_ticket();
+        }
         timekeeping.set(clock);
         if is_first {
             let (checkpoint, directory) =
                 self.hearing.fresh_numbers(turn.state, timekeeping.likeliest_time(turn));
             let checkpoint = if turn.state.restore.is_closed { 0 } else { checkpoint };
-            let outage = outage(turn, clock.at(turn.now));
-            let changes = outage
-                .into_iter()
-                .chain(new_time(turn, clock))
-                .chain([Change::SkipNumbers { checkpoint, directory }]);
-            self.hearing.learn(turn, log, changes.collect());
+            changes.extend(outage(turn, clock.at(turn.now)));
+            changes.push(Change::SkipNumbers { checkpoint, directory });
+            self.hearing.learn(turn, log, changes);
+        } else {
+            log.propose(turn.now, changes);
         }
+    }
+
+    /// What the time is if nobody sets it: as running machines have carried it on, or else as it was last known.
+    pub(super) fn time_so_far(&self, turn: &Turn, timekeeping: &Timekeeping) -> TimeBounds {
+        let logged = self.hearing.last_time(turn.state);
+        timekeeping.carried_time(turn, logged).unwrap_or(logged)
+    }
+
+    /// The change that records a step forward, if that time is one.
+    fn step_to(&self, turn: &Turn, timekeeping: &Timekeeping, time: TimeBounds) -> Option<Change> {
+        let (logged, checkpoint) = (self.hearing.last_time(turn.state), turn.state.lead.checkpoint);
+        match timekeeping.carried_time(turn, logged) {
+            Some(carried) => Lag::between(carried, time, checkpoint).map(Change::NoteLag),
+            None if logged == TimeBounds::default() => None,
+            None => Lag::between(logged, time, checkpoint).map(Change::NoteGap),
+        }
+    }
+
+    /// Until then no other node hears of the time, or a next leader could go by it and know of no step.
+    pub(super) fn has_logged_step(&self, log: &Proposer) -> bool {
+        log.is_applied(self.step)
     }
 }
 
@@ -258,15 +288,6 @@ impl Wait<'_> {
 fn have_run_through(turn: &Turn, time: TimeBounds) -> bool {
     let running = turn.nodes.running_for(time.late - turn.state.lead.time.early, turn.now);
     running > turn.members.unwrap_or(&turn.state.roster.authorities).len() / 2
-}
-
-/// The change that records a time which may not be the one that the log's acts are dated by.
-fn new_time(turn: &Turn, clock: Clock) -> Option<Change> {
-    let at = match turn.state.time_set_at.filter(|_| !turn.state.restore.is_closed) {
-        Some(known) => Some(clock.guessed_at()).filter(|guessed| *guessed > known),
-        None => Some(clock.at(turn.now).early),
-    };
-    at.map(Change::NoteTimeSet)
 }
 
 /// The change that records an outage, if there was one. A closed log records what it has lost when it opens.

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use postern_wire::{Time, pb};
 use serde::{Deserialize, Serialize};
@@ -40,31 +39,6 @@ pub(crate) struct Dates {
 impl Dates {
     pub(crate) fn moment(&self, date: Time) -> Moment {
         self.overtaken.get(&date).copied().unwrap_or(Moment { at: date, turn: u32::MAX as usize })
-    }
-
-    /// The date for a new act, which must not be taken for one from before a step.
-    pub(crate) fn fresh(&self, mut now: Time) -> Time {
-        while self.overtaken.contains_key(&now) {
-            now = now + Duration::from_millis(1);
-        }
-        now
-    }
-
-    /// The latest that the network's time has been since the act of that date.
-    pub(crate) fn peak_since(&self, date: Time, now: Time) -> Time {
-        self.steps_since(date).map(|step| step.from).fold(now, Time::max)
-    }
-
-    /// When the act of that date was, if the time was already ahead by all that it has been set back since.
-    pub(crate) fn less_later_steps(&self, date: Time) -> Time {
-        let steps = self.steps_since(date).map(|step| step.from.0.saturating_sub(step.to.0));
-        Time(steps.fold(date.0, u64::saturating_sub))
-    }
-
-    /// From the latest.
-    fn steps_since(&self, date: Time) -> impl Iterator<Item = &Setback> {
-        // A later step may have moved the acts from before an earlier one further back.
-        self.setbacks.iter().rev().take_while(move |step| self.moment(date).at <= step.to)
     }
 
     fn set_back(&mut self, step: Setback, dates: impl Iterator<Item = Time>) {
@@ -134,10 +108,6 @@ mod tests {
         dates.set_back(Setback { checkpoint: 1, from: Time(1000), to: Time(500) }, acts[..3].iter().copied());
         dates.set_back(Setback { checkpoint: 2, from: Time(600), to: Time(100) }, acts[..5].iter().copied());
         assert!(acts.is_sorted_by(|one, next| dates.moment(*one) < dates.moment(*next)));
-        assert!(dates.moment(dates.fresh(Time(900))) > dates.moment(Time(950)));
-        assert_eq!(dates.peak_since(Time(900), Time(120)), Time(1000));
-        assert_eq!(dates.peak_since(Time(110), Time(120)), Time(120));
-        assert_eq!(dates.peak_since(Time(900), Time(2000)), Time(2000));
     }
 
     #[test]

@@ -24,14 +24,6 @@ impl Directory {
         if (grant as usize) < all.len() { &all[grant] } else { &[] }
     }
 
-    /// The one that gave the explicit term its end. Where a rule outlasts that, the last issue may be the rule's.
-    pub(crate) fn last_explicit_issue(&self, grant: GrantIndex) -> Option<Issue> {
-        match self.grants.is_by_rule(grant) {
-            true => self.extensions(grant).last().map(|it| it.issue).or_else(|| self.explicit_origin(grant)),
-            false => Some(self.grants[grant].issue),
-        }
-    }
-
     /// Its last issue, unless all that an extension added has been taken back. Then it is the last one before that.
     pub(super) fn last_granted(&self, grant: GrantIndex) -> Moment {
         let (moment, extensions) = (|it: Issue| self.dates.moment(it.at), self.extensions(grant));

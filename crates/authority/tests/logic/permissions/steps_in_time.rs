@@ -11,7 +11,7 @@ impl Rig {
         self.relays.iter_mut().for_each(|relay| relay.wall_skew_ms = skew_ms);
     }
 
-    /// Sets the network's time that far from the true one.
+    /// Sets the time that the network shows that far from the true one.
     fn step_time(&mut self, skew_ms: i64) {
         self.shift_clocks(skew_ms);
         self.run(seconds(1));
@@ -22,7 +22,30 @@ impl Rig {
 
     fn mail_by_network_time(&mut self, from: &str, to: &str) -> Mail {
         let mail = self.mail(from, to);
-        Mail { received_at: Time(mail.received_at.0.saturating_add_signed(self.wall_skew_ms)), ..mail }
+        let ahead_ms = self.wall_skew_ms + self.relays[0].checkpoint().utc_offset_ms as i64;
+        Mail { received_at: Time(mail.received_at.0.saturating_add_signed(ahead_ms)), ..mail }
+    }
+
+    /// Every machine is off for that long, and comes back with right clocks.
+    fn power_cut(&mut self, length_s: u64) {
+        let log = self.backup();
+        self.now = self.now + seconds(length_s);
+        self.shift_clocks(0);
+        self.relays.iter_mut().for_each(|relay| relay.restart());
+        self.take_over(Some(&log));
+        self.run(seconds(5));
+        if self.has_problem("time_unknown") {
+            self.obey(Request::ConfirmClocks { now: self.true_time() });
+        }
+        self.run(seconds(12));
+        self.await_ready();
+    }
+
+    /// Returns how much earlier the time has counted.
+    fn release_before(&mut self, name: &str, before: Time, clocks_were_right: bool) -> u64 {
+        let release = ReleaseQuarantine { clocks_were_right, ..self.release_of(&[name], before) };
+        let Response::Restricted(hit) = self.obey(Request::ReleaseQuarantine(release)) else { panic!() };
+        hit.moved_back_ms
     }
 
     fn restore_from(&mut self, backup: &[u8]) {
@@ -46,28 +69,101 @@ impl Rig {
 }
 
 #[test]
-fn a_correction_shortens_all_that_was_granted_while_the_time_was_ahead_and_nothing_else() {
-    for is_by_reboot in [false, true] {
+fn a_grant_keeps_its_length_across_a_correction_also_after_a_restore() {
+    for is_restored in [false, true] {
         let mut rig = ridge();
-        let right = rig.grant_a_day("ben");
-        if is_by_reboot {
-            let backup = rig.backup();
-            rig.shift_clocks(20_000);
-            rig.relays.iter_mut().for_each(|relay| relay.restart());
-            rig.take_over(Some(&backup));
-            rig.await_ready();
-        } else {
-            rig.step_time(20_000);
-        }
-        let misdated = rig.grant_a_day("ana");
+        rig.step_time(20_000);
+        let end = rig.grant_a_day("ana");
         rig.run(seconds(30));
-        rig.elect();
-        rig.await_ready();
+        if is_restored {
+            rig.restore_from(&rig.backup());
+        }
         for _ in 0..2 {
             rig.step_time(0);
-            rig.assert_ends_at("ben", right);
-            rig.assert_ends_at("ana", misdated);
+            rig.assert_ends_at("ana", end);
         }
+    }
+}
+
+#[test]
+fn the_signed_time_never_goes_back_and_operators_see_utc() {
+    for is_by_reboot in [false, true] {
+        let mut rig = ridge();
+        rig.step_time(5 * HOUR_MS);
+        let audit = |rig: &mut Rig| ask!(rig, Request::Audit(AuditQuery::default()) => Audit).items;
+        let (before, entries, backup) = (rig.relays[0].checkpoint().clone(), audit(&mut rig), rig.backup());
+        if is_by_reboot {
+            rig.power_cut(60)
+        } else {
+            rig.step_time(0)
+        }
+        // The second round needs no confirmation, though the backup knows of no offset.
+        for _ in 0..2 {
+            let after = rig.relays[0].checkpoint().clone();
+            assert!(after.time_early > before.time_late, "{after:?}");
+            assert!(after.stepped_ms.abs_diff(5 * HOUR_MS as u64) < 20_000, "{after:?}");
+            assert!((after.time_early - after.utc_offset_ms).abs_diff(rig.true_time().0) < 1_000);
+            let status = rig.status();
+            assert!((status.time.early..=status.time.late).contains(&rig.true_time()), "{status:?}");
+            assert!(status.problems.iter().all(|it| !it.code.contains("time")), "{status:?}");
+            let now = audit(&mut rig);
+            assert!(entries.iter().all(|it| now.contains(it)), "dates have changed");
+            rig.relays.iter_mut().for_each(|relay| relay.restart());
+            rig.take_over(Some(&backup));
+            rig.run(seconds(12));
+            rig.await_ready();
+        }
+        let (end, mut rows) = (rig.true_time() + seconds(60), grant_rows(&[("hq", "ana")]));
+        rows.rows[0].validity = Validity::Until(end);
+        rig.obey(Request::AddGrants(rows));
+        rig.assert_ends_at("ana", end);
+        let mail = rig.mail_by_network_time("hq", "ana");
+        assert!(rig.hands_over(mail));
+        rig.run(seconds(60));
+        assert!(!rig.hands_over(mail));
+    }
+}
+
+/// The shorter lag needs no confirmation.
+#[test]
+fn a_lag_that_a_reboot_has_healed_frees_no_forgery() {
+    for lag_ms in [HOUR_MS / 2, 2 * HOUR_MS] {
+        let mut rig = ridge();
+        rig.step_time(-lag_ms);
+        rig.grant(&[("ana", "hq")]);
+        let lost = rig.true_time();
+        rig.run(seconds(5));
+        let forgery = rig.mail_by_network_time("ana", "hq");
+        rig.revoke(device("ana"));
+        rig.power_cut(10);
+        assert!(rig.release_before("ana", lost, false) >= lag_ms as u64);
+        assert!(!rig.hands_over(forgery));
+    }
+}
+
+#[test]
+fn after_a_power_cut_it_takes_the_operators_word_to_reach_the_time_of_a_loss() {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["cy"])));
+    rig.grant(&[("ana", "hq")]);
+    let report = rig.mail("ana", "hq");
+    let lost = rig.true_time();
+    rig.run(seconds(5));
+    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["thief"])));
+    let forgery = rig.mail("ana", "hq");
+    rig.revoke(device("ana"));
+    rig.power_cut(600);
+    for (clocks_were_right, cy) in [(true, DeviceState::Invited), (false, DeviceState::Suspended)] {
+        let mut restrict = rig.restriction(Action::Revoke, Vec::new());
+        let (issued_by, since) = (Some("kim".into()), Some(lost));
+        restrict.selection = Selection { issued_by, since, clocks_were_right, ..restrict.selection };
+        rig.obey(Request::Restrict(restrict));
+        assert_eq!(["cy", "thief"].map(|name| rig.show(name).device.state), [cy, DeviceState::Revoked]);
+    }
+    for clocks_were_right in [false, true] {
+        assert_eq!(rig.release_before("ana", lost, clocks_were_right) == 0, clocks_were_right);
+        assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [clocks_were_right, false]);
     }
 }
 
@@ -106,7 +202,6 @@ fn a_restore_does_not_forget_that_the_time_was_behind() {
 }
 
 #[test]
-#[should_panic(expected = "restore-82")]
 fn a_release_that_vouches_for_a_phone_to_its_end_frees_what_is_stamped_ahead() {
     let mut rig = Rig::new(1);
     rig.step_time(5 * HOUR_MS);
@@ -115,7 +210,6 @@ fn a_release_that_vouches_for_a_phone_to_its_end_frees_what_is_stamped_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "restore-82")]
 fn that_also_holds_for_a_phone_from_before_the_time_went_ahead() {
     let mut rig = ridge();
     rig.step_time(5 * HOUR_MS);
@@ -130,46 +224,44 @@ fn release_after_correction(mut rig: Rig) {
     rig.run(seconds(3));
     let lost = rig.true_time();
     rig.run(seconds(3));
-    let forgery = rig.mail("ben", "hq");
+    let forgery = rig.mail_by_network_time("ben", "hq");
     rig.revoke(device("ben"));
     for (name, before) in [("ana", lost), ("ana", lost), ("ben", lost)] {
         let release = rig.release_of(&[name], before);
         rig.obey(Request::ReleaseQuarantine(release));
     }
     assert!(!rig.hands_over(forgery));
-    assert!(rig.hands_over(report), "restore-82");
+    assert!(rig.hands_over(report));
 }
 
 #[test]
-fn since_destroys_nothing_and_leaves_nothing_open_that_only_its_date_puts_later() {
-    let mut rig = ridge();
-    let key = rig.lose_key();
-    rig.step_time(5 * HOUR_MS);
-    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["cy"])));
-    rig.obey_thief(key, Request::AddGrants(grant_rows(&[("hq", "ben")])));
-    rig.grant(&[("hq", "cy")]);
-    let mail = ["cy", "ben"].map(|to| rig.mail("hq", to));
-    rig.step_time(0);
-    let since = Some(rig.true_time());
-    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["thief"])));
-    let revoked = [Action::Revoke, Action::Resume].map(|action| {
-        let mut restrict = rig.restriction(action, Vec::new());
+fn since_spares_what_was_done_earlier_if_the_network_never_showed_that_time() {
+    for is_lost_first in [false, true] {
+        let mut rig = ridge();
+        let key = rig.lose_key();
+        rig.step_time(5 * HOUR_MS);
+        rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["cy"])));
+        rig.obey_thief(key, Request::AddGrants(grant_rows(&[("hq", "ben")])));
+        rig.grant(&[("hq", "cy")]);
+        let mail = ["cy", "ben"].map(|to| rig.mail_by_network_time("hq", to));
+        if !is_lost_first {
+            rig.step_time(0);
+        }
+        let since = Some(rig.true_time());
+        rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["thief"])));
+        rig.step_time(0);
+        let mut restrict = rig.restriction(Action::Revoke, Vec::new());
         (restrict.selection.issued_by, restrict.selection.since) = (Some("kim".into()), since);
         let Response::Restricted(hit) = rig.obey(Request::Restrict(restrict)) else { panic!() };
-        hit.device_names
-    });
-    assert_eq!(revoked[0], ["thief"]);
-    assert_eq!(mail.map(|it| rig.hands_over(it)), [false; 2]);
-    rig.restrict(Action::Resume, device("cy"));
-    rig.sync_grants(grant_rows(&[("hq", "cy"), ("hq", "ben")]));
-    assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
+        assert_eq!(hit.device_names, ["thief"]);
+        assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
+    }
 }
 
 #[test]
 fn a_correction_shortens_an_explicit_term_that_a_rule_outlasts() {
     for is_rule_first in [false, true] {
         let mut rig = ridge();
-        let right = rig.grant_a_day("ben");
         rig.step_time(5 * HOUR_MS);
         if is_rule_first {
             rig.set(rule("ridge", Talk::All));
@@ -178,9 +270,8 @@ fn a_correction_shortens_an_explicit_term_that_a_rule_outlasts() {
         rig.set(rule("ridge", Talk::All));
         let ruled = rig.explain("hq", "ana").grant.unwrap().expires_at;
         rig.step_time(0);
-        rig.assert_ends_at("ana", ruled);
+        rig.assert_ends_at("ana", ruled.before(seconds(5 * 3_600)));
         rig.set(rule("ridge", Talk::None));
-        rig.assert_ends_at("ben", right);
         rig.assert_ends_at("ana", misdated);
     }
 }
@@ -210,12 +301,14 @@ fn a_release_by_a_time_that_the_network_showed_while_ahead_frees_nothing_later()
 }
 
 #[test]
-fn since_destroys_nothing_good_if_the_key_was_lost_before_the_correction_either() {
+fn since_destroys_nothing_good_and_leaves_nothing_open_if_its_time_may_be_either() {
     // After the longer wait, the acts' dates are no longer in the future at the correction.
     for wait in [5, 90] {
         let mut rig = ridge();
         let key = rig.lose_key();
         rig.step_time(60_000);
+        // From here on, the network has shown each true time a minute earlier.
+        rig.run(seconds(60));
         rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["cy"])));
         rig.obey_thief(key, Request::AddGrants(grant_rows(&[("hq", "ben")])));
         rig.grant(&[("hq", "cy")]);

@@ -11,7 +11,7 @@ use postern_wire::pb;
 use super::restrict::names::{self, NAMES_IN_A_ROW};
 use super::session::call::{Call, Outcome, Step, done};
 use super::session::check;
-use crate::state::{DeviceIndex, Issued, Lag, State};
+use crate::state::{DeviceIndex, Issued, State};
 use finder::Finder;
 use search::Search;
 
@@ -21,7 +21,7 @@ const BEFORE_NAMES: [&str; 3] = [", ", ": ", " to "];
 pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
     let AuditQuery { operator, since, paging, .. } = query;
-    let since = since.map(|since| Lag::earliest_stamp(&call.state().lags, since));
+    let since = since.map(|since| state.steps.earliest_stamp(since, false));
     let is_own = |entry: &AuditEntry| operator.as_ref().is_none_or(|it| is_same_name(&entry.operator, it));
     if let Some(name) = &operator
         && state.operators.named(name).is_empty()

@@ -139,8 +139,7 @@ fn release_all(call: &Call, phone: DeviceIndex) -> Result<pb::Measure, Error> {
     }
     let grants = directory.edges().grants_from_name(phone).map(|grant| &directory.grants()[grant]);
     let sent = grants.filter(|grant| grant.sender == phone && !directory.edges().is_dead(grant));
-    // What it sent before the time was set back bears stamps from before that step.
-    let before = (directory.dates().peak_since(device.issue.at, call.time().late) + RELAY_CLOCK_LEAD).0;
+    let before = (call.time().late + RELAY_CLOCK_LEAD).0;
     Ok(pb::Measure { before, ..measure(MeasureKind::ReleaseQuarantine, sent.map(|grant| grant.id.0)) })
 }
 

@@ -65,7 +65,8 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
         if dry_run {
             return done(Response::GrantsRenewed(answer));
         }
-        let subject = format!("{} until {}", check::count(chosen.len(), "edge"), check::date(expires_at));
+        let subject =
+            format!("{} until {}", check::count(chosen.len(), "edge"), check::date(call.state(), expires_at));
         let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit("grant renew", subject)));
         let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
         Renewal { left, issue: call.issue(), last_sync, answer }.log(call, audit)

@@ -109,7 +109,8 @@ impl Reverts {
     }
 
     pub(crate) fn describe(&self, state: &State) -> Vec<String> {
-        let ends = self.rules.iter().filter_map(|(mission, rule)| Some((*mission, check::date(rule.until?))));
+        let ends =
+            self.rules.iter().filter_map(|(mission, rule)| Some((*mission, check::date(state, rule.until?))));
         let ends =
             ends.map(|(mission, end)| format!("{}: until {end}", state.directory.missions()[mission].name));
         let ids = self.people.values().map(|Person { device, id, .. }| match id.is_empty() {

@@ -78,8 +78,10 @@ impl RuleParts {
         then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
     ) -> Outcome {
         let change = self.next_part(call);
-        let (deeds, reason) =
-            (change.rules.iter().map(|(name, rule)| deed(name, rule)).collect(), self.reason.clone());
+        let (deeds, reason) = (
+            change.rules.iter().map(|(name, rule)| deed(call.state(), name, rule)).collect(),
+            self.reason.clone(),
+        );
         rearrange::log(call, change, ("mission set", deeds, &reason), move |call, revocation| {
             if self.left.is_empty() {
                 return then(call, revocation.max(earlier));
@@ -118,8 +120,8 @@ impl RuleParts {
     }
 }
 
-fn deed(mission: &str, rule: &Rule) -> String {
-    let until = rule.until.map_or_else(String::new, |until| format!(" until {}", check::date(until)));
+fn deed(state: &State, mission: &str, rule: &Rule) -> String {
+    let until = rule.until.map_or_else(String::new, |until| format!(" until {}", check::date(state, until)));
     let talk = format!("{:?}", rule.talk).to_lowercase();
     format!("{mission}: talk {talk}{until}, in grants of {} minutes", rule.term.as_secs() / 60)
 }

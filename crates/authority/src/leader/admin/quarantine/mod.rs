@@ -19,7 +19,7 @@ use super::restrict::{answer, subject};
 use super::session::call::{Call, Outcome, done};
 use super::session::check::{self, Faults};
 use super::session::custodians::{count_waiting, partition_of};
-use crate::state::{Change, DeviceIndex, GrantIndex, Lag, Outlook, State, measure, subjects};
+use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, subjects};
 
 /// A grant that lasts longer gets its renewal in good time.
 const LAPSE_MARGIN: Duration = Duration::from_secs(60);
@@ -106,6 +106,7 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
         return self::untagged::release(call, release);
     }
     let ReleaseQuarantine { request, devices, grant, before, is_list, reason, preview, shown, .. } = release;
+    let clocks_were_right = release.clocks_were_right;
     let (state, mut grants, mut idle) = (call.state(), BTreeSet::new(), Faults::default());
     let phone = |name: &String| {
         Ok(vouched_for(state, super::devices::lookup::sender(state, name, grant)?, grant, before))
@@ -113,7 +114,7 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     let phones = devices.iter().map(phone).collect::<Result<Vec<_>, Error>>()?;
     let dates_a_loss = phones.iter().any(|phone| cut_off_at(state, *phone) >= Some(before))
         || (is_list && has_loss_since(state, before));
-    let (lost, before) = (before, Lag::earliest_stamp(&state.lags, before));
+    let (lost, before) = (before, state.steps.earliest_stamp(before, clocks_were_right));
     for phone in phones {
         let spared = if dates_a_loss { check_not_lost_earlier(state, phone, lost) } else { Ok(()) };
         match spared.and_then(|()| releasable(state, phone, grant, before)) {
@@ -136,6 +137,7 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
         still_closed: still_closed.len(),
         still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
         already: grants.iter().filter(|grant| released_before(state, **grant) >= Some(before)).count(),
+        moved_back_ms: state.steps.doubt_ms(lost, clocks_were_right),
         skipped: idle.listed.clone(),
         skipped_count: idle.count,
         fingerprint: Hash::of(&[&Hash::of(&[&releases[0].subjects]).0, &releases[1].subjects]),
@@ -238,7 +240,7 @@ fn check_not_lost_earlier(state: &State, phone: DeviceIndex, before: Time) -> Re
     Err(check::refused(format!(
         "device {:?} was cut off earlier, at {}, so what it sent stays in quarantine; release it by itself, with --device",
         state.directory.devices()[phone].name,
-        check::date(at)
+        check::date(state, at)
     )))
 }
 

@@ -30,6 +30,8 @@ pub(crate) fn may_be_held(state: &State, index: GrantIndex) -> bool {
 pub(crate) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     let ReleaseQuarantine { request, devices, untagged_to, before, reason, preview, shown, .. } = release;
     let (state, mut grants) = (call.state(), BTreeSet::new());
+    let moved_back_ms = state.steps.doubt_ms(before, release.clocks_were_right);
+    let before = state.steps.earliest_stamp(before, release.clocks_were_right);
     let recipients =
         untagged_to.iter().map(|name| check::device(state, name)).collect::<Result<Vec<_>, _>>()?;
     for name in &devices {
@@ -39,8 +41,11 @@ pub(crate) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     }
     check_subject_count(grants.len())?;
     let ids = Vec::from_iter(grants.iter().flat_map(|grant| state.directory.grants()[*grant].id.0));
-    let summary =
-        Restricted { fingerprint: Hash::of(&[&ids]), ..Selected::of_grants(grants.clone()).summary(state) };
+    let summary = Restricted {
+        moved_back_ms,
+        fingerprint: Hash::of(&[&ids]),
+        ..Selected::of_grants(grants.clone()).summary(state)
+    };
     if !preview && state.revocations.number_of(request).is_some() {
         return answer(call, request, summary);
     } else if grants.is_empty() {

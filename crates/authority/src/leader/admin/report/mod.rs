@@ -36,8 +36,8 @@ pub(super) fn report(call: &mut Call, number: u64) -> Outcome {
             reported_at: call.time().late,
             devices,
         };
-        let attest = state.keys.attester();
-        call.respond_aside(move || Response::Report(attest(&report)))
+        let (attest, steps) = (state.keys.attester(), state.steps.clone());
+        call.respond_aside(move || Response::Report(attest(&retimed(&report, |time| steps.utc(time)))))
     })
 }
 

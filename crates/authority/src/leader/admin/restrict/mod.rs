@@ -101,7 +101,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         Vec::from_iter(selected.misdated(state).into_iter().map(|it| &state.directory.devices()[it]));
     undone.extend(misdated.iter().map(|it| {
         format!(
-            "{} (invited before the time was set back, so only suspended; revoke or resume it by name)",
+            "{} (invited earlier if the clocks were right, so only suspended; revoke or resume it by name)",
             it.name
         )
     }));
@@ -135,6 +135,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
         still_closed: still_closed.len(),
         still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
         undone: undone.len(),
+        moved_back_ms: selection.since.map_or(0, |it| state.steps.doubt_ms(it, selection.clocks_were_right)),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         suspended: shared_count,
         suspended_names: shared_names,

@@ -12,8 +12,8 @@ use postern_wire::{GrantId, Partition, Time, pb};
 use crate::leader::admin::devices::lost;
 use crate::leader::admin::session::check::{self, Faults};
 use crate::state::{
-    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, Lag, MissionIndex, Restriction, State,
-    UNKNOWN_OPERATOR, subjects,
+    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, UNKNOWN_OPERATOR,
+    subjects,
 };
 
 /// A device's or a grant's id, and what holds for it now.
@@ -73,7 +73,7 @@ impl Selected {
         self.devices.append(&mut self.misdated);
     }
 
-    /// They are good if `since` is a true time, and a thief's if it is a date from the audit. So a revocation only
+    /// They are good if the clocks were right, and else may be a thief's. So a revocation only
     /// suspends them, as if by name.
     pub(crate) fn misdated(&self, state: &State) -> Vec<DeviceIndex> {
         let further = self.misdated.difference(&self.devices).copied();
@@ -307,7 +307,8 @@ impl Selected {
             return Err(check::not_found("operator", name));
         }
         let is_hit = was_issued(state, selection);
-        let since = selection.since.map(|since| Lag::earliest_stamp(&state.lags, since));
+        let since =
+            selection.since.map(|since| state.steps.earliest_stamp(since, selection.clocks_were_right));
         let had_open_invite = |device: &Device| {
             let was_open =
                 |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
@@ -315,12 +316,10 @@ impl Selected {
         };
         let (devices, grants) = (directory.devices().indexed(), directory.grants().indexed());
         let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
-        let is_misdated = |issue: Issue| {
-            let moment = directory.dates().moment(issue.at).at;
-            let earliest = directory.dates().less_later_steps(issue.at);
-            (moment < issue.at && since.is_some_and(|since| moment + CHECKPOINT_WIDTH_MAX < since))
-                || (earliest < issue.at && Some(earliest) < selection.since && is_hit(&issue))
-        };
+        let surely_since = selection
+            .since
+            .map(|since| state.audit.earliest_date_since(state.steps.earliest_stamp(since, true)));
+        let is_misdated = |issue: Issue| is_hit(&issue) && Some(issue.at) < surely_since;
         let (misdated, devices): (Vec<_>, Vec<_>) = devices
             .partition(|(_, it)| is_misdated(it.issue) && (it.joined_at.is_some() || !had_open_invite(it)));
         self.misdated.extend(misdated.into_iter().map(|(index, _)| index));
@@ -394,7 +393,9 @@ pub(crate) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue
 
 /// That an act from after `since` can bear.
 pub(crate) fn earliest_date(state: &State, selection: &Selection) -> Option<Time> {
-    selection.since.map(|since| state.audit.earliest_date_since(Lag::earliest_stamp(&state.lags, since)))
+    selection.since.map(|since| {
+        state.audit.earliest_date_since(state.steps.earliest_stamp(since, selection.clocks_were_right))
+    })
 }
 
 /// Tells the acts of other keys that are revoked. Two stolen keys would else each keep the other's act in force.

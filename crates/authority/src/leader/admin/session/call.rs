@@ -157,7 +157,7 @@ impl<'t> Call<'_, 't> {
     }
 
     pub(crate) fn issue(&self) -> Issue {
-        Issue { by: self.operator, at: self.state().directory.dates().fresh(self.time().late) }
+        Issue { by: self.operator, at: self.time().late }
     }
 
     /// How long until senders can tell that what they queue comes after this revocation.
@@ -168,7 +168,7 @@ impl<'t> Call<'_, 't> {
     }
 
     pub(crate) fn send(&mut self, reply: &Reply) {
-        self.turn.net.send(self.link, &reply.encode());
+        self.turn.net.send(self.link, &self.state().steps.encode(reply));
     }
 
     /// Has the task called again at once.
@@ -178,8 +178,8 @@ impl<'t> Call<'_, 't> {
 
     /// Has the worker make and encode a response that takes too long for a turn.
     pub(crate) fn respond_aside(&mut self, respond: impl FnOnce() -> Response + Send + 'static) -> Outcome {
-        let (sender, encoded) = mpsc::channel();
-        (self.turn.worker)(Box::new(move || drop(sender.send(Reply::Done(respond()).encode()))));
+        let ((sender, encoded), steps) = (mpsc::channel(), self.state().steps.clone());
+        (self.turn.worker)(Box::new(move || drop(sender.send(steps.encode(&Reply::Done(respond()))))));
         repeat(move |call| match encoded.try_recv() {
             Ok(reply) => Ok(Step::Encoded(reply)),
             Err(TryRecvError::Empty) => {

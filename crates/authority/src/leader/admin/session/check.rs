@@ -101,8 +101,9 @@ pub(crate) fn validity(millis: u64, max: Duration) -> Result<Duration, Error> {
     }
 }
 
-/// In UTC, for the audit trail.
-pub(crate) fn date(time: Time) -> String {
+/// In UTC, for a text.
+pub(crate) fn date(state: &State, time: Time) -> String {
+    let time = state.steps.utc(time);
     let timestamp =
         i64::try_from(time.0).ok().and_then(|millis| jiff::Timestamp::from_millisecond(millis).ok());
     format!("{:.0}", timestamp.unwrap_or(jiff::Timestamp::MAX))

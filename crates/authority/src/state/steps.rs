@@ -1,0 +1,181 @@
+//! The corrections of the network's time, which itself never goes back.
+//!
+//! A time that was behind steps forward. One that was ahead goes on, and only its offset to UTC grows. So any two
+//! stamps compare as their events have followed each other, and only the times that people give need care.
+//!
+//! Each correction is stored as a card, which relays give back after a restore. [`Steps`] is an index of those.
+
+use std::time::Duration;
+
+use postern_admin::{Reply, Request, retimed};
+use postern_wire::pb::dossier::Kind;
+use postern_wire::{Time, TimeBounds, pb};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+/// A step forward. Relays had stamped bundles by the old time, so one that came after a phone was lost may bear a
+/// time from before.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Lag {
+    /// The last one before the step. It names the card.
+    checkpoint: u64,
+    /// By the corrected time.
+    until: Time,
+    at_most: Duration,
+}
+
+impl Lag {
+    /// `None` unless the new time is surely later.
+    pub(crate) fn between(old: TimeBounds, new: TimeBounds, checkpoint: u64) -> Option<Self> {
+        (old.late < new.early).then(|| Self { checkpoint, until: new.early, at_most: new.late - old.early })
+    }
+
+    pub(super) fn dossier(self, is_gap: bool) -> pb::LagDossier {
+        let at_most_ms = self.at_most.as_millis() as u64;
+        pb::LagDossier { checkpoint: self.checkpoint, until: self.until.0, at_most_ms, is_gap }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Lag,
+    /// Every machine had rebooted. An outage and a time that was behind look the same then.
+    Gap,
+    /// The offset grew.
+    Ahead {
+        founded_at: Time,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Step {
+    /// The first time after it.
+    at: Time,
+    cause: Cause,
+    length: Duration,
+}
+
+impl Step {
+    fn is_forward(&self) -> bool {
+        matches!(self.cause, Cause::Lag | Cause::Gap)
+    }
+}
+
+/// From the earliest.
+#[derive(Clone, Default)]
+pub(crate) struct Steps(Vec<Step>);
+
+impl Steps {
+    pub(super) fn open<'a>(cards: impl Iterator<Item = &'a pb::Dossier>) -> Self {
+        let step = |card: &pb::Dossier| {
+            let (at, cause, length) = match card.kind.as_ref()? {
+                Kind::Lag(it) => (it.until, if it.is_gap { Cause::Gap } else { Cause::Lag }, it.at_most_ms),
+                Kind::Offset(it) => {
+                    (it.at, Cause::Ahead { founded_at: Time(it.founded_at) }, it.utc_offset_ms)
+                }
+                _ => return None,
+            };
+            Some(Step { at: Time(at), cause, length: Duration::from_millis(length) })
+        };
+        let (mut steps, mut offset) = (Vec::from_iter(cards.filter_map(step)), Duration::ZERO);
+        steps.sort();
+        // A card has the whole offset, so that none is counted twice and a lost one takes nothing away.
+        for step in steps.iter_mut().filter(|it| !it.is_forward()) {
+            step.length = step.length.saturating_sub(offset);
+            offset += step.length;
+        }
+        Self(steps)
+    }
+
+    pub(crate) fn utc_offset(&self) -> Duration {
+        self.offset_at(Time(u64::MAX))
+    }
+
+    /// A past time stays as it was shown then.
+    pub(crate) fn utc(&self, time: Time) -> Time {
+        time.before(self.offset_at(time))
+    }
+
+    /// Operators speak UTC. Every request passes through here, and every answer through [`Self::encode`].
+    pub(crate) fn in_network_time(&self, request: Request) -> Request {
+        match self.utc_offset() {
+            Duration::ZERO => request,
+            offset => retimed(&request, |time| time + offset),
+        }
+    }
+
+    pub(crate) fn encode(&self, reply: &Reply) -> Vec<u8> {
+        reply.encode_in_utc(|time| self.utc(time))
+    }
+
+    fn offset_at(&self, time: Time) -> Duration {
+        self.0.iter().filter(|it| !it.is_forward() && it.at <= time).map(|it| it.length).sum()
+    }
+
+    pub(crate) fn sum_forward(&self) -> Duration {
+        self.0.iter().filter(|it| it.is_forward()).map(|it| it.length).sum()
+    }
+
+    /// The earliest stamp that the moment which an operator names may bear. `time` has today's offset in it.
+    ///
+    /// Nobody knows when a lag began, nor whether a gap was one. And a date that the network had shown before it was
+    /// corrected may have been read off it then. `clocks_were_right` is the operator's word against the last two.
+    pub(crate) fn earliest_stamp(&self, time: Time, clocks_were_right: bool) -> Time {
+        let undo = |time: Time, (index, step): (usize, &Step)| match step.cause {
+            Cause::Gap | Cause::Ahead { .. } if clocks_were_right => time,
+            Cause::Lag | Cause::Gap if time < step.at => time.before(step.length),
+            Cause::Ahead { founded_at } if (founded_at..step.at).contains(&time.before(step.length)) => {
+                let shown = time.before(step.length);
+                shown + self.skipped(index, shown).min(step.length)
+            }
+            _ => time,
+        };
+        self.0.iter().enumerate().rev().fold(time, undo)
+    }
+
+    /// How much earlier that is for want of the operator's word.
+    pub(crate) fn doubt_ms(&self, time: Time, clocks_were_right: bool) -> u64 {
+        self.earliest_stamp(time, true).0.saturating_sub(self.earliest_stamp(time, clocks_were_right).0)
+    }
+
+    /// The length of that one of the first `count` steps which went past the time, so that it was never shown.
+    fn skipped(&self, count: usize, time: Time) -> Duration {
+        let went_past = |it: &&Step| it.is_forward() && (it.at.before(it.length)..it.at).contains(&time);
+        self.0[..count].iter().find(went_past).map_or(Duration::ZERO, |step| step.length)
+    }
+}
+
+impl State {
+    pub(super) fn note_lag(&mut self, lag: pb::LagDossier) {
+        let name = format!("{} {}", lag.checkpoint, lag.at_most_ms);
+        self.witness(self.card_id(b"postern/1/lag-id", &name), Kind::Lag(lag));
+        self.index_steps();
+    }
+
+    pub(super) fn set_utc_offset(&mut self, at: Time, offset: Duration, founded_at: Time) {
+        let it = pb::OffsetDossier {
+            at: at.0,
+            utc_offset_ms: offset.as_millis() as u64,
+            founded_at: founded_at.0,
+        };
+        let name = format!("{} {}", it.at, it.utc_offset_ms);
+        self.witness(self.card_id(b"postern/1/offset-id", &name), Kind::Offset(it));
+        self.index_steps();
+    }
+
+    /// Release 0.4.0 could set the time back behind a lag's end, which would then cover what was yet to come.
+    pub(super) fn end_lags_by(&mut self, end: Time) {
+        let lags = self.directory.keyless_dossiers().filter_map(|card| match card.kind {
+            Some(Kind::Lag(lag)) => Some(pb::LagDossier { until: lag.until.min(end.0), ..lag }),
+            _ => None,
+        });
+        let mut lags = Vec::from_iter(lags);
+        lags.sort_by_key(|lag| lag.checkpoint);
+        lags.into_iter().for_each(|lag| self.note_lag(lag));
+    }
+
+    pub(super) fn index_steps(&mut self) {
+        self.steps = Steps::open(self.directory.keyless_dossiers());
+    }
+}
