@@ -31,12 +31,12 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
         ))
     })?;
     let step = (i128::from(time.early.0) - i128::from(old.early.0)) / 1000;
+    call.reign.set_clock(call.turn, clock);
     let mut changes = vec![call.audit("authority confirm-time", format!("a step of {step} s"))];
     if !ahead.is_zero() {
         let (offset, founded_at) = (call.state().steps.utc_offset() + ahead, call.state().audit.first_date());
         changes.push(Change::SetUtcOffset { at: time.early + ahead, offset, founded_at });
     }
-    call.reign.set_clock(call.turn, clock);
     // A repeat would bear a time that has grown old, and be refused.
     call.log(changes, |call| call.confirm_if_possible(|_| done(Response::Done)))
 }
