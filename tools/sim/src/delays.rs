@@ -44,12 +44,16 @@ fn look(world: &mut World, earlier: &Stretches) {
 
 /// Unless the cause is the phone's own, or an operator's.
 fn partition_if_delayed(world: &mut World, host: HostId) -> Option<Partition> {
-    let subject = Subject::Device(host);
+    let (now, subject) = (world.now(), Subject::Device(host));
     let is_restricted = world.roster.is_revoked(host) || world.roster.suspended.contains(&subject);
     let is_hindered = !world.is_running(host) || world.net.stations[host].bytes_a_second > 0;
     let is_excused = is_restricted || is_hindered || !world.roster.is_free(subject);
     let phone =
         world.phone(host).filter(|it| it.mode == Mode::Collect && !it.has_small_disk && !is_excused)?;
+    // A short connection that has ended was not in vain.
+    if phone.meter.as_ref().is_some_and(|meter| now - meter.call_began_at() <= INTERVAL) {
+        return None;
+    }
     let device = phone.logic.as_mut()?;
     device.status().delay?;
     Some(pb::DeviceCard::unverified(device.card()?).ok()?.partition)

@@ -148,7 +148,10 @@ fn settle(world: &mut World) -> Option<()> {
     }
     wait(world, "orders", 250 * MS, open_order)?;
     await_cluster(world)?;
+    let healed_at = world.now();
+    let unsettled_phone = |world: &mut World| unsettled_phone(world, healed_at);
     wait(world, "phones", 250 * MS, unsettled_phone)?;
+    world.phones().into_iter().for_each(|host| world.end_metering(host));
     // Phones that stay connected must get the rest unasked. In other runs they all ask again.
     if world.dice.percent(50) {
         world.run_for(RECEIPT_TIME).then_some(())?;
@@ -199,14 +202,14 @@ pub(crate) fn await_cluster(world: &mut World) -> Option<()> {
     })
 }
 
-fn unsettled_phone(world: &mut World) -> Option<String> {
+fn unsettled_phone(world: &mut World, healed_at: Micros) -> Option<String> {
     world
         .phones()
         .into_iter()
-        .find_map(|host| Some(format!("{} {}", world.name(host), unsettled(world, host)?)))
+        .find_map(|host| Some(format!("{} {}", world.name(host), unsettled(world, host, healed_at)?)))
 }
 
-fn unsettled(world: &mut World, host: HostId) -> Option<String> {
+fn unsettled(world: &mut World, host: HostId, healed_at: Micros) -> Option<String> {
     let revoked = world.roster.is_revoked(host);
     let lapsed = recipients(world, host, |_, edge| edge.until < world.now() + 3 * SECOND);
     let signing = recipients(world, host, |index, edge| {
@@ -214,14 +217,22 @@ fn unsettled(world: &mut World, host: HostId) -> Option<String> {
         is_open && world.phones().contains(&edge.to)
     });
     let all_sign = signing.len() == recipients(world, host, |_, _| true).len();
+    let cancelling = world.cancellations.pending(host);
     let phone = world.phone(host)?;
     let Some(device) = &mut phone.logic else { return Some("is not running".into()) };
     let status = device.status();
     if revoked {
         return (phone.joined && !status.revoked).then(|| "has not been told of its revocation".into());
     }
-    if status.delay.is_some() || phone.caught_up_at.is_none() {
-        return Some(format!("is not caught up: {:?} at {:?}", status.delay, status.relay));
+    match &phone.meter {
+        Some(meter) if !meter.has_finished_since(healed_at) => return Some("has finished no sync".into()),
+        None if status.delay.is_some() || phone.caught_up_at.is_none() => {
+            return Some(format!("is not caught up: {:?} at {:?}", status.delay, status.relay));
+        }
+        _ => {}
+    }
+    if let Some(id) = cancelling {
+        return Some(format!("has no answer to its cancelling of {id}"));
     }
     let is_overdue = |pending: &Pending| match pending.state {
         _ if pending.waits_for == Wait::Custodians => true,

@@ -1,13 +1,11 @@
 //! Senders take bundles back, so that every other fault meets a cancellation at some stage.
 
-use postern_device::{Error, Mode};
+use postern_device::Mode;
 use postern_history::Event;
-use postern_wire::BundleId;
 
 use super::{disks, processes, strike_after};
 use crate::clock::{MS, SECOND};
 use crate::world::World;
-use crate::world::hosts::HostId;
 use crate::world::orders::LONG;
 
 /// A new bundle, whose recipient is often away, or comes back at about the same time.
@@ -23,7 +21,7 @@ pub(super) fn cancel(world: &mut World) -> bool {
     let brief = world.dice.spread(SECOND..30 * SECOND);
     let validity = world.dice.one_of([brief, LONG, LONG, LONG]);
     let Some(id) = world.send_with_id(edge.from, &[edge.to], validity) else { return false };
-    strike_after(world, delay, move |world| take_back(world, edge.from, edge.to, id));
+    strike_after(world, delay, move |world| world.take_back(edge.from, id, vec![world.name(edge.to)]));
     // What a relay forgets is what could make the answer false.
     let forget = world.dice.one_of([processes::lose_power, disks::wipe, disks::roll_back]);
     if world.dice.percent(50) {
@@ -33,17 +31,17 @@ pub(super) fn cancel(world: &mut World) -> bool {
     true
 }
 
-pub(super) fn take_back(world: &mut World, sender: HostId, recipient: HostId, id: BundleId) {
-    let (at, to, is_running) = (world.phone_time(), world.name(recipient), world.is_running(sender));
-    let cancel = || world.act(sender, |device| device.cancel(id, std::slice::from_ref(&to)));
-    let Some(result) = is_running.then(cancel).flatten() else { return };
-    match result {
-        Ok(()) => {
-            world.observer.record(Event::CancelAsked { at, id: id.to_string(), to });
-            world.wake(sender);
-        }
-        // A restore has made it forget the bundle.
-        Err(Error::BadInput(_) | Error::DiskFull) => {}
-        Err(error) => world.fail("device", format!("{} cannot cancel: {error}", world.name(sender))),
-    }
+/// One of the last few bundles or orders of any sender, whatever has become of it, from all its recipients or one.
+pub(super) fn cancel_any(world: &mut World) -> bool {
+    let sent = world.observer.history.iter().rev().filter_map(|event| match event {
+        Event::Sent { id, to, .. } => Some((id, to)),
+        _ => None,
+    });
+    let Some((id, to)) = sent.take(world.dice.spread(1..8) as usize).last() else { return false };
+    let known = world.observer.senders.iter().find(|(known, _)| known.to_string() == *id);
+    let (&id, &sender) = known.expect("each bundle has a sender");
+    let one = to[world.dice.index(to.len())].clone();
+    let to = Vec::from_iter(world.dice.percent(40).then_some(one));
+    world.take_back(sender, id, to);
+    true
 }

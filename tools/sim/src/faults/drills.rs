@@ -3,7 +3,6 @@
 use postern_device::{Mode, State};
 use postern_store::MemoryDisk;
 
-use super::cancelling::take_back;
 use super::disks::lose_anyway;
 use super::placement::drain_relay;
 use crate::clock::{MS, Micros, SECOND};
@@ -126,7 +125,7 @@ fn cancel_for_the_absent(world: &mut World) -> Option<()> {
         let id = world.send_with_id(edge.from, &[edge.to], LONG).expect("the sender is well");
         let (delay, copy) = (world.dice.spread(MS..10 * SECOND), (id, world.name(edge.to)));
         world.run_for(delay).then_some(())?;
-        take_back(world, edge.from, edge.to, id);
+        world.take_back(edge.from, id, vec![world.name(edge.to)]);
         within(world, AFTER_A_CANCEL, "a bundle is not cancelled", |world| {
             world.observer.states.get(&copy) == Some(&State::Cancelled)
         })?;

@@ -79,7 +79,7 @@ pub(super) fn spoil_roster(world: &mut World) -> bool {
 }
 
 /// Calls `then` with an edge whose ends have both joined the mission, and have had a moment to hear of it.
-fn with_members(world: &mut World, then: fn(&mut World, Edge)) -> bool {
+pub(super) fn with_members(world: &mut World, then: fn(&mut World, Edge)) -> bool {
     let open = world.roster.edges.iter().copied().filter(|edge| world.roster.is_open(edge.from, edge.to));
     let Some(edge) = world.dice.pick(&Vec::from_iter(open)) else { return false };
     join(world, edge.from, move |world| {

@@ -5,6 +5,7 @@ mod calls;
 mod cancelling;
 mod disks;
 mod drills;
+mod keys;
 mod links;
 mod missions;
 mod permissions;
@@ -66,7 +67,10 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("phone's disk is nearly full", phones::fill_disk),
     Fault("phone stalls or slows", phones::stall),
     Fault("phone stolen", phones::steal),
+    Fault("phone syncs on byte budgets", phones::meter),
+    Fault("send repeated under its key", keys::repeat_send),
     Fault("bundle cancelled", cancelling::cancel),
+    Fault("earlier bundle or order cancelled", cancelling::cancel_any),
     Fault("revocation", permissions::revoke),
     Fault("revocation with bytes queued", permissions::revoke_with_bytes_queued),
     Fault("expiry with bytes queued", permissions::expire_with_bytes_queued),

@@ -16,20 +16,30 @@ use crate::world::twin::Twin;
 /// At times between storing a bundle and acknowledging or showing it.
 pub(super) fn kill(world: &mut World) -> bool {
     let Some(host) = world.dice.pick(&world.phones()) else { return false };
-    let kill = move |world: &mut World| {
-        if world.dice.percent(30) {
-            world.power_off(host)
-        } else {
-            world.kill(host)
-        }
-        undo_later(world, move |world| world.start(host));
-    };
+    let kill = move |world: &mut World| crash(world, host);
     if world.dice.percent(50) {
         kill(world);
     } else {
         world.hosts[host].freeze_before_write = Some(Box::new(kill));
     }
     true
+}
+
+pub(super) fn crash(world: &mut World, host: HostId) {
+    if world.dice.percent(30) {
+        world.power_off(host)
+    } else {
+        world.kill(host)
+    }
+    undo_later(world, move |world| world.start(host));
+}
+
+/// From here until all has settled, the phone makes only short connections. Most have a budget, from a byte to a few chunks.
+pub(super) fn meter(world: &mut World) -> bool {
+    let Some(host) = world.dice.pick(&world.phones()) else { return false };
+    let (least, most) = world.dice.one_of([(1, 1_000), (1_000, 8_000), (1_000, 8_000), (8_000, 60_000)]);
+    let budget = Some(world.dice.spread(least..most)).filter(|_| world.dice.percent(90));
+    world.phone(host).is_some_and(|phone| phone.joined) && world.begin_metering(host, budget)
 }
 
 /// In 1970, or from seconds to decades off. It sends before a relay can tell it the time.
@@ -216,8 +226,9 @@ fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
         trace::count("phone restored to an older backup");
     }
     if let Some(phone) = world.phone(host) {
-        phone.store = backup;
+        (phone.store, phone.restores) = (backup, phone.restores + 1);
     }
+    world.cancellations.forget(host);
     true
 }
 

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{ChangeMembers, CommitState, DeviceRow, Request, Response, RosterRow, SyncRoster};
-use postern_device::{Error, Pending, ToMission, Wait};
+use postern_device::{Pending, Wait};
 use postern_history::{Event, Subjects};
 use postern_wire::BundleId;
 
 use crate::clock::{Micros, SECOND, unix};
 use crate::trace;
+use crate::world::drafts::Audience;
 use crate::world::hosts::HostId;
 use crate::world::orders::{LONG, Subject};
 use crate::world::{Call, World};
 
-const MISSION: &str = "ridge";
+pub(super) const MISSION: &str = "ridge";
 /// After this long, no relay that has a fresh lease still lacks a change to the directory.
 const SPREAD_TIME: Micros = 10 * SECOND;
 
@@ -234,16 +235,12 @@ impl World {
     }
 
     pub(crate) fn send_order(&mut self, sender: HostId, validity: Micros) -> Option<BundleId> {
-        let id = self.queue(sender, validity, |device, now, payload, valid_for| {
-            match device.send_to_mission(
-                now,
-                ToMission { mission: MISSION, payload, valid_for, idempotency_key: None },
-            ) {
-                // It has not heard of any member yet.
-                Err(Error::BadInput(_)) => Ok(None),
-                sent => sent.map(Some),
-            }
-        })?;
+        let draft = self.draft(Audience::Mission, validity);
+        self.queue(sender, &draft).map(|sent| sent.id)
+    }
+
+    /// For the bundle that the history has just recorded.
+    pub(super) fn note_order(&mut self, sender: HostId, id: BundleId) {
         let line = self.observer.history.len() - 1;
         self.observer.record(Event::Ordered {
             at: unix(self.now()),
@@ -252,7 +249,6 @@ impl World {
         });
         self.mission.orders.push(Order { id, sender, line, owed: BTreeMap::new() });
         self.note_who_is_owed(sender, |order| order == id);
-        Some(id)
     }
 
     /// The phone has been offline, so whatever relays know by now counts for the orders that it has yet to address.

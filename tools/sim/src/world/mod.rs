@@ -1,8 +1,11 @@
 //! The event loop, and the shell that each host's logic runs in.
 
+mod cancelling;
 mod consensus;
 mod dates;
+pub(crate) mod drafts;
 pub(crate) mod hosts;
+mod metering;
 mod missions;
 pub(crate) mod mix;
 pub(crate) mod observer;
@@ -24,6 +27,7 @@ use crate::clock::{Clock, Micros, NEVER};
 use crate::dice::Dice;
 use crate::net::{Incoming, Internet, Paths, Port, Presence, Reading};
 use crate::trace;
+use crate::world::cancelling::Cancellations;
 use crate::world::consensus::Consensus;
 use crate::world::dates::Undated;
 use crate::world::hosts::{Host, HostId, Role};
@@ -54,6 +58,7 @@ pub(crate) struct World {
     pub(crate) trouble: Trouble,
     pub(crate) observer: Observer,
     pub(crate) undated: Undated,
+    pub(crate) cancellations: Cancellations,
     agenda: Agenda<Task>,
     steps: u64,
 }
@@ -71,6 +76,7 @@ impl World {
             trouble: Trouble::default(),
             observer: Observer::default(),
             undated: Undated::default(),
+            cancellations: Cancellations::default(),
             agenda: Agenda::default(),
             steps: 0,
             dice,

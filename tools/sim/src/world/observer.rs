@@ -191,6 +191,7 @@ impl World {
                 (Service::Device, false) => self.observe_reply(&departure),
                 _ => {}
             }
+            self.meter_departure(&departure);
             trace::enter(self.now(), &self.hosts[from].name);
             tracing::trace!("> {} [{}] {}", self.hosts[to].name, link.0, frames::describe(&departure));
         }
@@ -249,6 +250,12 @@ impl World {
             self.fail(
                 "P4 lease age",
                 format!("{relay} handed {bundle} to {device} with a lease {age} µs old"),
+            );
+        }
+        if self.cancellations.is_blocked(bundle, &device) {
+            self.fail(
+                "cancellations",
+                format!("{relay} handed {bundle} to {device}, after its sender heard of a block"),
             );
         }
         if !self.is_running(departure.from) {

@@ -5,6 +5,7 @@ use postern_history::Event as Line;
 use postern_wire::{BundleId, DeviceId, Entropy, Hash, SigningKey, pb};
 
 use super::hosts::{HostId, Role};
+use super::metering::Meter;
 use super::twin::Twin;
 use crate::clock::{Micros, unix};
 use crate::trace;
@@ -15,7 +16,10 @@ pub(crate) struct Phone {
     pub(crate) store: MemoryStore,
     /// With the time of each.
     pub(crate) backups: Vec<(Micros, MemoryStore)>,
+    /// How often it has gone back to one.
+    pub(crate) restores: u32,
     pub(crate) twin: Option<Twin>,
+    pub(crate) meter: Option<Meter>,
     pub(crate) next_start: Start,
     pub(crate) mode: Mode,
     pub(crate) joined: bool,
@@ -35,6 +39,10 @@ pub(crate) enum Start {
 }
 
 impl Phone {
+    pub(crate) fn wanted_mode(&self) -> Mode {
+        self.meter.as_ref().map_or(self.mode, |meter| meter.wanted)
+    }
+
     pub(crate) fn leave_free(&mut self, bytes: Option<u64>) {
         self.has_small_disk = bytes.is_some();
         self.twin.take_if(|twin| !twin.is_frozen);
@@ -50,7 +58,9 @@ impl World {
             logic: None,
             store: MemoryStore::new(),
             backups: Vec::new(),
+            restores: 0,
             twin: None,
+            meter: None,
             next_start: Start::Plain,
             mode: Mode::Offline,
             joined: false,
@@ -89,7 +99,11 @@ impl World {
         let open = |store: &MemoryStore| {
             Device::open(Box::new(store.clone()), config, Entropy::from_seed(seed), clocks)
         };
-        let mode = std::mem::replace(&mut phone.mode, Mode::Offline);
+        let mut mode = std::mem::replace(&mut phone.mode, Mode::Offline);
+        if let Some(meter) = &mut phone.meter {
+            meter.drop_call();
+            mode = Mode::Offline;
+        }
         let opened = match (phone.invite.take(), std::mem::take(&mut phone.next_start)) {
             (Some(invite), _) => {
                 let store = Box::new(phone.store.clone());
@@ -107,6 +121,7 @@ impl World {
                 open(&phone.store)
             }
             (None, Start::Resuming(mut device)) => {
+                device.set_budget(None);
                 device.set_mode(mode);
                 Ok(*device)
             }
@@ -118,7 +133,7 @@ impl World {
         let key = device.signing_key().clone();
         self.net.stations[host].key = key.public();
         self.hosts[host].key = key;
-        self.set_mode(host, mode);
+        self.enter_mode(host, mode);
         self.review_outbox(host);
     }
 
@@ -135,6 +150,15 @@ impl World {
 
     /// A phone that is not running takes the mode when it next starts.
     pub(crate) fn set_mode(&mut self, host: HostId, mode: Mode) {
+        let Some(meter) = self.phone(host).and_then(|phone| phone.meter.as_mut()) else {
+            return self.enter_mode(host, mode);
+        };
+        if mode < std::mem::replace(&mut meter.wanted, mode) {
+            self.end_call(host);
+        }
+    }
+
+    pub(super) fn enter_mode(&mut self, host: HostId, mode: Mode) {
         if self.phone(host).is_some_and(|phone| phone.mode == Mode::Offline) {
             self.note_return_of_sender(host);
         }
@@ -152,9 +176,10 @@ impl World {
     pub(crate) fn take_phone_events(&mut self, host: HostId) {
         self.review_dates(host);
         self.review_orders(host);
+        self.review_cancellations(host);
         while let Some(event) = self.act(host, Device::next_event) {
             let handled = match event {
-                Ok(None) => return,
+                Ok(None) => return self.review_call(host),
                 Ok(Some(event)) => self.handle(host, event),
                 Err(error) => Err(error),
             };

@@ -1,0 +1,135 @@
+//! What an application hands to `send`, and how the history records the bundle that comes of it.
+
+use std::time::Duration;
+
+use postern_device::{Device, Error, Outgoing, Sent, ToMission};
+use postern_history::Event;
+use postern_wire::limits::CHUNK_PLAIN_BYTES;
+use postern_wire::{BootTime, BundleId, Hash, Time};
+
+use crate::clock::{MS, Micros};
+use crate::trace;
+use crate::world::World;
+use crate::world::hosts::HostId;
+use crate::world::missions::MISSION;
+use crate::world::observer::MARKER;
+
+#[derive(Clone)]
+pub(crate) struct Draft {
+    pub(crate) audience: Audience,
+    pub(crate) payload: Vec<u8>,
+    pub(crate) term: Term,
+    pub(crate) key: Option<String>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Audience {
+    Names(Vec<String>),
+    Mission,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Term {
+    For(Micros),
+    Until(Time),
+}
+
+impl Draft {
+    fn give_to(&self, device: &mut Device, now: BootTime) -> Result<Sent, Error> {
+        let (payload, idempotency_key) = (&self.payload[..], self.key.as_deref());
+        match (&self.audience, self.term) {
+            (Audience::Names(to), Term::For(validity)) => {
+                let valid_for = Duration::from_micros(validity);
+                device.send(now, Outgoing { to, payload, valid_for, idempotency_key })
+            }
+            (Audience::Names(to), Term::Until(end)) => {
+                device.send_until(now, to, payload, end, idempotency_key)
+            }
+            (Audience::Mission, Term::For(validity)) => {
+                let valid_for = Duration::from_micros(validity);
+                device
+                    .send_to_mission(now, ToMission { mission: MISSION, payload, valid_for, idempotency_key })
+            }
+            (Audience::Mission, Term::Until(end)) => {
+                device.send_to_mission_until(now, MISSION, payload, end, idempotency_key)
+            }
+        }
+    }
+}
+
+impl World {
+    /// Makes up a payload.
+    pub(crate) fn draft(&mut self, audience: Audience, validity: Micros) -> Draft {
+        let chunk = CHUNK_PLAIN_BYTES as u64;
+        let long = self.dice.percent(self.mix.long_bodies);
+        let bytes = if long { self.dice.within(chunk - 20..3 * chunk) } else { self.dice.spread(10..1_500) };
+        let mut payload = [MARKER, &self.dice.bytes::<8>()].concat();
+        payload.resize(payload.len() + bytes as usize, b'.');
+        Draft { audience, payload, term: Term::For(validity), key: None }
+    }
+
+    pub(crate) fn named(&self, phones: &[HostId]) -> Audience {
+        Audience::Names(phones.iter().map(|&phone| self.name(phone)).collect())
+    }
+
+    /// Authority time as the phone counts it, if it runs and knows.
+    pub(crate) fn time_on(&mut self, host: HostId) -> Option<Time> {
+        let now = self.hosts[host].clock.monotonic(self.now());
+        self.device(host)?.time(now)
+    }
+
+    /// Calls `send`, and records nothing. `None` if the phone does not run, or refuses for a cause that it may have.
+    pub(crate) fn try_send(&mut self, host: HostId, draft: &Draft) -> Option<Result<Sent, Error>> {
+        if !self.is_running(host) {
+            return None;
+        }
+        trace::enter(self.now(), &self.name(host));
+        let (now, time) = (self.hosts[host].clock.monotonic(self.now()), self.time_on(host));
+        match (self.act(host, |device| draft.give_to(device, now))?, draft.term) {
+            (Err(Error::DiskFull), _) if self.phone(host).is_some_and(|phone| phone.has_small_disk) => None,
+            (Err(Error::NotJoined), _) => None,
+            (Err(Error::Revoked), _) if self.roster.is_revoked(host) => None,
+            (Err(Error::TimeUnknown), Term::Until(_)) if time.is_none() => None,
+            (Err(Error::BadInput(_)), Term::Until(end)) if time >= Some(end) => None,
+            (result, _) => Some(result),
+        }
+    }
+
+    /// Sends a new bundle, and records it.
+    pub(crate) fn queue(&mut self, host: HostId, draft: &Draft) -> Option<Sent> {
+        match self.try_send(host, draft)? {
+            Ok(sent) => {
+                self.record_sent(host, draft, sent);
+                return Some(sent);
+            }
+            // It has not heard of any member yet.
+            Err(Error::BadInput(_)) if draft.audience == Audience::Mission => {}
+            Err(error) => self.fail("device", format!("{} cannot send: {error}", self.name(host))),
+        }
+        None
+    }
+
+    fn record_sent(&mut self, host: HostId, draft: &Draft, sent: Sent) {
+        let (at, from, to) = (self.phone_time(), self.name(host), self.recipients(host, sent.id));
+        if self.observer.senders.insert(sent.id, host).is_some() {
+            self.fail("keys", format!("{from} answered a new bundle with the earlier {}", sent.id));
+        }
+        let (id, digest) = (sent.id.to_string(), Hash::of(&[&draft.payload]).to_string());
+        let (n, expires_at) = (sent.number, sent.expires_at.0 * MS);
+        self.observer.record(Event::Sent { at, due_at: at, id, from, to, n, expires_at, digest });
+        match draft.term {
+            Term::For(validity) => self.note_date(host, sent.id, sent.expires_at, validity),
+            Term::Until(end) if end == sent.expires_at => {}
+            Term::Until(end) => self.fail("dates", format!("{sent:?} was to expire at {end:?}")),
+        }
+        if draft.audience == Audience::Mission {
+            self.note_order(host, sent.id);
+        }
+        self.wake(host);
+    }
+
+    pub(crate) fn recipients(&mut self, host: HostId, id: BundleId) -> Vec<String> {
+        let copies = self.device(host).map(|device| device.deliveries(id).expect("memory can be read"));
+        copies.into_iter().flatten().map(|copy| copy.to).collect()
+    }
+}
