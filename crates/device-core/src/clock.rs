@@ -1,6 +1,6 @@
 //! Authority time as a device can know it: what relays have said, plus monotonic time since.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use postern_wire::{BootId, BootTime, Entropy, Reading, Time, TimeBounds};
 
@@ -272,17 +272,5 @@ impl Anchor {
     fn reading(self) -> Reading {
         let asked = BootTime(self.since_boot.saturating_sub(self.lag));
         Reading { bounds: self.bounds, asked, answered: BootTime(self.since_boot) }
-    }
-}
-
-impl Clocks {
-    /// Reads this machine's clocks.
-    pub fn read() -> Self {
-        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
-        Self {
-            now: BootTime::now(),
-            wall: Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-            boot: boot.and_then(|text| text.trim().replace('-', "").parse::<BootId>().ok()),
-        }
     }
 }

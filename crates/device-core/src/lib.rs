@@ -6,7 +6,6 @@
 mod added_later;
 mod budget;
 mod change_log;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod clock;
 mod device;
 mod directory;

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
+use rustix::fs::{FlockOperation, flock};
 
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
 use super::guard::{checked, guard_of, guard_without_parity};
@@ -404,7 +405,8 @@ fn connect(path: &Path, disk: &Disk) -> Result<Connection> {
 fn replace_first_page(path: &Path, disk: &Disk, cipher: Option<&RandomizedNonceKey>) -> Result<bool> {
     // Another process may be at the same work, and its salvage moves the roots.
     let turn = File::open(folder(&path.canonicalize()?))?;
-    turn.lock()?;
+    // `File`'s own locks always fail on Android.
+    flock(&turn, FlockOperation::LockExclusive).map_err(std::io::Error::from)?;
     if !matches!(connect(path, disk), Err(Error::Damaged(_))) {
         return Ok(true);
     }

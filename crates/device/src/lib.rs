@@ -24,7 +24,9 @@
 //! ```
 
 mod client;
+mod clocks;
 
 pub use client::{Client, Options, SyncLimits, Synced};
+pub use clocks::machine_clocks;
 pub use postern_device_core::*;
 pub use postern_device_store::SqliteStore;

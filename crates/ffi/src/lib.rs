@@ -26,6 +26,9 @@ pub struct Options {
     /// Addresses to dial in the place of advertised ones, for tunnels.
     #[uniffi(default)]
     pub routes: HashMap<String, String>,
+    /// Any text that differs from each boot of the phone to the next, for where the system keeps its own from the library.
+    #[uniffi(default = None)]
+    pub boot_id: Option<String>,
 }
 
 /// A device that lives in a folder. Releasing the object closes it, as `close` does.
@@ -281,6 +284,7 @@ fn convert(options: Option<Options>) -> Result<device::Options> {
     Ok(device::Options {
         store_key: store_key.map_err(|_| device::Error::BadInput("a store key has 32 bytes"))?,
         routes: options.routes.into_iter().collect(),
+        boot_id: options.boot_id,
         ..device::Options::default()
     })
 }

@@ -145,7 +145,8 @@ fn connect(
     socket.set_nonblocking(true)?;
     socket.set_tcp_nodelay(true)?;
     if service == Service::Device {
-        socket.set_tcp_mss(DEVICE_SEGMENT_BYTES_MAX)?;
+        // Apple's kernels refuse it, and the link then has the path's own size.
+        socket.set_tcp_mss(DEVICE_SEGMENT_BYTES_MAX).ok();
     }
     if let Some(bytes) = receive_buffer_bytes {
         socket.set_recv_buffer_size(bytes)?;

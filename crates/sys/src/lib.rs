@@ -2,6 +2,7 @@
 //!
 //! Relays run on Linux alone. Elsewhere the crate builds, for the device library, and the calls fail.
 
+mod boot;
 #[cfg(feature = "sqlite")]
 mod erasing_vfs;
 mod folder;
@@ -19,6 +20,7 @@ mod sqlite_forks;
 #[cfg(feature = "sqlite")]
 mod sqlite_locks;
 
+pub use boot::boot_id;
 #[cfg(feature = "sqlite")]
 pub use erasing_vfs::{erasing_vfs, sqlite_syncs, with_unreadable_pages_as_zeros};
 pub use folder::create_folder;

@@ -6,7 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::cell::RefCell;
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -14,6 +14,15 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+
+#[cfg(not(target_os = "android"))]
+use libc::flock as LockRequest;
+// On 32-bit Android `flock` has short offsets, and the C library passes it on as it is. The kernel reads long ones.
+#[cfg(target_os = "android")]
+use libc::flock64 as LockRequest;
+// `File`'s own locks always fail on Android.
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 
 static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
 /// How many forks lie between the first process and this one.
@@ -94,10 +103,10 @@ impl LockFile {
 
     /// Takes `flock`'s kind of lock. Returns false if another holder is in the way.
     pub fn try_lock_whole(&self) -> io::Result<bool> {
-        match self.file()?.try_lock() {
+        match flock(self.file()?, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => Ok(true),
-            Err(TryLockError::WouldBlock) => Ok(false),
-            Err(TryLockError::Error(error)) => Err(error),
+            Err(Errno::WOULDBLOCK) => Ok(false),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -117,7 +126,7 @@ impl LockFile {
     fn control(&self, command: libc::c_int, bytes: Range<u32>, lock: Lock) -> io::Result<Lock> {
         let kinds = [(Lock::Shared, libc::F_RDLCK), (Lock::Exclusive, libc::F_WRLCK)];
         // SAFETY: it is plain numbers, and these commands want the others to be zero.
-        let mut request: libc::flock = unsafe { std::mem::zeroed() };
+        let mut request: LockRequest = unsafe { std::mem::zeroed() };
         request.l_type =
             kinds.iter().find(|(it, _)| *it == lock).map_or(libc::F_UNLCK, |(_, kind)| *kind) as _;
         (request.l_whence, request.l_start, request.l_len) =
@@ -140,7 +149,7 @@ impl Drop for LockFile {
         }
         // A child that has only just been spawned still has the descriptor. A length of 0 means all.
         self.try_set(0..0, Lock::None).ok();
-        self.file.unlock().ok();
+        flock(&*self.file, FlockOperation::Unlock).ok();
         let mut descriptors = descriptors();
         descriptors.retain(|descriptor| *descriptor != self.file.as_raw_fd());
         // SAFETY: it is not used again.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use postern_net::{Reactor, Waker};
 use postern_sys::{LockFile, Process};
-use postern_wire::{BootTime, BundleId, DeviceId, Entropy, Time, pb};
+use postern_wire::{BootId, BootTime, BundleId, DeviceId, Entropy, Hash, Time, pb};
 
 use crate::store::BUSY_TIME_MAX;
 use crate::{
@@ -44,6 +44,16 @@ pub struct Options {
     pub config: Config,
     /// Addresses to dial in the place of advertised ones, for tunnels.
     pub routes: BTreeMap<String, String>,
+    /// Any text that differs from each boot of the machine to the next, for where the system keeps its own from the
+    /// library. Without either, each start counts as a reboot.
+    pub boot_id: Option<String>,
+}
+
+impl Options {
+    fn clocks(&self) -> Clocks {
+        let (clocks, named) = (crate::machine_clocks(), self.boot_id.as_ref());
+        Clocks { boot: named.map(|name| BootId(Hash::of(&[name.as_bytes()]).first_half())).or(clocks.boot), ..clocks }
+    }
 }
 
 impl Default for Options {
@@ -54,6 +64,7 @@ impl Default for Options {
             store_key: None,
             config: Config { open_threads, gather_time: GATHER_TIME, ..Config::default() },
             routes: BTreeMap::new(),
+            boot_id: None,
         }
     }
 }
@@ -104,7 +115,7 @@ impl Client {
             &invite,
             options.config,
             Entropy::from_os(),
-            Clocks::read(),
+            options.clocks(),
         )?;
         let had_joined = device.card().is_some();
         let client = Self::start(home, device, options, BUSY_TIME_MAX)?;
@@ -135,7 +146,7 @@ impl Client {
         }
         let home = home.canonicalize()?;
         let store = store(&home, options, patience)?;
-        let device = Device::open(store, options.config, Entropy::from_os(), Clocks::read())?;
+        let device = Device::open(store, options.config, Entropy::from_os(), options.clocks())?;
         if device.card().is_none() {
             return Err(Error::NotJoined);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_device::{
-    BundleId, Client, Clocks, Config, Delay, Device, Error, Event, MemoryStore, Mode, Outgoing, Skip, State,
+    BundleId, Client, machine_clocks, Config, Delay, Device, Error, Event, MemoryStore, Mode, Outgoing, Skip, State,
     Store, SyncLimits, Synced,
 };
 use postern_net::Reactor;
@@ -33,7 +33,7 @@ struct Handset {
 }
 
 fn open(store: &MemoryStore) -> Device {
-    Device::open(Box::new(store.clone()), Config::default(), Entropy::from_os(), Clocks::read()).unwrap()
+    Device::open(Box::new(store.clone()), Config::default(), Entropy::from_os(), machine_clocks()).unwrap()
 }
 
 impl Handset {
@@ -47,7 +47,7 @@ impl Handset {
             &invite,
             Config::default(),
             Entropy::from_os(),
-            Clocks::read(),
+            machine_clocks(),
         )
         .unwrap();
         let reactor = Reactor::new(device.signing_key(), Default::default()).unwrap();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use postern_device::{Clocks, Config, Device, Outgoing, State};
+use postern_device::{machine_clocks, Config, Device, Outgoing, State};
 use postern_net::{Event, Reactor, Routes};
 use postern_seal::{PayloadKey, Sealer};
 use postern_wire::pb::from_device::Kind as FromDevice;
@@ -22,7 +22,7 @@ const IDLE: Duration = Duration::from_millis(1);
 
 /// For each sender, a `Submit` frame for each note of its script.
 pub(super) fn seal(fleet: &Fleet, round: &Round) -> Result<Vec<Vec<Vec<u8>>>> {
-    let expires_at = Clocks::read().wall + VALIDITY;
+    let expires_at = machine_clocks().wall + VALIDITY;
     let sealing_keys: Vec<_> = fleet.mailboxes.iter().map(|mailbox| mailbox.sealing_key.public()).collect();
     let seal_one = |(entropy, sealer): &mut (Entropy, Sealer),
                     sender: usize,
@@ -97,7 +97,7 @@ pub(super) fn send_sealed(fleet: &Fleet, round: &Round, first: usize, frames: &[
 
 pub(super) fn send_with_library(fleet: &Fleet, round: &Round, sender: usize) -> Result<()> {
     let store = Box::new(fleet.senders[sender].store.clone());
-    let mut device = Device::open(store, Config::default(), Entropy::from_os(), Clocks::read())?;
+    let mut device = Device::open(store, Config::default(), Entropy::from_os(), machine_clocks())?;
     let mut reactor = connect(&mut device)?;
     round.connected.fetch_add(1, Relaxed);
     let (mut unaccepted, mut next) = (HashMap::new(), 0);
