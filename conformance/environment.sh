@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Sourced by the scripts that run Python: makes the virtual environment and the protobuf modules, and enters this folder.
 POSTERN_BIN=$(realpath -m "${POSTERN_BIN:-$(dirname "${BASH_SOURCE[0]}")/../target/debug}")
-export POSTERN_BIN
+# The tests read `recv` through pipes.
+export POSTERN_BIN POSTERN_CONFIRM=printed
 cd "$(dirname "${BASH_SOURCE[0]}")" || exit
 
 for program in postern postern-fleet; do

@@ -52,8 +52,6 @@ pub struct Device {
     store_failure: Option<(Error, BootTime)>,
     sweep_at: BootTime,
     scrub_at: BootTime,
-    /// When the first write since the last scrub was noticed.
-    written_at: Option<BootTime>,
     /// Since when another process has kept every poll out of the store.
     busy_since: Option<BootTime>,
     budget: Budget,
@@ -89,7 +87,6 @@ impl Device {
             store_failure: None,
             sweep_at: clocks.now,
             scrub_at: clocks.now,
-            written_at: None,
             busy_since: None,
             budget: Budget::default(),
             cut_short_by: None,
@@ -329,17 +326,27 @@ impl Device {
 
     /// Outcomes from other processes come last, so that old ones never stand before news.
     pub fn next_event(&mut self) -> Result<Option<Event>> {
-        let item = if self.shows_inbox { self.next_item()? } else { None };
-        let Parts { tx, outbox, .. } = &mut self.parts;
-        match item.or_else(|| tx.events.pop()) {
-            None => Ok(outbox.outcomes.next_unshown(tx)?.map(Event::Delivery)),
-            event => Ok(event),
-        }
+        Ok(self.next_numbered_event()?.map(|(_, event)| event))
     }
 
-    fn next_item(&mut self) -> Result<Option<Event>> {
+    /// As [`next_event`](Self::next_event), with the number that confirms it if it is an item of the inbox.
+    pub fn next_numbered_event(&mut self) -> Result<Option<(Option<u64>, Event)>> {
+        if self.shows_inbox
+            && let Some((number, item)) = self.next_item()?
+        {
+            return Ok(Some((Some(number), item)));
+        }
+        let Parts { tx, outbox, .. } = &mut self.parts;
+        let event = match tx.events.pop() {
+            None => outbox.outcomes.next_unshown(tx)?.map(Event::Delivery),
+            event => event,
+        };
+        Ok(event.map(|event| (None, event)))
+    }
+
+    fn next_item(&mut self) -> Result<Option<(u64, Event)>> {
         let lost = match self.parts.inbox.next_item(&mut self.parts.tx)? {
-            Next::Item(item) => return Ok(self.in_utc(item)),
+            Next::Item(item) => return Ok(item.map(|(number, event)| (number, self.in_utc(event)))),
             Next::Lost(number) => number,
         };
         self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.note_lost(tx, lost))?;
@@ -412,10 +419,23 @@ impl Device {
         self.parts.outbox.outcomes.all(&mut self.parts.tx)
     }
 
+    /// Moves these outcomes to the end of the inbox, where they have numbers and are confirmed as bundles are.
+    /// Any that is no outcome, or has changed since, is passed over.
+    pub fn number_outcomes(&mut self, seen: &[Delivery]) -> Result<()> {
+        self.parts.transact(self.parts.tx.now, |Parts { tx, outbox, .. }| {
+            for outcome in seen {
+                if outbox.outcomes.confirm(tx, outcome)? {
+                    crate::inbox::add_outcome(tx, outcome.clone())?;
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Stops these outcomes from coming again. Any that is no outcome, or has changed since, is passed over.
     pub fn confirm_outcomes(&mut self, seen: &[Delivery]) -> Result<()> {
         self.parts.transact(self.parts.tx.now, |Parts { tx, outbox, .. }| {
-            seen.iter().try_for_each(|each| outbox.outcomes.confirm(tx, each))
+            seen.iter().try_for_each(|each| outbox.outcomes.confirm(tx, each).map(drop))
         })
     }
 
@@ -462,18 +482,10 @@ impl Device {
 
     /// Returns when the next is due. Writes alone call for one too, but not in the midst of a short exchange.
     fn scrub_if_due(&mut self, now: BootTime) -> Option<BootTime> {
-        if self.written_at.is_none() && self.parts.tx.records.0.has_unscrubbed_writes() {
-            self.written_at = Some(now);
+        if self.parts.tx.needs_scrub && self.scrub_at <= now {
+            self.scrub();
+            self.scrub_at = now + SCRUB_INTERVAL;
         }
-        let lull = if self.mode == Mode::Offline { Duration::ZERO } else { SCRUB_INTERVAL };
-        let for_writes = self.written_at.map(|at| (at + lull).max(self.scrub_at));
-        let due = earliest(for_writes, self.parts.tx.needs_scrub.then_some(self.scrub_at))?;
-        if due > now {
-            return Some(due);
-        }
-        self.parts.tx.needs_scrub = true;
-        self.scrub();
-        (self.scrub_at, self.written_at) = (now + SCRUB_INTERVAL, None);
         self.parts.tx.needs_scrub.then_some(self.scrub_at)
     }
 

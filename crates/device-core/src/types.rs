@@ -167,7 +167,7 @@ pub enum Cancelled {
     OverLimit,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     pub id: BundleId,
     pub to: String,

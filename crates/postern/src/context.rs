@@ -21,7 +21,7 @@ pub(crate) struct Context {
     /// The operator's key file, for operators' commands
     #[arg(long, global = true, env = "POSTERN_ADMIN", value_name = "FILE")]
     admin: Option<PathBuf>,
-    /// The device's folder, for join, send, contacts, recv and outbox
+    /// The device's folder, for join, send, contacts, recv, confirm and outbox
     #[arg(long, global = true, env = "POSTERN_HOME", value_name = "DIR")]
     home: Option<PathBuf>,
     /// A file with the key that encrypts the device's store, from join on: 32 bytes, or 64 hexadecimal digits

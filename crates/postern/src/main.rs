@@ -97,6 +97,8 @@ enum Command {
     Cancel(field::cancel::Options),
     /// Print what has come, until caught up
     Recv(field::recv::Options),
+    /// Erase what `recv` has printed into a pipe, up to a number
+    Confirm(field::confirm::Options),
     /// Show the bundles that recipients have not signed for, and why
     Outbox(field::outbox::Options),
     /// Show or change this device's stored settings
@@ -142,6 +144,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Contacts => field::contacts::run(context),
         Command::Cancel(options) => field::cancel::run(options, context),
         Command::Recv(options) => field::recv::run(options, context),
+        Command::Confirm(options) => field::confirm::run(options, context),
         Command::Outbox(options) => field::outbox::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),
         Command::Wipe(options) => field::wipe::run(options, context),

@@ -6,7 +6,7 @@ use super::tally::Count;
 use crate::directory::Directory;
 use crate::records::{self, InboxItem, Label};
 use crate::transaction::Transaction;
-use crate::{Error, Result, Skip, Skipped};
+use crate::{Delivery, Error, Result, Skip, Skipped};
 
 pub(super) fn notice(
     tx: &mut Transaction,
@@ -27,6 +27,10 @@ pub(super) fn add_to_inbox(tx: &mut Transaction, item: impl FnOnce(u64) -> Inbox
     tx.counters.inbox += 1;
     let number = tx.counters.inbox;
     tx.records.put(&records::inbox().number(number), &item(number))
+}
+
+pub(crate) fn add_outcome(tx: &mut Transaction, outcome: Delivery) -> Result<()> {
+    add_to_inbox(tx, |number| InboxItem::Outcome(number, outcome))
 }
 
 pub(super) fn put_label(tx: &mut Transaction, number: u64, label: &Label) -> Result<()> {
@@ -134,6 +138,7 @@ impl InboxItem {
         match self {
             Self::Bundle(bundle) => bundle.number,
             Self::Skipped(skipped) => skipped.number,
+            Self::Outcome(number, _) => *number,
         }
     }
 }

@@ -30,7 +30,7 @@ use items::{Read, notice};
 pub(crate) use open::{Parcel, open_ahead};
 use tally::Count;
 
-pub(crate) use items::{save_shown, unconfirmed};
+pub(crate) use items::{add_outcome, save_shown, unconfirmed};
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
@@ -58,7 +58,8 @@ pub(crate) struct Inbox {
 }
 
 pub(crate) enum Next {
-    Item(Option<Event>),
+    /// With its number.
+    Item(Option<(u64, Event)>),
     /// It has just turned out so.
     Lost(u64),
 }
@@ -101,6 +102,7 @@ impl Inbox {
         let (number, event) = match self.read_ahead.pop_front() {
             Some(InboxItem::Bundle(bundle)) => (bundle.number, Some(Event::Bundle(bundle))),
             Some(InboxItem::Skipped(skipped)) => (skipped.number, Some(Event::Skipped(skipped))),
+            Some(InboxItem::Outcome(number, outcome)) => (number, Some(Event::Delivery(outcome))),
             None => (through, None),
         };
         // What an earlier process has confirmed is not worth a write.
@@ -108,7 +110,7 @@ impl Inbox {
             self.saved_shown = number;
         }
         self.shown = number;
-        Ok(Next::Item(event))
+        Ok(Next::Item(event.map(|event| (number, event))))
     }
 
     pub(crate) fn forget_read_ahead(&mut self) {

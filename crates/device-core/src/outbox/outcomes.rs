@@ -91,12 +91,12 @@ impl Outcomes {
         Ok(())
     }
 
-    /// An outcome that has changed since the application saw it stays.
-    pub(crate) fn confirm(&mut self, tx: &mut Transaction, seen: &Delivery) -> Result<()> {
+    /// An outcome that has changed since the application saw it stays. Returns whether one has gone.
+    pub(crate) fn confirm(&mut self, tx: &mut Transaction, seen: &Delivery) -> Result<bool> {
         let index = outcome_index(tx, seen.id, &seen.to);
-        let Some(number) = tx.records.find(&index)? else { return Ok(()) };
+        let Some(number) = tx.records.find(&index)? else { return Ok(false) };
         let outcome = tx.records.get(&records::outcomes().number(number))?;
-        if outcome.state == seen.state { self.remove(tx, &outcome) } else { Ok(()) }
+        if outcome.state == seen.state { self.remove(tx, &outcome).map(|()| true) } else { Ok(false) }
     }
 
     pub(super) fn sweep(&mut self, tx: &mut Transaction) -> Result<()> {

@@ -11,7 +11,7 @@ use postern_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::added_later::added_later;
-use crate::{Bundle, Sent, Skipped, State};
+use crate::{Bundle, Delivery, Sent, Skipped, State};
 
 /// A store without a format record has format 1.
 pub(crate) const FORMAT: u8 = 4;
@@ -350,6 +350,8 @@ pub(crate) struct Recalled {
 pub(crate) enum InboxItem {
     Bundle(Bundle),
     Skipped(Skipped),
+    /// The end of a sent copy, for a reader that confirms everything by number.
+    Outcome(u64, Delivery),
 }
 
 /// What it takes to name a bundle of the inbox whose own record is lost, or to fetch it again.

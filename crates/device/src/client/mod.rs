@@ -52,7 +52,10 @@ pub struct Options {
 impl Options {
     fn clocks(&self) -> Clocks {
         let (clocks, named) = (crate::machine_clocks(), self.boot_id.as_ref());
-        Clocks { boot: named.map(|name| BootId(Hash::of(&[name.as_bytes()]).first_half())).or(clocks.boot), ..clocks }
+        Clocks {
+            boot: named.map(|name| BootId(Hash::of(&[name.as_bytes()]).first_half())).or(clocks.boot),
+            ..clocks
+        }
     }
 }
 
@@ -293,6 +296,11 @@ impl Client {
 
     /// Waits for one event, and takes up to `count` that are there. Empty if the time is over.
     pub fn next_events(&self, count: usize, timeout: Duration) -> Result<Vec<Event>> {
+        Ok(self.next_numbered_events(count, timeout)?.into_iter().map(|(_, event)| event).collect())
+    }
+
+    /// As [`next_events`](Self::next_events), with the number that confirms each item of the inbox.
+    pub fn next_numbered_events(&self, count: usize, timeout: Duration) -> Result<Vec<(Option<u64>, Event)>> {
         self.check_process()?;
         let start = BootTime::now();
         loop {
@@ -328,6 +336,11 @@ impl Client {
     pub fn outcomes(&self) -> Result<Vec<Delivery>> {
         self.check_open()?;
         self.lock()?.device.outcomes()
+    }
+
+    /// Moves these outcomes to the end of the inbox, for a reader that confirms everything by number.
+    pub fn number_outcomes(&self, seen: &[Delivery]) -> Result<()> {
+        self.write(|device| device.number_outcomes(seen))
     }
 
     /// Stops these outcomes from coming again. Any that is no outcome, or has changed since, is passed over.
@@ -530,12 +543,12 @@ impl Drop for Client {
     }
 }
 
-fn take_events(device: &mut Device, count: usize) -> Result<Vec<Event>> {
+fn take_events(device: &mut Device, count: usize) -> Result<Vec<(Option<u64>, Event)>> {
     let (mut events, mut bytes) = (Vec::new(), 0);
     while events.len() < count && bytes < EVENTS_PAYLOAD_BYTES_MAX {
-        match device.next_event() {
+        match device.next_numbered_event() {
             Ok(Some(event)) => {
-                bytes += if let Event::Bundle(bundle) = &event { bundle.payload.len() } else { 0 };
+                bytes += if let (_, Event::Bundle(bundle)) = &event { bundle.payload.len() } else { 0 };
                 events.push(event);
             }
             // Those already taken must not be lost. The error comes again with the next call.

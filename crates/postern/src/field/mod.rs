@@ -1,6 +1,7 @@
 //! A device for the terminal and for scripts, on the library that apps use.
 
 pub(crate) mod cancel;
+pub(crate) mod confirm;
 pub(crate) mod contacts;
 pub(crate) mod join;
 pub(crate) mod outbox;

@@ -35,11 +35,15 @@ impl Reader {
         Ok(Self { kind, patience })
     }
 
+    /// Many languages give a child a socket for its output.
+    pub(super) fn is_pipe(&self) -> bool {
+        matches!(self.kind, FileType::Fifo | FileType::Socket)
+    }
+
     /// For a line that may be longer than the buffer on the way, where a plain write would wait for ever.
     pub(super) fn print(&self, line: String) -> Result<()> {
         let (stdout, line) = (io::stdout(), line + "\n");
-        let Some(patience) = self.patience.filter(|_| matches!(self.kind, FileType::Fifo | FileType::Socket))
-        else {
+        let Some(patience) = self.patience.filter(|_| self.is_pipe()) else {
             return Ok(stdout.lock().write_all(line.as_bytes())?);
         };
         let mut rest = line.as_bytes();

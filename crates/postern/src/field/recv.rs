@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,8 @@ const FLOWING_BYTES: u64 = 32 << 10;
 const FOLLOW_WAIT: Duration = Duration::from_secs(3600);
 /// Even with `--timeout 0`, a reader gets this long for a line.
 const READER_TIME_MIN: Duration = Duration::from_secs(1);
+const NOT_CONFIRMED: &str = "What goes into a pipe comes again until you run `postern confirm NUMBER`, with the \
+    number of the last line that you have stored. Set POSTERN_CONFIRM=printed to erase each line as it is read.";
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -29,6 +32,29 @@ pub(crate) struct Options {
     /// Also save each payload in this folder, under its bundle's id
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
+    /// What erases the lines that go into a pipe. A terminal and a file need no confirmation
+    #[arg(long, env = "POSTERN_CONFIRM", value_enum, default_value_t, ignore_case = true)]
+    confirm: Confirmation,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+enum Confirmation {
+    /// The reader runs `postern confirm NUMBER`
+    #[default]
+    Reader,
+    /// Reading a line does, so a reader that dies loses what it had buffered
+    Printed,
+}
+
+/// An event, and the number that confirms it.
+type Item = (Option<u64>, Event);
+
+#[derive(Serialize)]
+struct Numbered<'a> {
+    #[serde(flatten)]
+    line: Line<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    number: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -85,14 +111,17 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
     device.follow()?;
     let endless = options.follow && context.chosen_timeout.is_none();
     let reader = Reader::of_stdout((!endless).then(|| context.timeout().max(READER_TIME_MIN)))?;
-    let teller = Teller { device: &device, reader, options, out };
+    let reader_confirms = reader.is_pipe() && options.confirm == Confirmation::Reader;
+    let teller =
+        Teller { device: &device, reader, reader_confirms, has_warned: Cell::new(false), options, out };
     let mut deadline = Instant::now() + context.timeout();
     let (mut traffic, mut caught_up, mut has_told) = (0, false, false);
     loop {
         let wait = if endless { FOLLOW_WAIT } else { deadline.saturating_duration_since(Instant::now()) };
-        let events = device.next_events(BATCH, wait)?;
-        teller.tell_news(&events)?;
-        has_told |= events.iter().any(|event| matches!(event, Event::Bundle(_) | Event::Skipped(_)));
+        let items = device.next_numbered_events(BATCH, wait)?;
+        teller.tell_news(&items)?;
+        has_told |= items.iter().any(|(number, _)| number.is_some());
+        let events = Vec::from_iter(items.into_iter().map(|(_, event)| event));
         if !options.follow && events.contains(&Event::CaughtUp) {
             finish_sending(&device, deadline, out)?;
             teller.tell_late_mail()?;
@@ -120,7 +149,8 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
         } else {
             let delay = status.delay.unwrap_or(Delay::Collecting);
             teller.tell_outcomes()?;
-            print_delay(delay, out)?;
+            let (line, text) = render_delay(delay);
+            out.result(&line, text)?;
             return Err(unfinished("not caught up: there may be more"));
         }
     }
@@ -139,23 +169,26 @@ fn finish_sending(device: &Client, deadline: Instant, out: Output) -> Result<()>
     Ok(())
 }
 
-/// Prints events, and confirms those that the reader has taken. So a kill repeats some, and loses none.
+/// Prints events, and confirms those that are safe with the reader. So a kill repeats some, and loses none.
 struct Teller<'a> {
     device: &'a Client,
     reader: Reader,
+    /// Nothing tells what a pipe's reader has stored, and what is only in its buffer.
+    reader_confirms: bool,
+    has_warned: Cell<bool>,
     options: &'a Options,
     out: Output,
 }
 
 impl Teller<'_> {
-    fn tell_news(&self, events: &[Event]) -> Result<()> {
+    fn tell_news(&self, items: &[Item]) -> Result<()> {
         // These are told last. A receipt that is on its way may replace a hold.
-        let is_for_the_end = |event: &&Event| match event {
-            Event::Delivery(delivery) => delivery.state == State::Held,
-            event => **event == Event::CaughtUp,
+        let is_for_the_end = |item: &&Item| match item {
+            (None, Event::Delivery(delivery)) => delivery.state == State::Held,
+            (_, event) => *event == Event::CaughtUp,
         };
-        self.tell(events.iter().filter(|event| self.options.follow || !is_for_the_end(event)))?;
-        if events.contains(&Event::Revoked) {
+        self.tell(items.iter().filter(|item| self.options.follow || !is_for_the_end(item)))?;
+        if items.contains(&(None, Event::Revoked)) {
             self.tell_outcomes()?;
             bail!(Error::Revoked);
         }
@@ -166,49 +199,91 @@ impl Teller<'_> {
     fn tell_late_mail(&self) -> Result<()> {
         self.device.go_offline();
         loop {
-            match &self.device.next_events(BATCH, Duration::ZERO)?[..] {
+            match &self.device.next_numbered_events(BATCH, Duration::ZERO)?[..] {
                 [] => return Ok(()),
-                events => self.tell_news(events)?,
+                items => self.tell_news(items)?,
             }
         }
     }
 
-    fn tell<'e>(&self, events: impl IntoIterator<Item = &'e Event>) -> Result<()> {
-        let (mut number, mut outcomes) = (None, Vec::new());
-        let printed = events.into_iter().try_for_each(|event| {
-            let printed = print(event, self.options, self.out, &self.reader)?;
+    fn tell<'i>(&self, items: impl IntoIterator<Item = &'i Item>) -> Result<()> {
+        if self.reader_confirms { self.tell_by_number(items) } else { self.tell_and_confirm(items) }
+    }
+
+    fn tell_and_confirm<'i>(&self, items: impl IntoIterator<Item = &'i Item>) -> Result<()> {
+        let (mut through, mut outcomes) = (None, Vec::new());
+        let printed = items.into_iter().try_for_each(|item @ (number, event)| {
+            self.print(None, event)?;
             self.reader.await_taken()?;
-            number = printed.or(number);
-            if let Event::Delivery(delivery) = event
-                && delivery.state != State::Accepted
-            {
-                outcomes.push(delivery.clone());
-            }
+            through = number.or(through);
+            outcomes.extend(unnumbered_outcome(item));
             Ok(())
         });
-        if number.is_some() || !outcomes.is_empty() {
+        if through.is_some() || !outcomes.is_empty() {
             self.reader.save()?;
-            number.map(|number| self.device.confirm(number)).transpose()?;
+            through.map(|number| self.device.confirm(number)).transpose()?;
             self.device.confirm_outcomes(&outcomes)?;
         }
         printed
     }
 
+    /// An outcome is printed once it has come round again, with a number.
+    fn tell_by_number<'i>(&self, items: impl IntoIterator<Item = &'i Item>) -> Result<()> {
+        let mut outcomes = Vec::new();
+        for item @ (number, event) in items {
+            if number.is_some() && !self.has_warned.replace(true) {
+                self.out.note(NOT_CONFIRMED);
+            }
+            match unnumbered_outcome(item) {
+                Some(outcome) => outcomes.push(outcome),
+                None => self.print(*number, event)?,
+            }
+        }
+        if outcomes.is_empty() {
+            return Ok(());
+        }
+        match self.device.number_outcomes(&outcomes) {
+            // They stay as they are, and must not keep back the items whose confirmation would make room.
+            Err(Error::DiskFull) => Ok(()),
+            numbered => Ok(numbered?),
+        }
+    }
+
     /// Those that have not come as events yet.
     fn tell_outcomes(&self) -> Result<()> {
-        let events = Vec::from_iter(self.device.outcomes()?.into_iter().map(Event::Delivery));
-        events.chunks(BATCH).try_for_each(|events| self.tell(events))
+        let outcomes = self.device.outcomes()?.into_iter();
+        let items = Vec::from_iter(outcomes.map(|outcome| (None, Event::Delivery(outcome))));
+        items.chunks(BATCH).try_for_each(|items| self.tell(items))?;
+        if self.reader_confirms {
+            self.device.go_offline();
+            while let items @ [_, ..] = &self.device.next_numbered_events(BATCH, Duration::ZERO)?[..] {
+                self.tell(items.iter().filter(|(number, _)| number.is_some()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn print(&self, number: Option<u64>, event: &Event) -> Result<()> {
+        if let (Event::Bundle(bundle), Some(dir)) = (event, &self.options.save) {
+            postern_net::write_secret(&dir.join(bundle.id.to_string()), &bundle.payload)?;
+        }
+        let Some((line, text)) = render(event, self.options, self.out) else { return Ok(()) };
+        let label = number.map(|number| format!("[{number}] ")).unwrap_or_default();
+        self.reader.print(self.out.line(&Numbered { line, number }, label + &text)?)
     }
 }
 
-/// Returns the number to confirm the event by, if it has one.
-fn print(event: &Event, options: &Options, out: Output, reader: &Reader) -> Result<Option<u64>> {
-    match event {
-        Event::Bundle(bundle) => {
-            if let Some(dir) = &options.save {
-                postern_net::write_secret(&dir.join(bundle.id.to_string()), &bundle.payload)?;
-            }
-            let Bundle { id, from, seq, payload, mission, sent_at, .. } = bundle;
+fn unnumbered_outcome(item: &Item) -> Option<Delivery> {
+    match item {
+        (None, Event::Delivery(delivery)) if delivery.state != State::Accepted => Some(delivery.clone()),
+        _ => None,
+    }
+}
+
+/// The event's line for programs and for people, if it has one.
+fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<'e>, String)> {
+    Some(match event {
+        Event::Bundle(bundle @ Bundle { id, from, seq, payload, mission, sent_at, .. }) => {
             let line = Line::Bundle {
                 id: *id,
                 from,
@@ -218,11 +293,9 @@ fn print(event: &Event, options: &Options, out: Output, reader: &Reader) -> Resu
                 sent_at: sent_at.filter(|_| mission.is_some()),
                 late: bundle.late,
             };
-            let text = if out.json { String::new() } else { describe(bundle, options.save.is_some()) };
-            reader.print(out.line(&line, text)?)?;
-            return Ok(Some(bundle.number));
+            (line, if out.json { String::new() } else { describe(bundle, options.save.is_some()) })
         }
-        Event::Skipped(Skipped { number, from, count: skipped, reason, at_least, .. }) => {
+        Event::Skipped(Skipped { from, count: skipped, reason, at_least, .. }) => {
             let what = match (*skipped, at_least) {
                 (0, false) => "notice".into(),
                 (0, true) => "bundles may have been skipped".into(),
@@ -230,31 +303,33 @@ fn print(event: &Event, options: &Options, out: Output, reader: &Reader) -> Resu
                 (_, true) => format!("at least {} skipped", count(*skipped, "bundle")),
             };
             let line = Line::Skipped { from, count: *skipped, reason: reason.code(), at_least: *at_least };
-            out.result(&line, format!("({from}: {what}: {})", reason.code()))?;
-            return Ok(Some(*number));
+            (line, format!("({from}: {what}: {})", reason.code()))
         }
         Event::Held { from, count: held, reason } => {
             let line = Line::Held { from, count: *held, reason: reason.code() };
-            out.result(&line, format!("({from}: {} held: {reason})", count(*held, "bundle")))?;
+            (line, format!("({from}: {} held: {reason})", count(*held, "bundle")))
         }
         Event::Delivery(Delivery { id, to, state }) if *state != State::Accepted => {
             let why = super::failure(*state).map(|why| format!(": {why}")).unwrap_or_default();
-            let line = Line::Outcome { id: *id, to, state: state.code() };
-            out.result(&line, format!("(to {to}: {id} {}{why})", state.code()))?;
+            (
+                Line::Outcome { id: *id, to, state: state.code() },
+                format!("(to {to}: {id} {}{why})", state.code()),
+            )
         }
-        Event::CaughtUp => out.result(&Line::CaughtUp, "Caught up.")?,
-        Event::Delayed(delay) if options.follow => print_delay(*delay, out)?,
+        Event::CaughtUp => (Line::CaughtUp, "Caught up.".into()),
+        Event::Delayed(delay) if options.follow => render_delay(*delay),
         Event::Delayed(_)
         | Event::Delivery(_)
         | Event::Joined
         | Event::JoinRefused { .. }
-        | Event::Revoked => {}
-    }
-    Ok(None)
+        | Event::Revoked => {
+            return None;
+        }
+    })
 }
 
-fn print_delay(delay: Delay, out: Output) -> Result<()> {
-    out.result(&Line::Delayed { reason: delay.code() }, format!("Delayed: {delay}."))
+fn render_delay(delay: Delay) -> (Line<'static>, String) {
+    (Line::Delayed { reason: delay.code() }, format!("Delayed: {delay}."))
 }
 
 fn describe(Bundle { id, from, seq, payload, mission, sent_at, late, .. }: &Bundle, saved: bool) -> String {

@@ -27,7 +27,7 @@ fn sync(client: &Client, collect: bool) -> postern_device::Result<Synced> {
 
 fn recv(phone: &Phone) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_postern"));
-    command.arg("--home").arg(&phone.home).args(["--json", "recv"]);
+    command.arg("--home").arg(&phone.home).args(["--json", "recv"]).env("POSTERN_CONFIRM", "printed");
     command
 }
 

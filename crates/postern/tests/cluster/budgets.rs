@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_device::{
-    BundleId, Client, machine_clocks, Config, Delay, Device, Error, Event, MemoryStore, Mode, Outgoing, Skip, State,
-    Store, SyncLimits, Synced,
+    BundleId, Client, Config, Delay, Device, Error, Event, MemoryStore, Mode, Outgoing, Skip, State, Store,
+    SyncLimits, Synced, machine_clocks,
 };
 use postern_net::Reactor;
 use postern_wire::limits::CHUNK_BYTES;

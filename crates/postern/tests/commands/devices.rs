@@ -1,6 +1,7 @@
 //! `join`, `send`, `recv` and `outbox`.
 
 mod bad_days;
+mod confirming;
 
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;

@@ -80,7 +80,10 @@ impl Desk {
     pub(crate) fn command_of(&self, program: &Path, line: &str) -> Command {
         let mut command = Command::new(program);
         command.args(line.split(' ')).current_dir(self.dir.path());
-        command.env("POSTERN_ADMIN", "net/admin.toml").env_remove("POSTERN_HOME");
+        command
+            .env("POSTERN_ADMIN", "net/admin.toml")
+            .env_remove("POSTERN_HOME")
+            .env("POSTERN_CONFIRM", "printed");
         command
     }
 

@@ -36,6 +36,7 @@ impl Phone {
 
     fn run(&self, words: &[&str]) -> Output {
         Command::new(env!("CARGO_BIN_EXE_postern"))
+            .env("POSTERN_CONFIRM", "printed")
             .arg("--home")
             .arg(&self.home)
             .args(words)

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use postern_cluster::Node;
-use postern_device::{machine_clocks, Config, Device, SqliteStore};
+use postern_device::{Config, Device, SqliteStore, machine_clocks};
 use postern_net::{Dial, Identity, Transport};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{Approach, Entropy, Envelope, Message, Service, Unpacker, pb};
@@ -74,7 +74,8 @@ impl Thief {
     /// Asks for the mailbox of the device in `home`, and stalls once bundles are coming.
     pub(crate) fn connect(home: &Path, relay: &Node, way: Way, pace: Pace) -> Self {
         let store = Box::new(SqliteStore::open(&home.join("device.db"), None).unwrap());
-        let mut device = Device::open(store, Config::default(), Entropy::from_os(), machine_clocks()).unwrap();
+        let mut device =
+            Device::open(store, Config::default(), Entropy::from_os(), machine_clocks()).unwrap();
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         let window_bytes = match pace {
             Pace::Stalled | Pace::Trickling => 2 << 10,

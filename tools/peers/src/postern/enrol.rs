@@ -7,7 +7,7 @@ use postern_admin::{
     AddDevices, AddGrants, DeviceRow, DevicesAdded, GrantRow, GrantsAdded, Request, Validity,
 };
 use postern_cluster::{Cluster, ZONES};
-use postern_device::{machine_clocks, Config, Device, MemoryStore, Mode};
+use postern_device::{Config, Device, MemoryStore, Mode, machine_clocks};
 use postern_net::{Client, Dial, Identity, Reactor, Routes};
 use postern_seal::SealingKey;
 use postern_wire::pb::from_device::Kind as FromDevice;

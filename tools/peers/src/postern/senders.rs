@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use postern_device::{machine_clocks, Config, Device, Outgoing, State};
+use postern_device::{Config, Device, Outgoing, State, machine_clocks};
 use postern_net::{Event, Reactor, Routes};
 use postern_seal::{PayloadKey, Sealer};
 use postern_wire::pb::from_device::Kind as FromDevice;

@@ -33,7 +33,7 @@ pub(crate) struct Ran {
 /// `line` is split at spaces.
 fn run(variable: &str, path: &Path, line: &str) -> Ran {
     let mut command = Command::new(PROGRAM);
-    command.env(variable, path).args(line.split(' ')).arg("--json");
+    command.env(variable, path).env("POSTERN_CONFIRM", "printed").args(line.split(' ')).arg("--json");
     if !line.contains("--timeout") {
         command.args(["--timeout", &format!("{PATIENCE_S}s")]);
     }
