@@ -1,4 +1,6 @@
-# phone-121: damage to the log loses a killed application's last second (open)
+# phone-121: damage to the log loses a killed application's last second
+
+Ended by [writes that leave the log](../writes-leave-the-log.md).
 
 **Found** while fixing [phone-120](phone-120-one-bit-in-the-log.md), of which it is the rest.
 

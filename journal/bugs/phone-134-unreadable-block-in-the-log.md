@@ -1,4 +1,6 @@
-# phone-134: an unreadable block in the log stops the phone (open)
+# phone-134: an unreadable block in the log stops the phone
+
+Ended by [writes that leave the log](../writes-leave-the-log.md).
 
 **Found by** a reviewer of the fix for phone-122.
 

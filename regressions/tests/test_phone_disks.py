@@ -9,13 +9,20 @@ from harness.command import MIB, need
 from harness.library import HOUR, load, seconds
 from harness.machines import Machines
 
-bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+bug = pytest.mark.bug
 PAGE = 4096
 # As Android and iOS end an application.
 KILL = "\nos.kill(os.getpid(), signal.SIGKILL)"
 LOAD = "d = postern.Device.load(sys.argv[1])\n"
 COLLECT = LOAD + "d.sync(timedelta(seconds=20))"
 QUEUE = LOAD + "time.sleep(2)\nfor n in range(20): d.send(['hq'], b'report', timedelta(hours=9))"
+UNTIL_A_COMMIT_HANGS = """
+import struct, threading
+open(os.environ["MACHINE"] + "/sync", "wb").write(struct.pack("q", 60))
+threading.Thread(target=d.send, args=(["hq"], b"unconfirmed", timedelta(hours=9))).start()
+while os.path.getsize(sys.argv[1] + "/device.db-wal") <= 3 * 4096: time.sleep(0.01)
+os.unlink(os.environ["MACHINE"] + "/sync")
+"""
 UNTIL_THE_LOG_IS_EMPTY = """
 until = time.monotonic() + 30
 while os.path.getsize(sys.argv[1] + "/device.db-wal") and time.monotonic() < until: time.sleep(0.1)
@@ -56,7 +63,7 @@ def test_nor_a_collected_order(net, control):
     assert net.recv("ana").texts == ["order"]
 
 
-@open_bug("phone-121")
+@bug("phone-121")
 def test_nor_a_report_that_was_queued_in_the_last_second(net, control):
     net.pair("ana", "hq")
     net.recv("ana")
@@ -198,12 +205,13 @@ def test_an_unreadable_first_page_is_mended(net, control, company):
     assert net.recv("ana").texts == [f"order {number}" for number in range(6 if company == "log" else 5)]
 
 
-@open_bug("phone-134")
+@bug("phone-134")
 def test_an_unreadable_block_of_the_log_stops_no_later_mail(net, control):
     net.team("hq", "ana")
-    net.app("ana", QUEUE + KILL)
-    log = net.home("ana") / "device.db-wal"
+    machine, log = Machines(net, "ana"), net.home("ana") / "device.db-wal"
+    net.app("ana", QUEUE + UNTIL_A_COMMIT_HANGS + KILL)
     need(log.stat().st_size > 3 * PAGE, "there is no log")
     net.send("hq", "ana", "later")
-    lose_block(Machines(net, "ana"), log, 2 * PAGE, control)
+    lose_block(machine, log, 2 * PAGE, control)
     assert any(net.recv("ana").texts == ["later"] for _ in range(3))
+    assert reports_that_come(net) == 20

@@ -39,7 +39,7 @@ pub enum Error {
     /// Nothing was changed. Confirming the inbox and getting the outbox accepted make room.
     #[error("the device's disk is too full")]
     DiskFull,
-    /// The disk or the operating system failed. Nothing was changed.
+    /// The disk or the operating system failed. Nothing was changed, unless it says that a write may or may not last.
     #[error("{0}")]
     Io(String),
 }

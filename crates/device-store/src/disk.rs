@@ -48,10 +48,6 @@ impl Disk {
         Ok(())
     }
 
-    pub(super) fn has_log(&self) -> io::Result<bool> {
-        Ok(followed_by(&self.store.canonicalize()?, "-wal").metadata().is_ok_and(|log| log.len() > 0))
-    }
-
     /// Whether the next start would find what this process writes.
     pub(super) fn check_files(&self) -> Result<()> {
         // A wipe removes the store first.
@@ -74,7 +70,9 @@ impl Disk {
     /// Whether the store is gone, or has the mark of a wipe that is under way or was cut short.
     pub(super) fn has_wipe_begun(&self) -> bool {
         let mut start = [0; wipe::MARK.len()];
-        self.file.read_exact_at(&mut start, 0).is_ok() && start == wipe::MARK || self.is_wiped()
+        self.file.read_exact_at(&mut start, 0).is_ok() && start == wipe::MARK
+            || wipe::marker(&self.store).exists()
+            || self.is_wiped()
     }
 
     pub(super) fn store(&self) -> &Path {

@@ -13,6 +13,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, PAGE_BYTES, is_lost_block, remove};
 use super::side_files::SideFiles;
+use super::table::{GUARDED_VERSION, VERSION};
 use super::wipe;
 use crate::{Error, Result, failure};
 
@@ -55,7 +56,8 @@ pub(super) fn replace(
     // A wipe may have begun meanwhile.
     let mut now = [0; PAGE_BYTES];
     read_first_page(&store, &mut now)?;
-    if front.starts_with(MAGIC) && front[USER_VERSION] != page[USER_VERSION] {
+    let has_spares = (GUARDED_VERSION..=VERSION).any(|it| front[USER_VERSION] == it.to_be_bytes()[4..]);
+    if front.starts_with(MAGIC) && !has_spares {
         return Ok(false);
     } else if front.starts_with(&now) {
         page[JOURNAL_KIND].fill(WRITE_AHEAD_LOG);

@@ -3,6 +3,7 @@
 mod disk;
 mod first_page;
 mod guard;
+mod log;
 mod recent;
 mod salvage;
 mod side_files;

@@ -303,10 +303,6 @@ impl Store for SqliteStore {
         self.table.is_wiped()
     }
 
-    fn has_unscrubbed_writes(&self) -> bool {
-        self.table.has_unscrubbed_writes()
-    }
-
     /// A batch keeps whatever was put in it, also once a later one has deleted that.
     fn scrub(&mut self) -> bool {
         self.is_wiped() || self.merge_stored_batches().is_ok() & self.table.scrub()

@@ -6,7 +6,7 @@ use std::fs::{File, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, Nonce, RandomizedNonceKey};
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use rustix::fs::{FlockOperation, flock};
 
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
 use super::guard::{checked, guard_of, guard_without_parity};
+use super::log::{self, Log, wait_while_busy, while_busy};
 use super::salvage::salvage;
 use super::side_files::{FileNumber, SideFiles};
 use super::survey::{bytes, survey};
@@ -25,7 +26,7 @@ use crate::{Error, Result};
 use postern_device_core::store::BUSY_TIME_MAX;
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
-const VERSION: i64 = 4;
+pub(super) const VERSION: i64 = 5;
 const PAGE_BYTES: u64 = 4_096;
 /// A row's key in the index, and in both it and its spare the nonce, tag, checksums and SQLite's headers.
 const ROW_OVERHEAD_BYTES: u64 = 250;
@@ -39,9 +40,12 @@ const AMPLE_BYTES: u64 = 1 << 30;
 const UNHELD_GROWTH_BYTES_MAX: u64 = MARGIN_BYTES / 4;
 /// A store that has taken this much since the last scrub is about to use its free pages again.
 const INFLOW_BYTES: u64 = 1 << 20;
-/// Emptying the log keeps every writer out, a wipe too, for as long as it waits for a reader.
-const READER_WAIT_MAX: Duration = Duration::from_millis(250);
-const BUSY_PAUSE: Duration = Duration::from_millis(1);
+/// A scrub that meets another process is tried again later.
+const SCRUB_WAIT_MAX: Duration = Duration::from_millis(250);
+/// Work that is done is not given up for a short read. It is less than a wipe waits for a writer.
+const READER_WAIT_MIN: Duration = Duration::from_secs(3);
+/// The first format whose rows have guards and spares.
+pub(super) const GUARDED_VERSION: i64 = 4;
 /// An empty value under this key shows whether the store is encrypted, and with which key.
 const KEY_CHECK: &[u8] = b"\0";
 /// A row that names a side file holds its value's place there. Earlier releases wrote no [guard](super::guard).
@@ -59,6 +63,7 @@ pub(super) struct Table {
     connection: Connection,
     cipher: Option<RandomizedNonceKey>,
     disk: Disk,
+    log: Log,
     side_files: SideFiles,
     /// How long a write waits for another process's.
     patience: Duration,
@@ -68,6 +73,8 @@ pub(super) struct Table {
     is_tight: bool,
     is_roomy: bool,
     has_deleted: bool,
+    /// SQLite's count of changed rows. `None` if the transaction changes something that it does not count.
+    changes_at_begin: Option<u64>,
     /// What was last measured in this transaction, less a generous allowance for each value since.
     room_left: u64,
     bytes_since_scrub: u64,
@@ -85,7 +92,9 @@ impl Table {
         // Even opening writes, so a full disk needs the reserve now.
         disk.free_bytes()?;
         let cipher = key.map(|key| RandomizedNonceKey::new(&AES_256_GCM, key).expect("the key has 32 bytes"));
-        let connection = match connect(path, &disk) {
+        let log = Log::beside(path)?;
+        let mut connection = match connect(path, &disk) {
+            Err(Error::Io(_)) if log.drop_if_unreadable(path).unwrap_or(false) => connect(path, &disk),
             Err(Error::Damaged(_)) if replace_first_page(path, &disk, cipher.as_ref())? => {
                 connect(path, &disk)
             }
@@ -96,7 +105,10 @@ impl Table {
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map_err(failure)?;
         std::fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY))?;
 
-        enter_wal_mode(&connection)?;
+        // Two processes that switch a new file at once get "busy" without the handler being asked.
+        while_busy(&mut connection, BUSY_TIME_MAX, |connection| {
+            connection.execute_batch("PRAGMA journal_mode = WAL").map_err(failure)
+        })?;
         connection
             .execute_batch(
                 "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
@@ -115,12 +127,14 @@ impl Table {
             connection,
             cipher,
             disk,
+            log,
             side_files: SideFiles::beside(path)?,
             patience: BUSY_TIME_MAX,
             is_prepared: version == VERSION,
             is_tight: false,
             is_roomy: false,
             has_deleted: false,
+            changes_at_begin: None,
             room_left: 0,
             bytes_since_scrub: 0,
             owes_shrinking: false,
@@ -227,6 +241,7 @@ impl Table {
 
     fn prepare(&mut self) -> Result<()> {
         self.begin()?;
+        self.changes_at_begin = None;
         let leave_format_3 = format!("{ADD_GUARDS}; {}; PRAGMA user_version = {VERSION}", spares::CREATE);
         // Another process may have come first.
         match checked_version(&self.connection, self.cipher.as_ref())? {
@@ -239,7 +254,7 @@ impl Table {
                 .execute_batch(&format!("{ADD_SIDE_FILES}; {INDEX_SIDE_FILES}; {leave_format_3}"))
                 .map_err(failure)?,
             3 => self.connection.execute_batch(&leave_format_3).map_err(failure)?,
-            _ => {}
+            _ => self.connection.pragma_update(None, "user_version", VERSION).map_err(failure)?,
         }
         self.commit()?;
         self.is_prepared = true;
@@ -283,7 +298,8 @@ impl Table {
             if self.disk.free_bytes()? < growth + MARGIN_BYTES {
                 return Err(Error::DiskFull);
             }
-            self.disk.hold_room_to_grow(self.total_bytes()?)?;
+            // Where room cannot be held, the file takes it in a moment.
+            self.disk.hold_room_to_grow(self.total_bytes()?).ok();
         }
         Ok(())
     }
@@ -292,14 +308,8 @@ impl Table {
         Ok(self.number("PRAGMA freelist_count")? * PAGE_BYTES)
     }
 
-    /// Returns false if a reader is in the way.
-    fn empty_log(&mut self) -> Result<bool> {
-        self.connection.busy_timeout(READER_WAIT_MAX).map_err(failure)?;
-        let is_busy = self.number("PRAGMA wal_checkpoint(TRUNCATE)");
-        self.connection.busy_handler(Some(wait_while_busy)).map_err(failure)?;
-        // The file's pages have been cleaned of leftovers, and the cached ones would bring those back.
-        self.connection.execute_batch("PRAGMA shrink_memory").map_err(failure)?;
-        Ok(is_busy? == 0)
+    fn empty_log(&mut self) -> Result<()> {
+        self.log.empty(&mut self.connection, SCRUB_WAIT_MAX)
     }
 
     /// Cuts the unused pages off the file, in steps that the disk has room for.
@@ -396,7 +406,9 @@ fn connect(path: &Path, disk: &Disk) -> Result<Connection> {
     };
     connection.busy_handler(Some(wait_while_busy)).map_err(failure)?;
     // Closing would move a killed process's log into the file. It only removes a log that it has made itself.
-    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, disk.has_log()?).map_err(failure)?;
+    connection
+        .set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, Log::beside(path)?.exists())
+        .map_err(failure)?;
     connection.prepare(SIDE_FILES_INDEXED).map_err(failure)?.exists([]).map_err(failure)?;
     Ok(connection)
 }
@@ -443,13 +455,13 @@ fn checked_version(connection: &Connection, cipher: Option<&RandomizedNonceKey>)
         0 if number("SELECT count(*) FROM sqlite_schema").map_err(failure)? == 0 => Ok(0),
         0 => Err(Error::Damaged("it is another program's database".into())),
         version @ 1..=VERSION => {
-            let guard = if version == VERSION { "guard" } else { "NULL" };
+            let guard = if version >= GUARDED_VERSION { "guard" } else { "NULL" };
             // It is the first row, whatever has become of the index.
             let select = format!("SELECT value, {guard} FROM records NOT INDEXED ORDER BY rowid LIMIT 1");
             let check = connection.query_row(&select, [], |row| Ok(guarded_value(KEY_CHECK, row))).optional();
             let missing = || Error::damaged("its first record is missing");
             let check = match check.map_err(failure).and_then(|check| check.ok_or_else(missing)?) {
-                Err(error @ Error::Damaged(_)) if version == VERSION => {
+                Err(error @ Error::Damaged(_)) if version >= GUARDED_VERSION => {
                     spares::first(connection, KEY_CHECK)?.ok_or(error)?
                 }
                 check => check?,
@@ -485,7 +497,7 @@ fn decrypt(cipher: Option<&RandomizedNonceKey>, key: &[u8], mut value: Vec<u8>) 
 /// Where a name is that of a [`Store`](super::Store)'s method, so is the meaning.
 impl Table {
     pub(super) fn begin(&mut self) -> Result<()> {
-        let begun = self.lock_for_writing();
+        let begun = self.log.begin(&mut self.connection, self.patience);
         // A wipe holds the same lock, so none can come between this look and the commit.
         self.disk.check_files()?;
         begun?;
@@ -499,20 +511,15 @@ impl Table {
                 .map_err(failure)?;
         }
         (self.is_tight, self.has_deleted, self.room_left) = (is_tight, false, 0);
+        self.changes_at_begin = Some(self.connection.total_changes());
         self.is_roomy = !is_tight && free_bytes >= AMPLE_BYTES;
         Ok(())
-    }
-
-    fn lock_for_writing(&mut self) -> Result<()> {
-        self.connection.busy_timeout(Duration::ZERO).map_err(failure)?;
-        let begun = while_busy(self.patience, || self.run("BEGIN IMMEDIATE", []));
-        self.connection.busy_handler(Some(wait_while_busy)).map_err(failure)?;
-        begun
     }
 
     /// It is in the file's header, which has 31 bits for it.
     pub(super) fn raise_mark(&mut self, number: u64) -> Result<()> {
         self.begin()?;
+        self.changes_at_begin = None;
         let mark = i32::try_from(number.max(self.mark()?)).map_err(|_| Error::DiskFull)?;
         self.connection.pragma_update(None, MARK, mark).map_err(failure)?;
         self.commit()
@@ -527,7 +534,7 @@ impl Table {
         self.patience = patience;
     }
 
-    /// Starts a transaction that only reads, and keeps no writer waiting.
+    /// Starts a transaction that only reads. It waits for no writer.
     pub(super) fn begin_reading(&mut self) -> Result<()> {
         self.run("BEGIN", [])
     }
@@ -559,13 +566,22 @@ impl Table {
 
     pub(super) fn commit(&mut self) -> Result<()> {
         self.side_files.sync()?;
-        let is_room_held = self.hold_room_to_grow().is_ok();
+        let has_written = self.changes_at_begin != Some(self.connection.total_changes());
+        if has_written {
+            self.disk.check_files()?;
+            self.hold_room_to_grow()?;
+            log::await_readers(&mut self.connection, self.patience.max(READER_WAIT_MIN))
+                .map_err(|_| Error::Io("another process keeps reading the device's store".into()))?;
+        }
         self.run("COMMIT", [])?;
         // Nothing but a wipe takes the lock before it removes files.
         self.disk.check_files()?;
-        if !is_room_held {
-            // The file takes it now, where it cannot hold it.
-            self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").ok();
+        if has_written {
+            self.log.empty(&mut self.connection, BUSY_TIME_MAX).map_err(|cause| {
+                Error::Io(format!(
+                    "the write may or may not last, as it has not reached the store's file: {cause}"
+                ))
+            })?;
         }
         // Before a new value takes over a page that was not zeroed.
         if self.is_tight && self.has_deleted && self.unused_bytes().is_ok_and(|bytes| bytes > 0) {
@@ -707,31 +723,23 @@ impl Table {
         self.disk.has_wipe_begun()
     }
 
-    /// SQLite takes a damaged frame for the log's end, and drops all later commits with their spares.
-    pub(super) fn has_unscrubbed_writes(&self) -> bool {
-        self.bytes_since_scrub > 0 && self.disk.check_files().is_ok()
-    }
-
-    /// `secure_delete` zeroes the pages, but their earlier versions stay in the log until it is emptied.
+    /// `secure_delete` has zeroed the pages, unless the disk is tight.
     pub(super) fn scrub(&mut self) -> bool {
         // Shrinking would write cached pages over the zeros.
         if self.disk.check_files().is_err() {
             return true;
         }
         // Each of the steps below would wait for a writer that is frozen.
-        if self.lock_for_writing().is_err_and(|error| error == Error::Busy) {
+        if self.log.begin(&mut self.connection, self.patience) == Err(Error::Busy) {
             return false;
         }
         self.roll_back();
-        if self.is_tight {
-            self.empty_log().ok();
-        }
         // Free pages are zeros already, unless the disk is tight, and shrinking would move what has just come.
         self.owes_shrinking = std::mem::take(&mut self.bytes_since_scrub) >= INFLOW_BYTES
             && !self.is_tight
             && self.disk.free_bytes().is_ok_and(|bytes| bytes >= AMPLE_BYTES);
         let is_clean = (!self.owes_shrinking && self.shrink().is_ok())
-            & (self.empty_log() == Ok(true) && self.remove_unused_side_files().is_ok());
+            & (self.empty_log().is_ok() && self.remove_unused_side_files().is_ok());
         is_clean && self.disk.renew_reserve().is_ok()
     }
 }
@@ -770,27 +778,6 @@ fn create_owner_only(path: &Path) -> Result<()> {
         Ok(_) => Ok(File::open(folder(path))?.sync_all()?),
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         Err(error) => Err(Error::Io(format!("cannot create {}: {error}", path.display()))),
-    }
-}
-
-/// SQLite's own handler sleeps for up to 100 ms, and so starves behind a process that writes often.
-fn wait_while_busy(tries: i32) -> bool {
-    std::thread::sleep(BUSY_PAUSE);
-    BUSY_PAUSE * tries.unsigned_abs() < BUSY_TIME_MAX
-}
-
-/// Two processes that switch a new file at once get "busy" without the handler being asked.
-fn enter_wal_mode(connection: &Connection) -> Result<()> {
-    while_busy(BUSY_TIME_MAX, || connection.execute_batch("PRAGMA journal_mode = WAL").map_err(failure))
-}
-
-fn while_busy(patience: Duration, attempt: impl Fn() -> Result<()>) -> Result<()> {
-    let start = Instant::now();
-    loop {
-        match attempt() {
-            Err(Error::Busy) if start.elapsed() < patience => std::thread::sleep(BUSY_PAUSE),
-            result => return result,
-        }
     }
 }
 

@@ -4,12 +4,13 @@ use std::fs::{self, File, OpenOptions, Permissions};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::{Connection, OpenFlags};
 
 use super::disk::{OWNER_ONLY, PAGE_BYTES, folder, followed_by, remove};
+use super::log::Log;
 use super::side_files;
 use crate::Error;
 
@@ -26,6 +27,10 @@ const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Overwrites and removes the store's files, and returns whether there were any. One that fails does not keep
 /// the others from going.
 pub fn wipe(store: &Path) -> io::Result<bool> {
+    // On a disk with no room for it, the mark in the store has to do.
+    if store.symlink_metadata().is_ok() && File::create_new(marker(store)).is_ok() {
+        File::open(folder(store))?.sync_all().ok();
+    }
     let lock = keep_writers_out(store);
     // A link is followed only to what has proved to be a database.
     let real = lock.as_ref().and_then(|_| store.canonicalize().ok()).unwrap_or_else(|| store.into());
@@ -43,13 +48,23 @@ pub fn wipe(store: &Path) -> io::Result<bool> {
     let side_files = side_files::paths(&real).unwrap_or_default();
     let all = with_records.iter().chain(&without_records).chain(&links).chain(&side_files);
     let removed: Vec<_> = all.map(|path| remove(path)).collect();
-    overwritten.into_iter().collect::<io::Result<()>>()?;
-    removed.into_iter().collect::<io::Result<()>>()?;
+    let removed = removed.into_iter().collect::<io::Result<()>>();
     if !with_records.is_empty() {
         // A power cut would otherwise bring back the zeros, which pass for a damaged store.
         [store, &real].into_iter().try_for_each(|path| File::open(folder(path))?.sync_all())?;
     }
-    Ok(!with_records.is_empty())
+    let has_marker = marker(store).exists();
+    let removed = removed.and_then(|()| remove(&marker(store)));
+    if has_marker {
+        File::open(folder(store))?.sync_all()?;
+    }
+    overwritten.into_iter().collect::<io::Result<()>>().and(removed)?;
+    Ok(!with_records.is_empty() || has_marker)
+}
+
+/// A file that says that a wipe has begun. A commit that is under way can overwrite the mark in the store, but not this.
+pub(super) fn marker(store: &Path) -> PathBuf {
+    followed_by(store, ".wiping")
 }
 
 pub(super) fn cut_short() -> Error {
@@ -59,9 +74,13 @@ pub(super) fn cut_short() -> Error {
 /// A write that is under way would put records back behind the zeros. Readers hold nothing up.
 fn keep_writers_out(store: &Path) -> Option<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
-    let connection = Connection::open_with_flags_and_vfs(store, flags, postern_sys::erasing_vfs()).ok()?;
-    connection.busy_timeout(WRITER_WAIT_MAX).ok()?;
-    connection.execute_batch("BEGIN IMMEDIATE").ok()?;
+    let mut connection =
+        Connection::open_with_flags_and_vfs(store, flags, postern_sys::erasing_vfs()).ok()?;
+    if Log::beside(store).ok()?.begin(&mut connection, WRITER_WAIT_MAX).is_err() {
+        // The log cannot be emptied, and is erased with the rest.
+        connection.busy_timeout(Duration::ZERO).ok()?;
+        connection.execute_batch("BEGIN IMMEDIATE").ok()?;
+    }
     Some(connection)
 }
 

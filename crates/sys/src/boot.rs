@@ -17,5 +17,6 @@ pub fn boot_id() -> Option<BootId> {
     // SAFETY: `time` has room for `bytes`, and nothing is set.
     let code =
         unsafe { libc::sysctlbyname(name, (&raw mut time).cast(), &raw mut bytes, std::ptr::null_mut(), 0) };
-    (code == 0).then(|| BootId((i128::from(time.tv_sec) * 1_000_000 + i128::from(time.tv_usec)).to_be_bytes()))
+    (code == 0)
+        .then(|| BootId((i128::from(time.tv_sec) * 1_000_000 + i128::from(time.tv_usec)).to_be_bytes()))
 }

@@ -16,15 +16,18 @@ use std::sync::Once;
 use std::sync::atomic::{Ordering, fence};
 
 use libsqlite3_sys::{
-    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_FCNTL_HAS_MOVED, SQLITE_FULL, SQLITE_IOERR_CORRUPTFS,
-    SQLITE_IOERR_LOCK, SQLITE_OK, SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_WAL, SQLITE_SHM_EXCLUSIVE,
-    SQLITE_SHM_UNLOCK, SQLITE_SYNC_FULL, sqlite3_file, sqlite3_io_methods, sqlite3_vfs, sqlite3_vfs_find,
-    sqlite3_vfs_register,
+    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_FCNTL_HAS_MOVED, SQLITE_FCNTL_PRAGMA, SQLITE_FULL,
+    SQLITE_IOERR_CORRUPTFS, SQLITE_IOERR_LOCK, SQLITE_OK, SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_WAL,
+    SQLITE_SHM_EXCLUSIVE, SQLITE_SHM_UNLOCK, SQLITE_SYNC_FULL, sqlite3_file, sqlite3_io_methods, sqlite3_vfs,
+    sqlite3_vfs_find, sqlite3_vfs_register,
 };
 
 use crate::Lock;
 use crate::sqlite_forks::hold_mutexes_over_forks;
 use crate::sqlite_locks::DatabaseLocks;
+
+/// A statement that fails as busy while another connection has a transaction open.
+pub const REQUIRE_NO_READERS: &str = "PRAGMA require_no_readers";
 
 const NAME: &CStr = c"postern-erasing";
 static ZEROS: [u8; 64 << 10] = [0; _];
@@ -218,10 +221,14 @@ unsafe extern "C" fn check_reserved(file: *mut sqlite3_file, answer: *mut c_int)
 }
 
 unsafe extern "C" fn control(file: *mut sqlite3_file, operation: c_int, argument: *mut c_void) -> c_int {
-    // SAFETY: it is a database's method, and that operation's argument is a pointer to an int.
+    // SAFETY: it is a database's method, and the argument is a pragma's three strings, or a pointer to an int.
     unsafe {
         let (inner, locks) = parts(file);
-        if operation != SQLITE_FCNTL_HAS_MOVED {
+        if operation == SQLITE_FCNTL_PRAGMA
+            && CStr::from_ptr(argument.cast::<*const c_char>().add(1).read()) == c"require_no_readers"
+        {
+            return code(locks.has_other_readers().map(|has| !has));
+        } else if operation != SQLITE_FCNTL_HAS_MOVED {
             return inner.xFileControl.expect("every file has controls")(file, operation, argument);
         }
         argument.cast::<c_int>().write(locks.has_moved().into());

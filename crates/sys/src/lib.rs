@@ -22,7 +22,7 @@ mod sqlite_locks;
 
 pub use boot::boot_id;
 #[cfg(feature = "sqlite")]
-pub use erasing_vfs::{erasing_vfs, sqlite_syncs, with_unreadable_pages_as_zeros};
+pub use erasing_vfs::{REQUIRE_NO_READERS, erasing_vfs, sqlite_syncs, with_unreadable_pages_as_zeros};
 pub use folder::create_folder;
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;

@@ -23,6 +23,8 @@ const PENDING: Range<u32> = 0x4000_0000..0x4000_0001;
 const RESERVED: Range<u32> = PENDING.end..PENDING.end + 1;
 const SHARED: Range<u32> = RESERVED.end..RESERVED.end + 510;
 const FIRST_INDEX_LOCK: u32 = 120;
+/// Each transaction holds one of these.
+const READ_MARKS: Range<u32> = 123..128;
 /// Shared by all who have the index mapped. Whoever finds it free knows that the index is left over from a crash.
 const INDEX_IN_USE: Range<u32> = 128..129;
 
@@ -142,6 +144,11 @@ impl DatabaseLocks {
     pub(crate) fn lock_index(&self, first: u32, count: u32, lock: Lock) -> io::Result<bool> {
         let (index, start) = (self.index.as_ref().ok_or(io::ErrorKind::NotFound)?, FIRST_INDEX_LOCK + first);
         index.locks.try_set(start..start + count, lock)
+    }
+
+    pub(crate) fn has_other_readers(&self) -> io::Result<bool> {
+        let Some(index) = &self.index else { return Ok(false) };
+        Ok(index.locks.held_by_others(READ_MARKS)? != Lock::None)
     }
 
     pub(crate) fn close_index(&mut self, remove: bool) {

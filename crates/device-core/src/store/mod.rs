@@ -21,7 +21,7 @@ pub trait Store: Send {
     /// Starts a transaction, and returns whether someone else may have written since this one's last.
     fn begin(&mut self) -> Result<bool>;
 
-    /// Returns once the transaction would survive a power cut.
+    /// Returns once the transaction would survive a power cut, and is as safe from damage as it will ever be.
     fn commit(&mut self) -> Result<()>;
 
     fn roll_back(&mut self);
@@ -67,11 +67,6 @@ pub trait Store: Send {
 
     /// Whether someone else has removed the store.
     fn is_wiped(&self) -> bool {
-        false
-    }
-
-    /// Whether something has been stored that is safe from damage only after the next scrub.
-    fn has_unscrubbed_writes(&self) -> bool {
         false
     }
 

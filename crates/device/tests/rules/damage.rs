@@ -169,6 +169,60 @@ fn no_commit_is_confirmed_that_the_next_start_would_not_find() {
     }
 }
 
+fn commit(store: &mut Box<dyn Store>, key: &[u8]) -> Result<(), Error> {
+    store.begin()?;
+    store.put(key, b"queued".into())?;
+    store.commit().inspect_err(|_| store.roll_back())
+}
+
+#[test]
+fn a_commit_is_in_the_file_when_it_returns() {
+    let [folder, killed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut store = open(folder.path(), None).unwrap();
+    for key in [b"a", b"b"] {
+        commit(&mut store, key).unwrap();
+        std::fs::copy(folder.path().join("db"), killed.path().join("db")).unwrap();
+        assert!(open(killed.path(), None).unwrap().get(key).unwrap().is_some());
+    }
+}
+
+#[test]
+fn a_commit_that_a_reader_would_keep_in_the_log_is_refused_and_changes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = open(folder.path(), None).unwrap();
+    store.set_patience(std::time::Duration::ZERO);
+    let reader = rusqlite::Connection::open(folder.path().join("db")).unwrap();
+    reader.execute_batch("BEGIN; SELECT count(*) FROM records").unwrap();
+    assert!(commit(&mut store, b"a").unwrap_err().is_retryable());
+    store.begin().and_then(|_| store.commit()).expect("what writes nothing needs no turn");
+    drop(reader);
+    assert_eq!(store.get(b"a"), Ok(None));
+    commit(&mut store, b"a").unwrap();
+}
+
+#[test]
+fn a_wipe_that_is_killed_at_its_start_is_not_undone_by_a_write() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, path) = (open(folder.path(), None).unwrap(), folder.path().join("db"));
+    store.begin().unwrap();
+    store.put(b"a", b"queued".into()).unwrap();
+    let killed = tempfile::tempdir().unwrap();
+    std::thread::scope(|scope| {
+        // It waits for the write, and a copy of the folder is what a kill would leave.
+        let wipe = scope.spawn(|| postern_device_store::wipe(&path));
+        while !wipe.is_finished() && !folder.path().join("db.wiping").exists() {
+            std::thread::yield_now();
+        }
+        for file in std::fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
+            std::fs::copy(file.path(), killed.path().join(file.file_name())).unwrap();
+        }
+        assert_eq!(store.commit(), Err(Error::NotJoined));
+    });
+    assert!(open(killed.path(), None).is_err_and(|error| error.to_string().contains("wipe it again")));
+    assert!(postern_device_store::wipe(&killed.path().join("db")).unwrap());
+    assert_eq!(std::fs::read_dir(killed.path()).unwrap().count(), 0);
+}
+
 #[test]
 fn rebalancing_leaves_no_copy_of_a_deleted_row() {
     let folder = tempfile::tempdir().unwrap();

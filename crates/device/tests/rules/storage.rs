@@ -350,10 +350,11 @@ fn bob_after_an_hour(path: &Path, count: usize) -> (Authority, Phone, Vec<Down>)
     (authority, bob, parcels)
 }
 
-/// The sync of the new log's folder comes on top.
+/// A commit syncs the log, the log again and the file as it moves there, and the log's erased header. The rest of a
+/// long log takes one more, and the new log's folder comes on top.
 #[test]
-fn a_catch_up_syncs_once_for_the_greeting_and_once_for_its_bundles() {
-    for (count, syncs) in [(0, 1), (625, 2)] {
+fn a_catch_up_commits_once_for_the_greeting_and_once_for_its_bundles() {
+    for (count, syncs) in [(0, 4), (625, 9)] {
         let folder = tempfile::tempdir().unwrap();
         let (authority, mut bob, parcels) = bob_after_an_hour(&folder.path().join("db"), count);
         let before = postern_sys::sqlite_syncs();
