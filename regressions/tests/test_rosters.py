@@ -7,7 +7,7 @@ import pytest
 from harness.command import utc
 from harness.network import side_by_side
 
-bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+bug = pytest.mark.bug
 
 STAYERS = ["E100,Base,ridge", "E101,Ben Okoro,ridge", "E102,Cy Tran,ridge"]
 LENA = "Lena Berg,finance,9001"
@@ -20,11 +20,12 @@ def cells_that_keep_a_leaver(net, columns, staying, leaving):
         rows = (f"{row},{staying}" for row in STAYERS)
         return [f"Employee ID,Name,Department,{columns}", *rows, f"E200,Ana Silva,ridge,{cells}"]
 
-    net.enrol(*roster(staying))
+    plain = ["Employee ID,Name,Department", *STAYERS, "E200,Ana Silva,ridge"]
+    net.enrol(*plain)
     net.op("mission", "set", "ridge", "--talk", "all")
     kept = []
     for cells in leaving:
-        net.sync(*roster(staying))
+        net.sync(*plain, options=["--same-people"])
         synced = net.sync(*roster(cells), must=False)
         net.order("Base", "ridge", cells)
         if cells in net.recv("Ana Silva").texts and synced.code == 0:
@@ -345,7 +346,8 @@ def test_a_repeated_import_undoes_no_demotion(net, control):
 @bug("roster-4")
 def test_an_address_of_two_lines_is_no_stray_quote(net, control):
     address = "12 Main St, Springfield" if control else "12 Main St\nSpringfield, IL"
-    assert net.sync("Name,Address,Department", f'Ana Silva,"{address}",ridge', must=False).code == 0
+    rows = ["Name,Address,Department", f'Ana Silva,"{address}",ridge']
+    assert net.sync(*rows, options=["--column", "unread=Address"], must=False).code == 0
 
 
 @bug("roster-16")
@@ -366,13 +368,13 @@ def test_grants_that_are_cut_in_their_last_name_open_no_other_edge(net, control)
     assert not net.op("grant", "list", "--to", "unit-1").records
 
 
-@open_bug("roster-18")
+@bug("roster-18")
 def test_a_hire_who_withdrew_long_before_her_first_day_is_kept_out(net, control):
     hired, gone = (utc(time.time() - days * 86400, "%Y-%m-%d") for days in (5, 30 if control else 200))
     assert not cells_that_keep_a_leaver(net, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
 
 
-@open_bug("roster-9")
+@bug("roster-9")
 def test_a_file_cut_just_before_a_new_leavers_last_day_keeps_her_out(net, control):
     staff = ["Employee ID,Name,Department,Termination Date", *(f"{row}," for row in STAYERS), "E200,Ana Silva,ridge,"]
     net.enrol(*staff)
@@ -422,14 +424,36 @@ def test_a_row_that_says_revoked_renews_no_grant(net, control):
 def test_a_row_that_is_not_approved_grants_nothing(net, control, heading, good, bad):
     net.add("hq", "ana", "eve")
     rows = (f"from,to,valid_for,{heading}", f"hq,ana,90d,{good}", f"hq,eve,90d,{good if control else bad}")
-    net.op("grant", "import", net.sheet("grants.csv", *rows), must=control)
+    declared = ("--column", f"status={heading}", "--active", good) if control else ()
+    net.op("grant", "import", net.sheet("grants.csv", *rows), *declared, must=control)
     net.send("hq", "eve", "orders", "--timeout", "10s", must=control)
     assert net.recv("eve", "5s").texts == (["orders"] if control else [])
 
 
-@pytest.mark.open_bug("roster-25")
+@bug("roster-25")
 def test_nor_does_one_that_says_so_in_another_language(net, control):
     net.add("hq", "ana", "eve")
     heading, yes, no = ("Approved", "yes", "no") if control else ("Genehmigt", "ja", "nein")
     rows = (f"from,to,valid_for,{heading}", f"hq,ana,90d,{yes}", f"hq,eve,90d,{no}")
     assert net.op("grant", "import", net.sheet("grants.csv", *rows), must=False).code != 0
+
+
+@bug("roster-23")
+def test_a_lone_old_date_with_a_short_year_in_front_keeps_no_leaver(net, control):
+    # With the year last, it lies ahead.
+    year = time.gmtime().tm_year
+    day = f"{year - 3 if control else (year - 3) % 100}-03-{(year + 1) % 100}"
+    assert not cells_that_keep_a_leaver(net, "Termination Date", "", [day])
+
+
+@bug("roster-3")
+def test_a_past_last_day_under_a_german_heading_beside_a_stale_active(net, control):
+    heading, gone = "Termination Date" if control else "Austritt", utc(time.time() - 40 * 86400, "%F")
+    assert not cells_that_keep_a_leaver(net, f"Status,{heading}", "Active,", [f"Active,{gone}"])
+
+
+@bug("roster-3")
+def test_a_directory_account_that_has_run_out_keeps_no_leaver(net, control):
+    ended = time.time() - 40 * 86400
+    never, gone = ("", utc(ended)) if control else (2**63 - 1, int(ended + 11644473600) * 10**7)
+    assert not cells_that_keep_a_leaver(net, "Enabled,accountExpires", f"True,{never}", [f"True,{gone}"])

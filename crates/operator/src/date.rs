@@ -1,9 +1,10 @@
 //! Dates as people and spreadsheets write them.
 
+use std::collections::HashMap;
 use std::str::FromStr;
 
 use jiff::Timestamp;
-use jiff::civil::{Date, DateTime, Time};
+use jiff::civil::{Date, DateTime, Time, date};
 use jiff::fmt::strtime;
 use jiff::tz::{Offset, TimeZone};
 
@@ -12,7 +13,6 @@ use jiff::tz::{Offset, TimeZone};
 pub enum DateOrder {
     DayFirst,
     MonthFirst,
-    /// Only ever the operator's choice.
     YearFirst,
 }
 
@@ -29,109 +29,79 @@ impl FromStr for DateOrder {
     }
 }
 
-impl DateOrder {
-    /// The order of a date that can be read in only one.
-    fn shown_by(text: &str) -> Option<Self> {
-        match [Self::DayFirst, Self::MonthFirst].map(|order| read(text, order)) {
-            [Some(_), None] => Some(Self::DayFirst),
-            [None, Some(_)] => Some(Self::MonthFirst),
-            _ => None,
-        }
-    }
-}
+const ORDERS: [DateOrder; 3] = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
 
-/// The orders of a file's dates: the operator's, or else those that the dates show. A spreadsheet rewrites the dates
-/// that it understands and leaves the others, so those with dots say nothing about the rest.
-pub(crate) struct DateOrders {
-    given: Option<DateOrder>,
-    dotted: Option<DateOrder>,
-    other: Option<DateOrder>,
-}
+/// The orders that a file's dates leave possible. A spreadsheet rewrites the dates that it understands and leaves the
+/// others, so dates with one separator say nothing about those with another.
+#[derive(Default)]
+pub(crate) struct DateOrders(HashMap<char, Vec<DateOrder>>);
 
 impl DateOrders {
-    pub(crate) fn new(given: Option<DateOrder>) -> Self {
-        Self { given, dotted: given, other: given }
-    }
-
     pub(crate) fn learn(&mut self, text: &str) {
-        let order = if is_dotted(text) { &mut self.dotted } else { &mut self.other };
-        *order = order.or_else(|| DateOrder::shown_by(text));
-    }
-
-    pub(crate) fn of(&self, text: &str) -> Option<DateOrder> {
-        if is_dotted(text) { self.dotted } else { self.other }
-    }
-
-    /// The orders to try on a date for which the choice may not matter.
-    pub(crate) fn possible(&self) -> [DateOrder; 2] {
-        match self.given {
-            Some(DateOrder::YearFirst) => [DateOrder::YearFirst; 2],
-            _ => [DateOrder::DayFirst, DateOrder::MonthFirst],
+        let Some(separator) = separator(text) else { return };
+        let possible = self.0.entry(separator).or_insert_with(|| ORDERS.into());
+        if possible.len() > 1 && possible.iter().any(|order| read(text, *order).is_some()) {
+            possible.retain(|order| read(text, *order).is_some());
         }
     }
 
-    /// Refuses dates such as `26-12-31` that may have the year in front, with the line of one for which it matters.
-    ///
-    /// Nearly every `31/12/26` could be read so too. But years lie near the present, and days anywhere up to 31.
-    pub(crate) fn check_short_years<'a>(
-        &self,
-        dates: impl IntoIterator<Item = (u64, &'a str)>,
-        now: Timestamp,
-    ) -> Result<(), (u64, String)> {
-        let (mut lean, mut doubt) = (0, None);
-        for (line, text) in dates.into_iter().filter(|_| self.given.is_none()) {
-            let Ok(usual) = parse_date(text, self.of(text).or(Some(DateOrder::DayFirst))) else { continue };
-            let Some(year_first) = read(text, DateOrder::YearFirst) else { return Ok(()) };
-            let distance = |day: Timestamp| day.duration_since(now).as_hours().abs();
-            lean += distance(usual) - distance(year_first);
-            if usual != year_first && usual.max(year_first) > now {
-                doubt.get_or_insert((line, text, usual, year_first));
-            }
+    /// The orders in which the text is a date.
+    pub(crate) fn of(&self, text: &str, given: Option<DateOrder>) -> Vec<(DateOrder, Timestamp)> {
+        let separator = separator(text);
+        let learnt = separator.and_then(|it| self.0.get(&it)).map_or(&ORDERS[..], |it| it);
+        let possible = if given.is_some() { given.as_slice() } else { learnt };
+        let mut all = Vec::from_iter(possible.iter().filter_map(|it| Some((*it, read(text, *it)?))));
+        // Nearly nowhere are dates written with dots and the month first.
+        if separator == Some('.') && all.first().is_some_and(|it| it.0 == DateOrder::DayFirst) {
+            all.retain(|it| it.0 != DateOrder::MonthFirst);
         }
-        let Some((line, text, usual, year_first)) = doubt.filter(|_| lean > 0) else { return Ok(()) };
-        let [usual, year_first] = [usual, year_first].map(|day| day.strftime("%-d %B %Y"));
-        Err((line, format!("{text:?} could be {year_first} or {usual}: write the year in full")))
+        all
     }
+
+    /// Each moment that the text may mean, the earliest first. There is at least one.
+    pub(crate) fn readings(&self, text: &str, given: Option<DateOrder>) -> Result<Vec<Timestamp>, String> {
+        let mut all = Vec::from_iter(self.of(text, given).into_iter().map(|(_, time)| time));
+        all.sort();
+        all.dedup();
+        let is_end_of_99 = |it: &Timestamp| Offset::UTC.to_datetime(*it).date() == date(1999, 12, 31);
+        if all.iter().any(is_end_of_99) && !text.contains("1999") {
+            Err(format!("{text:?} could be in 1999, or mean never: write the year in full"))
+        } else if !all.is_empty() {
+            Ok(all)
+        } else if text.parse::<f64>().is_ok() {
+            Err(format!("{text:?} is a number, not a date: format the column as dates and save it again"))
+        } else if ORDERS.iter().any(|order| read(text, *order).is_some()) {
+            Err(format!("{text:?} has day and month in another order than expected: write it as 2027-01-31"))
+        } else {
+            Err(format!("{text:?} is not a date such as 2027-01-31 or 2027-01-31T18:00:00Z"))
+        }
+    }
+}
+
+/// Of a date that is written in numbers, with the year last or in two digits.
+fn separator(text: &str) -> Option<char> {
+    let (first, rest) = text.split_at(text.find(|it: char| !it.is_ascii_digit())?);
+    let mut rest = rest.chars();
+    let separator = rest.next()?;
+    let has_month = rest.find(|it| it.is_alphanumeric())?.is_ascii_digit();
+    (matches!(first.len(), 1 | 2) && !separator.is_alphanumeric() && has_month).then_some(separator)
+}
+
+pub(crate) fn doubt(text: &str, readings: &[Timestamp]) -> String {
+    let days = Vec::from_iter(readings.iter().map(|it| it.strftime("%-d %B %Y").to_string()));
+    format!("{text:?} could be {}: write it as in 2027-01-31", days.join(" or "))
 }
 
 /// A date that stands alone, as on the command line.
 pub fn parse_lone_date(text: &str) -> Result<Timestamp, String> {
-    DateOrders::new(None).check_short_years([(0, text)], Timestamp::now()).map_err(|(_, doubt)| doubt)?;
     parse_date(text, None)
-}
-
-fn is_dotted(text: &str) -> bool {
-    text.split(':').next().is_some_and(|date| date.contains('.'))
 }
 
 /// A time without an offset is in UTC, and a date without a time is the start of that day.
 pub fn parse_date(text: &str, order: Option<DateOrder>) -> Result<Timestamp, String> {
-    let text = text.trim();
-    // Nearly everywhere that dates are written with dots, the day comes first.
-    let readings = match order.or(is_dotted(text).then_some(DateOrder::DayFirst)) {
-        Some(order) => [read(text, order), None],
-        None => [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| read(text, order)),
-    };
-    match readings {
-        [Some(one), Some(other)] if one != other => Err(format!(
-            "{text:?} could be {} or {}: write it as {}, or pass --date-order dmy or mdy",
-            one.strftime("%-d %B %Y"),
-            other.strftime("%-d %B %Y"),
-            one.strftime("%Y-%m-%d"),
-        )),
-        [Some(time), _] | [_, Some(time)]
-            if !text.contains("1999") && time.strftime("%F").to_string() == "1999-12-31" =>
-        {
-            Err(format!("{text:?} could be in 1999, or mean never: write the year in full"))
-        }
-        [Some(time), _] | [_, Some(time)] => Ok(time),
-        _ if text.parse::<f64>().is_ok() => {
-            Err(format!("{text:?} is a number, not a date: format the column as dates and save it again"))
-        }
-        _ if DateOrder::shown_by(text).is_some() => {
-            Err(format!("{text:?} has day and month in another order than expected: write it as 2027-01-31"))
-        }
-        _ => Err(format!("{text:?} is not a date such as 2027-01-31 or 2027-01-31T18:00:00Z")),
+    match DateOrders::default().readings(text.trim(), order)?[..] {
+        [time] => Ok(time),
+        ref several => Err(doubt(text, several)),
     }
 }
 
@@ -195,6 +165,7 @@ fn read_day(text: &str, order: DateOrder) -> Option<Date> {
         }
     }
     let (year, month, day) = match (named_month, &numbers[..]) {
+        (Some(_), &[..100, ..100]) if order == DateOrder::YearFirst => return None,
         (Some(month), &[year @ (1000..), day]) | (Some(month), &[day, year]) => (year, month, day),
         (None, &[year @ (1000..), month, day]) => (year, month, day),
         (None, &[year, month, day]) if order == DateOrder::YearFirst => (year, month, day),
@@ -254,7 +225,8 @@ mod tests {
     #[test]
     fn doubtful_dates_name_their_cause() {
         for (text, cause) in [
-            ("01/02/2027", "1 February 2027 or 2 January 2027"),
+            ("01/02/2027", "2 January 2027 or 1 February 2027"),
+            ("24-03-28", "28 March 2024 or 24 March 2028"),
             ("46467", "a number"),
             ("2027-02-30", "not a date"),
             ("21/03/2027 18:30 CET", "not a date"),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use postern_operator::sheet::{Problems, Reading, read_roster};
+use postern_operator::sheet::{Mapping, Problems, Reading, read_roster};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -85,7 +85,9 @@ impl Sheet {
 }
 
 fn read(text: &str) -> Result<BTreeSet<[String; 3]>, Problems> {
-    let rows = read_roster(text.as_bytes(), &Reading::at("2027-03-10T12:00Z".parse().unwrap()))?.rows;
+    let mapping = Mapping::parse(b"column.Office = 'unread'")?;
+    let reading = Reading { mapping, ..Reading::at("2027-03-10T12:00Z".parse().unwrap()) };
+    let rows = read_roster(text.as_bytes(), &reading)?.rows;
     let staying = rows.into_iter().map(|row| row.device).filter(|row| !row.has_left);
     Ok(staying.map(|row| [row.name, row.person, row.mission]).collect())
 }

@@ -1,9 +1,20 @@
 //! Rosters as directories and HR systems export them.
 
-use postern_operator::sheet::{Field, Problems, Reading, read_roster};
+use postern_operator::sheet::{Field, Kind, Mapping, Problems, Reading, draft_mapping, read_roster};
 
 fn today() -> Reading<'static> {
     Reading::at("2027-03-10T12:00Z".parse().unwrap())
+}
+
+fn mapped(mapping: &str) -> Reading<'static> {
+    Reading { mapping: Mapping::parse(mapping.as_bytes()).unwrap(), ..today() }
+}
+
+/// With the mapping that is drafted for it, in which the operator leaves all that is open unread.
+#[track_caller]
+fn drafted(file: &str, given: &Mapping) -> Vec<String> {
+    let draft = draft_mapping(file.as_bytes(), Kind::Roster, given).unwrap();
+    read(file, &mapped(&draft.replace("\"?\"  # holds", "\"unread\" #"))).unwrap()
 }
 
 /// Each row as `name/id/mission`, where a leaver's mission is `-`.
@@ -30,9 +41,11 @@ fn directories_are_read_by_their_logins() {
     let google = "First Name [Required],Last Name [Required],Email Address [Required],Org Unit Path [Required],\
                   Status [READ ONLY],Employee ID,Manager Email,Department,New Status [UPLOAD ONLY]\n\
                   A,S,a@x.test,/Field/Ridge,Active,7,m@x.test,ridge,\nB,S,b@x.test,/,Suspended,,,,\n";
+    let gives = |file, expected: &[&str]| assert_eq!(drafted(file, &Mapping::default()), expected);
     gives(google, &["a@x.test/7/ridge", "b@x.test//-"]);
-    let by_unit = Reading { columns: [(Field::Mission, "org unit path".into())].into(), ..today() };
-    assert_eq!(read(google, &by_unit).unwrap()[0], "a@x.test/7/Field/Ridge");
+    let mut by_unit = Mapping::default();
+    by_unit.choose(Field::Mission, "org unit path");
+    assert_eq!(drafted(google, &by_unit)[0], "a@x.test/7/Field/Ridge");
     gives(
         "userPrincipalName,displayName,surname,mail,givenName,id,userType,department,accountEnabled,state\n\
          a@x.test,A S,S,,A,7cc0,Member,ridge,True,WA\nb@x.test,B S,S,,B,8dd1,Member,ridge,False,WA\n",
@@ -52,11 +65,13 @@ fn hr_systems_are_read_by_their_names_and_numbers() {
          \"Silva, Ana\",1,Active,Full-Time,ridge,0000-00-00,\n\"Berg, Ben\",2,Inactive,Terminated,ridge,01/02/2027,\n",
         &["Silva, Ana/1/ridge", "Berg, Ben/2/-"],
     );
-    gives(
-        "All Workers\nEffective as of,03/10/2027\n\nEmployee ID,Worker,Supervisory Organization,Worker Status\n\
+    let posts = "All Workers\nEffective as of,03/10/2027\n\nEmployee ID,Worker,Supervisory Organization,Worker Status\n\
          1,Ana Silva (On Leave),Ridge (Cy Ode),On Leave\n2,Ben Berg (Terminated),,\n\
-         3,Cy Ode,Old,Terminated\n3,Cy Ode,Harbour,Active\n",
-        &["Ana Silva/1/Ridge (Cy Ode)", "Ben Berg/2/-", "Cy Ode/3/Harbour"],
+         3,Cy Ode,Old,Terminated\n3,Cy Ode,Harbour,Active\n";
+    stops(posts, 7, "`row-per-post = true`");
+    assert_eq!(
+        read(posts, &mapped("row-per-post = true")).unwrap(),
+        ["Ana Silva/1/Ridge (Cy Ode)", "Ben Berg/2/-", "Cy Ode/3/Harbour"],
     );
     gives("First name;Last name;Staff no.;Team\nAna;Silva;N/A;ridge\n", &["Ana Silva//ridge"]);
 }
@@ -68,22 +83,19 @@ fn no_word_for_a_leaver_is_passed_over() {
         &["a//-", "b//m", "hq//m", "c//-"],
     );
     gives("device,mission,Status,Suspended\na,m,Active,yes\nb,m,Active,no\n", &["a//-", "b//m"]);
-    stops("device,mission,Status\na,m,Ausgetreten\n", 2, "--left \"Ausgetreten\"");
-    stops("device,mission,Active Status\na,m,Yes\nb,m,\n", 3, "either");
-    stops("device,mission,Stand\na,m,Terminated\n", 2, "--column status=\"Stand\"");
-    stops("device,mission,notes,Status\na,m,,Active\nb,m,on", 3, "middle of this row");
-    let own = Reading {
-        columns: [(Field::Status, "Stand".into())].into(),
-        active: vec!["aktiv".into()],
-        left: vec!["ausgetreten".into()],
-        ..today()
-    };
+    stops("device,mission,Status\na,m,Ausgetreten\n", 2, r#"`word."Status"."Ausgetreten" = "left"`"#);
+    stops("device,mission,Active Status\na,m,Yes\nb,m,\n", 3, r#"word."Active Status"."""#);
+    stops("device,mission,Stand\na,m,Terminated\n", 1, r#"`column."Stand" = "unread"`"#);
+    stops("device,mission,zone,Status\na,m,,Active\nb,m,we", 3, "middle of this row");
+    let mut own = today();
+    own.mapping.choose(Field::Status, "Stand");
+    own.mapping.add_words(&["aktiv".into()], &["ausgetreten".into()]);
     assert_eq!(read("device,mission,Stand\na,m,Ausgetreten\nb,m,Aktiv\n", &own).unwrap(), ["a//-", "b//m"]);
 }
 
 #[test]
 fn a_last_day_counts_once_it_is_over_unless_a_rehire_follows() {
-    let head = "device,mission,Hire date,Termination date\n";
+    let head = "device,mission,Rehire date,Termination date\n";
     gives(
         &format!("{head}a,m,,2027-03-09\nb,m,,2027-03-10\nc,m,2026-05-01,2025-01-31\nd,m,,01/02/2027\n"),
         &["a//-", "b//m", "c//m", "d//-"],
@@ -130,21 +142,19 @@ fn a_cell_may_list_several_missions() {
     let known = Reading { is_mission: &|name| name == "Ridge, north", ..today() };
     assert_eq!(read("device,mission\na,\"Ridge, north\"\n", &known).unwrap(), ["a//Ridge, north"]);
     stops("device,department\na,\n", 2, "--skip-unassigned");
-    assert_eq!(
-        read("device,department\na,\n", &Reading { skips_unassigned: true, ..today() }).unwrap(),
-        ["a//-"]
-    );
+    assert_eq!(read("device,department\na,\n", &mapped("skip-unassigned = true")).unwrap(), ["a//-"]);
 }
 
 #[test]
 fn rows_of_one_name_are_one_person_only_if_nothing_speaks_against_it() {
     let rows = read_roster(b"name,id,mission\nAna,1,m\nANA,2,m\nBen,03,m\nBen,3,n\n", &today()).unwrap().rows;
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row.device.has_namesake)), [true, true, false, false]);
-    gives("device,mission,notes\nhq,m,since 2020\nhq,n,since 2021\na,m,\n", &["hq//m", "hq//n", "a//m"]);
+    gives("device,mission\nhq,m\nhq,n\na,m\n", &["hq//m", "hq//n", "a//m"]);
     gives("Full name,Email,Team\nAna,a@x.test,m\nAna,a@x.test,n\n", &["Ana//m", "Ana//n"]);
     stops("Full name,Team\nAna,m\nAna,n\n", 3, "nothing shows");
     stops("name,email,mission\nAna,a@x.test,m\nAna,a2@x.test,n\n", 3, "differ in \"email\"");
-    stops("name,Personalnummer,mission\nAna,11,m\nBen,12,m\nAna,13,m\n", 4, "differ in \"Personalnummer\"");
+    stops("name,Personalnummer,mission\nAna,11,m\nBen,12,m\nAna,13,m\n", 1, "Personalnummer");
+    assert!(read("Wer,mission\nAna,m\nAna,n\n", &mapped("column.Wer = 'device'")).is_err());
     stops("name,mission,status\nAna,m,Terminated\nAna,n,Active\n", 3, "only one of them has left");
     stops("name,id,mission\nAna,1,m\nAna,,n\n", 3, "only one of them has an id");
     stops("name,id,mission\nAna,1,m\nBen,1,m\n", 3, "line 2 gives the id");
@@ -155,12 +165,5 @@ fn a_leaver_under_a_heading_that_is_not_known_is_never_passed_over() {
     for (heading, stays, gone) in [("Employed", "yes", "no"), ("Date Terminated", "", "2027-01-02")] {
         gives(&format!("name,team,{heading}\na,red,{stays}\nb,red,{gone}\n"), &["a//red", "b//-"]);
     }
-    stops("name,team,Employee Status Code\nb,red,T\n", 2, "--left");
-    for (heading, gone) in [("Employment State", "Left"), ("Badge Status", "Suspended")] {
-        stops(&format!("name,team,{heading}\na,red,Active\nb,red,{gone}\n"), 3, "--column status=");
-    }
-    stops("name,team,status,stage\na,red,Full-time,\nb,red,Full-time,Terminated\n", 3, "--column status=");
-    stops("name,team,Leave Date\na,red,2027-09-01\nb,red,2027-01-02\n", 3, "--column last-day=");
-    gives("name,team,Marital Status,State,Leave Balance\na,red,Separated,Ohio,12\n", &["a//red"]);
-    gives("name,team,status,reason\nb,red,Inactive,Resigned\n", &["b//-"]);
+    stops("name,team,Employee Status Code\nb,red,T\n", 2, "nothing says what \"T\"");
 }

@@ -1,10 +1,23 @@
 //! Only what is understood means "stays", and every row of a file is accounted for.
 
-use postern_operator::DateOrder;
-use postern_operator::sheet::{Field, Problems, Reading, Target, read_grants, read_list, read_roster};
+use postern_operator::sheet::{
+    Field, Mapping, Problems, Reading, Target, read_grants, read_list, read_roster,
+};
 
 fn today() -> Reading<'static> {
     Reading::at("2027-03-10T12:00Z".parse().unwrap())
+}
+
+fn mapped(mapping: &str) -> Reading<'static> {
+    Reading { mapping: Mapping::parse(mapping.as_bytes()).unwrap(), ..today() }
+}
+
+/// As with `--active` and `--left`.
+fn told(active: &[&str], left: &[&str]) -> Reading<'static> {
+    let [active, left] = [active, left].map(|words| Vec::from_iter(words.iter().map(|it| it.to_string())));
+    let mut reading = today();
+    reading.mapping.add_words(&active, &left);
+    reading
 }
 
 fn staying(file: &str, reading: &Reading) -> Result<Vec<String>, Problems> {
@@ -47,21 +60,19 @@ fn a_status_means_stays_only_if_all_of_it_is_understood() {
         stops(
             staying(&file("Status,accountEnabled", "Active,True", &format!("{status},True")), &today()),
             3,
-            "--left",
+            "nothing says what",
         );
-        stops(staying(&file("Status", "Active", status), &today()), 3, "--left");
+        stops(staying(&file("Status", "Active", status), &today()), 3, "nothing says what");
     }
-    for status in
-        ["Active - Full Time", "On leave (paid)", "Leave of Absence", "Part-time", "Notice period", "TRUE"]
-    {
+    for status in ["ACTIVE", "On-leave", "Leave of Absence", "Part-time"] {
         assert_eq!(staying(&file("Status", "Active", status), &today()).unwrap(), ["a", "b"], "{status}");
     }
-    let coded = Reading { active: vec!["1".into()], ..today() };
+    let coded = told(&["1"], &[]);
     assert_eq!(staying(&file("Status code,Suspended", "1,0", "1,1"), &coded).unwrap(), ["a"]);
 }
 
 #[test]
-fn a_column_that_may_say_who_has_left_is_read_or_stops_the_run() {
+fn a_column_is_explained_or_stops_the_run() {
     for (heading, a, b) in [
         ("Left", "", "yes"),
         ("Account Disabled", "FALSE", "TRUE"),
@@ -77,31 +88,86 @@ fn a_column_that_may_say_who_has_left_is_read_or_stops_the_run() {
         ("Stage", "Active", "Let go"),
         ("HR Emp. Status", "", "Q"),
         ("Notes", "", "left in January"),
+        ("Login Enabled", "TRUE", "FALSE"),
+        ("Last Date of Service", "", "2026-12-01"),
+        ("Job Title", "Medic", "Medic (Terminated)"),
+        ("Lage", "A", "T"),
+        ("accountExpires", "0", "134400000000000000"),
+        ("userAccountControl", "512", "514"),
+        ("distinguishedName", "OU=Staff", "OU=Disabled"),
     ] {
-        let (file, unread) = (file(heading, a, b), vec![(Field::Unread, heading.to_owned())]);
-        assert!(staying(&file, &today()).unwrap_err().to_string().contains("--column unread="), "{heading}");
-        assert_eq!(staying(&file, &Reading { columns: unread, ..today() }).unwrap(), ["a", "b"]);
+        let line = format!("column.\"{heading}\" = \"unread\"");
+        for file in [
+            file(heading, a, b),
+            file(&format!("Status,{heading}"), &format!("Active,{a}"), &format!("Active,{b}")),
+        ] {
+            stops(staying(&file, &today()), 1, &line);
+            assert_eq!(staying(&file, &mapped(&line)).unwrap(), ["a", "b"]);
+        }
     }
-    let chosen = Reading { columns: vec![(Field::Status, "Left".into())], ..today() };
-    stops(staying(&file("Left", "", "yes"), &chosen), 3, "--left \"yes\"");
-    let told = Reading { left: vec!["yes".into()], ..chosen };
-    assert_eq!(staying(&file("Left", "", "yes"), &told).unwrap(), ["a"]);
-    stops(staying(&file("Left,Suspended", ",", ",yes"), &told), 3, "\"Suspended\" is not read");
+    stops(staying(&file("", "", "gone"), &today()), 3, "under no heading");
     let days = file("Termination Date,Last Day of Work", ",", ",2027-01-31");
-    stops(staying(&days, &today()), 3, "--column last-day=");
-    let columns = ["Termination Date", "Last Day of Work"].map(|it| (Field::LastDay, it.into())).into();
-    assert_eq!(staying(&days, &Reading { columns, ..today() }).unwrap(), ["a"]);
-    stops(staying(&file("Status,Account Active", "Active,True", "Active,False"), &today()), 2, "is not read");
-    let visa = Reading { columns: vec![(Field::Unread, "Status (Visa)".into())], ..today() };
+    stops(staying(&days, &today()), 1, "Last Day of Work");
+    let both = mapped("column.'Termination Date' = 'last-day'\ncolumn.'Last Day of Work' = 'last-day'");
+    assert_eq!(staying(&days, &both).unwrap(), ["a"]);
+    stops(staying(&file("Termination Date", "", ""), &both), 1, "no column \"Last Day of Work\"");
+    let visa = mapped("column.'Status (Visa)' = 'unread'");
     assert_eq!(staying(&file("Status,Status (Visa)", "Active,B", "Terminated,B"), &visa).unwrap(), ["a"]);
 }
 
 #[test]
-fn columns_about_other_things_make_no_difference() {
-    let headings =
-        "Remote,Date of birth,lastSignInDateTime,Manager,Days left,Probation End Date,Notes,Visa status,Seen";
-    let b = "yes,1990-01-02,2027-01-02,Cy (Terminated),1,2020-01-01,has a spare,Expired,2020-01-01";
-    assert_eq!(staying(&file(headings, "no,,,,12,,,,", b), &today()).unwrap(), ["a", "b"]);
+fn options_declare_what_a_mapping_does() {
+    let mut chosen = today();
+    chosen.mapping.choose(Field::Status, "Left");
+    assert!(staying(&file("Left", "", "yes"), &chosen).is_err());
+    chosen.mapping.add_words(&[], &["yes".into()]);
+    assert_eq!(staying(&file("Left", "", "yes"), &chosen).unwrap(), ["a"]);
+    assert_eq!(staying(&file("Left,Suspended", ",", ",yes"), &chosen).unwrap(), ["a"]);
+    chosen.mapping.choose(Field::LastDay, "");
+    chosen.mapping.choose(Field::Mission, "Cost Center");
+    let file = file("Left,End date,Cost Center", ",,7", ",2027-01-31,8");
+    assert_eq!(read_roster(file.as_bytes(), &chosen).unwrap().rows[1].device.mission, "8");
+}
+
+#[test]
+fn a_directorys_numbers_codes_and_paths_say_who_has_left() {
+    let directory = mapped(
+        r#"column.accountExpires = "last-day"
+        date.accountExpires = "filetime"
+        column.userAccountControl = "status"
+        word.userAccountControl.512 = "neutral"
+        word.userAccountControl.514 = "left"
+        column.dn = "status"
+        word.dn."*OU=Staff*" = "neutral"
+        word.dn."*OU=Disabled*" = "left""#,
+    );
+    let read = |b| {
+        let a = "True,9223372036854775807,512,CN=a;OU=Staff";
+        staying(&file("Enabled,accountExpires,userAccountControl,dn", a, b), &directory)
+    };
+    // An hour before now, and an hour after.
+    for b in
+        ["True,134491500000000000,512,OU=Staff", "True,0,514,OU=Staff", "True,0,512,OU=Disabled;OU=Staff"]
+    {
+        assert_eq!(read(b).unwrap(), ["a"], "{b}");
+    }
+    for b in ["True,0,512,CN=b;OU=Staff", "True,134491572000000000,512,OU=Staff"] {
+        assert_eq!(read(b).unwrap(), ["a", "b"], "{b}");
+    }
+    for b in ["True,0,66050,OU=Staff", "True,0,512,OU=Gone", "True,0,,OU=Staff", "True,1.34E+17,512,OU=Staff"]
+    {
+        assert_eq!(read(b).unwrap_err().0[0].line, 3, "{b}");
+    }
+}
+
+#[test]
+fn a_day_that_may_stand_for_never_makes_no_leaver() {
+    for day in ["1601-01-01", "1/1/1900", "1899-12-30", "1970-01-01T00:00:00Z", "0001-01-01", "01/01/00"] {
+        let (file, line) = (file("End date", "", day), format!("word.\"End date\".\"{day}\" = \"neutral\""));
+        stops(staying(&file, &today()), 3, &line);
+        assert_eq!(staying(&file, &mapped(&line)).unwrap(), ["a", "b"]);
+        assert_eq!(staying(&file, &mapped(&line.replace("neutral", "left"))).unwrap(), ["a"]);
+    }
 }
 
 #[test]
@@ -111,7 +177,9 @@ fn a_status_in_a_name_or_a_unit_counts() {
         ["a"]
     );
     stops(staying("name,team\nAna Silva - Terminated,red\n", &today()), 2, "has left");
-    stops(staying("name,team\nAna Silva,Terminated staff\n", &today()), 2, "--left");
+    stops(staying("name,team\nAna Silva,Terminated staff\n", &today()), 2, "= \"left\"");
+    stops(staying("name,org unit path\nAna Silva,/Disabled users\n", &today()), 2, "= \"left\"");
+    assert_eq!(staying("name,team\na,red\nb,Alumni\n", &mapped("word.team.alumni = 'left'")).unwrap(), ["a"]);
 }
 
 #[test]
@@ -124,9 +192,9 @@ fn no_row_vanishes_between_two_quotation_marks() {
     ] {
         stops(read_list(list.as_bytes()), 3, "quotation mark");
     }
-    stops(staying("name,team,a,b,status\nana,red,\",\",Terminated\n", &today()), 2, "quotation mark");
+    stops(staying("name,team,zone,id,status\nana,red,\",\",Terminated\n", &today()), 2, "quotation mark");
     let address = "name,team,zone,address\na,red,,\"1 Main St\nSpringfield, IL\"\n";
-    assert_eq!(staying(address, &today()).unwrap(), ["a"]);
+    assert_eq!(staying(address, &mapped("column.address = 'unread'")).unwrap(), ["a"]);
 }
 
 #[test]
@@ -145,20 +213,37 @@ fn a_list_hands_back_what_may_be_a_name_in_a_cell_that_is_not_read() {
 #[test]
 fn rows_above_the_header_are_refused_and_titles_and_tags_are_not() {
     stops(staying("ana,blue\ndevice,mission\nhq,red\n", &today()), 1, "above the header");
-    stops(read_grants(b"a,b,30d\nfrom,to,valid_for\nhq,a,30d\n", None, today().now), 1, "above the header");
+    stops(
+        read_grants(b"a,b,30d\nfrom,to,valid_for\nhq,a,30d\n", &Mapping::default(), today().now),
+        1,
+        "above the header",
+    );
     let titled = "Roster, March\nAs of,2027-03-01\nname,team\n#contact+name,#org\nhq,red\n";
     assert_eq!(staying(titled, &today()).unwrap(), ["hq"]);
     assert_eq!(
         staying("Run by,Jo,\nname,team,id\nhq,red,E1\n#van,#red,E2\n", &today()).unwrap(),
         ["hq", "#van"]
     );
-    stops(read_grants(b"from,to,valid_until\na,b,31/12/99\n", None, today().now), 2, "in full");
+    stops(
+        read_grants(b"from,to,valid_until\na,b,31/12/99\n", &Mapping::default(), today().now),
+        2,
+        "in full",
+    );
 }
 
 #[test]
 fn a_file_that_stops_before_its_last_status_is_refused() {
     stops(staying(file("status", "Active", "").trim_end(), &today()), 3, "middle of this row");
-    stops(staying("name,team,x,Left\na,red,,\nb,red,", &today()), 3, "middle of this row");
+    stops(staying("name,team,zone,Suspended\na,red,,\nb,red,", &today()), 3, "middle of this row");
+    for cut in ["", "0", "01/0", "01/02/20"] {
+        stops(staying(file("End date", "", cut).trim_end(), &today()), 3, "middle of this row");
+    }
+    assert_eq!(
+        staying(file("End date", "", "").trim_end(), &mapped("no-final-line-break = true")).unwrap(),
+        ["a", "b"]
+    );
+    let codes = mapped("word.status.1 = 'active'\nword.status.12 = 'left'");
+    stops(staying(file("status", "1", "1").trim_end(), &codes), 3, "middle of this row");
     assert_eq!(staying(file("status", "Active", "Active").trim_end(), &today()).unwrap(), ["a", "b"]);
 }
 
@@ -171,110 +256,50 @@ fn a_status_that_is_missing_is_told_from_one_that_only_leavers_have() {
 }
 
 #[test]
-fn the_further_columns_of_wide_exports_make_no_difference() {
-    for (heading, a, b) in [
-        ("Last Sign In [READ ONLY]", "Never logged in", "2027/01/02 10:00:00"),
-        ("2sv Enrolled [READ ONLY]", "True", "False"),
-        ("Change Password at Next Sign-In", "False", "True"),
-        ("Advanced Protection Program enrollment", "False", "True"),
-        ("onPremisesSyncEnabled", "", "True"),
-        ("directorySynced", "No", "Yes"),
-        ("createdDateTime", "", "2020-01-02T10:00:00Z"),
-        ("invitationState", "", "Accepted"),
-        ("userType", "Member", "Guest"),
-        ("Employee Type", "Regular", "Fixed Term"),
-        ("Time Type", "Full time", "Part time"),
-        ("On Leave", "", "Yes"),
-        ("Leave Type", "", "Parental"),
-        ("Leave Status", "", "Approved"),
-        ("Eligible For Re-hire", "", "Yes"),
-        ("Employment Status: Date", "2019-01-02", "2020-01-02"),
-        ("Status Effective Date", "", "2020-01-02"),
-        ("Termination Reason", "", "N/A"),
-        ("Emergency Contact", "", "Ex-wife"),
-        ("Is Manager", "0", "1"),
-        ("Dependents", "0", "1"),
-        ("State", "OH", "IN"),
-    ] {
-        assert_eq!(staying(&file(heading, a, b), &today()), Ok(vec!["a".into(), "b".into()]), "{heading}");
-    }
-}
-
-#[test]
-fn a_few_codes_or_words_that_most_rows_share_may_be_a_status() {
-    let file =
-        |head: &str, most: &str, odd: &str| format!("{head}\na,red,{most}\nb,red,{odd}\nc,red,{most}\n");
-    for (head, most, odd) in [
-        ("name,team,Lage", "A", "T"),
-        ("name,team,Situation", "en poste", "sorti"),
-        ("name,team,Kennung", "", "AUS"),
-        ("device,mission,K", "3", "0"),
-        ("name,team,State", "A", "T"),
-        ("name,team,State", "ACT", "TRM"),
-        ("name,team,Employee Type", "FT", "TE"),
-        ("name,team,Class", "3", "2"),
-        ("name,team,accountEnabled,Lage", "True,A", "True,T"),
-        ("name,team,status,Lage", "Full-Time,A", "Full-Time,T"),
-        ("name,team,End date,Type", "2030-01-31,A", ",T"),
-    ] {
-        stops(staying(&file(head, most, odd), &today()), 3, "--column unread=");
-    }
-    for (head, most, odd) in [
-        ("name,team,Employee Type", "Regular", "Fixed Term"),
-        ("name,team,State", "OH", "IN"),
-        ("name,team,State", "NSW", "Vic"),
-        ("name,team,Employee Type", "FT", "PT"),
-        ("name,team,Zone Group", "1", "2"),
-        ("name,team,Size", "M", "XL"),
-        ("name,team,accountEnabled,Suffix", "True,", "True,Jr"),
-        ("name,team,accountEnabled,Salutation", "True,Mr", "True,Ms"),
-        ("name,team,accountEnabled,Hobby", "True,chess", "True,rowing"),
-        ("device,mission,Handset", "Pixel", "Galaxy"),
-        ("name,team,status,Lage", "Active,A", "Active,T"),
-    ] {
-        assert_eq!(staying(&file(head, most, odd), &today()).unwrap(), ["a", "b", "c"], "{head}");
-    }
-}
-
-#[test]
-fn a_row_that_stays_outweighs_one_that_has_left_only_if_it_is_newer_or_about_another_post() {
+fn a_row_that_stays_outweighs_one_that_has_left_only_if_it_began_later() {
     let file = |rows: [&str; 2]| {
-        format!("name,staff id,team,status,effective\na,E1,{}\na,E1,{}\n", rows[0], rows[1])
+        format!("name,staff id,team,status,hire date,last day\na,E1,{}\na,E1,{}\n", rows[0], rows[1])
     };
-    for rows in [
-        ["red,Terminated,", "red,Active,"],
-        ["red,Active,2027-02-01", "red,Terminated,2025-01-31"],
-        ["red,Active,", "blue,Terminated,"],
-    ] {
-        assert_eq!(staying(&file(rows), &today()).unwrap(), ["a"], "{rows:?}");
-    }
+    let rehire = ["red,Active,2027-02-01,", "red,Terminated,2020-01-31,2025-01-31"];
+    assert_eq!(staying(&file(rehire), &today()).unwrap(), ["a"]);
     for (rows, line) in [
-        (["red,Active,", "red,Terminated,"], 3),
-        (["red,Active,", ",Terminated,"], 3),
-        (["red;Red,Active,", "red,Terminated,"], 3),
-        (["red,Active,2025-01-31", "blue,Terminated,2027-02-01"], 3),
-        (["red,Terminated,2027-02-01", "red,Active,2025-01-31"], 2),
+        (["red,Active,,", "red,Terminated,,"], 3),
+        (["red,Terminated,,", "red,Active,,"], 2),
+        (["red,Active,,", "blue,Terminated,,"], 3),
+        (["red,Active,2025-01-31,", "blue,Terminated,2020-01-31,2027-02-01"], 3),
+        (["red,Active,2025-01-31,", "red,Terminated,2020-01-31,last week"], 3),
+        (["red,Terminated,2027-02-01,", "red,Active,2025-01-31,"], 2),
     ] {
         stops(staying(&file(rows), &today()), line, "--left \"a\"");
-        assert_eq!(staying(&file(rows), &Reading { active: vec!["a".into()], ..today() }).unwrap(), ["a"]);
-        assert!(staying(&file(rows), &Reading { left: vec!["a".into()], ..today() }).unwrap().is_empty());
+        assert_eq!(staying(&file(rows), &told(&["a"], &[])).unwrap(), ["a"]);
+        assert!(staying(&file(rows), &told(&[], &["a"])).unwrap().is_empty());
     }
 }
 
 #[test]
-fn a_last_day_just_before_the_first_may_be_a_withdrawn_hires() {
-    let days = |heading: &str| file(&format!("{heading},Termination date"), ",", "2027-03-01,2027-02-15");
-    stops(staying(&days("Hire date"), &today()), 3, "never have started");
-    assert_eq!(staying(&days("Hire date"), &Reading { left: vec!["b".into()], ..today() }).unwrap(), ["a"]);
-    assert_eq!(staying(&days("Rehire date"), &today()).unwrap(), ["a", "b"]);
+fn a_last_day_before_the_first_may_be_a_withdrawn_hires() {
+    for last in ["2027-02-15", "2026-06-15"] {
+        let days =
+            |heading: &str| file(&format!("{heading},Termination date"), ",", &format!("2027-03-01,{last}"));
+        stops(staying(&days("Hire date"), &today()), 3, "never have started");
+        assert_eq!(staying(&days("Hire date"), &told(&[], &["b"])).unwrap(), ["a"]);
+        assert_eq!(staying(&days("Hire date"), &told(&["b"], &[])).unwrap(), ["a", "b"]);
+        assert_eq!(staying(&days("Rehire date"), &today()).unwrap(), ["a", "b"]);
+        let with_status =
+            file("Status,Hire date,Termination date", "Active,,", &format!("Active,2027-03-01,{last}"));
+        assert_eq!(staying(&with_status, &today()).unwrap(), ["a", "b"]);
+    }
 }
 
 #[test]
 fn an_address_of_several_lines_is_one_cell() {
     let address = "name,address,team\na,\"Flat 2\n1 Main St\nSpringfield, IL\",red\n";
-    assert_eq!(staying(address, &today()).unwrap(), ["a"]);
+    assert_eq!(staying(address, &mapped("column.address = 'unread'")).unwrap(), ["a"]);
     stops(
-        staying("name,address,team\na,\"1 Main St, red\nb, 2 Main St\",red\n", &today()),
+        staying(
+            "name,address,team\na,\"1 Main St, red\nb, 2 Main St\",red\n",
+            &mapped("column.address = 'unread'"),
+        ),
         2,
         "quotation mark",
     );
@@ -295,38 +320,17 @@ fn a_file_tells_which_columns_have_a_word_on_leavers() {
 
 #[test]
 fn a_short_year_in_front_is_never_taken_for_the_day() {
-    let year_first = Reading { date_order: Some(DateOrder::YearFirst), ..today() };
-    for day in ["26-12-31", "26/12/31", "26.12.31", "27-02-28"] {
-        stops(staying(&file("End date", "", day), &today()), 3, "--date-order ymd");
+    let year_first = mapped("date.'End date' = 'ymd'");
+    for day in ["26-12-31", "26/12/31", "26.12.31", "27-02-28", "24-03-28"] {
+        stops(staying(&file("End date", "", day), &today()), 3, r#"date."End date""#);
         assert_eq!(staying(&file("End date", "27-04-01", day), &year_first).unwrap(), ["a"], "{day}");
     }
     for (a, b) in
-        [("21/03/27", "26/12/25"), ("28/03/27", "05/03/19"), ("", "26/12/25"), ("3/28/29", "1/5/27")]
+        [("21/03/2027", "26/12/25"), ("28/03/29", "05/03/19"), ("", "26/12/25"), ("3/28/29", "1/5/27")]
     {
         assert_eq!(staying(&file("End date", a, b), &today()).unwrap(), ["a"], "{a} and {b}");
     }
-    stops(read_grants(b"from,to,until\na,b,27-05-31\n", None, today().now), 2, "31 May 2027");
-}
-
-#[test]
-fn an_everyday_word_excuses_no_column_that_speaks_of_standing() {
-    for (heading, a, b) in [
-        ("Term Effective Date", "", "2026-12-01"),
-        ("Last Date of Service", "", "2026-12-01"),
-        ("Effective To", "", "2026-12-01"),
-        ("Final Pay Date", "", "2026-12-01"),
-        ("Date de fin de service", "", "2026-12-01"),
-        ("Active Volunteer", "Yes", "No"),
-        ("Still with company", "Yes", "No"),
-        ("In Service", "Yes", "No"),
-        ("Sign-in allowed", "Yes", "No"),
-        ("Login Enabled", "TRUE", "FALSE"),
-        ("Job State", "Active", "Left"),
-        ("Job Title", "Medic", "Medic (Terminated)"),
-    ] {
-        let problems = staying(&file(heading, a, b), &today()).expect_err(heading);
-        assert!(problems.to_string().contains("--column unread="), "{problems}");
-    }
+    stops(read_grants(b"from,to,until\na,b,27-05-31\n", &Mapping::default(), today().now), 2, "31 May 2027");
 }
 
 #[test]
@@ -338,79 +342,29 @@ fn a_name_behind_a_code_fence_is_not_passed_over() {
 }
 
 #[test]
-fn a_grant_that_has_ended_or_has_yet_to_begin_stops_the_run() {
-    let read = |heading: &str, a: &str, b: &str| {
+fn a_grant_counts_only_if_all_of_its_row_is_explained() {
+    let read = |heading: &str, a: &str, b: &str, mapping: &str| {
         let file = format!("from,to,valid_for,{heading}\nhq,a,30d,{a}\nhq,b,30d,{b}\n");
-        read_grants(file.as_bytes(), None, today().now)
+        read_grants(file.as_bytes(), &mapped(mapping).mapping, today().now)
+            .map(|it| (it.rows.len(), it.ended))
     };
     for (heading, in_force, other) in [
         ("Status", "Active", "Revoked"),
-        ("Approval State", "Approved", "Pending"),
+        ("Status", "Active", "TBC"),
         ("Enabled", "TRUE", "FALSE"),
-        ("Revoked on", "", "2027-01-02"),
-        ("Valid from", "2027-03-10", "2036-06-01"),
         ("Approved", "yes", "TBD"),
         ("Approved", "yes", ""),
-        ("Status", "Active", "TBC"),
-        ("Allowed", "yes", "none"),
-        ("Start date", "2026-12-01", "TBD"),
-        ("Status on 1 Jan", "Active", "Paused"),
-        ("Approved by security", "yes", "no"),
-        ("Approved by", "J Smith", "pending"),
-        ("Valid since", "2026-12-01", "2036-06-01"),
-        ("Begin date", "2026-12-01", "2036-06-01"),
-        ("Start time", "2026-12-01", "2036-06-01"),
-        ("Access", "Active", "On hold"),
-        ("Notes", "for the flood season", "Revoked"),
-        ("Approval", "yes", "no"),
-        ("Approval", "signed", "Pending"),
-        ("In force", "yes", "no"),
-        ("Access", "Active", "Revoked 3 Jan"),
-        ("Outcome", "Approved", "Not yet approved"),
-        ("Approved by security", "yes", ""),
-        ("Approved by", "J Smith", "awaiting approval"),
+        ("Valid from", "2027-03-10", "2036-06-01"),
+        ("Start date", "01/12/2026", "TBD"),
     ] {
-        stops(read(heading, in_force, other), 3, "delete the row");
-        assert_eq!(read(heading, in_force, in_force).unwrap().rows.len(), 2, "{heading}");
+        assert_eq!(read(heading, in_force, other, "").unwrap_err().0[0].line, 3, "{heading}");
+        assert_eq!(read(heading, in_force, in_force, ""), Ok((2, 0)), "{heading}");
     }
-    for (heading, cell) in [
-        ("Approved by", "J Smith"),
-        ("Approved on", "2026-12-01"),
-        ("Revoked", "-"),
-        ("Start date", "01/12/2026"),
-        ("Status", ""),
-        ("Start time", "08:00"),
-        ("Start location", "Depot 4"),
-        ("Review date", "2036-06-01"),
-    ] {
-        assert_eq!(read(heading, cell, cell).unwrap().rows.len(), 2, "{heading}");
+    for heading in ["Genehmigt", "Revoked on", "Approved by security", "Begin date", "Notes"] {
+        stops(read(heading, "ja", "nein", ""), 1, &format!("column.\"{heading}\""));
     }
-    for (heading, one, other) in [
-        ("Notes", "approved", "asked for by the depot"),
-        ("Notes", "ok", ""),
-        ("Ticket", "4711", "TBD"),
-        ("Approved by", "J Smith", ""),
-        ("Start date", "2026-12-01", ""),
-        ("Granted", "2026-12-01", "2026-12-02"),
-        ("Granted for", "flood season", "dam watch"),
-        ("Effective until", "2036-12-31", "2036-12-31"),
-        ("Notes", "approved", "new hire"),
-        ("Notes", "approved", ""),
-        ("Start km", "0", "12"),
-        ("Shift start", "08:00", "TBD"),
-        ("Approved by", "J Smith", "unknown"),
-    ] {
-        assert_eq!(read(heading, one, other).unwrap().rows.len(), 2, "{heading}");
-    }
-    assert!(read("Valid since", "2026-12-01", "next month").is_err());
-}
-
-#[test]
-#[should_panic(expected = "she stays")]
-fn a_lone_old_date_with_a_short_year_in_front_keeps_no_leaver_in_the_open_bug_roster_23() {
-    assert_ne!(
-        staying(&file("End date", "", "24-03-28"), &today()),
-        Ok(vec!["a".into(), "b".into()]),
-        "she stays"
-    );
+    let mapping = "column.Genehmigt = 'status'\nword.Genehmigt.ja = 'active'\nword.Genehmigt.nein = 'ended'";
+    assert_eq!(read("GENEHMIGT", "Ja", "NEIN", mapping), Ok((1, 1)));
+    stops(read("Genehmigt", "ja", "", mapping), 3, r#"word."Genehmigt"."" = "ended""#);
+    stops(read("Genehmigt", "ja", "ja\nhq,a,30d,nein", mapping), 4, "line 2 has the same edge");
 }

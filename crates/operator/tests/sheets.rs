@@ -1,12 +1,13 @@
 //! A file as people save it gives the clean file's result, or a message with the line and the cause.
 
 use postern_operator::sheet::{
-    DeviceRow, Grants, Problems, Reading, Target, Validity, as_text, read_list, read_roster,
+    DeviceRow, Grants, Mapping, Problems, Reading, Target, Validity, as_text, read_list, read_roster,
 };
 use postern_operator::{DateOrder, authority_time};
 
 fn read_devices(bytes: &[u8]) -> Result<Vec<DeviceRow>, Problems> {
-    read_roster(bytes, &Reading::at(jiff::Timestamp::UNIX_EPOCH))?.into_devices()
+    let mapping = Mapping::parse(b"column.notes = 'unread'\ncolumn.owner = 'unread'")?;
+    read_roster(bytes, &Reading { mapping, ..Reading::at(jiff::Timestamp::UNIX_EPOCH) })?.into_devices()
 }
 
 fn roster(bytes: &[u8]) -> Vec<[String; 3]> {
@@ -125,5 +126,7 @@ fn names_written_for_a_spreadsheet_come_back_the_same() {
 }
 
 fn read_grants(bytes: &[u8], order: Option<DateOrder>) -> Result<Grants, Problems> {
-    postern_operator::sheet::read_grants(bytes, order, "2027-01-07T12:00Z".parse().unwrap())
+    let mut mapping = Mapping::default();
+    mapping.date_order = order;
+    postern_operator::sheet::read_grants(bytes, &mapping, "2027-01-07T12:00Z".parse().unwrap())
 }

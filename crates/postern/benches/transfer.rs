@@ -257,7 +257,7 @@ fn snapshot() -> Value {
     let file: String = edges.map(|(from, to)| format!("d{from},d{to},30d\n")).collect();
     let rows = postern_operator::sheet::read_grants(
         format!("from,to,valid_for\n{file}").as_bytes(),
-        None,
+        &Default::default(),
         jiff::Timestamp::now(),
     )
     .unwrap()

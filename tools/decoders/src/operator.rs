@@ -24,7 +24,9 @@ pub(crate) mod request {
 }
 
 pub(crate) mod sheet {
-    use postern_operator::sheet::{Reading, Roster, read_grants, read_list, read_roster};
+    use postern_operator::sheet::{
+        Kind, Mapping, Reading, Roster, draft_mapping, read_grants, read_list, read_roster,
+    };
 
     pub(crate) fn samples() -> Vec<Vec<u8>> {
         let roster = "\u{feff}Device;Mission;Zone\r\n\"médecin;7\";relief;north\r\n'=b;relief;\r\n";
@@ -33,6 +35,7 @@ pub(crate) mod sheet {
             "from,to,valid_for,valid_until\na,b,30d,\nb,a,,2031-05-06\nc,a,,25/12/2031 10:30\n",
             "Worker,Employee #,Missions,Status,End date\nAna,1,a;,Active,\nAna,2,,Terminated,1/2/1969\n",
             "medic-7\na:b\n",
+            "column.\"Lage\" = \"status\"\nword.Lage.T = \"left\"\ndate.End = \"dmy\"\n",
         ]);
         samples.push(roster.encode_utf16().flat_map(u16::to_le_bytes).collect());
         samples
@@ -46,10 +49,13 @@ pub(crate) mod sheet {
                     rows.iter().all(|row| !row.name.is_empty() && row.mission.is_empty() == row.has_left)
                 );
             });
-        let grants = read_grants(data, None, Default::default()).map(|it| it.rows).inspect(|rows| {
-            assert!(rows.iter().all(|row| !row.from.is_empty() && !row.to.is_empty()));
-        });
-        let problems = [devices.err(), grants.err(), read_list(data).err()];
+        let grants =
+            read_grants(data, &Mapping::default(), Default::default()).map(|it| it.rows).inspect(|rows| {
+                assert!(rows.iter().all(|row| !row.from.is_empty() && !row.to.is_empty()));
+            });
+        let draft = draft_mapping(data, Kind::Roster, &Mapping::default());
+        let problems =
+            [devices.err(), grants.err(), read_list(data).err(), draft.err(), Mapping::parse(data).err()];
         assert!(problems.iter().flatten().all(|problems| !problems.to_string().is_empty()));
         problems.iter().any(Option::is_none)
     }

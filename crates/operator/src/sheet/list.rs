@@ -2,8 +2,9 @@
 
 use postern_admin::Target;
 
+use super::documented::{DEVICE, FROM, TO};
 use super::table::{Layout, Text};
-use super::{DEVICE, FROM, OpenEnd, Problems, TO, filled};
+use super::{OpenEnd, Problems, filled};
 
 const BULLETS: [char; 12] = ['-', '*', '+', '•', '◦', '‣', '⁃', '·', '▪', '●', '–', '—'];
 const CHECKBOXES: [&str; 3] = ["[ ]", "[x]", "[X]"];
@@ -65,7 +66,7 @@ pub fn read_list(bytes: &[u8]) -> Result<List, Problems> {
     };
     let unread: Vec<_> =
         layout.unread().map(|place| (place, !layout.is_prose() && is_about_others(&place))).collect();
-    text.read_whole_rows(&layout, |line, cells, row| {
+    text.read_rows(&layout, |line, cells, row| {
         for &(place, is_about_others) in &unread {
             let (heading, mut lines) = (layout.heading_at(place), row.whole_cell(place).lines());
             let own = lines.next().filter(|_| !is_about_others).map(|it| (it, "under"));

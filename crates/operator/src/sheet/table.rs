@@ -1,6 +1,7 @@
 //! From a saved file to rows of the wanted columns, whatever surrounds them.
 
 use std::cell::OnceCell;
+use std::cmp::Reverse;
 
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs::{UTF_8, UTF_16BE, UTF_16LE};
@@ -78,18 +79,12 @@ impl Text {
         columns: [&[&str]; N],
         suffice: impl Fn([bool; N]) -> bool,
     ) -> Result<Option<Layout<N>>, Problems> {
-        let under = |separator| {
-            self.records(separator).take(TITLE_ROWS_MAX).find_map(|(header_line, header)| {
-                let headings = Headings::of(&header);
-                let places = columns.map(|column| headings.places_of(column).first().copied());
-                let layout = Layout { separator, header_line, header, places };
-                suffice(places.map(|place| place.is_some())).then_some(layout)
-            })
-        };
-        let found = SEPARATORS.into_iter().rev().filter_map(under);
-        let Some(layout) = found.max_by_key(|layout| layout.places.iter().flatten().count()) else {
-            return Ok(None);
-        };
+        let found = self.find_layout(|row| {
+            let headings = Headings::of(row.0);
+            let places = columns.map(|column| headings.places_of(column).first().copied());
+            suffice(places.map(|place| place.is_some())).then_some(places)
+        });
+        let Some(layout) = found else { return Ok(None) };
         let headings = Headings::of(&layout.header);
         match columns.iter().map(|column| headings.places_of(column)).find(|places| places.len() > 1) {
             Some(places) => Err(Problems::one(
@@ -98,6 +93,31 @@ impl Text {
             )),
             None => Ok(Some(layout)),
         }
+    }
+
+    /// The same for the first row in which `place` finds the wanted columns.
+    pub(super) fn find_layout<const N: usize>(
+        &self,
+        place: impl Fn(&Row) -> Option<[Option<usize>; N]>,
+    ) -> Option<Layout<N>> {
+        let under = |separator| {
+            self.records(separator).take(TITLE_ROWS_MAX).find_map(|(header_line, header)| {
+                Some(Layout { separator, header_line, places: place(&Row(&header))?, header })
+            })
+        };
+        let found = SEPARATORS.into_iter().rev().filter_map(under);
+        found.max_by_key(|layout| layout.places.iter().flatten().count())
+    }
+
+    /// For a file whose headings are unknown: the first row with the most cells filled in.
+    pub(super) fn fullest_row<const N: usize>(&self) -> Option<Layout<N>> {
+        let rows = SEPARATORS.into_iter().flat_map(|separator| {
+            let layout =
+                move |(header_line, header)| Layout { separator, header_line, header, places: [None; N] };
+            self.records(separator).take(TITLE_ROWS_MAX).map(layout)
+        });
+        let filled = |layout: &Layout<N>| layout.headings().filter(|it| !it.is_empty()).count();
+        rows.filter(|it| filled(it) > 1).min_by_key(|it| Reverse(filled(it)))
     }
 
     /// Names the columns that the row most like a header lacks.
@@ -116,17 +136,8 @@ impl Text {
         }
     }
 
-    /// Reads each row under the header that is not empty. All problems come back, not just the first.
+    /// Reads each row under the header that is not empty: its line, the wanted cells, and all. Every problem comes back.
     pub(super) fn read_rows<const N: usize, T>(
-        &self,
-        layout: &Layout<N>,
-        mut read: impl FnMut(u64, [&str; N]) -> Result<T, String>,
-    ) -> Result<Vec<T>, Problems> {
-        self.read_whole_rows(layout, |line, cells, _| read(line, cells))
-    }
-
-    /// The same, with the cells that are not wanted too.
-    pub(super) fn read_whole_rows<const N: usize, T>(
         &self,
         layout: &Layout<N>,
         mut read: impl FnMut(u64, [&str; N], &Row) -> Result<T, String>,
@@ -184,28 +195,22 @@ impl Text {
         problems.into_result(())
     }
 
-    /// The place of the cell in which the text stops, if no quote or line break closes that cell.
-    pub(super) fn last_place<const N: usize>(&self, layout: &Layout<N>) -> Option<usize> {
-        self.open_row(layout).map(|(_, last)| last.len() - 1)
-    }
-
-    /// That cell, if it is in one of these columns.
-    pub(super) fn open_end<const N: usize>(&self, layout: &Layout<N>, columns: &[usize]) -> Option<OpenEnd> {
-        let (line, last) = self.open_row(layout)?;
-        let place = last.len() - 1;
-        let is_wanted = columns.iter().any(|it| layout.place(*it) == Some(place));
-        is_wanted
-            .then(|| OpenEnd { line, name: normal_name(clean(&last[place])) })
-            .filter(|it| !it.name.is_empty())
-    }
-
-    fn open_row<const N: usize>(&self, layout: &Layout<N>) -> Option<(u64, StringRecord)> {
+    /// The line, the place and the text of the cell in which the file stops, if no quote or line break closes it.
+    pub(super) fn last_cell<const N: usize>(&self, layout: &Layout<N>) -> Option<(u64, usize, String)> {
         let saved = &self.0[..self.0.len() - END.len() - 1];
         if saved.ends_with(['\n', '"']) {
             return None;
         }
         let last = self.records(layout.separator).filter(|(_, it)| it.as_slice() != END).last();
-        last.filter(|(_, it)| layout.is_row(it))
+        let (line, last) = last.filter(|(_, it)| layout.is_row(it))?;
+        Some((line, last.len() - 1, clean(&last[last.len() - 1]).to_owned()))
+    }
+
+    /// That cell, if it is in one of these columns.
+    pub(super) fn open_end<const N: usize>(&self, layout: &Layout<N>, columns: &[usize]) -> Option<OpenEnd> {
+        let (line, place, cell) = self.last_cell(layout)?;
+        let is_wanted = columns.iter().any(|it| layout.place(*it) == Some(place));
+        is_wanted.then(|| OpenEnd { line, name: normal_name(&cell) }).filter(|it| !it.name.is_empty())
     }
 
     /// Shows each row above the header, comments apart: its line, all its cells, and the wanted ones.
@@ -267,19 +272,13 @@ impl<const N: usize> Layout<N> {
         self.places[column]
     }
 
-    /// Of every column that has one of these headings.
-    pub(super) fn places_of_all(&self, headings: &[&str]) -> Vec<usize> {
-        let own = Headings::of(&self.header);
-        headings.iter().flat_map(|heading| own.places_of(&[heading])).collect()
+    pub(super) fn headings(&self) -> impl Iterator<Item = &str> {
+        self.header.iter().map(clean)
     }
 
     /// The places of the columns that are not wanted.
     pub(super) fn unread(&self) -> impl Iterator<Item = usize> {
         (0..self.header.len()).filter(|place| !self.places.contains(&Some(*place)))
-    }
-
-    pub(super) fn has(&self, column: usize) -> bool {
-        self.places[column].is_some()
     }
 
     /// Whether the header may be a title with a comma in it.
@@ -324,7 +323,8 @@ impl<const N: usize> Layout<N> {
     fn has_headings(&self, record: &StringRecord) -> bool {
         let is_heading =
             |cell: &str| !cell.is_empty() && self.header.iter().any(|heading| same_text(cell, heading));
-        self.places.iter().flatten().all(|place| record.get(*place).is_some_and(is_heading))
+        let mut wanted = self.places.iter().flatten().peekable();
+        wanted.peek().is_some() && wanted.all(|place| record.get(*place).is_some_and(is_heading))
     }
 
     fn cells<'r>(&self, record: &'r StringRecord) -> Result<[&'r str; N], String> {

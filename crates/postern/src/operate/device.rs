@@ -3,10 +3,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context as _, Result};
 use postern_admin::*;
 use postern_names::name_key;
+use postern_operator::sheet::Kind;
 use serde_json::json;
 
 use super::grant::{GRANT_HEADINGS, grant_cells};
 use super::listing::Limit;
+use super::mapping::Draft;
 use super::roster_file::{RosterFile, describe_people, summary};
 use super::{ask_in_bulk, invites, replace, roster};
 use crate::context::Context;
@@ -35,6 +37,8 @@ pub(crate) enum Command {
     Import(Import),
     /// Make missions match a whole roster: add its joiners, move its movers, and end the edges of whoever it lacks
     Sync(roster::Options),
+    /// Draft a mapping, which says what a roster's columns, statuses and dates mean
+    Mapping(Draft),
     /// Print a new invite for a device that has not joined. The old one stops working
     Invite {
         #[arg(value_parser = options::name)]
@@ -82,8 +86,12 @@ pub(crate) struct Import {
 }
 
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
+    if let Command::Mapping(draft) = &command {
+        return draft.print(Kind::Roster, context);
+    }
     let (mut admin, out) = (context.admin()?, context.out);
     match command {
+        Command::Mapping(_) => unreachable!("it needs no network, and is done above"),
         Command::Add { name, mission, zone, life, display } => {
             let taken = format!(
                 "{name} exists, and waits for no invite of yours. See `postern device show {0}`; \

@@ -2,12 +2,13 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use postern_admin::*;
-use postern_operator::{Client, DateOrder, new_request_id, sheet};
+use postern_operator::{Client, new_request_id, sheet};
 use postern_wire::Time;
 use serde::Serialize;
 use serde_json::json;
 
 use super::listing::Limit;
+use super::mapping::{Draft, Meaning};
 use super::restrict::do_as_shown;
 use super::{ask_in_bulk, mission, revocation};
 use crate::context::Context;
@@ -36,6 +37,8 @@ pub(crate) enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Draft a mapping, which says what the columns, statuses and dates of a file of grants mean
+    Mapping(Draft),
     /// Extend the grants that `grant list --expiring` shows. It makes none, and leaves those of rules to them
     Renew(Renew),
     /// List grants
@@ -109,9 +112,8 @@ pub(crate) struct Import {
     file: PathBuf,
     #[command(flatten)]
     code_page: CodePage,
-    /// How to read 01/02/27: dmy, mdy or ymd
-    #[arg(long, value_name = "ORDER")]
-    date_order: Option<DateOrder>,
+    #[command(flatten)]
+    meaning: Meaning,
     #[command(flatten)]
     manner: Manner,
 }
@@ -133,10 +135,13 @@ impl Manner {
 }
 
 impl Import {
-    fn request(self, admin: &mut Client) -> Result<AddGrants> {
-        let sheet::Grants { rows, open_end } = self.code_page.read_sheet(&self.file, |bytes| {
-            sheet::read_grants(bytes, self.date_order, jiff::Timestamp::now())
-        })?;
+    fn request(self, admin: &mut Client, context: &Context) -> Result<AddGrants> {
+        let mapping = self.meaning.read()?;
+        let read = |bytes: &[u8]| sheet::read_grants(bytes, &mapping, jiff::Timestamp::now());
+        let sheet::Grants { rows, ended, open_end } = self.code_page.read_sheet(&self.file, read)?;
+        if ended > 0 {
+            context.out.hint(format!("Not in force, says the file: {}.", count(ended, "edge")));
+        }
         let problems = admin.check_open_end(open_end, |_| false)?;
         ensure!(problems.0.is_empty(), crate::files::bad_sheet(&self.file, problems));
         Ok(self.manner.request(rows))
@@ -155,18 +160,22 @@ impl Add {
 }
 
 pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
+    if let Command::Mapping(draft) = &command {
+        return draft.print(sheet::Kind::Grants, context);
+    }
     let (mut admin, out) = (context.admin()?, context.out);
     match command {
+        Command::Mapping(_) => unreachable!("it needs no network, and is done above"),
         Command::Add(add) => apply(&mut admin, add.request(), context),
         Command::Import(import) => {
-            let request = import.request(&mut admin)?;
+            let request = import.request(&mut admin, context)?;
             apply(&mut admin, request, context)
         }
         Command::Sync { import, max_ended, yes } => {
             let request = AddGrants {
                 sync: Some(new_request_id()),
                 ended_max: max_ended,
-                ..import.request(&mut admin)?
+                ..import.request(&mut admin, context)?
             };
             ensure!(
                 !request.rows.is_empty(),

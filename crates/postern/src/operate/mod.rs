@@ -7,6 +7,7 @@ pub(crate) mod grant;
 mod invites;
 mod list_file;
 mod listing;
+mod mapping;
 pub(crate) mod mission;
 pub(crate) mod operator;
 pub(crate) mod quarantine;

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use postern_admin::{DevicesAdded, MissionInfo, Paging, PeopleMatched, Request, SearchQuery};
 use postern_names::name_key;
-use postern_operator::DateOrder;
-use postern_operator::sheet::{self, Field, Problems, Reading, Roster};
+use postern_operator::sheet::{self, Problems, Reading, Roster};
 use serde_json::{Value, json};
 
 use super::invites::{self, Life};
+use super::mapping::Meaning;
 use crate::context::Context;
 use crate::files::CodePage;
 use crate::human::{self, count};
@@ -21,35 +21,19 @@ pub(crate) struct RosterFile {
     file: PathBuf,
     #[command(flatten)]
     code_page: CodePage,
-    /// The heading to read for device, mission, zone, lead, id, status or last-day. With none, that is not read.
-    /// unread=HEADING says that a column is not about who has left
-    #[arg(long, value_name = "FIELD=HEADING", value_parser = column)]
-    column: Vec<(Field, String)>,
-    /// A status of your own for someone who stays, or a name whose rows leave that open
-    #[arg(long, value_name = "STATUS")]
-    active: Vec<String>,
-    /// A status of your own for someone who has left, or a name whose rows leave that open
-    #[arg(long, value_name = "STATUS")]
-    left: Vec<String>,
+    #[command(flatten)]
+    meaning: Meaning,
     /// Take a row with no mission for someone who is in none
     #[arg(long)]
     skip_unassigned: bool,
     /// You have checked that each leaver's name that is listed again, and each id with a new name, is the same person
     #[arg(long)]
     same_people: bool,
-    /// How to read 01/02/27: dmy, mdy or ymd
-    #[arg(long, value_name = "ORDER")]
-    date_order: Option<DateOrder>,
     /// Where the invites go, readable by you alone [default: NAME.invites.csv beside the file]
     #[arg(long, value_name = "FILE")]
     invites: Option<PathBuf>,
     #[command(flatten)]
     pub(super) life: Life,
-}
-
-fn column(text: &str) -> Result<(Field, String), String> {
-    let (field, heading) = text.split_once('=').ok_or("write it as in mission=Department")?;
-    Ok((field.trim().parse()?, heading.trim().to_owned()))
 }
 
 impl RosterFile {
@@ -66,12 +50,10 @@ impl RosterFile {
                 .as_ref()
                 .is_ok_and(|all| all.contains(&*name_key(name)))
         };
+        let mut mapping = self.meaning.read()?;
+        mapping.skips_unassigned |= self.skip_unassigned;
         let reading = Reading {
-            columns: self.column.clone(),
-            active: self.active.clone(),
-            left: self.left.clone(),
-            date_order: self.date_order,
-            skips_unassigned: self.skip_unassigned,
+            mapping,
             has_same_people: self.same_people,
             now: jiff::Timestamp::from_millisecond(context.admin()?.now()?.0.try_into()?)?,
             is_mission: &is_mission,

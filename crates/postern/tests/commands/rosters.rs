@@ -364,3 +364,37 @@ fn a_leaving_has_a_report_of_what_was_collected_before_it_though_it_ends_no_edge
     assert_eq!(ana["total"], json!({"acknowledged": 1, "maybe_handed": 0, "never_handed": 1, "unknown": 0}));
     assert_eq!(ana["vouched"], true);
 }
+
+#[test]
+fn an_export_is_read_by_the_mapping_that_was_drafted_for_it_until_it_says_something_new() {
+    let desk = ridge();
+    desk.send("hq", "ana", "secret");
+    let export = |ana: &str| {
+        format!("Name,Team,Job Title,Lage\nhq,ridge,,A\nana,ridge,Cook,{ana}\nben,ridge,,A\ncem,ridge,,A\n")
+    };
+    desk.write("export.csv", export("A"));
+    desk.run("device sync export.csv --yes").exits(2).says("postern device mapping FILE");
+    let draft = desk.run("device mapping export.csv --column status=Lage --active A").exits(0).stdout;
+    desk.write("export.toml", &draft);
+    let nightly = "device sync export.csv --mapping export.toml --yes";
+    assert_eq!(desk.json(nightly)["unchanged"], 4);
+
+    desk.write("export.csv", export("T"));
+    let line = r#"word."Lage"."T" = "left""#;
+    desk.run(nightly).exits(2).says(line);
+    desk.write("export.toml", draft + line);
+    assert_eq!(desk.json(nightly)["leavers"], 1);
+    assert_eq!(desk.collect("ana"), [""; 0]);
+}
+
+#[test]
+fn a_grant_whose_row_has_ended_by_the_mapping_is_withdrawn() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    desk.send("a", "b", "secret");
+    desk.write("grants.csv", "from,to,valid_for,Genehmigt\na,b,30d,nein\nb,a,30d,ja\n");
+    let draft =
+        desk.run("grant mapping grants.csv --column status=Genehmigt --active ja --left nein").exits(0);
+    desk.write("grants.toml", draft.stdout);
+    assert_eq!(desk.json("grant sync grants.csv --mapping grants.toml --yes")["withdrawn"], 1);
+    assert_eq!(desk.collect("b"), [""; 0]);
+}

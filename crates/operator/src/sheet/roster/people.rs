@@ -5,8 +5,71 @@ use std::collections::{HashMap, HashSet};
 
 use postern_names::{id_key, name_key};
 
-use super::Listed;
+use super::{Listed, Reader};
 use crate::sheet::Problems;
+use crate::sheet::documented::{GOOGLE_LOGIN, LOGIN, MISSION, is_among};
+use crate::sheet::mapping::{Field, Verdict};
+
+/// What tells two people of one name apart.
+pub(super) const MARKS: [Field; 3] = [Field::FirstName, Field::LastName, Field::Email];
+
+impl Reader<'_> {
+    /// Why two rows with one name and no id may be two people.
+    pub(super) fn doubt(&self, one: &Listed, other: &Listed) -> Option<String> {
+        let mapping = self.sheet.mapping;
+        if mapping.passed_over.contains(&Field::Id) && self.sheet.first(Field::Id).is_none() {
+            return None;
+        }
+        let marks = one.marks.iter().zip(&other.marks).zip(MARKS);
+        let mut filled = marks.filter(|((ours, theirs), _)| !ours.is_empty() && !theirs.is_empty());
+        if let Some((_, field)) = filled.clone().find(|((ours, theirs), _)| ours != theirs) {
+            return Some(format!("they differ in {:?}", self.sheet.heading(field)));
+        }
+        // An export of people has one row for each, and a file that was written for Postern one for each membership.
+        let has_row_per_post = mapping.has_row_per_post
+            || self.names_devices()
+            || (self.name_heading == "name" && is_among(&self.mission_heading, MISSION));
+        let is_proven = filled.any(|(_, field)| field == Field::Email)
+            || [LOGIN, GOOGLE_LOGIN].iter().any(|it| is_among(&self.name_heading, it));
+        (!has_row_per_post && !is_proven).then(|| "nothing shows that they are one".into())
+    }
+
+    /// Keeps each person's rows that say "stays", or else one that says "left".
+    ///
+    /// Rows of both kinds may be a rehire's history or a leaver's, in either order. Only a later first day tells.
+    pub(super) fn without_earlier_posts(&self, mut rows: Vec<Listed>) -> Result<Vec<Listed>, Problems> {
+        let mut staying = HashMap::<_, Vec<&Listed>>::new();
+        for row in rows.iter().filter(|row| !row.has_left && !row.id.is_empty()) {
+            staying.entry(id_key(&row.id)).or_default().push(row);
+        }
+        let (mut leavers, mut problems) = (HashSet::new(), Problems::default());
+        for left in rows.iter().filter(|row| row.says_left) {
+            let Some(own) = staying.get(&id_key(&left.id)) else { continue };
+            let is_later = |row: &&Listed| row.begun.zip(left.latest_day).is_some_and(|(it, end)| it > end);
+            let Listed { name, line, .. } = own[0];
+            match self.said_of(name) {
+                _ if self.sheet.mapping.has_row_per_post || own.iter().any(is_later) => {}
+                Some(verdict) => leavers.extend((verdict == Verdict::Left).then(|| id_key(&left.id))),
+                None => problems.push(
+                    left.line,
+                    format!(
+                        "this row says that {name:?} has left, and nothing shows that line {line}, in which she stays, \
+                         is newer: delete one, or pass --left {name:?} or --active {name:?}, or, if such a row only \
+                         ever ends one post, add `row-per-post = true` to the mapping"
+                    ),
+                ),
+            }
+        }
+        let staying = HashSet::<_>::from_iter(staying.into_keys().filter(|id| !leavers.contains(id)));
+        let mut gone = HashSet::new();
+        rows.retain(|row| match id_key(&row.id) {
+            id if id.is_empty() => true,
+            id if staying.contains(&id) => !row.has_left,
+            id => row.has_left && gone.insert(id),
+        });
+        problems.into_result(rows)
+    }
+}
 
 /// Marks the rows whose name another person has too.
 ///

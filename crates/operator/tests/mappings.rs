@@ -1,0 +1,87 @@
+//! Mappings, as they are drafted and as people mend them.
+
+use postern_operator::sheet::{Kind, Mapping, Problems, Reading, draft_mapping, read_roster};
+
+fn draft(file: &str) -> String {
+    draft_mapping(file.as_bytes(), Kind::Roster, &Mapping::default()).unwrap()
+}
+
+fn staying(file: &str, mapping: &str) -> Result<Vec<String>, Problems> {
+    let mapping = Mapping::parse(mapping.as_bytes())?;
+    let reading = Reading { mapping, ..Reading::at("2027-03-10T12:00Z".parse().unwrap()) };
+    let rows = read_roster(file.as_bytes(), &reading)?.rows.into_iter().map(|row| row.device);
+    Ok(rows.filter(|row| !row.has_left).map(|row| row.name).collect())
+}
+
+#[test]
+fn a_draft_leaves_open_what_it_does_not_know_and_runs_only_once_that_is_settled() {
+    let file =
+        "Name,Team,Job Title,Login Enabled,Status,End date\na,red,Medic,yes,A,\nb,red,Cook,no,T,01/02/2027\n";
+    let draft = draft(file);
+    assert_eq!(
+        Vec::from_iter(draft.lines().filter(|it| !it.starts_with('#') && !it.is_empty())),
+        [
+            r#"column."Name" = "device""#,
+            r#"column."Team" = "mission""#,
+            r#"column."Job Title" = "unread""#,
+            r#"column."Login Enabled" = "?"  # holds ["no", "yes"]"#,
+            r#"column."Status" = "status""#,
+            r#"word."Status"."A" = "?""#,
+            r#"word."Status"."T" = "?""#,
+            r#"column."End date" = "last-day""#,
+            r#"date."End date" = "?""#,
+        ]
+    );
+    assert_eq!(staying(file, &draft).unwrap_err().0.len(), 4);
+    let settle = |draft: String, answer| draft.replacen("= \"?\"", &format!("= \"{answer}\""), 1);
+    let settled = ["unread", "active", "left", "dmy"].into_iter().fold(draft, settle);
+    assert_eq!(staying(file, &settled).unwrap(), ["a"]);
+    let respelled =
+        format!("All staff\n\n{}", file.to_uppercase().replace(',', ";").replace('\n', "\r\n;;\r\n"));
+    assert_eq!(staying(&respelled, &settled).unwrap(), ["A"]);
+}
+
+#[test]
+fn a_draft_finds_a_header_that_it_does_not_understand() {
+    let draft = draft("Personal, Stand März\nMitarbeiter;Abteilung;Austritt\nAna;Grat;\n");
+    assert_eq!(draft.matches("= \"?\"").count(), 3);
+    assert!(draft.contains(r#"column."Abteilung" = "?"  # holds ["Grat"]"#), "{draft}");
+}
+
+#[test]
+fn a_draft_does_not_vouch_for_ids_that_may_count_rows() {
+    for (id, may_count) in [("1", true), ("4101", false)] {
+        let file = format!("name,team,staff no\na,red,{id}\n");
+        let mapping = Mapping::parse(draft(&file).as_bytes()).unwrap();
+        let roster = read_roster(file.as_bytes(), &Reading { mapping, ..Reading::at(Default::default()) });
+        assert_eq!(roster.unwrap().rows[0].device.has_row_number, may_count);
+    }
+}
+
+#[test]
+fn the_line_that_a_problem_gives_can_be_added_whatever_the_file_holds() {
+    for text in ["Lage", "a.b", "it's \"\"so\"\" \\ #1", "two\nlines", "状態"] {
+        let file = format!("name,team,status,\"{text}\"\na,red,Active,\nb,red,\"{text}\",\n");
+        let mut mapping = String::new();
+        for _ in 0..2 {
+            let problems = staying(&file, &mapping).unwrap_err();
+            mapping += &format!("{}\n", problems.0[0].message.split('`').nth(1).unwrap());
+        }
+        assert_eq!(staying(&file, &mapping).unwrap(), ["a"], "{mapping}");
+    }
+}
+
+#[test]
+fn a_slip_in_a_mapping_is_named() {
+    for (mapping, cause) in [
+        ("\ncolum.Lage = 'status'", "line 2: unknown field `colum`"),
+        ("column.Lage = 'stat'", "write one of device"),
+        ("column.Lage = 'status'\ncolumn.LAGE = 'unread'", "another spelling"),
+        ("column.Lage = 'unread'\nword.Lage.T = 'left'", "count only with"),
+        ("column.Lage = 'valid-for'", "this kind of file"),
+        ("column.Lage = 'mission'\ncolumn.team = 'mission'", "two columns"),
+    ] {
+        let problems = staying("name,team,Lage\na,red,T\n", mapping).unwrap_err();
+        assert!(problems.to_string().contains(cause), "{problems}");
+    }
+}
