@@ -9,5 +9,5 @@ A recipient followed from another network namespace, over a link of 20 KB/s that
 | A round trip of 20 ms | 170 | 28, all within 6 ms |
 | A round trip of 1 s | 53 | 0 |
 
-So nothing that was still in the relay's socket came. The 28 reached the application sooner than a packet crosses that link, so they had left the host, which is [where the fence ends](../docs/promises.md#where-the-fence-ends).
+So nothing that was still in the relay's socket came. The 28 reached the application sooner than a packet crosses that link, so they had left the host, which is [where the fence ends](../../docs/promises.md#where-the-fence-ends).
 That would explain the seven too, but does not prove it of them.

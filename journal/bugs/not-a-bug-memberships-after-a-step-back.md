@@ -1,6 +1,6 @@
 # Joinings and leavings from before a step back misdirected no order
 
-[By reading](bugs/restore-33-order-after-the-time-is-set-back.md), relays and phones go by dates of joinings and leavings that lie in the future once the time is set back.
+[By reading](restore-33-order-after-the-time-is-set-back.md), relays and phones go by dates of joinings and leavings that lie in the future once the time is set back.
 
 We founded a network five hours ahead on the real programs, corrected it with `confirm-time`, and played these cases. Each ran once, and ended as it did in a network whose time was right.
 
@@ -17,4 +17,4 @@ We founded a network five hours ahead on the real programs, corrected it with `c
 | The edge is granted | Mail is queued offline; revoked and granted again | `withheld` |
 | The phone is replaced | An order and mail | Delivered |
 
-Senders on 0.2.0 and a leaver's release were not tried. A release of quarantined mail does go wrong: [restore-82](bugs/restore-82-release-misses-mail-stamped-ahead.md).
+Senders on 0.2.0 and a leaver's release were not tried. A release of quarantined mail does go wrong: [restore-82](restore-82-release-misses-mail-stamped-ahead.md).

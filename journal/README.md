@@ -1,0 +1,119 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. It tells of its own day, so a later file may replace its design. The [manual](../README.md#documentation) has the present.
+
+[`bugs/`](bugs) has a file for each bug, by its id. Those there whose names begin with `not-a-bug` are suspicions that proved wrong.
+
+## Custody and the relay
+
+- [Custody: what counts as accepted, and one merge for everything](custody-protocol.md)
+- [Runs, branches and what a receipt can prove](runs-and-branches.md)
+- [Two survivors are enough](two-survivors.md)
+- [The fence: where sockets live](fence.md)
+- [Expiry while a relay is frozen](expiry-and-the-timer.md)
+- [The shape of the relay](relay-shape.md)
+- [Choosing custodians](placement.md)
+- [Shares of a relay's disk, and one admission check](disk-shares.md)
+- [Keeping receipts](keeping-receipts.md)
+- [A position is proven before it leaves](proven-positions.md)
+- [No frame buys unbounded work](bounded-work.md)
+- [Overload costs time, and never progress](overload.md)
+- [Rationing a slow disk](slow-disks.md)
+- [Going round a slow relay, and leaving a silent one sooner](slow-relays.md)
+- [Waking phones](waking.md)
+- [A mailbox's records together, and erasing them](mailbox-layout.md)
+- [How the log writes](store-writing.md)
+- [When the log cleans](store-cleaning.md)
+
+## Links and formats
+
+- [Transport: one mio loop, in place of a task for each connection](transport.md)
+- [The Noise handshake, and who learns which phone dials](noise-handshake.md)
+- [Callers that nobody has authorized](strangers.md)
+- [Passes: who gets a handshake first](tickets.md)
+- [Short frames](short-frames.md)
+- [Public-key work once a run](run-keys.md)
+- [Version 3 of the envelope and the receipt](version-3.md)
+- [Upgrading a live network](upgrade.md)
+
+## The authority
+
+- [Committing a revocation, and not trusting the log's driver](commit-rule.md)
+- [Authority time](authority-time.md)
+- [The directory: 5 million grants beside a 500 ms heartbeat](directory.md)
+- [Authority nodes that forget](forgetful-voters.md)
+- [An authority node's data vanishes while it runs](vanishing-data.md)
+- [Restores that lose nothing confirmed](restores.md)
+- [A restore is one closed step](closed-restore.md)
+- [Witnesses: what a restored authority takes back](witnesses.md)
+- [What the closed restore had left](ranks-and-outages.md)
+- [Orders under a joining that a restore loses](lost-joinings.md)
+- [Retired keys](retired-keys.md)
+- [Leases that most nodes sign](countersigned-leases.md)
+- [One diagnosis](diagnosis.md)
+
+## Operators
+
+- [A restriction outlives everything but its own undoing](restrictions.md)
+- [Which bundles a new grant may carry](regrants.md)
+- [Missions](missions.md)
+- [A mission is an address that the gate checks](orders.md)
+- [A person is not a name](people.md)
+- [What a limited key reaches](limited-keys.md)
+- [What `--issued-by` must do](issued-by.md)
+- [Following the runbook at full size](lost-laptop.md)
+- [When a report may say "never handed"](revocation-report.md)
+- [Reading spreadsheets without guessing](spreadsheets.md)
+- [Finding a person in the audit](audit-search.md)
+- [Finding the authority's leader from an operator's command](admin-client.md)
+- [The web console](console.md)
+
+## The device
+
+- [The device's shape: three parts over one transaction](device-shape.md)
+- [The device's store: an ordered map that is the only truth](device-store.md)
+- [A phone's write leaves SQLite's log before its call returns](writes-leave-the-log.md)
+- [One set of timers for loopback and for 64 kbit/s](device-links.md)
+- [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)
+- [A phone's bad days: clocks, disks, readers, and hearing the end](a-phones-bad-days.md)
+- [Hubs: work for what changed, not for every grant](hubs.md)
+- [Cancelling a bundle](cancelling.md)
+- [What *withheld* claims](withheld.md)
+- [A standby for the dispatch server](standby.md)
+- [`recv` into a pipe confirms nothing](confirming-a-pipe.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Getting the full incident under a second](harrowgate.md)
+- [Fitting the Harrowgate incident on one disk, without making it easier](harrowgate-workload.md)
+- [The incident on nine relays](nine-relays.md)
+- [What a relay spends](relay-cost.md)
+- [Speed against Valkey](speed-against-valkey.md)
+- [Separate machines, and what stood in for them](separate-machines.md)
+- [The figures of release 0.1.0](figures-of-0.1.0.md)
+- [Timing the fixes of 0.3.0](checks-of-0.3.0.md)
+- [Past figures from the operator's pages](past-figures-operations.md)
+
+## Tests
+
+- [The simulator, and what it found](simulator.md)
+- [The model of operators' commands gains overlaps, repeats and time](model-of-overlaps.md)
+- [Recording what really happened, from a busy driver](fleet-driver.md)
+- [Running real clusters for tests, the demo and the load driver](local-cluster.md)
+- [Making the tests dependable](dependable-tests.md)
+- [Can the tests fail?](mutations.md)
+- [Checking the promises from outside](independent-check.md)
+- [Faults found in the releases](faults.md)
+- [The test of an empty reconnect did not wait for an empty mailbox](empty-reconnect-was-not-empty.md)
+- [A test's sender took one bundle's answer for the next one's](raw-sender-took-a-stale-answer.md)
+
+## Reviews
+
+- [Review of what admits a signature, a key or a byte](admission-review.md)
+- [A review of what applications and operators are told](field-review.md)
+- [The code against the contracts of what it leans on](library-contracts.md)
+- [Missions, tried by someone who had not built them](missions-review.md)
+- [What a reading of the relay found that the simulator had not](relay-review.md)
+- [Review of the closed restore and of narrow time](restore-review.md)
+- [Review of run keys](run-keys-review.md)
