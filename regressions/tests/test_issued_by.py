@@ -1,5 +1,6 @@
 """The runbook for a lost operator's key, in the cases that its fixes have missed or made."""
 
+import subprocess
 import time
 
 import pytest
@@ -403,3 +404,21 @@ def test_a_routine_later_end_does_not_adopt_a_thiefs_rule(net, control):
     for sender in ("zoe", "ana"):
         net.send(sender, "eve", "secret", "--timeout", "8s", must=False)
     assert not net.recv("eve", "5s").texts
+
+
+@heavy
+@bug("new-8")
+def test_a_leaving_commits_while_1200_overlapping_missions_are_set(net, control):
+    missions, leavers = [f"m{at}" for at in range(1200)], iter(range(40_000))
+    rows = [f"d{at},m{(at + step * (1 + at // 1200)) % 1200}," for at in range(40_000) for step in (0, 1, 2)]
+    net.sync("device,mission,lead", *rows, *(f"hq,{it},yes" for it in missions), options=["--timeout", "100s"])
+    for talk in ("leads", "none"):
+        words = ("mission", "set", *missions, "--talk", talk)
+        job = net.spawn("operator", net.nodes.program, "--admin", net.admin, *words, out=subprocess.DEVNULL)
+        if control:
+            job.wait()
+        for at in leavers:
+            assert net.op("mission", "leave", f"m{at % 1200}", f"d{at}", "--yes", must=False).code == 0
+            if job.poll() is not None:
+                break
+        assert job.wait() == 0

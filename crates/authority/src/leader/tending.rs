@@ -99,10 +99,9 @@ impl Tending {
             Change::Rearrange { change, .. } | Change::Relist { change, .. } => {
                 self.unseen.extend(change.devices(directory))
             }
-            Change::Retime { rules, .. } => {
-                self.unseen.extend(Rearrangement::retiming(rules).devices(directory))
+            Change::RearrangeInPart { part, .. } => {
+                self.unseen.extend(part.rearrangement().devices(directory))
             }
-            Change::SetRuleInPart { part, .. } => self.unseen.extend(part.rearrangement().devices(directory)),
             Change::SyncGrants { cuts, .. } => {
                 self.unseen.extend(cuts.iter().map(|cut| directory.grants()[cut.grant].sender))
             }

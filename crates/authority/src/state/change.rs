@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::clearances::Clearance;
 use super::deferred::DeferredRequest;
 use super::directory::{
-    Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, Rule, RulePart, Setback,
+    Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, RearrangementPart, Rule,
+    RulePart, Setback,
 };
 use super::keys::NextKey;
 use super::operators::{Issue, Operator};
@@ -214,7 +215,7 @@ pub(crate) enum Change {
         bytes: Bytes,
     },
 
-    /// As [`Change::Rearrange`], for rules that change only their ends or terms. It confirms nobody's right to talk.
+    /// Only in released logs. As [`Change::Rearrange`], for rules that change only their ends or terms.
     Retime {
         rules: Vec<(Arc<str>, Rule)>,
         order: Order,
@@ -247,7 +248,7 @@ pub(crate) enum Change {
     NoteTimeSet(Time),
     /// Follows the changes that put old values back, and leaves the records as they were before those were replaced.
     SetOverwritten(Vec<Proto<pb::OverwrittenDossier>>),
-    /// As [`Change::Rearrange`] or [`Change::Retime`], for the edges of some members.
+    /// Only in released logs.
     SetRuleInPart {
         part: RulePart,
         order: Order,
@@ -265,5 +266,11 @@ pub(crate) enum Change {
         at: Time,
         offset: std::time::Duration,
         founded_at: Time,
+    },
+    /// As [`Change::Rearrange`], for the edges of some members.
+    RearrangeInPart {
+        part: RearrangementPart,
+        order: Order,
+        now: Time,
     },
 }

@@ -385,6 +385,9 @@ impl State {
                 self.rearrange(&Rearrangement::retiming(rules), order, *now)
             }
             Change::SetRuleInPart { part, order, now } => self.rearrange(&part.rearrangement(), order, *now),
+            Change::RearrangeInPart { part, order, now } => {
+                self.rearrange(&part.rearrangement(), order, *now)
+            }
             Change::SyncGrants { cuts, order, now } => self.sync_grants(cuts, order, *now),
             Change::Relist { change, order, now } => self.relist(change, order, *now),
             Change::Release(order) => self.release(order),

@@ -231,7 +231,10 @@ impl Session {
             return self.phase = Phase::Parked(request);
         }
         match Lane::of(&request).map(|lane| reign.lanes.enter(lane, turn.state, &reign.log)) {
-            Some(None) => self.phase = Phase::Parked(request),
+            Some(None) => {
+                self.so_far.reassurance.give(turn, link);
+                self.phase = Phase::Parked(request);
+            }
             lane => self.start(turn, reign, link, request, lane.flatten()),
         }
     }

@@ -39,28 +39,64 @@ pub(crate) struct Rearrangement {
     /// The rules change only their ends or terms. The log says that by the kind of change.
     #[serde(skip)]
     pub keeps_talk: bool,
-    /// In one part of a huge mission's new rule: the members whose edges it decides. The log says that likewise.
+    /// In one part of a change of rules: the members whose edges it decides. The log says that likewise.
     #[serde(skip)]
     pub only: Option<Vec<DeviceIndex>>,
-    /// With `only`: the mission was over before the first part, which later ones cannot see for themselves.
+    /// With `only`: the missions whose permits the first part has brought about, which later ones cannot see for themselves.
     #[serde(skip)]
-    pub was_over: bool,
+    pub anew: Vec<Arc<str>>,
+    /// With `keeps_talk`: the cards go on naming who said who may talk, as those of release 0.4.0 did not.
+    #[serde(skip)]
+    pub keeps_talk_issue: bool,
 }
 
-/// Each part sets the whole rule. So whichever of them are logged, all that is left is to make edges fit it.
+/// A [`Rearrangement`], with the fields that it does not store itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RearrangementPart {
+    change: Rearrangement,
+    keeps_talk: bool,
+    only: Option<Vec<DeviceIndex>>,
+    anew: Vec<Arc<str>>,
+}
+
+impl From<Rearrangement> for RearrangementPart {
+    fn from(mut change: Rearrangement) -> Self {
+        Self {
+            keeps_talk: change.keeps_talk,
+            only: change.only.take(),
+            anew: std::mem::take(&mut change.anew),
+            change,
+        }
+    }
+}
+
+impl RearrangementPart {
+    pub(crate) fn rearrangement(&self) -> Rearrangement {
+        let (only, anew) = (self.only.clone(), self.anew.clone());
+        Rearrangement {
+            keeps_talk: self.keeps_talk,
+            keeps_talk_issue: self.keeps_talk,
+            only,
+            anew,
+            ..self.change.clone()
+        }
+    }
+}
+
+/// Only in logs of release 0.4.0, where each part set the whole rule.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RulePart {
-    pub rules: Vec<(Arc<str>, Rule)>,
-    pub keeps_talk: bool,
-    pub members: Vec<DeviceIndex>,
-    pub was_over: bool,
+    rules: Vec<(Arc<str>, Rule)>,
+    keeps_talk: bool,
+    members: Vec<DeviceIndex>,
+    was_over: bool,
 }
 
 impl RulePart {
     pub(crate) fn rearrangement(&self) -> Rearrangement {
-        let only = Some(self.members.clone());
-        let Self { keeps_talk, was_over, .. } = *self;
-        Rearrangement { rules: self.rules.clone(), keeps_talk, only, was_over, ..Default::default() }
+        let anew = self.rules.iter().filter(|_| self.was_over).map(|(name, _)| name.clone()).collect();
+        let (rules, only) = (self.rules.clone(), Some(self.members.clone()));
+        Rearrangement { rules, keeps_talk: self.keeps_talk, only, anew, ..Default::default() }
     }
 }
 
@@ -71,6 +107,7 @@ impl Rearrangement {
 
     fn is_only_review(&self) -> bool {
         self.rules.is_empty()
+            && self.only.is_none()
             && self.moves.is_empty()
             && self.leavers.is_empty()
             && self.suspensions.is_empty()
@@ -204,7 +241,7 @@ impl Difference {
         let mut this = Self::begin(directory, change, now);
         this.advance(directory, change, usize::MAX);
         // Only the part that changes the rule can tell which releases that takes back.
-        if change.only.is_some() {
+        if change.only.is_some() && !(change.rules.is_empty() && change.suspensions.is_empty()) {
             let released = directory.holds().released().filter_map(|id| directory.grants().by_id(id));
             released.for_each(|index| this.review_release(directory, index));
         }

@@ -40,7 +40,7 @@ use postern_wire::{Partition, Time};
 pub(crate) use cuts::{Cut, Loss};
 pub(crate) use dates::{Dates, Setback};
 use devices::Devices;
-pub(crate) use difference::{Difference, Rearrangement, RulePart};
+pub(crate) use difference::{Difference, Rearrangement, RearrangementPart, RulePart};
 pub(crate) use dossier::LOST_MISSION;
 pub(crate) use edges::{Edge, Edges};
 pub(super) use first_release::FirstRelease;

@@ -60,8 +60,8 @@ pub(crate) struct Outlook {
     rules: BTreeMap<MissionIndex, Rule>,
     /// Whether the rules say anew who may talk, and do not only change their ends or terms.
     sets_talk: bool,
-    /// See [`Rearrangement::was_over`].
-    was_over: bool,
+    /// See [`Rearrangement::anew`].
+    anew: BTreeSet<MissionIndex>,
     /// Whether each is a leaver.
     leavers: BTreeMap<DeviceIndex, bool>,
     relisted: BTreeSet<GrantIndex>,
@@ -75,7 +75,7 @@ impl Outlook {
         leavings: BTreeSet::new(),
         rules: BTreeMap::new(),
         sets_talk: false,
-        was_over: false,
+        anew: BTreeSet::new(),
         leavers: BTreeMap::new(),
         relisted: BTreeSet::new(),
         suspensions: BTreeMap::new(),
@@ -100,7 +100,7 @@ impl Outlook {
             leavings: BTreeSet::new(),
             rules,
             sets_talk,
-            was_over: change.was_over,
+            anew: change.anew.iter().filter_map(|name| missions.by_name(name)).collect(),
             leavers,
             relisted,
             suspensions,
@@ -224,7 +224,8 @@ impl Outlook {
         let is_new = |mission| {
             let earlier = Self::PRESENT.permits_between(directory, sender, recipient);
             let mut earlier = earlier.filter(|permit| now < permit.until || directory.is_replaying_release);
-            ((self.sets_talk || self.was_over) && self.rules.contains_key(&mission))
+            (self.sets_talk && self.rules.contains_key(&mission))
+                || self.anew.contains(&mission)
                 || earlier.all(|permit| permit.mission != mission)
         };
         let mut permits = self.permits_between(directory, sender, recipient);

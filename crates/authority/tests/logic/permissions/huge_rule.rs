@@ -7,9 +7,9 @@ use super::*;
 use crate::requests::device;
 
 /// Enough for four parts.
-const MEMBERS: usize = 230;
+pub(super) const MEMBERS: usize = 230;
 
-fn huge_mission() -> Rig {
+pub(super) fn huge_mission() -> Rig {
     let mut rig = ridge();
     rig.add_devices("huge", &Vec::from_iter((0..MEMBERS).map(|at| format!("d{at}"))));
     rig.set(rule("huge", Talk::All));

@@ -4,6 +4,7 @@ mod causes;
 mod earlier_phones;
 mod ends;
 mod huge_rule;
+mod jobs;
 mod keys;
 mod lost_key;
 mod overlaps;

@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use postern_admin::{GrantsRenewed, RenewGrants, Reply, Response};
+use postern_admin::{Error, GrantsRenewed, RenewGrants, Response};
 use postern_wire::Time;
 
 use crate::leader::admin::grants::expiry;
 use crate::leader::admin::quarantine::needs_renewals;
-use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat, when};
+use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check;
+use crate::leader::admin::session::job::Job;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::proposer::Ticket;
 use crate::leader::tending::RENEWALS_AN_ENTRY;
 use crate::state::{Change, GrantIndex, Issue, Part, State};
 
-/// In the audit trail.
 /// A few milliseconds of look-ups.
 const GRANTS_A_STEP: GrantIndex = 16_384;
 
@@ -67,9 +67,16 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
         }
         let subject =
             format!("{} until {}", check::count(chosen.len(), "edge"), check::date(call.state(), expires_at));
-        let audit = Vec::from_iter((!chosen.is_empty()).then(|| call.audit("grant renew", subject)));
+        let finish = |call: &mut Call, answer| {
+            call.spread(0..call.state().directory.partitions(), 0, |_| done(Response::GrantsRenewed(answer)))
+        };
+        if chosen.is_empty() {
+            return finish(call, answer);
+        }
         let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
-        Renewal { left, issue: call.issue(), last_sync, answer }.log(call, audit)
+        let audit = Some(call.audit("grant renew", subject));
+        Renewal { left, issue: call.issue(), last_sync, audit, answer }
+            .log(call, move |call, it, _| finish(call, it.answer))
     })
 }
 
@@ -86,21 +93,33 @@ fn term_of_edge(state: &State, index: GrantIndex) -> Time {
     directory.grants().explicit_until(latest.unwrap_or(index))
 }
 
-/// It may take minutes, and no withdrawal is to wait for that. So it has its lane only for one entry at a time, and
-/// never while it waits for its turn.
 struct Renewal {
     left: Vec<Chosen>,
     issue: Issue,
     /// When the grants were chosen.
     last_sync: Ticket,
+    /// For the first part.
+    audit: Option<Change>,
     answer: GrantsRenewed,
 }
 
-impl Renewal {
-    fn log(mut self, call: &mut Call, mut changes: Vec<Change>) -> Outcome {
-        if self.left.is_empty() {
-            return self.finish(call);
-        }
+impl Job for Renewal {
+    const LANE_OF_A_PART: Option<Lane> = Some(Lane::Grants);
+
+    fn action(&self) -> &'static str {
+        "grant renew"
+    }
+
+    fn left(&self) -> usize {
+        self.left.len()
+    }
+
+    /// It must not wait for its pace in the lane, which it has from the start.
+    fn is_ready(&self, call: &mut Call) -> bool {
+        self.audit.is_some() || call.has_reached(call.reign.tending.pace.next())
+    }
+
+    fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {
         let (done, total) = (self.answer.renewed - self.left.len(), self.answer.renewed);
         if call.reign.lanes.last_sync() != self.last_sync {
             return Err(check::refused(format!(
@@ -108,22 +127,14 @@ impl Renewal {
                 check::count(total, "edge")
             )));
         }
-        call.send(&Reply::Progress { done: done as u64, total: total as u64 });
         let grants = self.take_next(call.state());
         call.reign.tending.pace.spend(grants.len(), call.turn.now);
-        changes.push(Change::Renew { grants, not_after: self.answer.expires_at, issue: self.issue });
-        call.log(changes, move |call| {
-            call.leave_lane();
-            if self.left.is_empty() {
-                return self.finish(call);
-            }
-            when(
-                |call| call.has_reached(call.reign.tending.pace.next()),
-                |_| Call::enter_lane(Lane::Grants, |call| self.log(call, Vec::new())),
-            )
-        })
+        let renewal = Change::Renew { grants, not_after: self.answer.expires_at, issue: self.issue };
+        Ok(self.audit.take().into_iter().chain([renewal]).collect())
     }
+}
 
+impl Renewal {
     /// Whatever has cut a term since it was chosen counts as coming after the renewal, so the term stays as it is.
     fn take_next(&mut self, state: &State) -> Vec<GrantIndex> {
         let next = self.left.split_off(self.left.len().saturating_sub(RENEWALS_AN_ENTRY));
@@ -132,9 +143,5 @@ impl Renewal {
         self.answer.renewed -= cut.len();
         self.answer.lapsed -= cut.iter().filter(|it| it.has_lapsed).count();
         whole.into_iter().map(|it| it.grant).collect()
-    }
-
-    fn finish(self, call: &mut Call) -> Outcome {
-        call.spread(0..call.state().directory.partitions(), 0, |_| done(Response::GrantsRenewed(self.answer)))
     }
 }

@@ -209,6 +209,7 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
         }
         check_as_shown(shown, summary.fingerprint)?;
         log(call, regroupings, (action, &reason), move |call, revocation| {
+            call.give_way();
             let foreseen = std::mem::take(&mut summary.edges);
             let partitions: Vec<_> =
                 devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
@@ -227,9 +228,12 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                     Some(count) => count.finish(call, move |_, edges| answer(edges)),
                     None => answer(foreseen),
                 };
-                rules::await_grants(call, devices, move |call| match revocation {
-                    Some(_) if is_leaving => call.spread_if_there_is_room(partitions, rows, finish),
-                    _ => call.spread(partitions, rows, finish),
+                // A leaving grants nothing, and must not wait while a job keeps its devices from being tended.
+                rules::await_grants(call, if is_leaving { Vec::new() } else { devices }, move |call| {
+                    match revocation {
+                        Some(_) if is_leaving => call.spread_if_there_is_room(partitions, rows, finish),
+                        _ => call.spread(partitions, rows, finish),
+                    }
                 })
             })
         })
@@ -316,7 +320,7 @@ pub(crate) fn log(
     (action, reason): (&'static str, &str),
     then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
 ) -> Outcome {
-    Parts::new(regroupings, action, reason).log(call, None, then)
+    Parts::new(regroupings, action, reason).log(call, then)
 }
 
 pub(crate) fn rearrangement(regroupings: &[Regrouping]) -> Rearrangement {

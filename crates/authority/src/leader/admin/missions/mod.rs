@@ -18,12 +18,14 @@ use postern_admin::{
 use super::audit::search::{Search, plain};
 use super::devices::listing::device_state;
 use super::devices::spelling::is_slip;
-use super::roster::newcomers::NewMissions;
+use super::roster::newcomers::{NewMissions, claim_missions};
 use super::session::call::{Call, Outcome, done};
 use super::session::check;
+use super::session::job::Job;
 use crate::leader::lanes::Lane;
 use crate::state::{DeviceIndex, Footing, Rearrangement, Rule, State};
-use rule_parts::RuleParts;
+use rearrange::Forecast;
+use rule_parts::{RuleParts, SettingRules};
 
 pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
     let (directory, search) = (&call.state().directory, Search::new(query.search.as_deref())?);
@@ -73,20 +75,42 @@ fn describe(call: &Call, name: &str, rule: Option<Rule>) -> MissionInfo {
 }
 
 pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
-    let missions = call.state().directory.missions();
+    let known = call.state().directory.missions();
     if set.dry_run
-        || set.missions.iter().all(|name| missions.by_name(name).is_some_and(|it| missions.is_in_use(it)))
+        || set.missions.iter().all(|name| known.by_name(name).is_some_and(|it| known.is_in_use(it)))
     {
-        return set_rules(call, set);
+        return set_rules(call, set, Lane::Overtaking);
     }
     // A roster that is under way may be about to add its joiners to that mission.
     call.leave_lane();
-    Call::enter_lane(Lane::Roster, |call| set_rules(call, set))
+    Call::enter_lane(Lane::Roster, |call| set_rules(call, set, Lane::Roster))
 }
 
-fn set_rules(call: &mut Call, set: SetMissions) -> Outcome {
-    let SetMissions { missions, talk, until, open_ended, term_ms, reason, dry_run } = set;
-    check::reason(&reason)?;
+fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
+    let (change, missions) = plan(call, &set)?;
+    rearrange::forecast(call, change, set.dry_run, move |_, Forecast { edges, .. }| {
+        if set.dry_run {
+            return done(Response::MissionsSet(MissionsSet { missions, edges, revocation: None }));
+        }
+        // A long forecast has left the lane, and others may have changed the rules since.
+        Call::enter_lane(lane, move |call| {
+            let (change, missions) = plan(call, &set)?;
+            let grants = change.rules.iter().any(|(_, rule)| rule.talk != Talk::None);
+            let devices =
+                if grants { Vec::from_iter(change.devices(&call.state().directory)) } else { Vec::new() };
+            let _claim = claim_missions(call, change.rules.iter().map(|(name, _)| name))?;
+            let job = SettingRules { parts: RuleParts::new(call, change), reason: set.reason, _claim };
+            job.log(call, move |call, _, logged| {
+                let answer = MissionsSet { missions, edges, revocation: logged.awaited(call.state()) };
+                rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
+            })
+        })
+    })
+}
+
+fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInfo>), Error> {
+    let &SetMissions { ref missions, talk, until, open_ended, term_ms, ref reason, .. } = set;
+    check::reason(reason)?;
     let term = term_ms.map(|millis| check::validity(millis, GRANT_VALIDITY_MAX)).transpose()?;
     if term.is_some_and(|term| term < RULE_TERM_MIN) {
         return Err(check::bad_input("a rule's grants must last a minute or more"));
@@ -96,9 +120,8 @@ fn set_rules(call: &mut Call, set: SetMissions) -> Outcome {
         return Err(check::bad_input("no mission is named"));
     }
     let (state, directory) = (call.state(), &call.state().directory);
-    let (mut new_missions, mut new_rules, mut answer) =
-        (NewMissions::default(), BTreeMap::new(), MissionsSet::default());
-    for name in &missions {
+    let (mut new_missions, mut new_rules, mut answer) = (NewMissions::default(), BTreeMap::new(), Vec::new());
+    for name in missions {
         check::name("mission", name)?;
         let name = new_missions.open(state, name)?;
         if directory.missions().by_name(&name).is_none_or(|it| !directory.missions().is_in_use(it)) {
@@ -122,24 +145,14 @@ fn set_rules(call: &mut Call, set: SetMissions) -> Outcome {
         }
         let info = MissionInfo { rule_suspended: is_suspended, ..describe(call, &name, Some(rule)) };
         rules::check_size(&name, rule.talk, info.devices, info.leads)?;
-        answer.missions.extend(new_rules.insert(name, rule).is_none().then_some(info));
+        answer.extend(new_rules.insert(name, rule).is_none().then_some(info));
     }
     let change = Rearrangement {
         rules: new_rules.into_iter().collect(),
         keeps_talk: talk.is_none(),
         ..Default::default()
     };
-    rearrange::forecast(call, change, dry_run, move |call, forecast| {
-        answer.edges = forecast.edges;
-        if dry_run {
-            return done(Response::MissionsSet(answer));
-        }
-        let devices = forecast.change.devices(&call.state().directory).into_iter().collect();
-        RuleParts::new(call.state(), forecast.change, reason).log(call, None, move |call, revocation| {
-            answer.revocation = revocation;
-            rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
-        })
-    })
+    Ok((change, answer))
 }
 
 /// An operator who mistypes a mission that she means to narrow must not be told that it is done.

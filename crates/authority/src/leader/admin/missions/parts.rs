@@ -1,4 +1,4 @@
-//! Logs a change of memberships that is too large for one entry, so that checkpoints and revocations pass between.
+//! A change of memberships, in parts.
 //!
 //! The parts must add up to the one difference that was previewed. Say that `ana` moves in the first part and `ben` in
 //! the last. If the change closes their edge, the first part holds it, along with her leaving. Otherwise nothing looks at
@@ -11,12 +11,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use postern_admin::Reply;
+use postern_admin::Error;
 
 use super::members::{REGROUPINGS_A_STEP, Regrouping, rearrangement};
 use super::rearrange;
+use crate::leader::admin::roster::newcomers::claim_missions;
 use crate::leader::admin::session::call::{Call, Outcome, in_steps};
-use crate::state::{DeviceIndex, Outlook, Rearrangement, State};
+use crate::leader::admin::session::job::{Job, Logged};
+use crate::state::{Change, DeviceIndex, Outlook, Part, Rearrangement, State};
 
 /// Edges and memberships, beside those of the part's largest device. An ordinary day of 40,000 devices has fewer.
 pub(crate) const COST_A_PART: usize = 32_768;
@@ -35,7 +37,7 @@ struct Whole {
     /// The names' lines, each with how many of its regroupings no part has had yet.
     undecided: BTreeMap<DeviceIndex, usize>,
     /// Tending passes over these for as long as this is kept.
-    lines: Arc<BTreeSet<DeviceIndex>>,
+    _lines: Arc<BTreeSet<DeviceIndex>>,
 }
 
 impl Parts {
@@ -57,39 +59,32 @@ impl Parts {
     pub(crate) fn log(
         mut self,
         call: &mut Call,
-        earlier: Option<u64>,
         then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
     ) -> Outcome {
-        let (state, length) = (call.state(), self.next_length(call.state()));
-        if length < self.left.len() && self.whole.is_none() {
-            let all = Vec::from(std::mem::take(&mut self.left));
-            let leavers = all.iter().filter(|it| it.is_leaver).map(|it| it.device).collect();
-            let after = Outlook::after(&state.directory, &Rearrangement { leavers, ..Default::default() });
-            let enter = |state: &State, after: &mut Outlook, some: &[Regrouping]| {
-                some.iter().for_each(|it| after.enter(&state.directory, &Vec::from_iter(it.moves())))
-            };
-            return in_steps(call, (all, REGROUPINGS_A_STEP), after, enter, move |call, mut all, after| {
-                if self.takes_away_first {
-                    let gains = Vec::from_iter(all.iter_mut().filter_map(Regrouping::split_off_gains));
-                    all.retain(|it| it.is_leaver || !it.parts.is_empty());
-                    all.extend(gains);
-                }
-                let whole = Some(Whole::begin(call, &all, after));
-                Self { left: all.into(), whole, ..self }.log(call, earlier, then)
-            });
+        let gains = self.left.iter().flat_map(|it| &it.parts).filter(|(.., after)| *after != Part::Outsider);
+        let claim = claim_missions(call, gains.map(|(mission, ..)| mission))?;
+        let then = move |call: &mut Call, _, logged: Logged| {
+            drop(claim);
+            then(call, logged.awaited(call.state()))
+        };
+        if self.next_length(call.state()) == self.left.len() {
+            return Job::log(self, call, then);
         }
-        let part = Vec::from_iter(self.left.drain(..length));
-        let mut change = rearrangement(&part);
-        let measures = Vec::from_iter(state.directory.explicit_endings(&change.closing));
-        if let Some(whole) = &mut self.whole {
-            whole.foresee(call, &part, &mut change);
-        }
-        let (deeds, reason) = (part.iter().map(|it| it.describe(state)).collect(), self.reason.clone());
-        rearrange::log_with(call, change, measures, (self.action, deeds, &reason), move |call, revocation| {
-            if self.left.is_empty() {
-                return then(call, revocation.max(earlier));
+        call.give_way();
+        let all = Vec::from(std::mem::take(&mut self.left));
+        let leavers = all.iter().filter(|it| it.is_leaver).map(|it| it.device).collect();
+        let after = Outlook::after(&call.state().directory, &Rearrangement { leavers, ..Default::default() });
+        let enter = |state: &State, after: &mut Outlook, some: &[Regrouping]| {
+            some.iter().for_each(|it| after.enter(&state.directory, &Vec::from_iter(it.moves())))
+        };
+        in_steps(call, (all, REGROUPINGS_A_STEP), after, enter, move |call, mut all, after| {
+            if self.takes_away_first {
+                let gains = Vec::from_iter(all.iter_mut().filter_map(Regrouping::split_off_gains));
+                all.retain(|it| it.is_leaver || !it.parts.is_empty());
+                all.extend(gains);
             }
-            self.log(call, revocation.max(earlier), then)
+            let whole = Some(Whole::begin(call, &all, after));
+            Job::log(Self { left: all.into(), whole, ..self }, call, then)
         })
     }
 
@@ -104,6 +99,38 @@ impl Parts {
     }
 }
 
+impl Job for Parts {
+    fn action(&self) -> &'static str {
+        self.action
+    }
+
+    fn left(&self) -> usize {
+        self.left.len()
+    }
+
+    fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {
+        let (state, directory) = (call.state(), &call.state().directory);
+        let length = if self.whole.is_some() { self.next_length(state) } else { self.left.len() };
+        let mut part = Vec::from_iter(self.left.drain(..length));
+        // A leaving that has overtaken the request counts as coming after it.
+        let planned_after = call.so_far.lane.as_ref().map_or(u64::MAX, |it| it.after_revocation);
+        for Regrouping { device, parts, .. } in &mut part {
+            parts.retain(|(mission, _, after)| {
+                let leaving =
+                    directory.leavings().number_of(*device, directory.missions().tag_of_name(mission));
+                *after == Part::Outsider || leaving <= Some(planned_after)
+            });
+        }
+        let mut change = rearrangement(&part);
+        let measures = Vec::from_iter(directory.explicit_endings(&change.closing));
+        if let Some(whole) = &mut self.whole {
+            whole.foresee(call, &part, &mut change);
+        }
+        let deeds = part.iter().map(|it| it.describe(state)).collect();
+        Ok(rearrange::changes(call, change, measures, (self.action, deeds, &self.reason)))
+    }
+}
+
 impl Whole {
     fn begin(call: &mut Call, all: &[Regrouping], after: Outlook) -> Self {
         let directory = &call.state().directory;
@@ -111,13 +138,12 @@ impl Whole {
         all.iter().for_each(|it| *undecided.entry(directory.devices()[it.device].line).or_default() += 1);
         let lines = Arc::new(undecided.keys().copied().collect());
         call.reign.tending.pass_over(&lines);
-        Self { after, undecided, lines }
+        Self { after, undecided, _lines: lines }
     }
 
     /// Tells a part what the later ones will do to its edges.
-    fn foresee(&mut self, call: &mut Call, part: &[Regrouping], change: &mut Rearrangement) {
-        let (directory, now, total) = (&call.state().directory, call.time().early, self.lines.len());
-        call.send(&Reply::Progress { done: (total - self.undecided.len()) as u64, total: total as u64 });
+    fn foresee(&mut self, call: &Call, part: &[Regrouping], change: &mut Rearrangement) {
+        let (directory, now) = (&call.state().directory, call.time().early);
         for line in part.iter().map(|it| directory.devices()[it.device].line) {
             let left = self.undecided.remove(&line).filter(|left| *left > 1);
             self.undecided.extend(left.map(|left| (line, left - 1)));

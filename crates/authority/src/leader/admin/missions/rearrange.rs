@@ -5,10 +5,9 @@ use postern_wire::{Hash, RequestId, pb};
 
 use super::at_stake::{Carriers, Count};
 use crate::leader::admin::restrict::selection::check_subject_count;
-use crate::leader::admin::roster::newcomers::claim_missions;
 use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
 use crate::leader::admin::session::scope::Scope;
-use crate::state::{Change, DeviceIndex, Difference, Part, Rearrangement, RulePart};
+use crate::state::{Change, DeviceIndex, Difference, Rearrangement};
 
 /// A few milliseconds of look-ups.
 const EDGES_A_STEP: usize = 8_192;
@@ -16,7 +15,6 @@ const EDGES_A_STEP: usize = 8_192;
 const SUBJECT_BYTES_A_LINE: usize = 3_000;
 
 pub(crate) struct Forecast {
-    pub change: Rearrangement,
     pub edges: EdgesChanged,
     /// Still under way, if it was not waited for.
     pub count: Option<Count>,
@@ -33,6 +31,7 @@ pub(crate) fn forecast(
     then: impl FnOnce(&mut Call, Forecast) -> Outcome + Send + 'static,
 ) -> Outcome {
     let difference = Difference::begin(&call.state().directory, &change, call.time().early);
+    let has_rules = !change.rules.is_empty();
     let mut work = Some((difference, Carriers::default(), change, then));
     repeat(move |call| {
         let directory = &call.state().directory;
@@ -42,6 +41,12 @@ pub(crate) fn forecast(
                 && carriers.advance(call.state(), &change.moves, difference, EDGES_A_STEP)
         };
         let Some((difference, carriers, change, then)) = work.take_if(is_known) else {
+            // Rules are worked out again afterwards, so nothing need wait for them.
+            if has_rules {
+                call.leave_lane()
+            } else {
+                call.give_way()
+            }
             return Ok(Step::Wait);
         };
         let Difference { held, reopened, ending_later, kept, .. } = &difference;
@@ -58,10 +63,9 @@ pub(crate) fn forecast(
         let count =
             Count::begin(call, edges.clone(), counts_bundles.then_some(difference.held), carriers.edges);
         if !counts_bundles {
-            return then(call, Forecast { change, edges, count: Some(count), fingerprint });
+            return then(call, Forecast { edges, count: Some(count), fingerprint });
         }
-        count
-            .finish(call, move |call, edges| then(call, Forecast { change, edges, count: None, fingerprint }))
+        count.finish(call, move |call, edges| then(call, Forecast { edges, count: None, fingerprint }))
     })
 }
 
@@ -81,28 +85,15 @@ pub(crate) fn count_kept(
     })
 }
 
-/// Logs the change as one entry, with `deeds` in the audit trail. `then` gets the revocation to wait for.
-pub(crate) fn log(
-    call: &mut Call,
-    change: Rearrangement,
-    audit: (&str, Vec<String>, &str),
-    then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
-) -> Outcome {
-    log_with(call, change, Vec::new(), audit, then)
-}
-
-/// The same, with further measures in its revocation.
-pub(crate) fn log_with(
+/// The change as one entry, with `deeds` in the audit trail and further measures in its revocation.
+pub(crate) fn changes(
     call: &mut Call,
     change: Rearrangement,
     measures: Vec<pb::Measure>,
     (action, deeds, reason): (&str, Vec<String>, &str),
-    then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
-) -> Outcome {
+) -> Vec<Change> {
     // A repeat needs no id to be known by: it finds nothing left to do.
     let request = RequestId(call.turn.entropy.bytes());
-    let joined = change.moves.iter().filter(|it| it.part != Part::Outsider).map(|it| &it.mission);
-    let claim = claim_missions(call, joined.chain(change.rules.iter().map(|(name, _)| name)))?;
     let mut lines: Vec<String> = Vec::new();
     for deed in deeds {
         match lines.last_mut().filter(|line| line.len() < SUBJECT_BYTES_A_LINE) {
@@ -115,12 +106,7 @@ pub(crate) fn log_with(
         changes.push(with_order(call, change, request, measures, reason));
         changes.extend(lines.into_iter().map(|line| call.audit_of_revocation(request, action, line, reason)));
     }
-    call.log(changes, move |call| {
-        drop(claim);
-        let own = call.state().revocations.number_of(request);
-        // An earlier attempt may have logged what a repeat finds done, and the repeat must wait for that too.
-        then(call, own.or_else(|| call.state().revocations.pending_rearrangement()))
-    })
+    changes
 }
 
 /// The change, in one revocation with `measures`.
@@ -132,13 +118,8 @@ pub(crate) fn with_order(
     reason: &str,
 ) -> Change {
     let (order, now) = (call.bare_order(request, measures, reason), call.time().early);
-    if let Some(members) = change.only {
-        let Rearrangement { rules, keeps_talk, was_over, .. } = change;
-        let part = RulePart { rules, keeps_talk, members, was_over };
-        return Change::SetRuleInPart { part, order, now };
-    }
-    match change.keeps_talk {
-        true => Change::Retime { rules: change.rules, order, now },
-        false => Change::Rearrange { change, order, now },
+    match change.only {
+        Some(_) => Change::RearrangeInPart { part: change.into(), order, now },
+        None => Change::Rearrange { change, order, now },
     }
 }

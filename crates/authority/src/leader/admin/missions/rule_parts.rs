@@ -1,122 +1,121 @@
-//! Logs the rules of many missions in several entries, so that checkpoints and revocations pass between.
+//! A change of rules, in parts.
 //!
-//! Rules that permit fewer edges go last. Otherwise an edge that one mission hands over to another would close in between.
-//!
-//! A mission that is too large for one entry has its rule set by the first of several, each of which decides some members'
-//! edges. If the request dies half way, tending makes the rest fit the rule, and a repeat waits for that as for its own.
+//! The first part sets all the rules, and each part makes some members' edges fit them. So a device's edges are looked at
+//! once, however many of the missions it is in, and no later part can undo a rule that has overtaken the job. If the
+//! request dies half way, tending makes the rest fit, and a repeat waits for that as for its own.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use postern_admin::{Reply, Talk};
+use postern_admin::Error;
+use postern_names::Looks;
 
 use super::parts::COST_A_PART;
 use super::rearrange;
-use crate::leader::admin::missions::members;
-use crate::leader::admin::session::call::{Call, Outcome};
+use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
-use crate::state::{DeviceIndex, Rearrangement, Rule, State};
+use crate::leader::admin::session::job::Job;
+use crate::leader::lanes::Lane;
+use crate::state::{Change, DeviceIndex, Footing, Part, Rearrangement, Rule, State};
 
 pub(crate) struct RuleParts {
-    left: VecDeque<(Arc<str>, Rule)>,
-    total: usize,
-    keeps_talk: bool,
-    reason: String,
-    /// For the first of the rules that are left.
-    split: Option<Split>,
-}
-
-struct Split {
-    undecided: Vec<DeviceIndex>,
-    was_over: bool,
-    /// Tending passes over these for as long as this is kept.
-    _lines: Arc<BTreeSet<DeviceIndex>>,
-}
-
-impl Split {
-    fn begin(call: &mut Call, mission: &str) -> Self {
-        let undecided = Vec::from_iter(members(call.state(), mission));
-        let lines = Arc::new(undecided.iter().map(|it| call.state().directory.devices()[*it].line).collect());
-        call.reign.tending.pass_over(&lines);
-        let missions = call.state().directory.missions();
-        let end = missions.by_name(mission).and_then(|it| missions[it].rule?.until);
-        Self { undecided, was_over: end.is_some_and(|end| end <= call.time().early), _lines: lines }
-    }
-
-    fn next_members(&mut self, state: &State) -> Vec<DeviceIndex> {
-        let (mut part, mut sum) = (Vec::new(), 0);
-        while sum < COST_A_PART
-            && let Some(member) = self.undecided.pop()
-        {
-            sum += 1 + state.directory.edges().grants_of_name(member).count();
-            part.push(member);
-        }
-        part
-    }
+    /// What no part has had yet. Its moves must only take away.
+    rest: Rearrangement,
+    /// From the last to the first.
+    members: Vec<DeviceIndex>,
+    /// Once there is a second part. Tending passes over these for as long as this is kept.
+    lines: Option<Arc<BTreeSet<DeviceIndex>>>,
 }
 
 impl RuleParts {
-    pub(crate) fn new(state: &State, change: Rearrangement, reason: String) -> Self {
-        let (Rearrangement { mut rules, keeps_talk, .. }, missions) = (change, state.directory.missions());
-        rules.sort_by_cached_key(|(name, new)| {
-            let old = missions.by_name(name).and_then(|mission| missions[mission].rule);
-            old.is_some_and(|old| {
-                matches!(
-                    (old.talk, new.talk),
-                    (Talk::All, Talk::Leads | Talk::None) | (Talk::Leads, Talk::None)
-                )
-            })
-        });
-        Self { total: rules.len(), left: rules.into(), keeps_talk, reason, split: None }
-    }
-
-    /// `then` gets the last revocation, which commits after all the others.
-    pub(crate) fn log(
-        mut self,
-        call: &mut Call,
-        earlier: Option<u64>,
-        then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
-    ) -> Outcome {
-        let change = self.next_part(call);
-        let (deeds, reason) = (
-            change.rules.iter().map(|(name, rule)| deed(call.state(), name, rule)).collect(),
-            self.reason.clone(),
-        );
-        rearrange::log(call, change, ("mission set", deeds, &reason), move |call, revocation| {
-            if self.left.is_empty() {
-                return then(call, revocation.max(earlier));
-            }
-            let (done, total) = ((self.total - self.left.len()) as u64, self.total as u64);
-            call.send(&Reply::Progress { done, total });
-            self.log(call, revocation.max(earlier), then)
-        })
-    }
-
-    fn next_part(&mut self, call: &mut Call) -> Rearrangement {
-        let change = Rearrangement { keeps_talk: self.keeps_talk, ..Default::default() };
-        let length = if self.split.is_some() { 0 } else { self.next_length(call.state()) };
-        if length > 0 {
-            return Rearrangement { rules: self.left.drain(..length).collect(), ..change };
-        }
-        let rule = self.left[0].clone();
-        let split = self.split.get_or_insert_with(|| Split::begin(call, &rule.0));
-        let (only, was_over) = (Some(split.next_members(call.state())), split.was_over);
-        if split.undecided.is_empty() {
-            self.split = None;
-            self.left.pop_front();
-        }
-        Rearrangement { rules: vec![rule], only, was_over, ..change }
-    }
-
-    /// How many whole missions fit.
-    fn next_length(&self, state: &State) -> usize {
-        let (edges, mut sum) = (state.directory.edges(), 0);
-        let fits = |(name, _): &&(Arc<str>, Rule)| {
-            let costs = members(state, name).flat_map(|it| edges.grants_of_name(it).map(drop).chain([()]));
-            sum += 1 + costs.take(COST_A_PART).count();
-            sum <= COST_A_PART
+    pub(crate) fn new(call: &Call, mut rest: Rearrangement) -> Self {
+        let (directory, missions) = (&call.state().directory, call.state().directory.missions());
+        let is_over = |name: &str| {
+            missions
+                .by_name(name)
+                .and_then(|it| missions[it].rule?.until)
+                .is_some_and(|it| it <= call.time().early)
         };
-        self.left.iter().take_while(fits).count()
+        let ruled = rest.rules.iter().map(|(name, _)| name).filter(|it| !rest.keeps_talk || is_over(it));
+        let resumed = rest.suspensions.iter().filter_map(|it| match it {
+            (Footing::Rule(mission), false) => Some(&missions[*mission].name),
+            _ => None,
+        });
+        rest.anew = ruled.chain(resumed).cloned().collect();
+        let members = rest.devices(directory).into_iter().rev().collect();
+        rest.reviewed.clear();
+        Self { rest, members, lines: None }
+    }
+
+    pub(crate) fn left(&self) -> usize {
+        self.members.len()
+    }
+
+    pub(crate) fn next_part(&mut self, call: &mut Call) -> Rearrangement {
+        let (directory, mut only, mut cost) = (&call.state().directory, Vec::new(), 0);
+        while cost < COST_A_PART
+            && let Some(member) = self.members.pop()
+        {
+            let memberships = directory.missions().memberships(member).len();
+            cost += 1 + memberships + directory.edges().grants_of_name(member).count();
+            only.push(member);
+        }
+        let (rest, next) = (&mut self.rest, self.members.last());
+        let is_due = |device: &DeviceIndex| next.is_none_or(|next| device < next);
+        let suspensions = rest.suspensions.extract_if(.., |(footing, _)| match footing {
+            Footing::Rule(_) => true,
+            Footing::Membership(device, _) => is_due(device),
+        });
+        // To suspend a membership that has ended meanwhile would let a resumption undo that leaving.
+        let is_left = |footing: &Footing| match *footing {
+            Footing::Membership(device, mission) => directory.part(device, mission) == Part::Outsider,
+            Footing::Rule(_) => false,
+        };
+        if next.is_some() && self.lines.is_none() {
+            let lines = Arc::new(self.members.iter().map(|it| directory.devices()[*it].line).collect());
+            call.reign.tending.pass_over(self.lines.insert(lines));
+        }
+        Rearrangement {
+            suspensions: suspensions.filter(|(footing, _)| !is_left(footing)).collect(),
+            moves: rest.moves.extract_if(.., |it| is_due(&it.device)).collect(),
+            rules: std::mem::take(&mut rest.rules),
+            keeps_talk: rest.keeps_talk,
+            anew: if self.lines.is_some() { rest.anew.clone() } else { Vec::new() },
+            only: Some(only),
+            ..Default::default()
+        }
+    }
+}
+
+/// For `mission set`.
+pub(crate) struct SettingRules {
+    pub parts: RuleParts,
+    pub reason: String,
+    pub _claim: Arc<Looks>,
+}
+
+impl Job for SettingRules {
+    const LANE_OF_A_PART: Option<Lane> = Some(Lane::Overtaking);
+
+    fn action(&self) -> &'static str {
+        "mission set"
+    }
+
+    fn left(&self) -> usize {
+        self.parts.left()
+    }
+
+    fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {
+        let change = self.parts.next_part(call);
+        let mut deeds =
+            Vec::from_iter(change.rules.iter().map(|(name, rule)| deed(call.state(), name, rule)));
+        if deeds.is_empty() {
+            deeds.push(format!(
+                "the edges of {}",
+                check::count(change.only.iter().flatten().count(), "more member")
+            ));
+        }
+        Ok(rearrange::changes(call, change, Vec::new(), (self.action(), deeds, &self.reason)))
     }
 }
 

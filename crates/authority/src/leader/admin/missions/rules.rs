@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use postern_admin::limits::RULED_EDGES_MAX;
-use postern_admin::{Error, Reply, Talk};
+use postern_admin::{Error, Talk};
 
 use crate::leader::admin::session::call::{Call, Outcome, when};
 use crate::leader::admin::session::check;
+use crate::leader::admin::session::job::Progress;
 use crate::state::{DeviceIndex, GrantIndex, Part, State};
 
 /// A few milliseconds of look-ups.
@@ -72,12 +73,13 @@ pub(crate) fn await_grants(
         return then(call);
     }
     call.reign.tending.hurry(devices.iter().copied());
-    let (first_number, total) = (call.state().directory.number(), devices.len() as u64);
+    let (first_number, progress) =
+        (call.state().directory.number(), Progress::new("granting by rules", devices.len()));
     let (mut left, mut report_at) = (devices.clone(), call.turn.now + PROGRESS_INTERVAL);
     let is_done = move |call: &mut Call| {
         while left.pop_if(|device| !call.reign.tending.is_awaited(*device)).is_some() {}
         if call.has_reached(report_at) {
-            call.send(&Reply::Progress { done: total - left.len() as u64, total });
+            progress.report(call, left.len());
             report_at = call.turn.now + PROGRESS_INTERVAL;
         }
         left.is_empty()

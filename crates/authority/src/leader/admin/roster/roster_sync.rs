@@ -294,7 +294,7 @@ fn carry_out(
     let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
         (regroupings.iter().map(|it| it.device).collect(), ("device sync", sync.reason));
-    Parts::of_roster(regroupings, deed.0, &deed.1).log(call, None, move |call, revocation| {
+    Parts::of_roster(regroupings, deed.0, &deed.1).log(call, move |call, revocation| {
         let imports = [("joiner", &newcomers.devices), ("new zone", &corrections)].into_iter();
         let audit = imports.filter(|(_, rows)| !rows.is_empty()).map(|(noun, rows)| {
             let subject = format!("{}: {}", check::count(rows.len(), noun), names::of_import(rows));

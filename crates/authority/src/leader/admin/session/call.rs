@@ -17,6 +17,7 @@ use crate::state::{Change, Issue, OperatorIndex, Order, State};
 
 /// Tells the operator that the wait goes on.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const REASSURANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// What each row of an import adds to the wait for custodians to have it.
 const FOLLOW_WAIT_A_ROW: Duration = Duration::from_micros(40);
 /// After this much more, too few custodians are in reach, and the change is called pending.
@@ -101,6 +102,19 @@ fn common_cards_saved() -> impl FnMut(&mut Call) -> bool + Send + 'static {
     }
 }
 
+/// Tells an operator whose request waits for its turn that the leader is at work.
+#[derive(Default)]
+pub(crate) struct Reassurance(Option<BootTime>);
+
+impl Reassurance {
+    pub(crate) fn give(&mut self, turn: &mut Turn, link: LinkId) {
+        if self.0.take_if(|due| *due <= turn.now).is_some() {
+            turn.net.send(link, &Reply::Progress { done: 0, total: 1 }.encode());
+        }
+        turn.wake_at(*self.0.get_or_insert(turn.now + REASSURANCE_INTERVAL));
+    }
+}
+
 /// What one request has done so far.
 pub(crate) struct SoFar {
     /// The role that it needs.
@@ -114,6 +128,7 @@ pub(crate) struct SoFar {
     /// Whether it has found nothing to log, and only waits for what earlier requests have logged.
     pub has_nothing_to_log: bool,
     pub lane: Option<Place>,
+    pub reassurance: Reassurance,
 }
 
 impl SoFar {
@@ -125,6 +140,7 @@ impl SoFar {
             is_unconfirmed: false,
             has_nothing_to_log: false,
             lane: None,
+            reassurance: Reassurance::default(),
         }
     }
 }
@@ -245,7 +261,7 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         crate::leader::admin::authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
-        (self.so_far.staging, self.so_far.is_proven) = (None, true);
+        self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
@@ -257,12 +273,27 @@ impl<'t> Call<'_, 't> {
         lane: Lane,
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
-        let has_entered = move |call: &mut Call| {
-            let (state, Reign { lanes, log, .. }) = (call.state(), &mut *call.reign);
-            call.so_far.lane = call.so_far.lane.take().or_else(|| lanes.enter(lane, state, log));
-            call.so_far.lane.is_some()
-        };
-        when(has_entered, then)
+        when(move |call| call.try_lane(lane), then)
+    }
+
+    /// Returns whether it is in a lane.
+    pub(crate) fn try_lane(&mut self, lane: Lane) -> bool {
+        let (state, Reign { lanes, log, .. }) = (self.state(), &mut *self.reign);
+        self.so_far.lane = self.so_far.lane.take().or_else(|| lanes.enter(lane, state, log));
+        if self.so_far.lane.is_none() {
+            self.so_far.reassurance.give(self.turn, self.link);
+        }
+        self.so_far.lane.is_some()
+    }
+
+    /// Lets restrictions pass until [`Self::try_to_go_on`] succeeds, and nothing else.
+    pub(crate) fn give_way(&mut self) {
+        self.so_far.lane.iter_mut().for_each(|place| self.reign.lanes.give_way(place));
+        self.go_on();
+    }
+
+    pub(crate) fn try_to_go_on(&mut self) -> bool {
+        self.so_far.lane.as_mut().is_none_or(|place| self.reign.lanes.go_on(place, &self.reign.log))
     }
 
     /// For a request whose plan is carried out. No other should wait while it waits for relays.

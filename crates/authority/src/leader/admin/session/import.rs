@@ -2,53 +2,78 @@
 
 use std::sync::Arc;
 
-use postern_admin::Reply;
+use postern_admin::Error;
 
 use super::call::{Call, Outcome, when};
+use super::job::{Job, Progress};
 use crate::leader::proposer::BULK_IN_FLIGHT_MAX;
-use crate::state::{Batch, Change, Rows};
+use crate::state::{Batch, Change, Issue, Rows};
 
 /// About 5 ms of work to apply.
 pub(crate) const BATCH_ROWS: usize = 4_096;
 
 /// Logs the rows together with `changes`, and goes on with `then` once they are issued.
-pub(crate) fn import<R: Clone + Send + 'static>(
+pub(crate) fn import<R: Send + 'static>(
     call: &mut Call,
     rows: Vec<R>,
     wrap: impl Fn(Vec<R>) -> Rows + Send + 'static,
     mut changes: Vec<Change>,
     then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let (issue, total) = (call.issue(), rows.len());
+    let issue = call.issue();
     // The audit trail finds an entry's rows by their time.
     for change in &mut changes {
         if let Change::Audit(entry, None) = change {
             entry.at = issue.at;
         }
     }
-    let batch = move |call: &mut Call, rows: &[R]| {
-        Arc::new(Batch { issue, seed: call.turn.entropy.bytes(), rows: wrap(rows.to_vec()) })
-    };
-    if total <= BATCH_ROWS {
-        changes.insert(0, Change::Issue(batch(call, &rows)));
-        return call.log(changes, then);
+    let total = rows.len();
+    Import { rows: rows.into_iter(), wrap, issue, changes }.log(call, move |call, _, _| {
+        if total <= BATCH_ROWS { then(call) } else { await_issue(call, total, then) }
+    })
+}
+
+struct Import<R, W> {
+    rows: std::vec::IntoIter<R>,
+    wrap: W,
+    issue: Issue,
+    changes: Vec<Change>,
+}
+
+impl<R: Send + 'static, W: Fn(Vec<R>) -> Rows + Send + 'static> Import<R, W> {
+    fn next_batch(&mut self, call: &mut Call) -> Arc<Batch> {
+        let rows = (self.wrap)(self.rows.by_ref().take(BATCH_ROWS).collect());
+        Arc::new(Batch { issue: self.issue, seed: call.turn.entropy.bytes(), rows })
+    }
+}
+
+impl<R: Send + 'static, W: Fn(Vec<R>) -> Rows + Send + 'static> Job for Import<R, W> {
+    fn action(&self) -> &'static str {
+        "import"
     }
 
-    let import = *call.so_far.staging.insert(call.turn.entropy.number());
-    let mut staged = 0;
-    let stage_one = move |call: &mut Call| {
-        if call.reign.log.in_flight() < BULK_IN_FLIGHT_MAX {
-            let batch = batch(call, &rows[staged..total.min(staged + BATCH_ROWS)]);
-            call.reign.log.propose(call.turn.now, vec![Change::Stage { import, batch }]);
-            staged += BATCH_ROWS;
-            // No row is done yet, but an operator who hears nothing starts over.
-            call.send(&Reply::Progress { done: 0, total: total as u64 });
-            call.go_on();
-        }
-        staged >= total
-    };
-    changes.insert(0, Change::Activate { import });
-    when(stage_one, move |call| call.log(changes, move |call| await_issue(call, total, then)))
+    fn left(&self) -> usize {
+        self.rows.len()
+    }
+
+    fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {
+        let first = if call.so_far.staging.is_none() && self.left() <= BATCH_ROWS {
+            vec![Change::Issue(self.next_batch(call))]
+        } else {
+            let import = *call.so_far.staging.get_or_insert_with(|| call.turn.entropy.number());
+            // Some go ahead, so that the log has work while the last is on its way.
+            while self.left() > 2 * BATCH_ROWS && call.reign.log.in_flight() + 1 < BULK_IN_FLIGHT_MAX {
+                let batch = self.next_batch(call);
+                call.reign.log.propose(call.turn.now, vec![Change::Stage { import, batch }]);
+            }
+            let stage = Change::Stage { import, batch: self.next_batch(call) };
+            if self.left() > 0 {
+                return Ok(vec![stage]);
+            }
+            vec![stage, Change::Activate { import }]
+        };
+        Ok(first.into_iter().chain(std::mem::take(&mut self.changes)).collect())
+    }
 }
 
 fn await_issue(
@@ -56,14 +81,16 @@ fn await_issue(
     total: usize,
     then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
-    let (mut reported, last) = call.state().directory.imports.progress();
+    call.so_far.staging = None;
+    call.give_way();
+    let ((mut reported, last), progress) =
+        (call.state().directory.imports.progress(), Progress::new("import", total));
     let is_issued = move |call: &mut Call| {
         let (issued, _) = call.state().directory.imports.progress();
         if std::mem::replace(&mut reported, issued) != issued {
-            let left = last.saturating_sub(issued) as usize * BATCH_ROWS;
-            call.send(&Reply::Progress { done: total.saturating_sub(left) as u64, total: total as u64 });
+            progress.report(call, last.saturating_sub(issued) as usize * BATCH_ROWS);
         }
-        issued >= last
+        issued >= last && call.try_to_go_on()
     };
     when(is_issued, then)
 }

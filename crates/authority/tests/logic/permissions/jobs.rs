@@ -1,0 +1,109 @@
+//! No restriction waits for a long job, and no job undoes a restriction that has overtaken it.
+
+use postern_wire::LinkId;
+
+use super::huge_rule::{MEMBERS, huge_mission};
+use super::*;
+
+/// Returns once the first part is applied.
+fn begin(rig: &mut Rig, request: Request) -> LinkId {
+    let before = rig.authority.metrics(rig.now).revocation;
+    let link = rig.send(rig.operator, request);
+    while rig.authority.metrics(rig.now).revocation == before {
+        rig.step();
+    }
+    link
+}
+
+/// Its last revocation, once that is committed.
+#[track_caller]
+fn finish(rig: &mut Rig, link: LinkId) -> u64 {
+    let number = match rig.answer(link, seconds(120)) {
+        Some(Step::Finished(Ok(Response::MissionsSet(it)))) => it.revocation,
+        Some(Step::Finished(Ok(Response::MembersChanged(it)))) => it.revocation,
+        Some(Step::Finished(Ok(Response::Restricted(it)))) => it.revocation.map(|it| it.number),
+        other => panic!("unexpected answer {other:?}"),
+    };
+    rig.await_commit(number.unwrap());
+    rig.run(seconds(2));
+    number.unwrap()
+}
+
+fn everyone(leave: Option<&str>, join: Option<(&str, bool)>) -> Request {
+    let Request::ChangeMembers(one) = regroup("", leave, join) else { unreachable!() };
+    Request::ChangeMembers(ChangeMembers { names: (0..MEMBERS).map(|at| format!("d{at}")).collect(), ..one })
+}
+
+fn has_job(rig: &mut Rig) -> bool {
+    rig.status().notes.iter().any(|it| it.code == "job_running")
+}
+
+#[test]
+fn restrictions_overtake_a_change_of_rules_or_of_members() {
+    let jobs = [Request::SetMissions(rule("huge", Talk::None)), everyone(Some("huge"), Some(("dam", false)))];
+    let restrictions = [regroup("ana", Some("ridge"), None), Request::SetMissions(rule("ridge", Talk::None))];
+    for (job, restriction) in jobs.iter().flat_map(|job| restrictions.iter().map(move |it| (job, it))) {
+        let mut rig = huge_mission();
+        rig.set(rule("ridge", Talk::All));
+        let long = begin(&mut rig, job.clone());
+        let short = rig.send(rig.operator, restriction.clone());
+        assert!(finish(&mut rig, short) < finish(&mut rig, long), "{restriction:?} has waited");
+        assert!(!rig.is_open("hq", "ana") && !rig.is_open("d228", "d229"));
+    }
+}
+
+#[test]
+fn the_status_shows_a_job_while_it_runs() {
+    let mut rig = huge_mission();
+    assert!(!has_job(&mut rig));
+    let long = begin(&mut rig, Request::SetMissions(rule("huge", Talk::None)));
+    assert!(has_job(&mut rig));
+    finish(&mut rig, long);
+    assert!(!has_job(&mut rig));
+}
+
+#[test]
+fn a_wider_rule_does_not_undo_a_narrower_one_that_overtakes_it() {
+    let mut rig = huge_mission();
+    rig.set(rule("huge", Talk::None));
+    let wider = begin(&mut rig, Request::SetMissions(rule("huge", Talk::All)));
+    let narrower = rig.send(rig.operator, Request::SetMissions(rule("huge", Talk::None)));
+    [narrower, wider].into_iter().for_each(|link| _ = finish(&mut rig, link));
+    assert!(!rig.is_open("d0", "d1") && !rig.is_open("d228", "d229"));
+}
+
+#[test]
+fn a_long_change_of_members_does_not_bring_back_one_who_leaves_meanwhile() {
+    let mut rig = huge_mission();
+    rig.set(rule("huge", Talk::Leads));
+    let long = begin(&mut rig, everyone(None, Some(("huge", true))));
+    let short = rig.send(rig.operator, regroup("d229", Some("huge"), None));
+    assert!(finish(&mut rig, short) < finish(&mut rig, long));
+    assert!(rig.is_open("d0", "d228") && !rig.is_open("d0", "d229"));
+}
+
+#[test]
+fn a_request_that_waits_for_its_turn_hears_from_the_leader() {
+    let mut rig = ridge();
+    rig.stuck = true;
+    let links = ["ana", "ben"].map(|name| rig.send(rig.operator, regroup(name, None, Some(("dam", false)))));
+    rig.run(seconds(2));
+    let heard = rig.wires.frames.get(&links[1]).and_then(|it| it.front()).expect("silence");
+    assert!(matches!(Exchange::default().take(heard).unwrap(), Step::Progress { .. }));
+}
+
+#[test]
+fn a_lead_of_many_missions_has_its_edges_looked_at_once() {
+    const MISSIONS: usize = 100;
+    let mut rig = ridge();
+    let missions = Vec::from_iter((0..MISSIONS).map(|at| format!("m{at}")));
+    let names = Vec::from_iter((0..17_000).map(|at| format!("d{at}")));
+    let members = names.iter().zip(missions.iter().cycle()).map(|(name, it)| (&name[..], &it[..], false));
+    rig.obey(roster(&Vec::from_iter(members.chain(missions.iter().map(|it| ("hq", &it[..], true))))));
+    let set = |talk| Request::SetMissions(SetMissions { missions: missions.clone(), ..rule("", talk) });
+    rig.obey(set(Talk::Leads));
+    let (before, link) = (rig.status().revocation, rig.send(rig.operator, set(Talk::None)));
+    let parts = finish(&mut rig, link) - before;
+    assert!(parts < MISSIONS as u64 / 10, "{parts} parts");
+    assert!(!rig.is_open("hq", "d16999"));
+}
