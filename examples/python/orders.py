@@ -43,10 +43,10 @@ base.set_failover(True)
 batch = base.send_all([Outgoing(to=["scout"], payload=text, valid_for=timedelta(hours=1)) for text in (b"north", b"south")])
 assert base.wait_accepted(batch[-1].id, patience)[0].state == State.ACCEPTED
 
-# With a deadline, its standby can repeat an order and gain no time.
-deadline = base.time() + 3_600_000
-keyed = base.send_until(["scout"], b"west", deadline, idempotency_key="order 17")
-assert base.wait_accepted(keyed.id, patience)[0].state == State.ACCEPTED and keyed.expires_at == deadline
+# It records a ticket with each order, from which its standby can send the very same bundle.
+ticket = base.prepare(["scout"], b"west", base.time() + 3_600_000)
+assert base.send_prepared(ticket.text, b"west").id == ticket.id
+assert base.wait_accepted(ticket.id, patience)[0].state == State.ACCEPTED
 
 scout.set_ping_period(timedelta(seconds=100))
 assert scout.sync(patience).is_done()

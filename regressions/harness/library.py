@@ -58,3 +58,11 @@ def faulty_phone(invite: str) -> Client:
     phone = Client(invite, Recorder({}))
     phone.join()
     return phone
+
+
+def send_recorded(net: Network, device: Any, key: str, to: str | list[str], payload: bytes, until: int) -> Any:
+    """As `Network.send_recorded`, to a mission or a list of names."""
+    if key not in net.tickets:
+        prepare = device.prepare_for_mission if isinstance(to, str) else device.prepare
+        net.tickets[key] = prepare(to, payload, until).text
+    return device.send_prepared(net.tickets[key], payload)

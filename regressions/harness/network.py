@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
@@ -114,6 +115,19 @@ class Network(Deployment):
 
     def order(self, sender: str, mission: str, text: str, *options: str, must: bool = True) -> Answer:
         return self.dev(sender, "send", *options, "--mission", mission, "--", text, must=must)
+
+    @cached_property
+    def tickets(self) -> dict[str, str]:
+        """A dispatch application's records, which its standby can read."""
+        return {}
+
+    def send_recorded(
+        self, sender: str, key: str, text: str, *terms: str, timeout: str = "30s", must: bool = True
+    ) -> Answer:
+        """Sends from the ticket that is recorded under that key. If there is none, it prepares one on these terms."""
+        if key not in self.tickets:
+            self.tickets[key] = self.dev(sender, "prepare", *terms, "--", text).last["ticket"]
+        return self.dev(sender, "send", "--ticket", self.tickets[key], "--timeout", timeout, "--", text, must=must)
 
     def recv(self, device: str, timeout: str = "20s") -> Answer:
         return self.dev(device, "recv", "--timeout", timeout, must=False)

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness.command import need
-from harness.library import HOUR, accepted, load, seconds
+from harness.library import HOUR, accepted, load, seconds, send_recorded
 
 
 def came(net, who):
@@ -25,23 +25,22 @@ def set_up(net):
 @pytest.mark.bug("truth-132")
 def test_a_standbys_repeat_is_late_behind_its_correction(net, control):
     set_up(net)
+    net.op("mission", "join", "dam", "ben")
     net.dev("hq", "settings", "--failover", "on")
     net.copy("hq", "standby")
     hq = load(net, "hq")
     hq.sync(seconds(20))
     time.sleep(30)
     until = hq.time() + 3_600_000
-    hq.send_to_mission_until("dam", b"open the gates", until, "17")
+    ticket = hq.prepare_for_mission("dam", b"open the gates", until)
     time.sleep(1 if control else 0.05)
-    hq.send_until(["ben"], b"do NOT open", until, "18")
+    send_recorded(net, hq, "18", ["ben"], b"do NOT open", until)
     hq.sync(seconds(20))
     hq.close()
     need(came(net, "ben") == [("do NOT open", False)], "no correction")
-    net.op("mission", "join", "dam", "ben")
-    time.sleep(4)
     standby = load(net, "standby")
     standby.sync(seconds(20))
-    accepted(standby, standby.send_to_mission_until("dam", b"open the gates", until, "17"))
+    accepted(standby, standby.send_prepared(ticket.text, b"open the gates"))
     standby.sync(seconds(20))
     assert came(net, "ben") == [("open the gates", True)]
 

@@ -1,4 +1,4 @@
-"""Keyed orders under failover, beside lost relays and after a time offline."""
+"""Orders with tickets, beside lost relays and after a time offline."""
 
 import os
 import subprocess
@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from harness.command import need, utc, wait_for
-from harness.library import HOUR, accepted, load, seconds
+from harness.command import need, wait_for
+from harness.library import HOUR, accepted, load, seconds, send_recorded
 from harness.machines import Machines, let_hours_pass
 
 bug, heavy = pytest.mark.bug, pytest.mark.heavy
@@ -17,13 +17,19 @@ bug, heavy = pytest.mark.bug, pytest.mark.heavy
 TWO_ORDERS = """
 import sys, time, postern
 from datetime import timedelta
+from pathlib import Path
 device, until, role = postern.Device.load(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
 wait = timedelta(seconds=10)
 if role != "offline":
     device.sync(wait)
-first = device.send_until(["ana"], b"blow the bridge", until, "17")
+def send(key, payload):
+    record = Path(sys.argv[1]).with_name(key)
+    if not record.exists():
+        record.write_text(device.prepare(["ana"], payload, until).text)
+    return device.send_prepared(record.read_text(), payload)
+first = send("17", b"blow the bridge")
 time.sleep(3)
-second = device.send_until(["ana"], b"do NOT blow the bridge" + bytes(200_000), until, "18")
+second = send("18", b"do NOT blow the bridge" + bytes(200_000))
 for _ in range(20):
     device.sync(wait, None if role == "standby" else 10_000)
     if device.deliveries(first.id)[0].state.name != "QUEUED":
@@ -57,7 +63,7 @@ def test_a_standbys_repeat_of_the_newest_order_is_not_late(net, control):
 
 @bug("phone-85")
 def test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied(net, control):
-    """Control: the order has no key."""
+    """Control: the order has no ticket."""
     net.team("hq", "ana")
     hq = load(net, "hq")
     hq.set_failover(True)
@@ -69,13 +75,13 @@ def test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied(net, cont
     time.sleep(1)
     net.nodes.wipe(emptied)
     net.nodes.start(emptied)
-    sent = hq.send(["ana"], b"go", HOUR) if control else hq.send_until(["ana"], b"go", hq.time() + 3_600_000, "17")
+    sent = hq.send(["ana"], b"go", HOUR) if control else send_recorded(net, hq, "17", ["ana"], b"go", hq.time() + 3_600_000)
     assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
 
 
-@pytest.mark.open_bug("phone-141")
+@bug("phone-141")
 def test_a_new_process_has_a_keyed_order_accepted_with_one_relay_down_and_one_emptied(net, control):
-    """Control: the order has no key."""
+    """Control: the order has no ticket."""
     net.team("hq", "ana")
     net.dev("hq", "settings", "--failover", "on")
     net.recv("hq")
@@ -86,12 +92,12 @@ def test_a_new_process_has_a_keyed_order_accepted_with_one_relay_down_and_one_em
     net.nodes.start(emptied)
     hq = load(net, "hq")
     hq.follow()
-    sent = hq.send(["ana"], b"go", HOUR) if control else hq.send_until(["ana"], b"go", hq.time() + 3_600_000, "17")
+    sent = hq.send(["ana"], b"go", HOUR) if control else send_recorded(net, hq, "17", ["ana"], b"go", hq.time() + 3_600_000)
     assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
 
 
 @bug("phone-85")
-def test_a_standby_takes_no_repeat_for_new_while_its_note_is_out_of_reach(net, control):
+def test_a_standby_takes_no_repeat_for_new_while_relays_are_lost(net, control):
     """Control: no relay loses its disk."""
     net.pair("hq", "ana")
     net.dev("hq", "settings", "--failover", "on")
@@ -102,7 +108,7 @@ def test_a_standby_takes_no_repeat_for_new_while_its_note_is_out_of_reach(net, c
     net.nodes.stop(missed)
     hq = load(net, "hq")
     hq.sync(seconds(20))
-    accepted(hq, hq.send_until(["ana"], b"blow the bridge", until, "17"))
+    accepted(hq, send_recorded(net, hq, "17", ["ana"], b"blow the bridge", until))
     hq.close()
     net.op("revoke", "--edge", "hq:ana", "--yes", must=False)
     net.nodes.kill(down)
@@ -114,7 +120,7 @@ def test_a_standby_takes_no_repeat_for_new_while_its_note_is_out_of_reach(net, c
     standby = load(net, "standby")
     standby.follow()
     time.sleep(12)
-    repeat = standby.send_until(["ana"], b"blow the bridge", until, "17")
+    repeat = send_recorded(net, standby, "17", ["ana"], b"blow the bridge", until)
     time.sleep(5)
     net.nodes.start(down)
     assert wait_for(lambda: standby.deliveries(repeat.id)[0].state.name != "QUEUED", 60)
@@ -136,7 +142,6 @@ def test_orders_are_signed_in_turn_after_six_quiet_minutes(net, control):
     base.follow()
     post.follow()
     time.sleep(3 if control else 360)
-    until = ("--valid-until", utc(time.time() + 3600))
 
     def came():
         got = net.recv("ana")
@@ -144,11 +149,11 @@ def test_orders_are_signed_in_turn_after_six_quiet_minutes(net, control):
             (text, it.get("mission"), bool(it.get("late"))) for text, it in zip(got.texts, got.bundles, strict=True)
         ]
 
-    net.order("hq", "ridge", "advance", "--idempotency-key", "17", *until)
-    net.send("hq", "ana", "not you: stay", "--idempotency-key", "18", *until)
+    net.send_recorded("hq", "17", "advance", "--mission", "ridge")
+    net.send_recorded("hq", "18", "not you: stay", "--to", "ana")
     by_command = came()
-    net.order("base", "ridge", "advance", "--idempotency-key", "17", *until)
-    accepted(base, base.send_to_mission_until("ridge", b"withdraw", base.time() + 3_600_000, "18"))
+    net.send_recorded("base", "19", "advance", "--mission", "ridge")
+    accepted(base, send_recorded(net, base, "20", "ridge", b"withdraw", base.time() + 3_600_000))
     by_library = came()
     net.op("mission", "join", "dam", "post")
     time.sleep(2)

@@ -4,8 +4,8 @@ import time
 
 import pytest
 
-from harness.command import need, sleep_until, utc
-from harness.library import accepted, load, seconds
+from harness.command import need, sleep_until
+from harness.library import accepted, load, seconds, send_recorded
 
 
 @pytest.mark.bug("truth-101")
@@ -15,7 +15,7 @@ def test_a_repeat_behind_an_order_from_a_new_process_is_late(net, control):
     servers, until = range(3), int(time.time()) + 3600
     for n in servers:
         net.add(f"hq{n}", f"ana{n}", mission=f"m{n}")
-        net.add(f"ben{n}", mission="elsewhere")
+        net.add(f"ben{n}", mission=f"m{n}")
         net.op("mission", "set", f"m{n}", "--talk", "all")
         net.dev(f"hq{n}", "settings", "--failover", "on")
         net.recv(f"hq{n}")
@@ -26,8 +26,7 @@ def test_a_repeat_behind_an_order_from_a_new_process_is_late(net, control):
         hq = load(net, f"hq{n}")
         need(hq.sync(seconds(10)).is_done(), "no sync")
         began = time.time()
-        accepted(hq, hq.send_to_mission_until(f"m{n}", b"blow the bridge", until * 1000, "17"))
-        net.op("mission", "join", f"m{n}", f"ben{n}")
+        net.tickets[f"17-{n}"] = hq.prepare_for_mission(f"m{n}", b"blow the bridge", until * 1000).text
         sleep_until(began + 2)
         hq.sync(seconds(1))
         sleep_until(began + 3)
@@ -39,7 +38,7 @@ def test_a_repeat_behind_an_order_from_a_new_process_is_late(net, control):
         need(net.recv(f"ben{n}").texts == ["do NOT blow the bridge"], "ben had another")
         time.sleep(4)
         net.recv(f"standby{n}")
-        net.order(f"standby{n}", f"m{n}", "blow the bridge", "--idempotency-key", "17", "--valid-until", utc(until))
+        net.send_recorded(f"standby{n}", f"17-{n}", "blow the bridge")
         got = net.recv(f"ben{n}")
         need(got.texts == ["blow the bridge"], "no repeat")
         last_words.append(bool(got.bundles[0].get("late")))
@@ -92,13 +91,12 @@ def test_a_new_keyed_order_is_not_late(net, control):
     for n in servers:
         hq = load(net, f"hq{n}")
         need(hq.sync(seconds(10)).is_done(), "no sync")
-        accepted(hq, hq.send_until([f"ana{n}"], b"blow the bridge", until * 1000, "17"))
+        accepted(hq, send_recorded(net, hq, f"17-{n}", [f"ana{n}"], b"blow the bridge", until * 1000))
         time.sleep(1)
         if control:
-            accepted(hq, hq.send_until([f"ana{n}"], b"do NOT blow the bridge", until * 1000, "18"))
+            accepted(hq, send_recorded(net, hq, f"18-{n}", [f"ana{n}"], b"do NOT blow the bridge", until * 1000))
         else:
-            key = ("--idempotency-key", "18", "--valid-until", utc(until))
-            net.send(f"hq{n}", f"ana{n}", "do NOT blow the bridge", *key)
+            net.send_recorded(f"hq{n}", f"18-{n}", "do NOT blow the bridge", "--to", f"ana{n}")
         got = net.recv(f"ana{n}")
         marks.append([(text, bool(it.get("late"))) for text, it in zip(got.texts, got.bundles, strict=True)])
     assert marks == [[("blow the bridge", False), ("do NOT blow the bridge", False)]] * 3

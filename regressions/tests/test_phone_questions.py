@@ -7,7 +7,7 @@ import pytest
 from postern import Outgoing
 
 from harness.command import need
-from harness.library import HOUR, accepted, events, load, seconds
+from harness.library import HOUR, accepted, events, load, seconds, send_recorded
 
 pytestmark = pytest.mark.bug("phone-107")
 budgets = pytest.mark.parametrize("budget", [20_000, 2_000])
@@ -48,7 +48,7 @@ def test_a_keyed_bundle_with_failover_gets_its_turn(net, control, budget):
     ana.set_failover(True)
     ana.sync(seconds(10))
     fall_behind(net, 3 if control else 1_000)
-    sent = ana.send_until(["hq"], b"two wounded", ana.time() + 3_600_000, "report 1")
+    sent = send_recorded(net, ana, "report 1", ["hq"], b"two wounded", ana.time() + 3_600_000)
     assert state_after_syncs(ana, sent, budget) == "ACCEPTED"
 
 

@@ -10,7 +10,7 @@ import pytest
 from postern import Outgoing
 
 from harness.command import MIB, need, utc, wait_for
-from harness.library import HOUR, accepted, load, seconds
+from harness.library import HOUR, accepted, load, seconds, send_recorded
 from harness.links import Paths, Proxy, route
 from harness.machines import Machines, let_hours_pass
 
@@ -413,7 +413,8 @@ def test_a_question_about_a_bundle_that_may_have_two_numbers_keeps_to_a_budget(n
     ana = load(net, "ana")
     need(wait_for(lambda: ana.sync(seconds(20)).is_done() and ana.contacts(), 20), "no grant")
     ana.set_failover(is_keyed)
-    first = ana.send_until(["hq"], b"position", ana.time() + 12_000, "first" if is_keyed else None)
+    terms = ["hq"], b"position", ana.time() + 12_000
+    first = send_recorded(net, ana, "first", *terms) if is_keyed else ana.send_until(*terms)
     expires = time.monotonic() + 12
     ana.close()
     net.copy("ana", "backup")

@@ -13,7 +13,7 @@ import pytest
 from postern import Outgoing, PosternError, State
 
 from harness.command import need, released, sleep_until, utc, wait_for
-from harness.library import HOUR, accepted, bundles, load, read_without_signing, seconds
+from harness.library import HOUR, accepted, bundles, load, read_without_signing, seconds, send_recorded
 from harness.links import Paths, route_to_authority
 from harness.machines import Machines, let_hours_pass
 
@@ -172,7 +172,7 @@ def test_a_standbys_repeat_does_not_outlive_its_order(net, control):
     with pytest.raises(PosternError.Permanent):
         primary.send(["scout"], b"advance", seconds(10), idempotency_key="order-17")
     deadline = primary.time() + (3_600_000 if control else 10_000)
-    accepted(primary, primary.send_until(["scout"], b"advance", deadline, idempotency_key="order-17"))
+    accepted(primary, send_recorded(net, primary, "order-17", ["scout"], b"advance", deadline))
     accepted(primary, primary.send(["scout"], b"retreat", HOUR))
     primary.close()
     time.sleep(13)
@@ -180,7 +180,7 @@ def test_a_standbys_repeat_does_not_outlive_its_order(net, control):
     standby = load(net, "standby")
     standby.sync(seconds(20))
     with nullcontext() if control else pytest.raises(PosternError.Permanent):
-        accepted(standby, standby.send_until(["scout"], b"advance", deadline, idempotency_key="order-17"))
+        accepted(standby, send_recorded(net, standby, "order-17", ["scout"], b"advance", deadline))
     assert not net.recv("scout").texts
 
 
@@ -584,11 +584,11 @@ def test_a_standby_is_not_told_that_a_read_order_has_expired(net, control):
     net.recv("hq")
     net.copy("hq", "standby")
     until = time.time() + 20
-    keyed = ("--idempotency-key", "order-17", "--valid-until", utc(until))
-    net.send("hq", "ana", "hold the bridge", *keyed)
+    keyed = ("order-17", "hold the bridge", "--to", "ana", "--valid-until", utc(until))
+    net.send_recorded("hq", *keyed)
     need(net.recv("ana").texts == ["hold the bridge"], "the order did not come")
     net.recv("standby")
-    repeat = net.send("standby", "ana", "hold the bridge", *keyed).last["id"]
+    repeat = net.send_recorded("standby", *keyed).last["id"]
     if control:
         net.recv("ana")
     sleep_until(until)
@@ -635,14 +635,14 @@ def test_a_standby_is_not_told_that_an_order_read_without_signing_has_expired(ne
     net.recv("hq")
     net.copy("hq", "standby")
     until = time.time() + 20
-    keyed = ("--idempotency-key", "order-17", "--valid-until", utc(until))
-    net.send("hq", "ana", "hold the bridge", *keyed)
+    keyed = ("order-17", "hold the bridge", "--to", "ana", "--valid-until", utc(until))
+    net.send_recorded("hq", *keyed)
     if control:
         net.recv("ana")
     else:
         read_without_signing(net, "ana", 1)[0].close()
     net.recv("standby")
-    repeat = net.send("standby", "ana", "hold the bridge", *keyed).last["id"]
+    repeat = net.send_recorded("standby", *keyed).last["id"]
     sleep_until(until)
     assert "expired" not in net.outcomes("standby", repeat, 8)
 
@@ -808,23 +808,23 @@ def test_a_cancellation_is_answered_while_a_written_off_custodian_has_no_success
 
 
 def take_over(net, until):
-    """Backs hq up as a standby. Returns the options of a keyed order."""
+    """Backs hq up as a standby. Returns the key, text and terms of an order."""
     net.pair("hq", "ana", zone="north")
     net.dev("hq", "settings", "--failover", "on")
     net.recv("hq")
     net.copy("hq", "standby")
-    return "--idempotency-key", "order-17", "--valid-until", utc(time.time() + until)
+    return "order-17", "attack", "--to", "ana", "--valid-until", utc(time.time() + until)
 
 
 def standby_cancels(net, keyed, is_accepted=True):
-    repeat = net.send("standby", "ana", "attack", *keyed, must=is_accepted).last["id"]
+    repeat = net.send_recorded("standby", *keyed, must=is_accepted).last["id"]
     return net.dev("standby", "cancel", repeat, "--timeout", "10s", must=False).last["state"]
 
 
 @bug("truth-50")
 def test_a_standby_does_not_hear_cancelled_of_an_order_that_a_busy_phone_has_read(net, control):
     keyed = take_over(net, 3600)
-    net.send("hq", "ana", "attack", *keyed)
+    net.send_recorded("hq", *keyed)
     need(net.recv("ana").texts == ["attack"], "the order did not come")
     hq, count = load(net, "hq"), 100 if control else 1200
     accepted(hq, hq.send_all([Outgoing(to=["ana"], payload=b"x", valid_for=HOUR)] * count)[-1])
@@ -841,7 +841,7 @@ def test_a_standby_does_not_hear_cancelled_of_an_order_that_a_busy_phone_has_rea
 @bug("truth-50")
 def test_a_standby_does_not_hear_cancelled_of_an_order_that_a_replaced_phone_has_read(net, control):
     keyed = take_over(net, 3600)
-    net.send("hq", "ana", "attack", *keyed)
+    net.send_recorded("hq", *keyed)
     need(net.recv("ana").texts == ["attack"], "the order did not come")
     if not control:
         net.replace_phone("ana", "ana2")

@@ -19,8 +19,8 @@ use crate::store::BUSY_TIME_MAX;
 use crate::timing::earliest;
 use crate::utc::InUtc;
 use crate::{
-    Cancellation, Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending, Result,
-    Sent, Settings, Status, Store, ToMission, Wait,
+    Cancellation, Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending,
+    Recipients, Result, Sent, Settings, Status, Store, Ticket, ToMission, Wait,
 };
 
 const STORE_RETRY: Duration = Duration::from_secs(1);
@@ -243,10 +243,7 @@ impl Device {
 
     /// Seals and stores an order. Its recipients are fixed once a relay has told who is in the mission now.
     pub fn send_to_mission(&mut self, now: BootTime, order: ToMission) -> Result<Sent> {
-        self.queue(now, |Parts { tx, directory, outbox, .. }| {
-            outbox::check_relative_validity(tx, order.idempotency_key)?;
-            outbox.queue_order(tx, directory, order)
-        })
+        self.queue(now, |Parts { tx, directory, outbox, .. }| outbox.queue_order(tx, directory, order))
     }
 
     /// As [`send`](Self::send), for a bundle that expires at a deadline in [authority time](Self::time).
@@ -282,6 +279,27 @@ impl Device {
         })
     }
 
+    /// Fixes a bundle's id, time and recipients, and queues nothing. It needs [failover](Settings::failover) on, and
+    /// [the time](Self::knows_time). A mission's members are those of the last connection.
+    pub fn prepare(
+        &mut self,
+        now: BootTime,
+        to: Recipients,
+        payload: &[u8],
+        deadline: Time,
+    ) -> Result<Ticket> {
+        self.parts.transact(now, |Parts { tx, directory, outbox, .. }| {
+            outbox.prepare(tx, directory, to, payload, deadline)
+        })
+    }
+
+    /// Queues the ticket's bundle, unless this store has. It reaches each recipient once, whichever copies send it.
+    pub fn send_prepared(&mut self, now: BootTime, ticket: &Ticket, payload: &[u8]) -> Result<Sent> {
+        self.queue(now, |Parts { tx, directory, outbox, .. }| {
+            outbox.queue_prepared(tx, directory, ticket, payload)
+        })
+    }
+
     /// Whom it may reach, as of its last connection.
     pub fn contacts(&mut self) -> Result<Vec<Contact>> {
         let contacts = |Parts { tx, directory, outbox, .. }: &mut Parts| outbox.contacts(tx, directory);
@@ -292,7 +310,6 @@ impl Device {
     pub fn send_all(&mut self, now: BootTime, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
         bundles.iter().try_for_each(Outgoing::check)?;
         self.queue(now, |Parts { tx, directory, outbox, .. }| {
-            bundles.iter().try_for_each(|it| outbox::check_relative_validity(tx, it.idempotency_key))?;
             bundles.iter().map(|outgoing| outbox.queue(tx, directory, outgoing, None)).collect()
         })
     }

@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use postern_seal::{NamesKey, Opener, Sealer, SealingKey};
-use postern_wire::{
-    DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, Time, pb,
-};
+use postern_wire::{DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, pb};
 
 use crate::records::{self, Identity, Records};
 use crate::{Error, Result};
@@ -47,10 +45,9 @@ impl Me {
         Hash::of(&[b"postern/1/store-key\0", &self.signing_seed, text.as_bytes()])
     }
 
-    /// What every copy of this device seals that order under. Nothing in the store stands for it.
-    pub(crate) fn order_secret(&self, idempotency_key: &str, deadline: Time) -> Hash {
-        let deadline = deadline.0.to_be_bytes();
-        Hash::of(&[b"postern/1/order-secret\0", &self.signing_seed, &deadline, idempotency_key.as_bytes()])
+    /// What every copy of this device seals an order with these terms under. Nothing in the store stands for it.
+    pub(crate) fn order_secret(&self, terms: &[u8]) -> Hash {
+        Hash::of(&[b"postern/1/ticket-secret\0", &self.signing_seed, terms])
     }
 }
 

@@ -28,10 +28,11 @@ mod words;
 
 pub use device::Device;
 pub use error::{Error, Result};
+pub use outbox::Ticket;
 pub use postern_wire::pb::Reason;
 pub use postern_wire::{BundleId, DeviceId, Time};
 pub use store::{MemoryStore, Store};
 pub use types::{
     Bundle, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Event, Mode, Outgoing,
-    Pending, Sent, Settings, Skip, Skipped, State, Status, ToMission, Wait,
+    Pending, Recipients, Sent, Settings, Skip, Skipped, State, Status, ToMission, Wait,
 };

@@ -2,7 +2,7 @@
 
 use crate::directory::Directory;
 use crate::inbox::Inbox;
-use crate::outbox::{Outcomes, deliveries, waiting_key};
+use crate::outbox::{Outbox, Outcomes, deliveries, waiting_key};
 use crate::records::FORMAT;
 use crate::transaction::Transaction;
 use crate::{Delivery, Error, Result, State, records};
@@ -10,27 +10,34 @@ use crate::{Delivery, Error, Result, State, records};
 pub(crate) fn migrate(
     tx: &mut Transaction,
     directory: &mut Directory,
-    outcomes: &mut Outcomes,
+    outbox: &mut Outbox,
     inbox: &mut Inbox,
 ) -> Result<()> {
-    match tx.records.find(&records::format())? {
-        Some(FORMAT) => return Ok(()),
-        Some(3) => return leave_format_3(tx, inbox),
-        Some(2) => {}
-        Some(_) => return Err(Error::Damaged("a later release has written the store".into())),
-        None => leave_format_1(tx, outcomes)?,
+    let format = tx.records.find(&records::format())?.unwrap_or(1);
+    if format == FORMAT {
+        return Ok(());
+    } else if format > FORMAT {
+        return Err(Error::Damaged("a later release has written the store".into()));
     }
-    // Earlier formats kept less of each grant. What format 3 adds to other records reads as absent in theirs.
-    directory.start_over();
-    crate::directory::index_named_missions(tx)?;
-    leave_format_3(tx, inbox)
+    if format < 2 {
+        leave_format_1(tx, &mut outbox.outcomes)?;
+    }
+    if format < 3 {
+        // Earlier formats kept less of each grant. What format 3 adds to other records reads as absent in theirs.
+        directory.start_over();
+        crate::directory::index_named_missions(tx)?;
+    }
+    if format < 4 {
+        leave_format_3(tx, inbox)?;
+    }
+    outbox.leave_attempts(tx, directory)?;
+    tx.records.put(&records::format(), &FORMAT)
 }
 
 fn leave_format_3(tx: &mut Transaction, inbox: &mut Inbox) -> Result<()> {
     inbox.estimate_queueing(tx);
     // It left out the copies that no relay had accepted. Without it, the next link looks at all.
-    tx.records.delete(&records::first_expiry())?;
-    tx.records.put(&records::format(), &FORMAT)
+    tx.records.delete(&records::first_expiry())
 }
 
 fn leave_format_1(tx: &mut Transaction, outcomes: &mut Outcomes) -> Result<()> {

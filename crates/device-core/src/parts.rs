@@ -53,6 +53,7 @@ impl Parts {
                 counters: Counters::default(),
                 events: Events::default(),
                 needs_scrub: true,
+                was_overtaken: false,
             },
             outbox: Outbox::default(),
             inbox: Inbox::default(),
@@ -67,7 +68,7 @@ impl Parts {
         parts.load().ok();
         parts.stale = true;
         parts.transact(clocks.now, |parts| {
-            migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox.outcomes, &mut parts.inbox)
+            migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox, &mut parts.inbox)
         })?;
         parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)
@@ -226,13 +227,12 @@ impl Parts {
         let claims = tx.records.all(&records::claims())?;
         let cancellations = tx.records.between(&records::cancelling(), &records::cancelling(), 1)?;
         let giving_up = tx.records.all(&records::giving_up())?;
-        let attempts = tx.records.all(&records::attempts())?;
         let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
         let lost = tx.records.all(&records::lost_items())?;
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, waiting, &orders, outcomes);
-        outbox.load_questions(&claims, !cancellations.is_empty(), &giving_up, attempts);
+        outbox.load_questions(&claims, !cancellations.is_empty(), &giving_up);
         inbox.reload(are_all);
         inbox.load_lost(lost);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));

@@ -6,8 +6,8 @@ use postern_wire::{BootTime, Entropy};
 
 use crate::clock::Clock;
 use crate::identity::Me;
-use crate::records::{Counters, Records};
-use crate::{Config, Event, Settings};
+use crate::records::{self, Counters, Records};
+use crate::{Config, Event, Result, Settings};
 
 /// The store, the time and the events of the present transaction. Between two, it serves for reading.
 pub(crate) struct Transaction {
@@ -23,12 +23,23 @@ pub(crate) struct Transaction {
     pub events: Events,
     /// Plaintext or a payload key was deleted, and may linger in the store's log.
     pub needs_scrub: bool,
+    /// This process has found that another copy of the device has collected.
+    pub was_overtaken: bool,
 }
 
 impl Transaction {
     /// The application sees it only if the transaction commits.
     pub(crate) fn emit(&mut self, event: Event) {
         self.events.0.push_back((self.counters.inbox, event));
+    }
+
+    /// For when another copy has collected. A standby finds that once, as it starts. Returns that takeover's number, or 0.
+    pub(crate) fn count_takeover(&mut self) -> Result<u32> {
+        if std::mem::replace(&mut self.was_overtaken, true) || !self.settings.failover {
+            return Ok(0);
+        }
+        let count = self.records.find(&records::takeovers())?.unwrap_or(0).saturating_add(1);
+        self.records.put(&records::takeovers(), &count).map(|()| count)
     }
 }
 

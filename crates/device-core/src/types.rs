@@ -47,8 +47,8 @@ impl Default for Config {
 /// Kept in the store, so that they hold for every process that opens it, and for a copy of it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// Lets a copy of the store take over. Receipts are signed only for what is confirmed, and a bundle with an
-    /// idempotency key carries an id by which recipients drop a repeat from the copy.
+    /// Lets a copy of the store take over. Receipts are signed only for what is confirmed, and
+    /// [tickets](crate::Ticket) take the place of idempotency keys.
     pub failover: bool,
     /// What relays pass to their webhook when mail waits. Empty once it has been taken back.
     pub wake_token: Option<String>,
@@ -71,8 +71,8 @@ pub struct Outgoing<'a> {
     pub payload: &'a [u8],
     pub valid_for: Duration,
     /// Sending again with the same key queues nothing, and returns the first bundle. With other content,
-    /// recipients or validity it is refused. With [failover](Settings::failover) on, a key needs
-    /// [`send_until`](crate::Client::send_until).
+    /// recipients or validity it is refused. With [failover](Settings::failover) on, a
+    /// [ticket](crate::Ticket) takes its place.
     pub idempotency_key: Option<&'a str>,
 }
 
@@ -85,6 +85,14 @@ pub struct ToMission<'a> {
     pub valid_for: Duration,
     /// As [`Outgoing::idempotency_key`]. Orders and other bundles share one set of keys.
     pub idempotency_key: Option<&'a str>,
+}
+
+/// Whom a [ticket](crate::Ticket) is for.
+#[derive(Debug, Clone, Copy)]
+pub enum Recipients<'a> {
+    Names(&'a [String]),
+    /// It is an [order](ToMission).
+    Mission(&'a str),
 }
 
 /// A device that this one has a grant to.

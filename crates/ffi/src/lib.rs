@@ -11,7 +11,7 @@ use postern_device as device;
 
 pub use types::{
     Cancellation, Cancelled, Contact, Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings,
-    State, Status, Synced,
+    State, Status, Synced, Ticket,
 };
 
 uniffi::setup_scaffolding!("postern");
@@ -102,7 +102,7 @@ impl Device {
     }
 
     /// As `send`, for a bundle that expires at a deadline: Unix milliseconds, as `time` gives them. It is refused once that
-    /// has passed. With failover on, an idempotency key needs this call, so that a standby's repeat gains no time.
+    /// has passed.
     #[uniffi::method(default(idempotency_key = None))]
     pub fn send_until(
         &self,
@@ -126,6 +126,25 @@ impl Device {
     ) -> Result<Sent> {
         let (deadline, key) = (device::Time(deadline), idempotency_key.as_deref());
         Ok(self.call(|client| client.send_to_mission_until(&mission, &payload, deadline, key))?.into())
+    }
+
+    /// Fixes a bundle's id, time and recipients, and queues nothing. Record the ticket's text and the payload where a
+    /// standby can read them, and then call `send_prepared`. It needs failover on, and the time.
+    pub fn prepare(&self, to: Vec<String>, payload: Vec<u8>, deadline: u64) -> Result<Ticket> {
+        let to = device::Recipients::Names(&to);
+        Ok(self.call(|client| client.prepare(to, &payload, device::Time(deadline)))?.into())
+    }
+
+    /// The same for an order to those who were in the mission at the last connection.
+    pub fn prepare_for_mission(&self, mission: String, payload: Vec<u8>, deadline: u64) -> Result<Ticket> {
+        let to = device::Recipients::Mission(&mission);
+        Ok(self.call(|client| client.prepare(to, &payload, device::Time(deadline)))?.into())
+    }
+
+    /// Queues the bundle of a ticket's text, unless this store has. It reaches each recipient once, whichever copies of the
+    /// device send it. Another payload is refused, and so is a bundle that has expired.
+    pub fn send_prepared(&self, ticket: String, payload: Vec<u8>) -> Result<Sent> {
+        Ok(self.call(|client| client.send_prepared(&ticket.parse()?, &payload))?.into())
     }
 
     /// Whom this device may reach and their missions, as of its last connection.

@@ -69,6 +69,15 @@ pub struct Sent {
 }
 
 #[derive(uniffi::Record)]
+pub struct Ticket {
+    /// What to record, and to give to `send_prepared`.
+    pub text: String,
+    pub id: String,
+    pub expires_at: u64,
+    pub recipients: Vec<String>,
+}
+
+#[derive(uniffi::Record)]
 pub struct Contact {
     pub name: String,
     pub missions: Vec<String>,
@@ -234,6 +243,13 @@ impl From<device::Cancellation> for Cancellation {
 impl From<device::Sent> for Sent {
     fn from(sent: device::Sent) -> Self {
         Self { id: sent.id.to_string(), expires_at: sent.expires_at.0 }
+    }
+}
+
+impl From<device::Ticket> for Ticket {
+    fn from(ticket: device::Ticket) -> Self {
+        let (text, recipients) = (ticket.to_string(), ticket.recipients().map(str::to_owned).collect());
+        Self { text, id: ticket.id().to_string(), expires_at: ticket.expires_at().0, recipients }
     }
 }
 

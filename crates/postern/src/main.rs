@@ -91,6 +91,8 @@ enum Command {
     Join(field::join::Options),
     /// Queue a bundle, and wait until it is accepted
     Send(field::send::Options),
+    /// Print a ticket, from which this device or its standby can send one bundle
+    Prepare(field::prepare::Options),
     /// List whom this device may reach, with their missions
     Contacts,
     /// Take back a bundle that has not been collected
@@ -141,6 +143,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Console(options) => operate::console::run(options, context),
         Command::Join(options) => field::join::run(options, context),
         Command::Send(options) => field::send::run(options, context),
+        Command::Prepare(options) => field::prepare::run(options, context),
         Command::Contacts => field::contacts::run(context),
         Command::Cancel(options) => field::cancel::run(options, context),
         Command::Recv(options) => field::recv::run(options, context),

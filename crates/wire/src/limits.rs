@@ -116,9 +116,6 @@ const _: () = {
 pub const EDGE_CANCELLED_MAX: u64 = 1_000;
 /// How many bundles that a device has given up its custodians remember.
 pub const GIVE_UPS_MAX: usize = 4_000;
-/// Of how many of a device's newest keyed bundles its custodians remember the first attempt, and of how many older ones.
-pub const FIRST_ATTEMPTS_MAX: usize = 4_000;
-pub const ATTEMPT_DETAIL_BYTES_MAX: usize = 272;
 pub const GIVE_UPS_A_FRAME_MAX: usize = 64;
 pub const WAKE_TOKEN_BYTES_MAX: usize = 256;
 

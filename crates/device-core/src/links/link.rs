@@ -566,7 +566,7 @@ impl Link {
                 let (receipts, was_ahead) = inbox.take_reminders(tx, directory, &reminders.receipts)?;
                 collector.iter_mut().for_each(|collector| collector.note_reminders(&receipts));
                 if was_ahead {
-                    self.uplink.send(Kind::Forgot(pb::Forgot {}));
+                    self.uplink.send(Kind::Forgot(pb::Forgot { takeover: tx.count_takeover()? }));
                 }
             }
             (Frame::Download(download), Some(collector)) => {

@@ -56,9 +56,8 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     if let Some(hash) = sent.idempotency {
         tx.records.delete(&records::idempotency().id(&hash.0))?;
         tx.records.delete(&records::intents().id(&bundle.0))?;
-        tx.records.delete(&records::repeated().id(&bundle.0))?;
-        tx.records.delete(&records::first_recipients().id(&bundle.0))?;
-        tx.records.delete(&records::cancelled_early().id(&bundle.0))?;
+        tx.records.delete(&records::out_of_turn().id(&bundle.0))?;
+        tx.records.delete(&records::ticketed().id(&bundle.0))?;
         if let Some(hash) = tx.records.find(&records::order_keys().id(&bundle.0))? {
             tx.records.delete(&records::idempotency().id(&hash.0))?;
             tx.records.delete(&records::order_keys().id(&bundle.0))?;
@@ -71,7 +70,7 @@ pub(super) fn forget(tx: &mut Transaction, bundle: BundleId, sent: &SentBundle) 
     tx.records.delete(&records::cancel_refusals().id(&bundle.0))?;
     tx.records.delete(&records::left_bare().id(&bundle.0))?;
     tx.records.delete(&records::left_behind().id(&bundle.0))?;
-    tx.records.delete(&records::after_replacement().id(&bundle.0))?;
+    tx.records.delete(&records::unvouchable().id(&bundle.0))?;
     tx.records.delete(&records::lapsed().id(&bundle.0))?;
     tx.records.delete(&records::deadlines().id(&bundle.0))?;
     tx.records.delete(&records::undated().id(&bundle.0))?;
@@ -88,6 +87,10 @@ impl CopyId {
 
     pub(super) fn left_behind_key(self) -> records::Key<()> {
         records::left_behind().id(&self.bundle.0).number(self.index)
+    }
+
+    pub(super) fn unvouchable_key(self) -> records::Key<()> {
+        records::unvouchable().id(&self.bundle.0).number(self.index)
     }
 
     pub(super) fn inherited_key(self) -> records::Key<()> {

@@ -16,10 +16,9 @@ use postern_wire::{BootTime, BundleId, GrantId};
 use super::Outbox;
 use super::bundles::sent_bundle;
 use super::dating::latest_expiry;
-use super::orders::{take_no_joiners, takes_joiners};
+use super::orders::{is_unaddressed, take_no_joiners};
 use super::overdue::{EXCHANGE_BYTES, answers, find_entry, is_open, question};
 use super::receipts::is_in_a_row;
-use super::repeats::{first_attempt_after, may_have_reached_earlier_phone};
 use super::unplaced::waiting_list;
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, Entry, Key};
@@ -98,7 +97,6 @@ impl Outbox {
         bundle: BundleId,
         to: &[String],
     ) -> Result<()> {
-        self.add_absentees(tx, directory, bundle, to)?;
         for (copy, addressee) in copies(tx, bundle, to)? {
             if !directory.is_revoked() && self.may_come(tx, directory, copy, &addressee)? {
                 tx.records.delete(&copy.refusal_key())?;
@@ -107,9 +105,6 @@ impl Outbox {
             }
         }
         if to.is_empty() {
-            if self.awaits_first_attempt(&sent_bundle(tx, bundle)?) {
-                tx.records.put(&records::cancelled_early().id(&bundle.0), &())?;
-            }
             take_no_joiners(tx, bundle)?;
             self.give_up_joiners(tx, directory, bundle)?;
         }
@@ -167,13 +162,6 @@ impl Outbox {
         if !self.is_fence_enough(tx, directory, request.copy)? {
             return Ok(false);
         }
-        // A rival's receipt may have come since the question was put.
-        if let Some(sent) = tx.records.find(&records::sent_bundles().id(&request.copy.bundle.0))?
-            && let Some(from) = first_attempt_after(tx, request.grant, &sent)?
-            && Some(from.0) < request.question.expired_and_queued_after
-        {
-            return Ok(false);
-        }
         let is_latest = |it: Addressee| self.grant_to(directory, &it.name) == Some(request.latest);
         Ok(!directory.lags() && tx.records.find(&request.copy.key())?.is_none_or(is_latest))
     }
@@ -195,7 +183,10 @@ impl Outbox {
             }
             _ if answer.refusal != 0 => return tx.records.put(&copy.refusal_key(), &Cancelled::Barred),
             _ if !is_open(state) && state != State::Unknown => return Ok(()),
-            _ if answer.never_handed && has_one_recipient && !may_have_reached_earlier_phone(tx, copy)? => {
+            _ if answer.never_handed
+                && has_one_recipient
+                && tx.records.find(&copy.unvouchable_key())?.is_none() =>
+            {
                 State::Cancelled
             }
             State::Queued => State::Unknown,
@@ -222,7 +213,7 @@ impl Outbox {
         for copy in tx.records.all(&records::cancelling())? {
             match tx.records.find(&copy.key())? {
                 // An order's body goes with its last copy, and those who have joined may still need it.
-                Some(_) if takes_joiners(tx, copy.bundle)? => is_any_waiting = true,
+                Some(_) if is_unaddressed(tx, copy.bundle)? => is_any_waiting = true,
                 Some(it) if self.may_come(tx, directory, copy, &it)? => {
                     by_name.entry(it.name).or_default().insert(copy);
                 }
@@ -248,8 +239,9 @@ impl Outbox {
                     }
                 }
             }
-            let leads_to_latest =
-                |it: &GrantId| directory.edge(*it).recipient == directory.edge(latest).recipient;
+            let leads_to_latest = |it: &GrantId| {
+                directory.find_edge(*it).is_some_and(|it| it.recipient == directory.edge(latest).recipient)
+            };
             for waiting in tx.records.all(&waiting_list(tx, &name))? {
                 if waiting.meant_for.as_ref().is_some_and(leads_to_latest) && copies.remove(&waiting.copy) {
                     requests.push(Request::new(tx, waiting.copy, (latest, latest), (0, 0), true)?);

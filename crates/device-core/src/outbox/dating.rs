@@ -42,7 +42,8 @@ pub(super) fn signed_time(tx: &mut Transaction, sent: &SentBundle) -> Result<Tim
     let counted = tx.records.find(&records::counted_times().id(&sent.summary().id.0))?;
     let time = counted.unwrap_or(sent.queued_after);
     // With a close time, relays would hand a standby's repeats over in turns with the primary's bundles.
-    if sent.idempotency.is_some() && tx.records.find(&records::repeated().id(&sent.summary().id.0))?.is_some()
+    if sent.idempotency.is_some()
+        && tx.records.find(&records::out_of_turn().id(&sent.summary().id.0))?.is_some()
     {
         return Ok(TimeBounds { early: time, late: Time(u64::MAX) });
     }

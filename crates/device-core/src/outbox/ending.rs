@@ -99,9 +99,11 @@ impl Outbox {
         waiting: &Waiting,
         state: State,
     ) -> Result<Option<State>> {
+        // A revoked device can ask nobody, and is not even told of the grants that came after its backup.
+        if state == State::Unknown || directory.is_revoked() {
+            return Ok(Some(State::Unknown));
+        }
         let grant = match self.carriers(directory, waiting, state)[..] {
-            // A revoked device can ask nobody, and is not even told of the grants that came after its backup.
-            _ if state == State::Unknown || directory.is_revoked() => return Ok(Some(State::Unknown)),
             _ if self.may_be_on_live_edge(tx, directory, sent, waiting, state)? => {
                 return Ok(Some(State::Unknown));
             }

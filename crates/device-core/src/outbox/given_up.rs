@@ -17,6 +17,7 @@ use super::Outbox;
 use super::bundles::sent_bundle;
 use super::dating::{latest_expiry, may_be_dated_twice};
 use super::orders::mission_of;
+use super::tickets::is_ticketed;
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, GivingUp, SentBundle, Waiting};
 use crate::timing::backoff;
@@ -168,7 +169,7 @@ impl Outbox {
         directory: &Directory,
         bundle: BundleId,
     ) -> Result<()> {
-        if mission_of(tx, bundle)?.is_none() || directory.is_revoked() {
+        if mission_of(tx, bundle)?.is_none() || is_ticketed(tx, bundle)? || directory.is_revoked() {
             return Ok(());
         }
         let sent = sent_bundle(tx, bundle)?;
@@ -201,7 +202,6 @@ impl Outbox {
         let is_stored = |marks: &BTreeMap<Mark, Time>| marks.contains_key(&mark);
         let GiveUps { of_copies, of_cancellations, .. } = &self.give_ups;
         Ok(!is_stored(of_copies)
-            && !self.awaits_first_attempt(&sent)
             && !is_stored(of_cancellations)
             && !self.give_ups.may_reach_joiners(tx, copy.bundle))
     }
@@ -222,7 +222,6 @@ impl Outbox {
 
     /// A revoked device can ask nobody.
     pub(super) fn stop_giving_up(&mut self, tx: &mut Transaction) -> Result<()> {
-        self.end_all_attempts(tx)?;
         let stored = tx.records.all(&records::giving_up())?;
         stored.into_iter().try_for_each(|it| self.end_give_up(tx, it.mark, false))
     }
@@ -267,9 +266,6 @@ pub(crate) struct GiveUpAsker {
     rounds_in_vain: u32,
     refused: BTreeSet<Mark>,
     offer_again_at: Option<BootTime>,
-    /// Whether the custodians have said on this link until when attempts are kept, and when it may ask next.
-    knows_attempts_until: bool,
-    survey_at: BootTime,
 }
 
 impl GiveUpAsker {
@@ -282,9 +278,6 @@ impl GiveUpAsker {
         uplink: &mut Uplink,
         is_outdated: bool,
     ) -> Result<Option<BootTime>> {
-        if !is_outdated {
-            self.survey_attempts(tx, uplink);
-        }
         if self.offer_again_at.take_if(|at| *at <= tx.now).is_some() {
             self.refused.clear();
         }
@@ -306,23 +299,13 @@ impl GiveUpAsker {
                 (uplink.budget_left() / 2 / EXCHANGE_BYTES).clamp(2, GIVE_UPS_A_FRAME_MAX as u64) as usize
             }
         };
-        // Half each, so that neither kind waits for the other's backlog.
-        let attempts = outbox.attempt_requests(
-            tx,
-            count / 2,
-            if is_outdated { u64::MAX } else { uplink.budget_left() / 4 },
-        )?;
-        let requests = attempts.into_iter().chain(outbox.give_ups.requests(&self.refused)).take(count);
+        let requests = outbox.give_ups.requests(&self.refused).take(count);
         if is_outdated {
             let give_ups = requests.map(|it| pb::GiveUp { is_kept: it.until > 0, ..it }).collect();
             self.take_answer(tx, directory, outbox, &pb::GiveUps { give_ups })?;
             return Ok(self.has_requests(outbox).then_some(tx.now));
         }
         let give_ups = Vec::from_iter(requests);
-        if give_ups.is_empty() {
-            // Those attempts had expired.
-            return Ok(Some(tx.now));
-        }
         uplink.send(Kind::GiveUps(pb::GiveUps { give_ups }));
         if !is_same_round {
             self.asked_through = uplink.sent_bytes();
@@ -335,19 +318,6 @@ impl GiveUpAsker {
         Ok(self.due)
     }
 
-    /// Nothing waits for this, so it has a frame of its own and sets no timer.
-    fn survey_attempts(&mut self, tx: &Transaction, uplink: &mut Uplink) {
-        if tx.settings.failover
-            && !self.knows_attempts_until
-            && !uplink.has_budget()
-            && self.survey_at <= tx.now
-        {
-            self.survey_at = tx.now + ASK_AGAIN_MAX;
-            let give_ups = vec![pb::GiveUp { attempts_until: Some(0), ..Default::default() }];
-            uplink.send(Kind::GiveUps(pb::GiveUps { give_ups }));
-        }
-    }
-
     pub(crate) fn take_answer(
         &mut self,
         tx: &mut Transaction,
@@ -355,17 +325,9 @@ impl GiveUpAsker {
         outbox: &mut Outbox,
         answer: &pb::GiveUps,
     ) -> Result<()> {
-        if let Some(until) = answer.give_ups.first().and_then(|it| it.attempts_until) {
-            self.knows_attempts_until = true;
-            outbox.attempts_until.take_answer(until);
-            return Ok(());
-        }
         (self.due, self.rounds_in_vain) = (None, 0);
         let mut sought = BTreeMap::new();
-        outbox.take_first_attempts(tx, directory, &answer.give_ups)?;
-        for pb::GiveUp { mark, until, is_kept, .. } in
-            answer.give_ups.iter().filter(|it| it.attempted_after == 0)
-        {
+        for pb::GiveUp { mark, until, is_kept, .. } in &answer.give_ups {
             let Ok(mark) = Mark::try_from(&mark[..]) else { continue };
             let is_cancellation =
                 outbox.give_ups.of_cancellations.get(&mark).is_some_and(|at| *at > tx.clock.passed(tx.now));
@@ -385,7 +347,7 @@ impl GiveUpAsker {
     }
 
     pub(crate) fn has_requests(&self, outbox: &Outbox) -> bool {
-        outbox.has_due_attempts() || outbox.give_ups.requests(&self.refused).next().is_some()
+        outbox.give_ups.requests(&self.refused).next().is_some()
     }
 
     /// Whether the last frame may yet be answered in time.

@@ -4,7 +4,6 @@ use postern_wire::{GrantId, Lineage, Place, Receipt, SkipReason};
 
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
-use super::repeats::{note_rival, note_signed_for};
 use crate::directory::Directory;
 use crate::records::{Entry, Sending};
 use crate::transaction::Transaction;
@@ -36,21 +35,6 @@ pub(super) fn word_of(receipt: &Receipt, seq: u64, before: State) -> Word {
 }
 
 impl Outbox {
-    /// For each receipt of a list before any is taken, since one that settles a position hides a rival's for it.
-    pub(super) fn look_for_rival(
-        &self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        receipt: &Receipt,
-        signed: &[u8],
-    ) -> Result<()> {
-        let Receipt { grant, place, .. } = *receipt;
-        let is_rival = self.sending.get(grant).settled < place.seq
-            && tx.records.find(&entry_key(grant, place.seq))?.is_none_or(|entry| entry.run != place.run)
-            && is_genuine(tx, directory, grant, signed);
-        if is_rival { note_rival(tx, receipt) } else { Ok(()) }
-    }
-
     /// Settles the accepted positions that a receipt covers, and returns whether there were any.
     pub(super) fn take_receipt(
         &mut self,
@@ -79,9 +63,6 @@ impl Outbox {
         let (covered, others) = entries.split_at(count_covered(&entries, place));
         // The recipient has gone past the others in runs that this store has forgotten, so their receipt may be gone.
         self.doubt_expired(tx, others)?;
-        if let Some(last) = covered.last().filter(|_| !is_doubted) {
-            note_signed_for(tx, grant, last.copy.bundle)?;
-        }
         for entry in covered {
             // A run's id depends on its first bundle.
             let is_believed = !is_doubted || entry.seq <= place.first && entry.seq < place.seq;

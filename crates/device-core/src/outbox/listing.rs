@@ -55,12 +55,6 @@ impl Outbox {
                 Some(_) if grant.is_some_and(|grant| directory.is_held(grant)) => Wait::Held,
                 Some(Some(_)) if !tx.clock.is_anchored() => Wait::Connection,
                 Some(Some(_)) if !tx.clock.can_date() => Wait::Retry(Reason::TimeUncertain),
-                Some(Some(_))
-                    if let Some(grant) = grant
-                        && !self.attempts.is_empty() =>
-                {
-                    on_link(grant)
-                }
                 Some(_) => Wait::RecipientToJoin,
             };
             copies.push((waiting.copy, waits_for));

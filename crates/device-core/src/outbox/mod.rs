@@ -1,7 +1,5 @@
 //! Sending. A bundle is queued, gets a position on each edge, is submitted, accepted and at last settled.
 
-mod absentees;
-mod attempts;
 mod bundles;
 mod cancel;
 mod claims;
@@ -26,10 +24,12 @@ mod placing;
 mod queue;
 mod receipts;
 mod redating;
+mod released;
 mod repeats;
 mod runs;
 mod settle;
 mod submit;
+mod tickets;
 mod unanswered;
 mod unconfirmed;
 mod unplaced;
@@ -37,9 +37,8 @@ mod version1;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_wire::{BundleId, GrantId, Time};
+use postern_wire::{GrantId, Time};
 
-use attempts::AttemptsUntil;
 pub(crate) use bundles::{deliveries, sent};
 pub(crate) use cancel::Canceller;
 use ending::Doubt;
@@ -50,9 +49,10 @@ pub(crate) use outcomes::Outcomes;
 pub(crate) use overdue::OverdueWatcher;
 pub(crate) use receipts::ReceiptWatcher;
 pub(crate) use redating::keep_deadline;
-pub(crate) use repeats::{check_relative_validity, time_left};
+pub(crate) use repeats::time_left;
 use runs::Runs;
 pub(crate) use submit::Submitter;
+pub use tickets::Ticket;
 use unplaced::Unplaced;
 pub(crate) use unplaced::waiting_key;
 
@@ -99,9 +99,6 @@ pub(crate) struct Outbox {
     has_unconfirmed: Option<bool>,
     first_expiry: Option<Time>,
     give_ups: GiveUps,
-    /// By number: the bundles that may be repeats, for all that the custodians have said so far.
-    attempts: BTreeMap<u64, BundleId>,
-    attempts_until: AttemptsUntil,
 }
 
 impl Outbox {
@@ -126,9 +123,7 @@ impl Outbox {
         claims: &[Claim],
         has_cancellations: bool,
         giving_up: &[GivingUp],
-        attempts: Vec<(u64, BundleId)>,
     ) {
-        self.attempts = attempts.into_iter().collect();
         self.give_ups.reload(giving_up);
         self.has_cancellations = has_cancellations;
         self.unvouched.extend(claims.iter().filter(|claim| !claim.was_asked).map(|claim| claim.grant));

@@ -16,6 +16,7 @@ use super::Outbox;
 use super::bundles::{deliveries, sent_bundle};
 use super::contacts::has_lapsed;
 use super::repeats::KEY_TAKEN;
+use super::tickets::is_ticketed;
 use crate::directory::{Directory, audience, find_mission, takes_orders};
 use crate::records::{self, Addressee, CopyId, Unaddressed, Waiting};
 use crate::transaction::Transaction;
@@ -39,7 +40,7 @@ impl Outbox {
         directory: &Directory,
         ToMission { mission, payload, valid_for, idempotency_key }: ToMission,
     ) -> Result<Sent> {
-        // Recipients know a standby's repeat by this longer key, and earlier releases stored no other.
+        // Earlier releases stored only this longer key.
         let key = idempotency_key.map(|key| format!("mission\0{}\0{key}", name_key(mission)));
         let first = key.as_ref().map(|key| tx.records.find(&records::idempotency().id(&tx.me.blind(key).0)));
         let outgoing = Outgoing { to: &[], payload, valid_for, idempotency_key: key.as_deref() };
@@ -49,12 +50,7 @@ impl Outbox {
         } else if directory.is_revoked() {
             return Err(Error::Revoked);
         }
-        let mission = find_mission(tx, mission)?;
-        let members = mission.map_or(Ok(Vec::new()), |mission| self.members(tx, directory, mission))?;
-        if members.is_empty() {
-            return Err(Error::BadInput("this device knows of nobody in that mission whom it may reach"));
-        }
-        let to = Vec::from_iter(members.into_iter().map(|(name, _)| name));
+        let (mission, to) = self.audience_of(tx, directory, mission).map(|it| (Some(it.0), it.1))?;
         let outgoing = Outgoing { to: &to, ..outgoing };
         outgoing.check()?;
         let Some(key) = idempotency_key.map(|key| tx.me.blind(key)) else {
@@ -67,6 +63,19 @@ impl Outbox {
         tx.records.put(&records::idempotency().id(&key.0), &sent.id)?;
         tx.records.put(&records::order_keys().id(&sent.id.0), &key)?;
         Ok(sent)
+    }
+
+    pub(super) fn audience_of(
+        &self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        mission: &str,
+    ) -> Result<(MissionTag, Vec<String>)> {
+        const NOBODY: Error =
+            Error::BadInput("this device knows of nobody in that mission whom it may reach");
+        let mission = find_mission(tx, mission)?.ok_or(NOBODY)?;
+        let names = Vec::from_iter(self.members(tx, directory, mission)?.into_iter().map(|(name, _)| name));
+        if names.is_empty() { Err(NOBODY) } else { Ok((mission, names)) }
     }
 
     /// Those whom an order would reach now, in the order of their names.
@@ -89,14 +98,8 @@ impl Outbox {
         Ok(members)
     }
 
-    pub(super) fn begin_order(
-        &mut self,
-        tx: &mut Transaction,
-        sent: Sent,
-        mission: MissionTag,
-    ) -> Result<()> {
+    pub(super) fn await_directory(&mut self, tx: &mut Transaction, sent: Sent) -> Result<()> {
         self.unaddressed.insert(sent.number);
-        tx.records.put(&records::order_missions().id(&sent.id.0), &mission)?;
         let order = Unaddressed { number: sent.number, bundle: sent.id, is_cancelled: false };
         tx.records.put(&records::unaddressed().number(sent.number), &order)
     }
@@ -123,8 +126,9 @@ impl Outbox {
         }
         let last = records::unaddressed().number(through);
         for order in tx.records.between(&records::unaddressed(), &last, usize::MAX)? {
-            let is_live =
-                !order.is_cancelled && sent_bundle(tx, order.bundle)?.expires_at > tx.clock.passed(tx.now);
+            let is_live = !order.is_cancelled
+                && !is_ticketed(tx, order.bundle)?
+                && sent_bundle(tx, order.bundle)?.expires_at > tx.clock.passed(tx.now);
             if let Some(mission) = mission_of(tx, order.bundle)?.filter(|_| is_live) {
                 self.add_joiners(tx, directory, order.bundle, mission)?;
             }
@@ -180,7 +184,9 @@ pub(super) fn take_no_joiners(tx: &mut Transaction, bundle: BundleId) -> Result<
     tx.records.put(&key, &Unaddressed { is_cancelled: true, ..order })
 }
 
-pub(super) fn takes_joiners(tx: &mut Transaction, bundle: BundleId) -> Result<bool> {
+/// Whether the next directory can add recipients, or the grants that its ticket names.
+pub(super) fn is_unaddressed(tx: &mut Transaction, bundle: BundleId) -> Result<bool> {
     let key = records::unaddressed().number(sent_bundle(tx, bundle)?.number);
-    Ok(tx.records.find(&key)?.is_some_and(|order| !order.is_cancelled))
+    let Some(order) = tx.records.find(&key)? else { return Ok(false) };
+    Ok(!order.is_cancelled || is_ticketed(tx, bundle)?)
 }

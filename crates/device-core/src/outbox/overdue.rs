@@ -20,7 +20,6 @@ use super::bundles::{entry_key, sent_bundle};
 use super::claims::{awaited_expiry, find_claim, unanswered_questions};
 use super::dating::{may_be_dated_twice, signed_time};
 use super::handovers::NOTHING_KNOWN;
-use super::repeats::first_attempt_after;
 use super::unanswered::Unanswered;
 use crate::directory::Directory;
 use crate::records::{self, CopyId, Entry, SentBundle};
@@ -60,8 +59,6 @@ pub(super) fn question(
         || tx.records.find(&records::undated().id(&copy.bundle.0))?.is_some()
         || !sent.commits_to_key && tx.records.find(&records::from_first_release())?.is_some();
     let queued_after = if may_be_undated { Time(0) } else { signed_time(tx, &sent)?.early };
-    let first_attempt = first_attempt_after(tx, grant, &sent)?;
-    let queued_after = first_attempt.map_or(queued_after, |time| time.min(queued_after));
     Ok(pb::Cancel {
         grant: grant.to_bytes(),
         run,
@@ -71,11 +68,9 @@ pub(super) fn question(
         expired_and_queued_after: Some(queued_after.0),
         take_back: false,
         is_cancellation: false,
-        // Custodians find the bundle under any number. Only a rival's receipt tells of an attempt under another id.
-        needs_no_later_receipts: first_attempt.is_none(),
-        has_one_number: seq > 0
-            && first_attempt.is_none()
-            && tx.records.find(&copy.inherited_key())?.is_none(),
+        // Custodians find the bundle under any number.
+        needs_no_later_receipts: true,
+        has_one_number: seq > 0 && tx.records.find(&copy.inherited_key())?.is_none(),
     })
 }
 

@@ -7,7 +7,6 @@ use super::bundles::{envelop, sent_bundle, wrap};
 use super::dating::{dated, latest_expiry, signed_time};
 use super::orders::{has_left, mission_of};
 use super::parked::Dates;
-use super::repeats::note_earlier_phone;
 use super::unplaced::waiting_key;
 use crate::directory::Directory;
 use crate::records::{CopyId, Edge, SentBundle, Waiting};
@@ -37,10 +36,7 @@ impl Outbox {
         name: &str,
     ) -> Result<()> {
         let meant_for = self.live_grant_to(directory, name);
-        if meant_for.is_some() {
-            note_earlier_phone(tx, directory, sent, (copy, name))?;
-        }
-        let is_next = !self.unplaced.contains(name) && !self.is_unready(sent);
+        let is_next = !self.unplaced.contains(name) && !self.awaits_members(sent.number);
         if let Some(grant) =
             meant_for.filter(|grant| is_next && tx.clock.can_date() && !directory.is_held(*grant))
             && self.place(tx, directory, sent, (copy, State::Queued), grant)?
@@ -57,11 +53,6 @@ impl Outbox {
             sent,
             Waiting { copy, name: name.into(), meant_for, known_dead, was_submitted: false, recalled: None },
         )
-    }
-
-    /// Whether nothing can be decided yet about any of its copies.
-    fn is_unready(&self, sent: &SentBundle) -> bool {
-        self.awaits_members(sent.number) || self.awaits_first_attempt(sent)
     }
 
     /// Places or gives up the copies that wait, if anything has happened that could decide one.
@@ -86,7 +77,7 @@ impl Outbox {
                 let is_first = !self.unplaced.contains(&name);
                 let is_own = self.unplaced.own.contains(&sent.number);
                 let has_expired = sent.expires_at <= passed;
-                if self.is_unready(&sent) && !has_expired && !directory.is_revoked() {
+                if self.awaits_members(sent.number) && !has_expired && !directory.is_revoked() {
                     self.unplaced.keep(name.clone());
                     self.unplaced.expect_expiry(sent.expires_at);
                     continue;
@@ -191,6 +182,10 @@ impl Outbox {
         waiting: &Waiting,
         state: State,
     ) -> Result<Decision> {
+        // Its ticket names a grant of which relays no longer tell.
+        if waiting.meant_for.is_some_and(|grant| directory.find_edge(grant).is_none()) {
+            return Ok(Decision::GiveUp(State::Unknown));
+        }
         let Some(grant) = self.live_grant_to(directory, &waiting.name) else {
             // A backup's original may have sent it under a grant that came after an older checkpoint.
             let is_current = directory.checkpoint_time() > sent.queued_by
@@ -207,9 +202,6 @@ impl Outbox {
         let edge = directory.edge(grant);
         let mission = mission_of(tx, waiting.copy.bundle)?.filter(|_| state == State::Queued);
         let bar = self.bar(directory, sent, waiting, edge);
-        if bar.is_none() {
-            note_earlier_phone(tx, directory, sent, (waiting.copy, &waiting.name))?;
-        }
         let is_left_behind = mission.is_some() && tx.records.find(&waiting.copy.left_behind_key())?.is_some();
         Ok(match bar {
             Some(state) => Decision::GiveUp(state),

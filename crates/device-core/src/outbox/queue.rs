@@ -1,7 +1,9 @@
 //! Seals a new bundle and stores it.
 
+use bytes::Bytes;
+use postern_seal::PayloadKey;
 use postern_wire::limits::CHUNK_BYTES;
-use postern_wire::{Hash, MissionTag};
+use postern_wire::{BundleId, MissionTag};
 
 use super::Outbox;
 use super::dating::fix_signed_time;
@@ -15,6 +17,12 @@ use crate::{Error, Outgoing, Result, Sent, State};
 /// The records that each recipient's copy takes.
 const COPY_BYTES: usize = 1_024;
 
+/// Refusing on the primary too shows the mistake on an ordinary day, and not in the middle of a takeover.
+const NEEDS_TICKET: Error = Error::BadInput(
+    "with failover on, a standby could not know an idempotency key: get a ticket from `prepare`, record it, and send \
+     from that",
+);
+
 impl Outbox {
     pub(crate) fn queue(
         &mut self,
@@ -23,50 +31,32 @@ impl Outbox {
         outgoing: &Outgoing,
         mission: Option<MissionTag>,
     ) -> Result<Sent> {
-        if !directory.has_joined() {
-            return Err(Error::NotJoined);
-        } else if directory.is_revoked() {
-            return Err(Error::Revoked);
-        }
+        check_sender(directory)?;
         let idempotency = outgoing.idempotency_key.map(|key| tx.me.blind(key));
         if let Some(hash) = idempotency
             && let Some(bundle) = tx.records.find(&records::idempotency().id(&hash.0))?
         {
             return repeat(tx, bundle, outgoing);
+        } else if idempotency.is_some() && tx.settings.failover {
+            return Err(NEEDS_TICKET);
         }
-        let (key, body) = outgoing.seal(tx)?;
-        let names = recipients(directory, outgoing.to);
-        if tx.records.0.room()? < (body.len() + names.len() * COPY_BYTES) as u64 {
-            return Err(Error::DiskFull);
-        }
-
-        tx.counters.sent += 1;
+        let (key, body) = PayloadKey::seal(outgoing.payload, &mut tx.entropy);
+        let (names, expires_at) =
+            (recipients(directory, outgoing.to), tx.clock.counted(tx.now) + outgoing.valid_for);
         let sent = SentBundle {
-            number: tx.counters.sent,
             queued_after: tx.clock.passed(tx.now),
             queued_by: tx.clock.latest(tx.now),
-            expires_at: tx.clock.counted(tx.now) + outgoing.valid_for,
-            body_bytes: body.len() as u32,
-            body_hash: Hash::of(&[&body]),
-            key: Some(*key.as_bytes()),
-            recipients: names.len() as u16,
-            queued: names.len() as u16,
-            unsettled: names.len() as u16,
             idempotency,
-            commits_to_key: true,
+            ..SentBundle::new(tx.counters.sent + 1, expires_at, &key, &body, names.len() as u16)
         };
-        let bundle = sent.summary().id;
-        tx.records.file_under(bundle, sent.number)?;
-        tx.records.put(&records::sent_bundles().id(&bundle.0), &sent)?;
-        for (index, chunk) in (0u32..).zip(body.chunks(CHUNK_BYTES)) {
-            tx.records.put(&records::bodies().id(&bundle.0).number(index), &body.slice_ref(chunk))?;
-        }
+        let bundle = store_bundle(tx, &sent, &body)?;
         if let Some(hash) = idempotency {
             tx.records.put(&records::idempotency().id(&hash.0), &bundle)?;
             tx.records.put(&records::intents().id(&bundle.0), &outgoing.intent())?;
         }
         if let Some(mission) = mission {
-            self.begin_order(tx, sent.summary(), mission)?;
+            tx.records.put(&records::order_missions().id(&bundle.0), &mission)?;
+            self.await_directory(tx, sent.summary())?;
         }
         if tx.clock.can_date() {
             fix_signed_time(tx, &sent)?;
@@ -74,7 +64,6 @@ impl Outbox {
             let undated = (tx.clock.moment(tx.now), outgoing.valid_for);
             tx.records.put(&records::undated().id(&bundle.0), &undated)?;
         }
-        self.begin_attempt(tx, &sent)?;
         for (index, name) in (0..).zip(names) {
             let copy = CopyId { bundle, index };
             tx.records.put(&copy.key(), &Addressee { name: name.into(), state: State::Queued })?;
@@ -82,4 +71,26 @@ impl Outbox {
         }
         Ok(sent.summary())
     }
+}
+
+pub(super) fn check_sender(directory: &Directory) -> Result<()> {
+    match directory.has_joined() {
+        false => Err(Error::NotJoined),
+        true if directory.is_revoked() => Err(Error::Revoked),
+        true => Ok(()),
+    }
+}
+
+pub(super) fn store_bundle(tx: &mut Transaction, sent: &SentBundle, body: &Bytes) -> Result<BundleId> {
+    if tx.records.0.room()? < (body.len() + usize::from(sent.recipients) * COPY_BYTES) as u64 {
+        return Err(Error::DiskFull);
+    }
+    let bundle = sent.summary().id;
+    tx.counters.sent = sent.number;
+    tx.records.file_under(bundle, sent.number)?;
+    tx.records.put(&records::sent_bundles().id(&bundle.0), sent)?;
+    for (index, chunk) in (0u32..).zip(body.chunks(CHUNK_BYTES)) {
+        tx.records.put(&records::bodies().id(&bundle.0).number(index), &body.slice_ref(chunk))?;
+    }
+    Ok(bundle)
 }

@@ -328,9 +328,6 @@ impl ReceiptWatcher {
         self.inquiries.note_progress(tx.now);
         let parsed = receipts.iter().filter_map(|signed| Some((Receipt::parse(signed).ok()?, signed)));
         let receipts = Vec::from_iter(parsed.filter(|(receipt, _)| receipt.lane == Lane::Main));
-        for (receipt, signed) in &receipts {
-            outbox.look_for_rival(tx, directory, receipt, signed)?;
-        }
         for (receipt, signed) in receipts {
             if outbox.take_receipt(tx, directory, &receipt, signed)? && !self.unwatched.is_empty() {
                 self.due = Some(tx.now);

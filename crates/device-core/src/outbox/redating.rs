@@ -11,6 +11,7 @@ use postern_wire::{BundleId, Envelope, GrantId, Header};
 use super::Outbox;
 use super::bundles::{entry_key, sent_bundle};
 use super::dating::{latest_expiry, signed_time};
+use super::tickets::is_ticketed;
 use crate::clock::Correction;
 use crate::directory::Directory;
 use crate::records::{self, Entry};
@@ -77,7 +78,7 @@ pub(crate) fn keep_deadline(tx: &mut Transaction, sent: Sent) -> Result<Sent> {
     tx.records.put(&records::deadlines().id(&sent.id.0), &()).map(|()| sent)
 }
 
-/// Returns whether it did. A bundle has one expiry, so not if a relay may hold one of its copies.
+/// Returns whether it did. A bundle has one expiry, so not if a relay may hold one of its copies, or a ticket has fixed it.
 fn date_anew(
     tx: &mut Transaction,
     bundle: BundleId,
@@ -85,7 +86,10 @@ fn date_anew(
     correction: Correction,
 ) -> Result<bool> {
     let mut sent = sent_bundle(tx, bundle)?;
-    if unsent_copies < sent.unsettled || tx.records.find(&records::undated().id(&bundle.0))?.is_some() {
+    if unsent_copies < sent.unsettled
+        || is_ticketed(tx, bundle)?
+        || tx.records.find(&records::undated().id(&bundle.0))?.is_some()
+    {
         return Ok(false);
     }
     let (queued, latest) = (signed_time(tx, &sent)?.early, latest_expiry(tx, &sent)?);

@@ -10,7 +10,6 @@ use super::bundles::{entry_key, forget, sent_bundle};
 use super::dating::may_be_dated_twice;
 use super::lapsed::{has_lapsed, note_lapse};
 use super::orders::has_left;
-use super::repeats::{may_be_a_repeat, may_have_reached_earlier_phone};
 use crate::directory::Directory;
 use crate::records::{self, Addressee, CopyId, Entry, SentBundle};
 use crate::transaction::Transaction;
@@ -186,10 +185,7 @@ impl Outbox {
         }
         let is_missed =
             matches!(state, State::Expired | State::NotMember | State::Withheld | State::RecipientReplaced);
-        if is_missed
-            && state != before
-            && (may_be_a_repeat(tx, &sent)? || may_have_reached_earlier_phone(tx, copy)?)
-        {
+        if is_missed && state != before && tx.records.find(&copy.unvouchable_key())?.is_some() {
             state = State::Unknown;
         }
         if state != before && state.is_in_custody() && has_lapsed(tx, copy, &sent)? {

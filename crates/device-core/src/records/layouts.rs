@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_seal::PayloadKey;
 use postern_wire::{
     self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Header, Lineage, MissionTag, Place, PublicKey,
     Time,
@@ -14,7 +15,7 @@ use crate::added_later::added_later;
 use crate::{Bundle, Delivery, Sent, Skipped, State};
 
 /// A store without a format record has format 1.
-pub(crate) const FORMAT: u8 = 4;
+pub(crate) const FORMAT: u8 = 5;
 
 /// Fixed from `create` on, but for an invite that was never redeemed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -140,7 +141,7 @@ pub(crate) struct Outsider {
     pub joined: Vec<(MissionTag, Time)>,
 }
 
-/// An order whose recipients are not fixed yet.
+/// A bundle that waits for a directory which is newer than itself: an order, or one from a ticket.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Unaddressed {
     pub number: u64,
@@ -442,6 +443,24 @@ pub(crate) struct Turns {
 }
 
 impl SentBundle {
+    /// It lacks its times of queueing.
+    pub(crate) fn new(number: u64, expires_at: Time, key: &PayloadKey, body: &[u8], recipients: u16) -> Self {
+        Self {
+            number,
+            queued_after: Time(0),
+            queued_by: Time(0),
+            expires_at,
+            body_bytes: body.len() as u32,
+            body_hash: Hash::of(&[body]),
+            key: Some(*key.as_bytes()),
+            recipients,
+            queued: recipients,
+            unsettled: recipients,
+            idempotency: None,
+            commits_to_key: true,
+        }
+    }
+
     pub(crate) fn envelope_version(&self) -> u8 {
         if self.commits_to_key { wire::ENVELOPE_VERSION } else { 2 }
     }

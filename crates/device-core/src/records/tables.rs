@@ -22,6 +22,11 @@ use crate::{Cancelled, Error, Result, Settings, Store};
 pub(crate) struct Key<T>(KeyBytes, PhantomData<T>);
 
 impl<T> Key<T> {
+    /// A table's.
+    pub(crate) fn of(letter: &[u8]) -> Self {
+        Self(KeyBytes::from_slice(letter), PhantomData)
+    }
+
     pub(crate) fn id(mut self, id: &[u8]) -> Self {
         self.0.extend_from_slice(id);
         self
@@ -44,7 +49,7 @@ macro_rules! tables {
     ($($(#[$doc:meta])* $name:ident = $letter:literal: $record:ty;)*) => {
         $($(#[$doc])*
         pub(crate) fn $name() -> Key<$record> {
-            Key(KeyBytes::from_slice($letter), PhantomData)
+            Key::of($letter)
         })*
     };
 }
@@ -62,6 +67,8 @@ tables! {
     detour = b"~": Time;
     counters = b"c": Counters;
     settings = b"S": Settings;
+    /// How many this store and those that it is a copy of have seen.
+    takeovers = b"\x03": u32;
     /// By device.
     peers = b"p": Peer;
     /// By grant. The directory, the outbox and the inbox each keep their share in memory.
@@ -118,12 +125,8 @@ tables! {
     lapsed = b"J": ();
     /// No copy that has a position and may still come expires before this.
     first_expiry = b"Z": Time;
-    /// No bundle that another copy of this device is known to have sent expires later.
-    rivalled_until = b"^": Time;
-    /// By grant, with failover: the recipient has signed for all that any copy of this device queued before this.
-    signed_for_before = b"%": Time;
-    /// By bundle and recipient, with failover: copies whose first attempt may have gone to an earlier phone of that name.
-    after_replacement = b"*": ();
+    /// By bundle and recipient: copies that a primary on release 0.4.0 may have sent where no custodian would know.
+    unvouchable = b"*": ();
     /// By bundle: when it was queued by this device's own count, where that is after `queued_after`.
     counted_times = b"q": Time;
     /// With failover: the time of queueing that the newest bundle's headers sign.
@@ -139,14 +142,12 @@ tables! {
     left_bare = b"&": ();
     /// By bundle and recipient: an order's waiting copies that custodians may have blocked, since the recipient had left.
     left_behind = b")": ();
-    /// By the bundle's number, with failover: keyed bundles, until the custodians have said when they were first queued.
-    attempts = b"-": (u64, BundleId);
-    /// By bundle: those that another copy of this device had queued first.
-    repeated = b",": ();
-    /// By bundle: a filter of the first attempt's recipients, for a repeated order that has others.
-    first_recipients = b"[": Vec<u8>;
-    /// By bundle: those that were cancelled for everyone before the custodians had said whether they are repeats.
-    cancelled_early = b"]": ();
+    /// By bundle: those that were queued from a ticket.
+    ticketed = b"\x01": ();
+    /// The time of queueing that the newest ticket has.
+    last_prepared = b"\x02": Time;
+    /// By bundle: those whose ticket is another copy's, or older than what was queued before them.
+    out_of_turn = b",": ();
     /// By mark, until the custodians keep that.
     giving_up = b"(": GivingUp;
     /// By grant and sequence number.
@@ -349,7 +350,7 @@ impl Records {
 }
 
 /// A growing vector would be moved five times for a usual record.
-fn encode(record: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(record: &impl Serialize) -> Vec<u8> {
     match postcard::to_slice(record, &mut [0; 512]) {
         Ok(short) => short.to_vec(),
         Err(_) => postcard::to_stdvec(record).expect("every record has a known length"),

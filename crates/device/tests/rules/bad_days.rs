@@ -152,23 +152,25 @@ fn the_signed_time_does_not_fall_behind_while_a_phone_is_offline() {
 }
 
 #[test]
-fn a_keyed_order_is_not_signed_before_the_one_that_it_follows() {
+fn a_ticket_is_not_signed_before_the_one_that_it_follows() {
     // The second process counts from a reading that is six minutes old. Its count is right, or 2.5 s behind.
     for behind in [0, 2_500] {
         let (authority, mut alice, _, _) = pair();
         alice.device.set_failover(true).unwrap();
-        let send = |alice: &mut Phone, key| {
-            alice.device.send_until(alice.now, &["bob".into()], b"go", EPOCH + DAY, Some(key)).unwrap();
+        let send = |alice: &mut Phone| {
+            let to = postern_device::Recipients::Names(&["bob".into()]);
+            let ticket = alice.device.prepare(alice.now, to, b"go", EPOCH + DAY).unwrap();
+            alice.device.send_prepared(alice.now, &ticket, b"go").unwrap();
             header(&alice.post(&authority)[0]).queued_after
         };
         alice.wait(HOUR);
         alice.post(&authority);
-        let first = send(&mut alice, "17");
+        let first = send(&mut alice);
         let read_at = alice.time().before(6 * MINUTE + millis(behind));
         power_on(&mut alice, read_at - EPOCH, read_at, 2);
         alice.post(&authority);
         alice.wait(6 * MINUTE);
-        assert!(send(&mut alice, "18") >= first);
+        assert!(send(&mut alice) >= first);
     }
 }
 

@@ -27,4 +27,5 @@ mod sample;
 mod sending;
 mod stage;
 mod storage;
+mod tickets;
 mod told;

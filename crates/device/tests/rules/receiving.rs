@@ -283,35 +283,3 @@ fn many_short_runs_open_on_several_threads_and_a_forgery_among_them_does_not() {
     bob.hear_all(parcels);
     assert_eq!(bob.story(), [&texts[..117], &["1 unopenable".into()], &texts[118..]].concat());
 }
-
-#[test]
-fn an_order_under_a_key_that_its_sender_has_forgotten_is_no_repeat() {
-    let (authority, mut alice, mut bob, _) = pair();
-    alice.device.set_failover(true).unwrap();
-    let mut ids = Vec::new();
-    for _ in 0..2 {
-        alice.post(&authority);
-        let deadline = alice.time() + HOUR;
-        ids.push(
-            alice.device.send_until(alice.now, &["bob".into()], b"go", deadline, Some("17")).unwrap().id,
-        );
-        let parcels = alice.post(&authority);
-        bob.connect(&authority, Mode::Collect);
-        bob.hear_all(parcels);
-        assert_eq!(bob.story(), ["go"]);
-        alice.connect(&authority, Mode::SendOnly);
-        alice.hear(Down::Receipts(bob.receipts()));
-        for phone in [&mut alice, &mut bob] {
-            phone.set_mode(Mode::Offline);
-            phone.now = phone.now + 30 * 24 * HOUR + HOUR;
-            phone.poll();
-        }
-        alice.post(&authority);
-        alice.wait(HOUR / 4);
-        bob.wait(HOUR / 4 - millis(1));
-        alice.connect(&authority, Mode::SendOnly);
-        alice.wait(millis(1));
-        alice.set_mode(Mode::Offline);
-    }
-    assert_ne!(ids[0], ids[1]);
-}

@@ -439,32 +439,3 @@ fn a_standby_that_counts_from_time_keeps_an_orders_expiry_whatever_its_wall_cloc
         assert_eq!(envelope(&alice.submits()[0]).header().expires_at, expiry);
     }
 }
-
-#[test]
-fn with_failover_a_key_needs_a_deadline_and_no_repeat_outlives_that() {
-    let (mut authority, mut alice, _, grant) = pair();
-    authority.name_missions(grant, &["ridge"]);
-    alice.post(&authority);
-    alice.device.set_failover(true).unwrap();
-    let (standby, to, key, deadline) = (alice.store.snapshot(), ["bob".to_owned()], Some("17"), EPOCH + HOUR);
-    let outgoing =
-        postern_device::Outgoing { to: &to, payload: b"go", valid_for: HOUR, idempotency_key: key };
-    let order =
-        postern_device::ToMission { mission: "ridge", payload: b"go", valid_for: HOUR, idempotency_key: key };
-    for refused in [alice.device.send(alice.now, outgoing), alice.device.send_to_mission(alice.now, order)] {
-        assert_eq!(refused.unwrap_err().code(), "bad_input");
-    }
-
-    let expiries = |alice: &mut Phone| {
-        let by_name = alice.device.send_until(alice.now, &to, b"go", deadline, key);
-        let order = alice.device.send_to_mission_until(alice.now, "ridge", b"go", deadline, Some("18"));
-        [by_name, order].map(|sent| sent.map(|it| it.expires_at).map_err(|error| error.code()))
-    };
-    for expected in [Ok(deadline), Ok(deadline), Err("bad_input".to_owned())] {
-        assert_eq!(expiries(&mut alice), [expected.clone(), expected]);
-        alice.wait(HOUR * 2 / 3);
-        alice.restore(standby.snapshot());
-    }
-    alice.restart_on(standby, postern_device::Clocks { boot: None, ..clocks(Default::default()) });
-    assert_eq!(expiries(&mut alice)[0], Err("time_unknown".into()));
-}

@@ -3,8 +3,10 @@
 pub(crate) mod cancel;
 pub(crate) mod confirm;
 pub(crate) mod contacts;
+mod draft;
 pub(crate) mod join;
 pub(crate) mod outbox;
+pub(crate) mod prepare;
 mod reader;
 pub(crate) mod recv;
 pub(crate) mod send;

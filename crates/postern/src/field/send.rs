@@ -1,80 +1,52 @@
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use jiff::Timestamp;
-use postern_device::{Client, Delivery, Outgoing, Pending, State, SyncLimits, Synced, Time, ToMission};
-use postern_names::is_same_name;
-use postern_operator::{authority_time, normal_name, parse_duration, parse_lone_date};
+use postern_device::{Client, Delivery, Outgoing, Pending, State, SyncLimits, Synced, Ticket, ToMission};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
-use super::words::{Text, Words};
-use super::{contacts, failure};
+use super::draft::{Draft, Ready, check_deadline};
+use super::failure;
 use crate::context::Context;
-use crate::exit::{bad_input, unfinished};
+use crate::exit::unfinished;
 use crate::files::read_some;
 
-const GRANTS_TIME_MAX: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(
-    override_usage = "postern send <--to <NAME>... | --mission <MISSION>> [OPTIONS] <TEXT | --file <FILE>>"
+    override_usage = "postern send <--to <NAME>... | --mission <MISSION> | --ticket <TICKET>> [OPTIONS] <TEXT | --file <FILE>>"
 )]
 pub(crate) struct Options {
     #[command(flatten)]
-    words: Words,
-    /// In place of --to: every member of this mission whom this device may reach
-    #[arg(long, conflicts_with = "to")]
-    mission: Option<String>,
-    /// How long the bundle may wait for its recipients
-    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_duration)]
-    valid_for: Duration,
-    /// In place of --valid-for: when it expires, such as 2027-03-01T18:00Z. Sending it again then gains no time
-    #[arg(long, value_name = "TIME", conflicts_with = "valid_for", value_parser = parse_lone_date)]
-    valid_until: Option<Timestamp>,
-    /// Send this file's bytes, or standard input's for -
-    #[arg(long)]
-    file: Option<PathBuf>,
+    draft: Draft,
     /// Sending again with the same key queues nothing new, and waits for the first bundle. Other content is refused.
-    /// With failover on, it needs --valid-until
+    /// With failover on, a ticket takes its place
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// In place of --to: what `prepare` has printed for this text, or @FILE for a file that holds it
+    #[arg(long, group = "recipients", conflicts_with_all = ["valid_for", "valid_until", "idempotency_key"])]
+    ticket: Option<String>,
 }
 
-pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
-    let Options { words, mission, valid_for, valid_until, file, idempotency_key } = options;
-    let (names, text) = words.read(file.is_some())?;
-    let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
-    let payload = match &file {
-        Some(file) => read_some(file, PAYLOAD_BYTES_MAX)?,
-        None => text.iter().flat_map(|text| text.text.bytes()).collect(),
+fn read_ticket(text: String) -> Result<Ticket> {
+    let text = match text.strip_prefix('@') {
+        Some(file) => String::from_utf8_lossy(&read_some(file.as_ref(), PAYLOAD_BYTES_MAX)?).into_owned(),
+        None => text,
     };
-    let device = super::open(context)?;
-    if let Some(Text { text, may_be_name: true }) = &text
-        && !to.iter().any(|name| is_same_name(name, text))
-        && is_contact(&device, &normal_name(text), context.timeout())?
-    {
-        bail!(bad_input(format!(
-            "{text:?} is a device's name: add the text, or put -- before it if it is the text"
-        )));
-    }
-    // The library would refuse it too, but cannot name the option.
-    if idempotency_key.is_some() && valid_until.is_none() && device.settings().failover {
-        bail!(bad_input(
-            "with failover on, --idempotency-key needs --valid-until, the same at each attempt: \
-             a standby would count the validity anew, and deliver an order that has expired. Nothing is queued"
-        ));
-    }
-    let (payload, idempotency_key, mut timeout) =
-        (&payload[..], idempotency_key.as_deref(), context.timeout());
-    let has_earlier = device.status().queued;
-    if mission.is_some() {
-        timeout = contacts::refresh(&device, context)?;
-    }
-    let deadline = valid_until.map(|it| check_deadline(&device, it, context.timeout())).transpose()?;
+    Ok(text.parse()?)
+}
+
+pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: &Context) -> Result<()> {
+    let ticket = ticket.map(read_ticket).transpose()?;
+    let Ready { device, to, mission, payload, valid_for, deadline, timeout, has_earlier } =
+        draft.open(context)?;
+    let (payload, idempotency_key) = (&payload[..], idempotency_key.as_deref());
     let sent = match (&mission, deadline) {
+        _ if let Some(ticket) = &ticket => {
+            check_deadline(&device, ticket.expires_at(), timeout)?;
+            device.send_prepared(ticket, payload)
+        }
         (Some(mission), Some(at)) => device.send_to_mission_until(mission, payload, at, idempotency_key),
         (Some(mission), None) => {
             device.send_to_mission(ToMission { mission, payload, valid_for, idempotency_key })
@@ -144,29 +116,6 @@ fn send_earlier(
         }
     }
     Ok(false)
-}
-
-/// By authority time, since this machine's clock may be wrong.
-fn check_deadline(device: &Client, deadline: Timestamp, timeout: Duration) -> Result<Time> {
-    if device.time().is_none() {
-        device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
-    }
-    match device.time() {
-        // Not *unfinished*, which would tell a script that the bundle is in the outbox.
-        None => Err(postern_device::Error::TimeUnknown.into()),
-        Some(now) if authority_time(deadline) <= now => {
-            bail!("it expired at {deadline}, so nothing is queued")
-        }
-        Some(_) => Ok(authority_time(deadline)),
-    }
-}
-
-/// The word may name a device that was granted since the last connection.
-fn is_contact(device: &Client, word: &str, timeout: Duration) -> Result<bool> {
-    if !device.can_reach(word) && !word.contains(char::is_whitespace) {
-        device.sync(SyncLimits { timeout: timeout.min(GRANTS_TIME_MAX), bytes: None, collect: false })?;
-    }
-    Ok(device.can_reach(word))
 }
 
 fn why_queued(device: &Client, delivery: &Delivery) -> String {

@@ -7,8 +7,8 @@ use crate::context::Context;
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
-    /// Let a copy of this folder take over: receipts wait until `recv` has confirmed, and recipients drop an
-    /// order that is sent again with its --idempotency-key
+    /// Let a copy of this folder take over: receipts wait until `recv` has confirmed, and an order
+    /// with a ticket from `prepare` comes once, whichever copy sends it
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     failover: Option<bool>,
     /// What relays pass to their webhook when mail waits for this device

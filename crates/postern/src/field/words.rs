@@ -43,8 +43,7 @@ impl Words {
 
 impl clap::Args for Words {
     fn augment_args(command: Command) -> Command {
-        let to =
-            Arg::new("to").long("to").value_name("NAME").required_unless_present("mission").num_args(1..);
+        let to = Arg::new("to").long("to").value_name("NAME").group("recipients").num_args(1..);
         command
             .arg(
                 to.action(ArgAction::Append)

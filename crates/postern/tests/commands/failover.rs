@@ -1,14 +1,12 @@
 //! The failover of docs/dispatch.md.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use jiff::Timestamp;
 use postern_device::{BundleId, Client, Options, Outgoing, State, SyncLimits};
 
-use crate::support::{Desk, Running, eventually, payload};
+use crate::support::{Desk, Running, eventually, payload, text};
 
 const PHONES: [&str; 3] = ["a", "b", "c"];
 const HOUR: Duration = Duration::from_secs(3600);
@@ -41,19 +39,22 @@ fn report(phone: &Client, name: &str, stop: &AtomicBool) -> Reports {
     reports
 }
 
-/// The options of an order that a standby can repeat.
-pub(crate) fn keyed(key: &str) -> String {
-    static DEADLINE: LazyLock<Timestamp> = LazyLock::new(|| Timestamp::now() + HOUR);
-    format!("--idempotency-key {key} --valid-until {}", *DEADLINE)
+/// Prepares a bundle on hq. Returns what gives the line that sends it from any copy.
+pub(crate) fn prepare(desk: &Desk, options: &str, words: &str) -> impl Fn(&str) -> String + use<> {
+    let ticket = text(&desk.json(&format!("--home hq prepare {options} -- {words}"))["ticket"]).to_owned();
+    let words = words.to_owned();
+    move |home| format!("--json --home {home} send --ticket {ticket} -- {words}")
 }
 
-fn order(home: &str, number: usize) -> String {
-    format!("--json --home {home} send {} --to a b c -- order-{number}", keyed(&format!("order-{number}")))
+fn prepare_orders(desk: &Desk, count: usize) -> Vec<impl Fn(&str) -> String> {
+    (0..count).map(|number| prepare(desk, "--to a b c", &format!("order-{number}"))).collect()
 }
 
 #[test]
 fn a_standby_loses_no_report_and_repeats_no_order_when_the_primary_is_killed_under_load() {
     let desk = with_standby(&PHONES);
+    let orders = prepare_orders(&desk, 16);
+    let order = |home, number: usize| orders[number](home);
     let phones = PHONES.map(|name| Client::open(&desk.path(name), &Options::default()).unwrap());
     let (stop, mut read) = (&AtomicBool::new(false), BTreeSet::new());
     let mut primary = Running::start(desk.command("--json --home hq recv --follow"));
@@ -100,25 +101,25 @@ fn a_standby_loses_no_report_and_repeats_no_order_when_the_primary_is_killed_und
 }
 
 #[test]
-fn a_key_that_the_standby_uses_for_other_content_loses_nothing() {
+fn a_ticket_sends_its_own_text_once_and_no_other() {
     let desk = with_standby(&["a"]);
+    desk.write("ticket", desk.run("--home hq prepare --to a -- advance").exits(0).stdout.clone());
     let send =
-        |home: &str, text: &str| desk.json(&format!("--home {home} send {} --to a {text}", keyed("k")));
-    desk.copy("hq", "third");
-    assert_eq!(send("hq", "advance")["id"], send("hq", "advance")["id"]);
+        |home: &str, text: &str| desk.run(&format!("--json --home {home} send --ticket @ticket {text}"));
+    assert_eq!(send("hq", "advance").exits(0).objects(), send("hq", "advance").exits(0).objects());
     assert_eq!(desk.collect("a"), ["advance"]);
-    send("standby", "advance");
-    send("third", "withdraw");
-    assert_eq!(desk.collect("a"), ["withdraw"]);
+    send("standby", "withdraw").exits(2).says("another payload");
+    send("standby", "--to a -- advance").exits(2);
+    desk.run("--home standby send --ticket ticket1AAAA advance").exits(2).says("not a whole ticket");
+    send("standby", "advance").exits(0);
+    assert!(desk.collect("a").is_empty());
     eventually("the repeat counts as delivered", || desk.list("--home standby outbox --sync").is_empty());
 }
 
 #[test]
 fn an_order_that_expires_during_a_takeover_is_not_sent_again_and_its_sender_hears_without_the_recipient() {
     let desk = with_standby(&["a"]);
-    let deadline = Timestamp::now() + Duration::from_secs(8);
-    let order =
-        |home| format!("--json --home {home} send --idempotency-key 1 --valid-until {deadline} --to a -- go");
+    let order = prepare(&desk, "--valid-for 8s --to a", "go");
     desk.run(&order("hq")).exits(0);
     let hq = Client::open(&desk.path("hq"), &Options::default()).unwrap();
     let id = hq.outbox().unwrap()[0].sent.id;
@@ -134,11 +135,12 @@ fn an_order_that_expires_during_a_takeover_is_not_sent_again_and_its_sender_hear
 }
 
 #[test]
-fn an_order_whose_validity_a_standby_would_count_anew_is_refused() {
+fn a_key_that_a_standby_could_not_know_is_refused() {
     let desk = with_standby(&["a"]);
-    for (home, options) in [("hq", "--to a"), ("standby", "--to a"), ("standby", "--valid-for 1h --to a")] {
-        let line = format!("--home {home} send --idempotency-key order-17 {options} -- go");
-        desk.run(&line).exits(2).says("needs --valid-until");
+    for home in ["hq", "standby"] {
+        desk.run(&format!("--home {home} send --idempotency-key order-17 --to a -- go"))
+            .exits(2)
+            .says("ticket");
     }
     desk.json("--home hq send --valid-for 1h --to a unkeyed");
     assert_eq!(desk.collect("a"), ["unkeyed"]);
@@ -147,8 +149,37 @@ fn an_order_whose_validity_a_standby_would_count_anew_is_refused() {
 #[test]
 fn a_takeover_brings_one_notice_however_many_commands_repeat_orders() {
     let desk = with_standby(&PHONES);
+    let orders = prepare_orders(&desk, 4);
     for home in ["hq", "standby"] {
-        (0..4).for_each(|number| _ = desk.run(&order(home, number)).exits(0));
+        orders.iter().for_each(|order| _ = desk.run(&order(home)).exits(0));
     }
     assert_eq!(desk.list("--home a recv").iter().filter(|line| line["reason"] == "branched").count(), 1);
+}
+
+#[test]
+fn takeovers_by_the_manual_raise_no_alarm_and_a_copy_that_returns_does() {
+    let desk = with_standby(&["a"]);
+    let collect = |home, report| {
+        desk.send("a", "hq", report);
+        assert_eq!(desk.collect(home), [report]);
+    };
+    let codes = |list: &str| {
+        Vec::from_iter(desk.json("status")[list].as_array().unwrap().iter().map(|it| it["code"].clone()))
+    };
+    collect("hq", "one");
+    for (standby, next) in [("standby", "second"), ("second", "third"), ("third", "fourth")] {
+        collect(standby, "two");
+        desk.copy(standby, next);
+        collect(standby, "three");
+    }
+    // A restored phone's report reaches the authority behind theirs.
+    desk.copy("a", "backup");
+    desk.send("third", "a", "four");
+    assert_eq!((desk.collect("a").len(), desk.collect("backup").len()), (1, 0));
+    eventually("both are noted", || codes("notes") == ["device_restored"; 2]);
+    assert!(codes("problems").is_empty());
+    collect("hq", "five");
+    eventually("the old primary is a copy", || {
+        desk.run("--json status").object()["problems"][0]["code"] == "device_cloned"
+    });
 }

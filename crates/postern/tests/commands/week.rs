@@ -3,7 +3,7 @@
 use postern_cluster::{ZONES, files_under};
 use serde_json::{Value, json};
 
-use crate::failover::keyed;
+use crate::failover::prepare;
 use crate::rosters::sync;
 use crate::support::{Desk, column, eventually, payload, text};
 use crate::waking::{CREATED, Endpoint};
@@ -98,10 +98,11 @@ fn wednesday_cancels_an_order_and_fails_over(desk: &Desk) {
 
     desk.json("--home hq settings --failover on");
     desk.copy("hq", "standby");
-    order(desk, "hq", "ridgeline", &format!("{} hold", keyed("wed-1")));
+    let hold = prepare(desk, "--mission ridgeline", "hold");
+    desk.run(&hold("hq")).exits(0);
     desk.send("cem", "hq", "tide");
     std::fs::remove_dir_all(desk.path("hq")).unwrap();
-    order(desk, "standby", "ridgeline", &format!("{} hold", keyed("wed-1")));
+    desk.run(&hold("standby")).exits(0);
     assert_eq!(desk.collect("standby"), ["tide"]);
     assert_eq!(desk.collect("ana"), ["hold"]);
     assert_eq!(desk.collect("ben-2"), ["hold"]);

@@ -1,4 +1,4 @@
-//! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up or first sent when, and how and when its device is woken.
+//! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,15 +7,14 @@ use std::time::Duration;
 use postern_store::{Location, Room, Store};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, Message, Partition, Time, WireError, pb};
 
-use super::attempts::Attempts;
 use super::record;
 use crate::work::counted;
 
 pub(crate) const NOTES_A_FRAME: usize = 1_000;
 /// What a device has given up is kept like a bundle that is cancelled on this edge. So relays of release 0.3.0 pass it on.
 pub(crate) const NO_GRANT: GrantId = GrantId([0; 16]);
-/// So is the first attempt at a bundle that a standby may repeat, on this one.
-pub(crate) const ATTEMPTS: GrantId = GrantId([u8::MAX; 16]);
+/// Release 0.4.0 noted on this edge when a bundle was first queued. Such notes are dropped, from disks and from merges.
+const ATTEMPTS: GrantId = GrantId([u8::MAX; 16]);
 const REWRITTEN_AT_ONCE: usize = 256;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -47,8 +46,6 @@ struct Note {
     wake_token: Box<str>,
     told_of: u64,
     is_cancellation: bool,
-    attempted_after: u64,
-    attempt_detail: Box<[u8]>,
     /// `None` if the disk had no room.
     at: Option<Location>,
 }
@@ -58,8 +55,6 @@ struct Mailbox {
     notes: BTreeMap<Subject, Note>,
     /// How many of them are on [`NO_GRANT`].
     give_ups: usize,
-    /// Those on [`ATTEMPTS`].
-    attempts: Attempts,
 }
 
 #[derive(Default)]
@@ -80,16 +75,7 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
     Ok((DeviceId::parse(&note.device)?, subject))
 }
 
-/// Decides between notes that last as long. The earlier attempt wins, but a relay of release 0.3.0 passes on no time.
-fn weight(is_cancellation: bool, attempted_after: u64) -> (bool, u64) {
-    (is_cancellation, attempted_after.wrapping_neg())
-}
-
 impl Note {
-    fn weight(&self) -> (bool, u64) {
-        weight(self.is_cancellation, self.attempted_after)
-    }
-
     fn to_wire(&self, device: DeviceId, partition: Partition, subject: Subject) -> pb::Note {
         let (grant, bundle) = match subject {
             Subject::WakeToken | Subject::WakeCall | Subject::WakePause => Default::default(),
@@ -105,8 +91,6 @@ impl Note {
             wake_token,
             told_of: self.told_of,
             is_cancellation: self.is_cancellation,
-            attempted_after: self.attempted_after,
-            attempt_detail: self.attempt_detail.to_vec().into(),
             is_pause: subject == Subject::WakePause,
         }
     }
@@ -120,9 +104,12 @@ impl Notes {
     /// Returns whether the subject's note is durable at the store's present sync point.
     pub(super) fn keep(&mut self, store: &mut Store, new: &pb::Note) -> Result<bool, WireError> {
         let (device, subject) = parse(new)?;
+        if subject.is_attempt() {
+            return Ok(false);
+        }
         let known =
-            self.get(device, subject).map(|known| (known.until.0, known.at.is_some(), known.weight()));
-        if known.is_none() && matches!(subject, Subject::Cancelled(..)) && !subject.is_attempt() {
+            self.get(device, subject).map(|known| (known.until.0, known.at.is_some(), known.is_cancellation));
+        if known.is_none() && matches!(subject, Subject::Cancelled(..)) {
             self.newly_fenced.insert(device);
         }
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
@@ -131,7 +118,7 @@ impl Notes {
             Room::Busy => matches!(subject, Subject::Cancelled(..)),
             Room::Full => false,
         };
-        if known < Some((new.until, has_room, weight(new.is_cancellation, new.attempted_after))) {
+        if known < Some((new.until, has_room, new.is_cancellation)) {
             let at = has_room.then(|| record::append_note(store, &new.encode_to_vec()));
             self.insert(store, new, at)?;
         }
@@ -149,10 +136,9 @@ impl Notes {
         found: &pb::Note,
     ) -> Result<(), WireError> {
         let (device, subject) = parse(found)?;
-        if self.get(device, subject).is_some_and(|known| {
-            (known.until.0, known.weight())
-                >= (found.until, weight(found.is_cancellation, found.attempted_after))
-        }) {
+        let is_outdone =
+            |known: &Note| (known.until.0, known.is_cancellation) >= (found.until, found.is_cancellation);
+        if subject.is_attempt() || self.get(device, subject).is_some_and(is_outdone) {
             store.free(at);
             return Ok(());
         }
@@ -161,30 +147,17 @@ impl Notes {
 
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
-        let blank = || Mailbox {
-            partition: new.partition,
-            notes: BTreeMap::new(),
-            give_ups: 0,
-            attempts: Attempts::default(),
-        };
+        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0 };
         let note = Note {
             until: Time(new.until),
             wake_token: new.wake_token[..].into(),
             told_of: new.told_of,
             is_cancellation: new.is_cancellation,
-            attempted_after: new.attempted_after,
-            attempt_detail: new.attempt_detail[..].into(),
             at,
         };
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
         let old = mailbox.notes.insert(subject, note);
         mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
-        if let Subject::Cancelled(ATTEMPTS, mark) = subject {
-            old.iter().for_each(|old| mailbox.attempts.remove((old.attempted_after, mark, old.until)));
-            let dropped = mailbox.attempts.insert((new.attempted_after, mark, Time(new.until)));
-            let dropped = dropped.and_then(|mark| mailbox.notes.remove(&Subject::Cancelled(ATTEMPTS, mark)));
-            dropped.iter().for_each(|note| note.free(store));
-        }
         old.iter().for_each(|old| old.free(store));
         Ok(())
     }
@@ -206,9 +179,8 @@ impl Notes {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)
     }
 
-    /// Without its attempts, of which a server makes many, and none concerns its mail.
     pub(crate) fn count(&self, device: DeviceId) -> usize {
-        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len() - mailbox.attempts.len())
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len())
     }
 
     pub(crate) fn count_cancelled(&self, device: DeviceId, grant: GrantId) -> usize {
@@ -223,16 +195,6 @@ impl Notes {
     /// How long the device's mark lasts.
     pub(crate) fn give_up(&self, device: DeviceId, mark: BundleId) -> Option<Time> {
         self.get(device, Subject::Cancelled(NO_GRANT, mark)).map(|note| note.until)
-    }
-
-    pub(crate) fn attempts_until(&self, device: DeviceId) -> Time {
-        self.mailboxes.get(&device).map_or(Time(0), |mailbox| mailbox.attempts.until())
-    }
-
-    /// After when the bundle with this mark was first queued, and what else its sender said of that.
-    pub(crate) fn first_attempt(&self, device: DeviceId, mark: BundleId) -> Option<(u64, &[u8])> {
-        let note = self.get(device, Subject::Cancelled(ATTEMPTS, mark))?;
-        (note.attempted_after > 0).then_some((note.attempted_after, &note.attempt_detail))
     }
 
     /// The token, which is empty once it is taken back, and how long it lasts.
@@ -257,10 +219,7 @@ impl Notes {
     /// A device waits for this, so it leaves out what has no bearing on releases.
     pub(crate) fn cancellations_for(&self, device: DeviceId) -> Vec<pb::Note> {
         let all = self.mailboxes.get(&device).into_iter().flat_map(|mailbox| mailbox.to_wire(device));
-        all.filter(|note| {
-            !note.grant.is_empty() && note.grant != NO_GRANT.0[..] && note.grant != ATTEMPTS.0[..]
-        })
-        .collect()
+        all.filter(|note| !note.grant.is_empty() && note.grant != NO_GRANT.0[..]).collect()
     }
 
     pub(crate) fn of_partition(&self, partition: Partition) -> Vec<pb::Note> {
@@ -310,12 +269,9 @@ impl Notes {
     }
 
     fn drop_if(&mut self, store: &mut Store, doomed: impl Fn(Partition, &Note) -> bool) {
-        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups, attempts }| {
+        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups }| {
             for (subject, note) in notes.extract_if(.., |_, note| doomed(*partition, note)) {
                 *give_ups -= usize::from(subject.is_give_up());
-                if let Subject::Cancelled(ATTEMPTS, mark) = subject {
-                    attempts.remove((note.attempted_after, mark, note.until));
-                }
                 note.free(store);
             }
             !notes.is_empty()

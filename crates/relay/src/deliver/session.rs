@@ -223,6 +223,12 @@ impl Delivering<'_> {
             (Stage::New, _) | (Stage::Served { .. }, FromDevice::Join(_)) => {
                 return Err(WireError::Malformed("greeting"));
             }
+            // A server on release 0.4.0 asks whether it is repeating a bundle, which no relay can tell any more.
+            (Stage::Served { .. }, FromDevice::GiveUps(asked))
+                if asked.give_ups.iter().any(|it| it.attempted_after > 0) =>
+            {
+                self.dismiss_for(net, link, pb::Reason::UpdateNeeded)
+            }
             (
                 Stage::Served { device, .. },
                 frame @ (FromDevice::Submit(_)
@@ -241,8 +247,8 @@ impl Delivering<'_> {
                 let key = session.key;
                 self.acknowledge((device, key), &receipts)?
             }
-            (Stage::Served { device, .. }, FromDevice::Forgot(_)) => {
-                self.sessions.forgetful.note(device, link, self.view.now)
+            (Stage::Served { device, .. }, FromDevice::Forgot(forgot)) => {
+                self.sessions.forgetful.note(device, link, forgot.takeover, self.view.now)
             }
             (Stage::Served { .. }, FromDevice::Credit(bytes)) => {
                 self.fence.set_credit(link, bytes);

@@ -1,5 +1,4 @@
 //! Keeps the marks of what a device has given up, and tells a backup of it whether one is kept.
-//! In the same way it keeps when a bundle was first queued, and tells a standby that repeats it.
 //!
 //! The custodian that is asked polls the others, and answers once two have spoken. So a mark that was kept is on two
 //! zones' disks, and whoever seeks it hears one of those, which must be whole. While the third custodian is away
@@ -9,12 +8,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::limits::{ATTEMPT_DETAIL_BYTES_MAX, GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX};
+use postern_wire::limits::{GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX};
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, BundleId, DeviceId, LinkId, Pace, Partition, RelayId, Time, pb};
 
 use super::Recording;
-use crate::custody::{ATTEMPTS, NO_GRANT};
+use crate::custody::NO_GRANT;
 use crate::effect::Effect;
 use crate::fence::Sockets;
 use crate::layout::ZONES_NEEDED;
@@ -28,7 +27,7 @@ const POLLS: Paces = Paces {
     each: Pace { interval: Duration::from_millis(50), burst: 32 },
     all: Pace { interval: Duration::from_micros(500), burst: 2_048 },
 };
-/// A poll that is answered holds no more memory, and a server that awaits each keyed bundle needs one for each.
+/// A poll that is answered holds no more memory.
 const REFUND: Duration = Duration::from_millis(48);
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -63,7 +62,7 @@ impl Recording<'_> {
         let partition = self.custody.directory().card(device)?.partition;
         let (view, polls) = (self.view, &mut self.evidence.polls);
         if give_ups.len() > GIVE_UPS_A_FRAME_MAX
-            || give_ups.iter().any(|it| it.attempt_detail.len() > ATTEMPT_DETAIL_BYTES_MAX)
+            || give_ups.iter().any(|it| BundleId::parse(&it.mark).is_err())
             || view.gate.revocations.is_device_revoked(device)
             || polls.open.len() >= POLLS_MAX
             || !polls.ration.spend(device, POLLS, view.now)
@@ -103,10 +102,11 @@ impl Recording<'_> {
     pub(crate) fn take_give_ups(&mut self, asker: Option<Caller>, mut asked: pb::PeerGiveUps) -> Option<()> {
         let (view, device) = (self.view, DeviceId::parse(&asked.device).ok()?);
         let partition = self.custody.directory().card(device)?.partition;
-        let only_keeps = asked
-            .give_ups
-            .iter()
-            .all(|it| it.until > 0 && it.attempts_until.is_none() && (it.attempted_after == 0 || it.is_new));
+        // A peer on release 0.4.0 would take any vote on an attempt for "this is the first".
+        if asked.give_ups.iter().any(|it| it.attempted_after > 0) {
+            return None;
+        }
+        let only_keeps = asked.give_ups.iter().all(|it| it.until > 0);
         let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
         let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(view, it));
         let mut can_vote = (coverage.whole || only_keeps || coverage.seems_intact() && is_third_away)
@@ -117,14 +117,6 @@ impl Recording<'_> {
         let latest = view.gate.time(view.now)?.late + 2 * VALIDITY_MAX;
         let mut room = GIVE_UPS_MAX.saturating_sub(self.custody.notes().count_give_ups(device));
         for give_up in &mut asked.give_ups {
-            if let Some(until) = &mut give_up.attempts_until {
-                *until = self.custody.notes().attempts_until(device).0;
-                continue;
-            } else if give_up.attempted_after > 0 {
-                give_up.until = give_up.until.min(latest.0);
-                can_vote &= self.keep_attempt(device, partition, give_up)?;
-                continue;
-            }
             let known = self.custody.notes().give_up(device, BundleId::parse(&give_up.mark).ok()?);
             give_up.is_kept = known.is_some() || give_up.until > 0 && room > 0;
             if give_up.is_kept && give_up.until > 0 {
@@ -146,32 +138,6 @@ impl Recording<'_> {
         Some(())
     }
 
-    /// Turns the request into this relay's vote. Returns whether it may be cast: what it calls kept is on its way to the disk.
-    fn keep_attempt(
-        &mut self,
-        device: DeviceId,
-        partition: Partition,
-        attempt: &mut pb::GiveUp,
-    ) -> Option<bool> {
-        let mark = BundleId::parse(&attempt.mark).ok()?;
-        if let Some((time, detail)) = self.custody.notes().first_attempt(device, mark) {
-            (attempt.attempted_after, attempt.attempt_detail) = (time, detail.to_vec().into());
-        }
-        let note = pb::Note {
-            device: device.to_bytes(),
-            partition,
-            until: attempt.until,
-            grant: ATTEMPTS.to_bytes(),
-            bundle: attempt.mark.clone(),
-            attempted_after: attempt.attempted_after,
-            attempt_detail: attempt.attempt_detail.clone(),
-            ..Default::default()
-        };
-        let is_saved = self.custody.keep_note(&note).ok()?;
-        attempt.is_kept = self.custody.notes().first_attempt(device, mark).is_some();
-        Some(is_saved || !attempt.is_kept)
-    }
-
     pub(crate) fn take_vote(&mut self, custodian: RelayId, vote: pb::PeerGiveUps) -> Option<()> {
         let open = &mut self.evidence.polls.open;
         let poll = open.get_mut(&vote.request)?;
@@ -185,17 +151,6 @@ impl Recording<'_> {
         for (index, give_up) in answer.iter_mut().enumerate() {
             let keepers = votes.values().filter(|vote| vote.get(index).is_some_and(|it| it.is_kept)).count();
             give_up.is_kept = if give_up.until > 0 { keepers == votes.len() } else { keepers > 0 };
-            give_up.attempts_until = votes.values().filter_map(|vote| vote.get(index)?.attempts_until).max();
-            // A custodian that had missed the first attempt has taken this one for it.
-            let attempts = votes.values().filter_map(|vote| vote.get(index));
-            let others = attempts.filter(|it| ![0, give_up.attempted_after].contains(&it.attempted_after));
-            match others.min_by_key(|it| it.attempted_after) {
-                Some(other) => {
-                    give_up.attempted_after = other.attempted_after;
-                    give_up.attempt_detail = other.attempt_detail.clone();
-                }
-                None => give_up.attempt_detail.clear(),
-            }
         }
         self.effects.push_back(Effect::GiveUpsAnswered(session, answer));
         Some(())

@@ -474,100 +474,15 @@ fn a_cancelled_bundle_is_taken_back_from_a_socket_that_still_holds_it() {
     }
 }
 
-/// What the custodians answer to an attempt at each mark.
-fn attempt(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, attempted_after: u64) -> Vec<u64> {
-    attempt_for(rig, relay, marks, attempted_after, 3_600_000)
-}
-
-/// The notes last for that many milliseconds from the rig's start.
-fn attempt_for(
-    rig: &mut Rig,
-    relay: usize,
-    marks: std::ops::Range<u128>,
-    attempted_after: u64,
-    span: u64,
-) -> Vec<u64> {
-    let (sender, until) = (rig.connect(relay, SENDER), rig.start.0 + span);
-    let attempt = |mark: u128| pb::GiveUp {
-        mark: mark.to_be_bytes().to_vec().into(),
-        until,
-        attempted_after,
-        attempt_detail: attempted_after.to_be_bytes().to_vec().into(),
-        ..Default::default()
-    };
-    for give_ups in Vec::from_iter(marks.map(attempt)).chunks(50) {
-        rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: give_ups.into() }));
-    }
-    rig.run(600);
-    let time = |it: &pb::GiveUp| {
-        let detail = it.attempted_after.to_be_bytes();
-        assert_eq!(it.attempt_detail, if it.attempted_after == attempted_after { &[][..] } else { &detail });
-        it.attempted_after
-    };
-    let times = |frame: &ToDevice| match frame {
-        ToDevice::GiveUps(answer) => answer.give_ups.iter().map(time).collect(),
-        _ => Vec::new(),
-    };
-    rig.told(sender).iter().flat_map(times).collect()
-}
-
+/// Any answer would make a standby on release 0.4.0 take its repeat for a new order.
 #[test]
-fn a_custodian_that_missed_the_first_attempt_tells_of_it_all_the_same() {
-    for repeated_after in [400, 600] {
-        let mut rig = Rig::new();
-        rig.apart = vec![(0, 2), (1, 2)];
-        assert_eq!(attempt(&mut rig, 0, 1..2, 500), [500]);
-        rig.apart.clear();
-        restart(&mut rig, 0);
-        restart(&mut rig, 1);
-        assert_eq!(attempt(&mut rig, 2, 1..3, repeated_after), [500, repeated_after]);
-    }
-}
-
-#[test]
-fn first_attempts_are_limited_and_leave_room_for_what_is_given_up() {
-    let mut rig = Rig::new();
-    let (until, limit) = (rig.start.0 + 3_600_000, postern_wire::limits::FIRST_ATTEMPTS_MAX as u128);
-    for first in (0..=2 * limit).step_by(50) {
-        assert_eq!(attempt(&mut rig, 0, first..first + 50, 500), [500; 50]);
-    }
-    // The oldest and the newest stay, through restarts and merges too.
-    (0..3).for_each(|relay| restart(&mut rig, relay));
-    assert_eq!(attempt(&mut rig, 0, limit + 50..limit + 51, 600), [500]);
-    assert_eq!(attempt(&mut rig, 0, limit - 1..limit + 1, 600), [500, 600]);
-    assert_eq!(attempt(&mut rig, 0, 2 * limit + 49..2 * limit + 50, 600), [500]);
-    assert_eq!(give_up(&mut rig, 0, 1..2, 0), Some(vec![false]));
-    assert_eq!(give_up(&mut rig, 0, 1..2, until), Some(vec![true]));
-}
-
-#[test]
-fn attempts_that_are_awaited_one_by_one_are_all_answered() {
+fn a_question_about_a_first_attempt_is_refused() {
     let mut rig = Rig::new();
     let (sender, until) = (rig.connect(0, SENDER), rig.start.0 + 3_600_000);
-    for mark in 0..200u128 {
-        let mark = mark.to_be_bytes().to_vec().into();
-        let give_ups = vec![pb::GiveUp { mark, until, attempted_after: 500, ..Default::default() }];
-        rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups }));
-        assert!((0..600).any(|_| {
-            rig.run(1);
-            rig.told(sender).iter().any(|frame| matches!(frame, ToDevice::GiveUps(_)))
-        }));
-    }
-}
-
-/// In large steps, so that no routine pruning comes between.
-#[test]
-fn attempts_that_have_expired_push_no_other_out() {
-    let (mut rig, limit) = (Rig::new(), postern_wire::limits::FIRST_ATTEMPTS_MAX as u128);
-    let [start, first, later] = [0, 2_000, 3_000].map(|passed| rig.start.0 + passed);
-    for from in (0..limit).step_by(1_000) {
-        attempt_for(&mut rig, 0, from..from + 1_000, start, 1_000);
-    }
-    for from in (limit..3 * limit).step_by(1_000) {
-        attempt(&mut rig, 0, from..from + 1_000, first);
-    }
-    (0..3).for_each(|relay| restart(&mut rig, relay));
-    for from in (limit..3 * limit).step_by(1_000) {
-        assert_eq!(attempt(&mut rig, 0, from..from + 1_000, later), [first; 1_000]);
-    }
+    let give_ups = vec![pb::GiveUp { mark: vec![1; 16].into(), until, attempted_after: 500, is_kept: false }];
+    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups }));
+    rig.run(600);
+    let told = rig.told(sender);
+    assert!(!told.iter().any(|frame| matches!(frame, ToDevice::GiveUps(_))));
+    assert!(matches!(told.last(), Some(ToDevice::Dismissal(it)) if it.reason() == pb::Reason::UpdateNeeded));
 }

@@ -1,0 +1,237 @@
+//! A standby sends from the ticket that its primary has made.
+
+use std::time::Duration;
+
+use postern_device::{Cancelled, Event, Mode, Outgoing, Recipients, State, Ticket, ToMission};
+use postern_wire::{GrantId, Header, pb};
+
+use crate::stage::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Alice has failover on, and Bob is in ridge.
+fn dispatch() -> (Authority, Phone, Phone, GrantId) {
+    let (mut authority, mut alice, mut bob, grant) = pair();
+    authority.name_missions(grant, &["ridge"]);
+    alice.device.set_failover(true).unwrap();
+    alice.post(&authority);
+    bob.post(&authority);
+    (authority, alice, bob, grant)
+}
+
+fn prepare(alice: &mut Phone, to: Recipients, payload: &[u8]) -> Ticket {
+    let ticket = alice.device.prepare(alice.now, to, payload, alice.time() + HOUR).unwrap();
+    ticket.to_string().parse().unwrap()
+}
+
+fn send(alice: &mut Phone, ticket: &Ticket, payload: &[u8]) {
+    let sent = alice.device.send_prepared(alice.now, ticket, payload).unwrap();
+    assert_eq!((sent.id, sent.expires_at), (ticket.id(), ticket.expires_at()));
+}
+
+fn states(alice: &mut Phone, ticket: &Ticket) -> Vec<(String, State)> {
+    alice.device.deliveries(ticket.id()).unwrap().into_iter().map(|it| (it.to, it.state)).collect()
+}
+
+fn questions(frames: Vec<Up>) -> Vec<pb::Cancel> {
+    frames.into_iter().filter_map(|it| if let Up::Cancel(it) = it { Some(it) } else { None }).collect()
+}
+
+#[test]
+fn an_order_comes_once_whichever_copies_send_it_and_asks_relays_for_no_note() {
+    let (mut authority, mut alice, mut bob, _) = dispatch();
+    authority.marks_ends = true;
+    let standby = alice.store.snapshot();
+    let ticket = prepare(&mut alice, Recipients::Mission("ridge"), b"go");
+    let mut parcels = Vec::new();
+    for _ in 0..2 {
+        send(&mut alice, &ticket, b"go");
+        send(&mut alice, &ticket, b"go");
+        parcels.extend(alice.post(&authority));
+        assert_eq!(states(&mut alice, &ticket), [("bob".into(), State::Accepted)]);
+        alice.wait(MINUTE);
+        alice.restore(standby.snapshot());
+    }
+    assert_eq!(parcels.len(), 2);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    assert_eq!(bob.story(), ["go", "0 branched"]);
+}
+
+#[test]
+fn a_ticket_is_good_for_one_payload_one_device_and_its_time() {
+    let (_, mut alice, mut bob, _) = dispatch();
+    let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
+    let refusal = |phone: &mut Phone, ticket: &Ticket, payload: &[u8]| {
+        phone.device.send_prepared(phone.now, ticket, payload).unwrap_err().to_string()
+    };
+    assert!(refusal(&mut alice, &ticket, b"stay").contains("another payload"));
+    assert!(refusal(&mut bob, &ticket, b"go").contains("failover on"));
+    bob.device.set_failover(true).unwrap();
+    assert!(refusal(&mut bob, &ticket, b"go").contains("another device"));
+    let text = ticket.to_string();
+    for index in 0..text.len() {
+        assert!(text[..index].parse::<Ticket>().is_err());
+        let changed = format!(
+            "{}{}{}",
+            &text[..index],
+            if &text[index..=index] == "A" { "Q" } else { "A" },
+            &text[index + 1..]
+        );
+        if let Ok(changed) = changed.parse::<Ticket>() {
+            assert!(changed == ticket || alice.device.send_prepared(alice.now, &changed, b"go").is_err());
+        }
+    }
+    alice.wait(HOUR);
+    assert!(refusal(&mut alice, &ticket, b"go").contains("has passed"));
+    alice
+        .restart_on(alice.store.clone(), postern_device::Clocks { boot: None, ..clocks(Default::default()) });
+    assert!(refusal(&mut alice, &ticket, b"go").contains("told this device the time"));
+    assert!(alice.device.outbox().unwrap().is_empty());
+}
+
+#[test]
+fn with_failover_on_a_new_key_is_refused_and_a_stored_one_still_finds_its_bundle() {
+    let (_, mut alice, _, _) = dispatch();
+    let (to, deadline) = (["bob".to_owned()], EPOCH + HOUR);
+    alice.device.set_failover(false).unwrap();
+    let earlier = alice.device.send_until(alice.now, &to, b"go", deadline, Some("16"));
+    alice.device.set_failover(true).unwrap();
+    assert_eq!(alice.device.send_until(alice.now, &to, b"go", deadline, Some("16")), earlier);
+    let (payload, valid_for, idempotency_key) = (&b"go"[..], HOUR, Some("17"));
+    for refused in [
+        alice.device.send(alice.now, Outgoing { to: &to, payload, valid_for, idempotency_key }),
+        alice
+            .device
+            .send_to_mission(alice.now, ToMission { mission: "ridge", payload, valid_for, idempotency_key }),
+        alice.device.send_until(alice.now, &to, payload, deadline, idempotency_key),
+        alice.device.send_to_mission_until(alice.now, "ridge", payload, deadline, idempotency_key),
+    ] {
+        assert!(refused.unwrap_err().to_string().contains("ticket"));
+    }
+}
+
+#[test]
+fn a_repeat_goes_to_the_tickets_members_and_is_cancelled_for_just_those() {
+    let (mut authority, mut alice, _, _) = dispatch();
+    let standby = alice.store.snapshot();
+    let add = |authority: &mut Authority, sender, name| {
+        let phone = Phone::join(authority, name);
+        let grant = authority.grant(sender, phone.device.id(), EPOCH);
+        authority.name_missions(grant, &["ridge"]);
+        grant
+    };
+    let to_leaver = add(&mut authority, alice.device.id(), "leaver");
+    alice.post(&authority);
+    let ticket = prepare(&mut alice, Recipients::Mission("ridge"), b"go");
+    authority.name_missions(to_leaver, &["dam"]);
+    add(&mut authority, alice.device.id(), "joiner");
+    alice.restore(standby);
+    send(&mut alice, &ticket, b"go");
+    alice.device.cancel(ticket.id(), &[]).unwrap();
+    alice.connect(&authority, Mode::SendOnly);
+    let blocked = questions(alice.answer_watches());
+    assert!(blocked.iter().any(|it| it.take_back && it.grant == to_leaver.0[..]));
+    alice.wait(millis(2_000));
+    alice.answer_watches();
+    let answers = alice.device.cancellations(ticket.id(), &[]).unwrap();
+    let answers = Vec::from_iter(answers.iter().map(|it| (it.to.as_str(), it.answer)));
+    assert_eq!(answers[0], ("bob", Cancelled::Yes));
+    assert_eq!((answers.len(), answers[1].0), (2, "leaver"));
+}
+
+#[test]
+fn a_standby_that_has_yet_to_hear_of_a_member_does_not_take_him_for_a_leaver() {
+    let (mut authority, mut alice, _, grant) = pair();
+    alice.device.set_failover(true).unwrap();
+    let standby = alice.store.snapshot();
+    authority.name_missions(grant, &["ridge"]);
+    alice.post(&authority);
+    let ticket = prepare(&mut alice, Recipients::Mission("ridge"), b"go");
+    alice.restore(standby);
+    send(&mut alice, &ticket, b"go");
+    alice.wait(MINUTE);
+    assert_eq!(alice.post(&authority).len(), 1);
+    assert_eq!(states(&mut alice, &ticket), [("bob".into(), State::Accepted)]);
+}
+
+#[test]
+fn a_repeat_does_not_go_under_a_grant_that_followed_a_revocation() {
+    for word in [State::Withheld, State::RecipientReplaced] {
+        let (mut authority, mut alice, _, grant) = dispatch();
+        let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
+        alice.wait(MINUTE);
+        if word == State::Withheld {
+            authority.regrant(grant, alice.time(), alice.time());
+        } else {
+            let new_bob = Phone::join(&mut authority, "bob");
+            authority.replace(grant, new_bob.device.id(), alice.time());
+        }
+        alice.wait(MINUTE);
+        alice.post(&authority);
+        send(&mut alice, &ticket, b"go");
+        assert_eq!(alice.post(&authority), []);
+        assert_eq!(states(&mut alice, &ticket), [("bob".into(), word)]);
+    }
+}
+
+#[test]
+fn a_copy_whose_grant_no_relay_tells_of_is_unknown() {
+    let (mut authority, mut alice, _, _) = dispatch();
+    let (standby, earlier) = (alice.store.snapshot(), authority.directory());
+    let carol = Phone::join(&mut authority, "carol");
+    authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+    alice.post(&authority);
+    let ticket = prepare(&mut alice, Recipients::Names(&["carol".into()]), b"go");
+    alice.restore(standby);
+    send(&mut alice, &ticket, b"go");
+    let (Down::Directory(earlier), Down::Directory(latest)) = (earlier, authority.directory()) else {
+        panic!()
+    };
+    alice.set_mode(Mode::SendOnly);
+    alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
+    alice.hear(Down::Directory(pb::Directory { through: latest.through, ..earlier }));
+    assert_eq!(alice.submits(), []);
+    assert_eq!(states(&mut alice, &ticket), [("carol".into(), State::Unknown)]);
+}
+
+/// No receipt tells the standby of the first attempt.
+#[test]
+fn a_standbys_question_covers_the_primarys_attempt() {
+    let (authority, mut alice, _, _) = dispatch();
+    let standby = alice.store.snapshot();
+    let (ticket, prepared_at) =
+        (prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go"), alice.time());
+    alice.wait(10 * MINUTE);
+    alice.restore(standby);
+    send(&mut alice, &ticket, b"go");
+    alice.post(&authority);
+    alice.wait(HOUR);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.handed.push(ticket.id());
+    let [asked] = &questions(alice.answer_watches())[..] else { panic!("one bundle has expired") };
+    assert_eq!((&asked.bundle[..], asked.has_one_number), (&ticket.id().0[..], false));
+    assert!(asked.expired_and_queued_after <= Some(prepared_at.0));
+    assert_eq!(states(&mut alice, &ticket), [("bob".into(), State::Unknown)]);
+}
+
+#[test]
+fn an_old_ticket_is_late_behind_its_correction_and_only_those_in_their_turn_are_closely_timed() {
+    let (authority, mut alice, mut bob, _) = dispatch();
+    let to = ["bob".to_owned()];
+    let payloads = [&b"go"[..], b"stay", b"rest"];
+    let tickets = payloads.map(|payload| {
+        alice.wait(millis(5_000));
+        prepare(&mut alice, Recipients::Names(&to), payload)
+    });
+    [1, 0, 2].into_iter().for_each(|index| send(&mut alice, &tickets[index], payloads[index]));
+    let parcels = alice.post(&authority);
+    let is_close = |parcel: &Down| matches!(parcel, Down::Parcel(it) if Header::parse(&it.envelope).unwrap().is_closely_timed);
+    assert_eq!(Vec::from_iter(parcels.iter().map(is_close)), [true, false, true]);
+    bob.wait(3 * MINUTE);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    let marks = |event| if let Event::Bundle(it) = event { Some(it.late) } else { None };
+    let marks = Vec::from_iter(bob.events().into_iter().filter_map(marks));
+    assert_eq!(marks, [false, true, false]);
+}

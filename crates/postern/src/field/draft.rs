@@ -1,0 +1,102 @@
+//! The options that describe a bundle, which `send` and `prepare` share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use jiff::Timestamp;
+use postern_device::{Client, SyncLimits, Time};
+use postern_names::is_same_name;
+use postern_operator::{authority_time, normal_name, parse_duration, parse_lone_date};
+use postern_wire::limits::PAYLOAD_BYTES_MAX;
+
+use super::contacts;
+use super::words::{Text, Words};
+use crate::context::Context;
+use crate::exit::bad_input;
+use crate::files::read_some;
+
+const GRANTS_TIME_MAX: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("recipients").required(true))]
+pub(super) struct Draft {
+    #[command(flatten)]
+    words: Words,
+    /// In place of --to: every member of this mission whom this device may reach
+    #[arg(long, group = "recipients")]
+    mission: Option<String>,
+    /// How long the bundle may wait for its recipients
+    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_duration)]
+    valid_for: Duration,
+    /// In place of --valid-for: when it expires, such as 2027-03-01T18:00Z. Sending it again then gains no time
+    #[arg(long, value_name = "TIME", conflicts_with = "valid_for", value_parser = parse_lone_date)]
+    valid_until: Option<Timestamp>,
+    /// Send this file's bytes, or standard input's for -
+    #[arg(long)]
+    file: Option<PathBuf>,
+}
+
+pub(super) struct Ready {
+    pub(super) device: Client,
+    pub(super) to: Vec<String>,
+    pub(super) mission: Option<String>,
+    pub(super) payload: Vec<u8>,
+    pub(super) valid_for: Duration,
+    pub(super) deadline: Option<Time>,
+    /// What is left of it.
+    pub(super) timeout: Duration,
+    /// Whether the outbox had anything queued.
+    pub(super) has_earlier: bool,
+}
+
+impl Draft {
+    /// For an order, it also asks who is in the mission now.
+    pub(super) fn open(self, context: &Context) -> Result<Ready> {
+        let Self { words, mission, valid_for, valid_until, file } = self;
+        let (names, text) = words.read(file.is_some())?;
+        let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
+        let payload = match &file {
+            Some(file) => read_some(file, PAYLOAD_BYTES_MAX)?,
+            None => text.iter().flat_map(|text| text.text.bytes()).collect(),
+        };
+        let device = super::open(context)?;
+        if let Some(Text { text, may_be_name: true }) = &text
+            && !to.iter().any(|name| is_same_name(name, text))
+            && is_contact(&device, &normal_name(text), context.timeout())?
+        {
+            bail!(bad_input(format!(
+                "{text:?} is a device's name: add the text, or put -- before it if it is the text"
+            )));
+        }
+        let has_earlier = device.status().queued;
+        let timeout =
+            if mission.is_some() { contacts::refresh(&device, context)? } else { context.timeout() };
+        let deadline = valid_until.map(authority_time);
+        deadline.map(|at| check_deadline(&device, at, context.timeout())).transpose()?;
+        Ok(Ready { device, to, mission, payload, valid_for, deadline, timeout, has_earlier })
+    }
+}
+
+/// By authority time, since this machine's clock may be wrong.
+pub(super) fn check_deadline(device: &Client, deadline: Time, timeout: Duration) -> Result<()> {
+    if device.time().is_none() {
+        device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
+    }
+    match device.time() {
+        // Not *unfinished*, which would tell a script that the bundle is in the outbox.
+        None => Err(postern_device::Error::TimeUnknown.into()),
+        Some(now) if deadline <= now => {
+            bail!("it expired at {}, so nothing is queued", Timestamp::from_millisecond(deadline.0 as i64)?)
+        }
+        Some(_) => Ok(()),
+    }
+}
+
+/// The word may name a device that was granted since the last connection.
+fn is_contact(device: &Client, word: &str, timeout: Duration) -> Result<bool> {
+    if !device.can_reach(word) && !word.contains(char::is_whitespace) {
+        device.sync(SyncLimits { timeout: timeout.min(GRANTS_TIME_MAX), bytes: None, collect: false })?;
+    }
+    Ok(device.can_reach(word))
+}

@@ -1,0 +1,29 @@
+use anyhow::Result;
+use postern_device::{Error, Recipients};
+use serde_json::json;
+
+use super::contacts;
+use super::draft::{Draft, Ready};
+use crate::context::Context;
+
+#[derive(clap::Args)]
+#[command(
+    override_usage = "postern prepare <--to <NAME>... | --mission <MISSION>> [OPTIONS] <TEXT | --file <FILE>>"
+)]
+pub(crate) struct Options {
+    #[command(flatten)]
+    draft: Draft,
+}
+
+pub(crate) fn run(Options { draft }: Options, context: &Context) -> Result<()> {
+    let Ready { device, to, mission, payload, valid_for, deadline, .. } = draft.open(context)?;
+    if device.time().is_none() {
+        contacts::refresh(&device, context)?;
+    }
+    let deadline = deadline.or(device.time().map(|now| now + valid_for)).ok_or(Error::TimeUnknown)?;
+    let to = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
+    let ticket = device.prepare(to, &payload, deadline)?;
+    let (text, recipients) = (ticket.to_string(), Vec::from_iter(ticket.recipients()));
+    let described = json!({"ticket": text, "id": ticket.id(), "expires_at": ticket.expires_at(), "recipients": recipients});
+    context.out.result(&described, text)
+}
