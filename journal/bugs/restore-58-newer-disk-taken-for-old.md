@@ -1,5 +1,7 @@
 # restore-58: a relay that came back from another host with its data was taken for rolled back
 
+The mark's age no longer counts, which ends the cost below: see [late and former disks](../late-and-former-disks.md).
+
 **Found by** an independent reviewer of the fix for [restore-44](restore-44-one-saver-rolled-back.md), which caused it.
 
 **How it showed.** A relay ran on a second host for 65 s, and returned with its data. Another was dead, and the nodes restarted. The authority stayed shut.

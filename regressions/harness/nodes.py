@@ -140,6 +140,11 @@ class Nodes(dict[str, Node]):
         for name in names:
             shutil.rmtree(self[name].data)
 
+    def give_up_data(self, *names: str) -> None:
+        """What the manual asks for if every relay's data is lost."""
+        for name in names:
+            (self[name].folder / "disk.toml").unlink(missing_ok=True)
+
     def snapshot(self, *names: str) -> None:
         """Copies their folders, all as of one moment."""
         self.freeze(*names)

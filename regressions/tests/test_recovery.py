@@ -649,6 +649,7 @@ def test_a_retirement_covers_keys_that_the_backup_and_all_relays_have_lost(small
     lost = max(net.op("authority", "rotate-key", *root).last["signer"] for _ in range(3))
     if not control:
         net.nodes.wipe(*RELAYS)
+        net.nodes.give_up_data(*RELAYS)
     net.restore(backup)
     if not control:
         net.nodes.start(*RELAYS)
@@ -681,6 +682,7 @@ def test_a_phone_takes_a_key_of_an_epoch_that_it_has_passed(small):
 
     def go_back(backup):
         net.nodes.wipe(*RELAYS)
+        net.nodes.give_up_data(*RELAYS)
         net.restore(backup)
         net.nodes.start(*RELAYS)
         net.settle()

@@ -8,6 +8,7 @@ use std::{io, thread};
 use openraft::SnapshotPolicy;
 use postern_authority::{Authority, Reach};
 use postern_monitor::Monitor;
+use postern_mounts::Site;
 use postern_net::Reactor;
 use postern_wire::{Entropy, Service};
 use tokio::sync::oneshot;
@@ -34,12 +35,13 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let folder = Folder::read(dir)?;
     let _lock = folder.lock()?;
     let (key, config, data) = (folder.key.public(), &folder.config, folder.data());
+    let mount = Site { dir, data: &data }.await_mount()?;
     let mut logic = Authority::new(&folder.genesis, key, Entropy::from_os())
         .map_err(|error| Error::bad_file(dir, format!("genesis.toml: {error}")))?;
     // If no thread can be had, the job is dropped and its request fails.
     logic.set_worker(|job| drop(std::thread::Builder::new().name("worker".into()).spawn(job)));
     let storage::Opened { log, snapshots, restored, damage, backup } =
-        storage::open(&data, folder.genesis.root)?;
+        storage::open(&data, mount, folder.genesis.root)?;
     if let Some(restored) = restored {
         logic.restore(restored);
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use postern_admin::limits::NAME_BYTES_MAX;
 use postern_authority::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
+use postern_mounts::Site;
 use postern_wire::{Entropy, SigningKey};
 
 use crate::error::Error;
@@ -110,6 +111,7 @@ pub fn prepare(from: &Path, node: &NewNode) -> Result<Contact, Error> {
 pub fn restore(dir: &Path, backup: &Path) -> Result<(), Error> {
     let folder = Folder::read(dir)?;
     let _lock = folder.lock()?;
+    Site { dir, data: &folder.data() }.mount()?;
     let file = File::open(backup).map_err(|error| Error::bad_file(backup, error))?;
     let checked =
         storage::check_backup(file, folder.genesis.root).map_err(|error| Error::bad_file(backup, error))?;

@@ -18,6 +18,7 @@ use std::io;
 use std::path::Path;
 
 use postern_authority::Restored;
+use postern_mounts::Mount;
 use postern_net::create_folder;
 use postern_wire::PublicKey;
 
@@ -51,7 +52,7 @@ pub(crate) fn create(data: &Path) -> io::Result<()> {
 }
 
 /// Keeps whatever is sound. If anything is not, the log comes back marked as rejoining.
-pub(crate) fn open(data: &Path, root: PublicKey) -> io::Result<Opened> {
+pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Opened> {
     create_folder(data)?;
     for entry in fs::read_dir(data)? {
         let entry = entry?;
@@ -107,7 +108,7 @@ pub(crate) fn open(data: &Path, root: PublicKey) -> io::Result<Opened> {
         log.apply(Change::Purge(covered))?;
     }
     let snapshots = SnapshotFile::new(data, root, meta);
-    let writer = LogWriter::new(data.to_owned(), log, snapshots.clone(), damage.clone());
+    let writer = LogWriter::new(data.to_owned(), mount, log, snapshots.clone(), damage.clone());
     Ok(Opened {
         log: LogStore::start(writer.map_err(about(data.display()))?)?,
         snapshots,

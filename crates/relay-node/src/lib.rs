@@ -2,6 +2,7 @@
 //! when it cannot fence in time.
 
 mod dead_man;
+mod disk_watch;
 mod folder;
 mod keeper;
 mod log_pipe;
@@ -25,5 +26,5 @@ pub fn run(dir: &Path, listen: Option<SocketAddr>, metrics: Option<SocketAddr>) 
     let mut folder = folder::Folder::open(dir)?;
     folder.config.listen = listen.unwrap_or(folder.config.listen);
     folder.config.metrics = metrics.unwrap_or(folder.config.metrics);
-    if supervisor::bind_to_supervisor()? { worker::run(folder) } else { supervisor::run() }
+    if supervisor::bind_to_supervisor()? { worker::run(dir, folder) } else { supervisor::run() }
 }

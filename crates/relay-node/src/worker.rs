@@ -3,13 +3,14 @@
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use postern_monitor::Monitor;
+use postern_mounts::Site;
 use postern_net::Reactor;
 use postern_relay::{Identity, Relay};
 use postern_store::{FileDisk, ThreadHooks, WitnessFile};
@@ -17,6 +18,7 @@ use postern_wire::{BootTime, Entropy, Service, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::dead_man::{Deadline, FreezerWatch};
+use crate::disk_watch::{self, DiskWatch};
 use crate::folder::Folder;
 use crate::webhook::Webhook;
 use crate::{metrics, supervisor};
@@ -28,13 +30,17 @@ const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const HAND_BACK_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT.
-pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
+pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Result<()> {
+    let mount = Site { dir, data: &config.data }.await_mount()?;
     // Until the first socket is opened, a thread can take a copy of the descriptor table for itself.
     let mut reactor = Reactor::new(&key, config.routes)?;
     reactor.isolate_look_ups().context("the fence needs the system call `unshare`")?;
     let waker = reactor.waker();
     let hooks = ThreadHooks { start: keep_clear_of_sockets, tidy: return_memory };
     let mut disk = FileDisk::open(&config.data, hooks, Arc::new(move || waker.wake()))?;
+    let note = disk_watch::read_note(dir)?;
+    note.iter().for_each(|note| disk.set_opening(note.mark));
+    let disk_watch = DiskWatch::start(dir.into(), config.data, mount, keep_clear_of_sockets)?;
 
     let waker = reactor.waker();
     let webhook =
@@ -69,11 +75,12 @@ pub(crate) fn run(Folder { config, key, identity }: Folder) -> Result<()> {
         BootTime::now(),
     )?;
     check(&relay)?;
+    note.into_iter().for_each(|note| relay.recall_disk(note));
 
     let address = reactor.listen(listen, &[Service::Device, Service::Peer])?;
     tracing::info!(relay = %id, %address, metrics = %monitor.address(), "listening");
     supervisor::announce_serving()?;
-    serve(reactor, &mut relay, webhook, freezer_watch, &monitor)
+    serve(reactor, &mut relay, webhook, freezer_watch, disk_watch, &monitor)
 }
 
 /// The first is where systemd keeps a unit's files in memory.
@@ -103,6 +110,7 @@ fn serve(
     relay: &mut Relay,
     mut webhook: Option<Webhook>,
     freezer_watch: Option<FreezerWatch>,
+    mut disk_watch: DiskWatch,
     monitor: &Monitor,
 ) -> Result<()> {
     let must_stop = Arc::new(AtomicBool::new(false));
@@ -115,6 +123,7 @@ fn serve(
         relay.read_wall_clock(Time::wall_clock(), BootTime::now());
         due = reactor.turn(relay, due.min(metrics_due))?;
         check(relay)?;
+        relay.disk_note().into_iter().for_each(|note| disk_watch.keep(note));
         let now = BootTime::now();
         webhook.iter_mut().for_each(|webhook| webhook.serve(relay, now));
         if now >= metrics_due {

@@ -26,6 +26,8 @@ pub(crate) struct Coverage {
     pub(crate) whole_at: Time,
     /// A witness has shown that the disk is an old one.
     pub(crate) is_old: bool,
+    /// Its relay has lost its disk, or started without it, and this copy has not been whole since.
+    pub(crate) is_blank: bool,
 }
 
 impl Coverage {
@@ -35,14 +37,40 @@ impl Coverage {
     }
 
     pub(crate) fn read(end: &pb::MergeEnd) -> Self {
-        let pb::MergeEnd { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at, is_old, .. } =
-            *end;
-        Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at), is_old }
+        let pb::MergeEnd {
+            whole,
+            unbroken_from,
+            vacancy,
+            paired_in,
+            left_whole,
+            whole_at,
+            is_old,
+            is_blank,
+            ..
+        } = *end;
+        Self {
+            whole,
+            unbroken_from,
+            vacancy,
+            paired_in,
+            left_whole,
+            whole_at: Time(whole_at),
+            is_old,
+            is_blank,
+        }
     }
 
     pub(crate) fn write(self) -> pb::MergeEnd {
-        let Self { whole, unbroken_from, vacancy, paired_in, left_whole, whole_at: Time(whole_at), is_old } =
-            self;
+        let Self {
+            whole,
+            unbroken_from,
+            vacancy,
+            paired_in,
+            left_whole,
+            whole_at: Time(whole_at),
+            is_old,
+            is_blank,
+        } = self;
         pb::MergeEnd {
             whole,
             unbroken_from,
@@ -51,6 +79,7 @@ impl Coverage {
             left_whole,
             whole_at,
             is_old,
+            is_blank,
             ..Default::default()
         }
     }
@@ -67,7 +96,15 @@ pub(crate) struct Heard<'a> {
 impl Heard<'_> {
     /// Whether they have every accepted bundle between them.
     pub(crate) fn is_conclusive(&self) -> bool {
-        self.covered().count() >= ZONES_NEEDED || self.unheard().next().is_none() || self.has_both_survivors()
+        let is_enough = self.covered().count() >= ZONES_NEEDED
+            || self.unheard().next().is_none()
+            || self.has_both_survivors();
+        is_enough && !self.are_all_blank()
+    }
+
+    /// Disks that are not mounted yet are a likelier cause than the loss of all, and only an operator can tell.
+    pub(crate) fn are_all_blank(&self) -> bool {
+        self.all().all(|(_, coverage)| coverage.is_blank)
     }
 
     pub(crate) fn makes_whole(&self) -> bool {

@@ -48,6 +48,7 @@ mod work;
 
 pub use fence::DeadMan;
 pub use identity::Identity;
+pub use ledger::DiskNote;
 pub use relay::Relay;
 pub use wake::{WAKE_CALL_TIME_MAX, WakeCall, WakeFailure};
 pub use work::steps_taken;

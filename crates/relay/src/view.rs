@@ -21,6 +21,8 @@ pub(crate) struct View<'a> {
     /// The newest bulletin's number.
     pub(crate) bulletin: u64,
     pub(crate) pass_key: Option<&'a PassKey>,
+    /// It was whole once, but has not been on this disk, which may be a mount point that waits for the real one.
+    pub(crate) is_blank: bool,
 }
 
 impl View<'_> {

@@ -38,4 +38,4 @@ pub use recover::Recovery;
 pub use segment::Subject;
 pub use space::Room;
 pub use store::Store;
-pub use witness::{Mark, Recalled};
+pub use witness::Mark;

@@ -11,6 +11,7 @@ use crate::extent::Extent;
 use crate::rush::Rush;
 use crate::segment::{Segment, Spare};
 use crate::tail::Tail;
+use crate::witness::Line;
 use crate::{Config, Location, Mark, SegmentId};
 
 /// How often the store looks for background work, when no completed job prompts it.
@@ -72,6 +73,7 @@ pub(crate) struct Log {
     /// See [`crate::Store::set_round_trip`].
     pub round_trip: Duration,
     disk: Box<dyn Disk>,
+    line: Option<Line>,
     jobs: BTreeMap<u64, Job>,
     last_job: u64,
     rush: Rush,
@@ -83,11 +85,17 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(disk: Box<dyn Disk>, config: Config, segments: BTreeMap<SegmentId, Segment>) -> Self {
+    pub(crate) fn new(
+        disk: Box<dyn Disk>,
+        config: Config,
+        segments: BTreeMap<SegmentId, Segment>,
+        line: Option<Line>,
+    ) -> Self {
         // An old segment never takes another record: what a crash tore off its end must stay dead.
         let first = SegmentId(segments.keys().next_back().map_or(0, |last| last.0 + 1));
         Self {
             config,
+            line,
             segments,
             tail: Tail::new(first),
             now: BootTime::default(),
@@ -209,6 +217,11 @@ impl Log {
 
     pub(crate) fn random(&mut self) -> u64 {
         self.disk.random()
+    }
+
+    pub(crate) fn new_salt(&mut self) -> u64 {
+        let random = self.random();
+        self.line.get_or_insert(Line::of(random)).salt(random)
     }
 
     pub(crate) fn leave_mark(&mut self, mark: Option<Mark>) {

@@ -8,6 +8,7 @@ use crate::format::index::{Builder, Index};
 use crate::format::name::{Name, Stem};
 use crate::format::{VERSION, record};
 use crate::segment::{Phase, Residue, Segment};
+use crate::witness::Line;
 use crate::{Config, Location, Mark, SegmentId};
 
 /// Index files that are being read while an earlier one is gone through. On a cold disk the reading takes as long as the rest.
@@ -83,6 +84,8 @@ pub(crate) struct Found {
     pub recovery: Recovery,
     /// Of the last record.
     pub mark: Option<Mark>,
+    /// The one to go on with.
+    pub line: Option<Line>,
 }
 
 pub(crate) fn recover(
@@ -91,9 +94,9 @@ pub(crate) fn recover(
     visit: &mut dyn FnMut(Location, &[u8]),
 ) -> Result<Found, OpenError> {
     let listing = Listing::read(disk, config)?;
-    let (witnessed, mut records_witnessed) = (disk.recall_mark(), 0);
+    let (witnessed, opening, mut records_witnessed) = (disk.recall_mark(), disk.recall_opening(), 0);
     let visit = &mut |at, label: &[u8]| {
-        records_witnessed += u64::from(witnessed.is_some_and(|it| it.mark.covers(at)));
+        records_witnessed += u64::from(witnessed.is_some_and(|it| it.covers(at)));
         visit(at, label);
     };
     let mut opener =
@@ -101,28 +104,31 @@ pub(crate) fn recover(
     opener.tidy(&listing)?;
     let segments = opener.segments(&listing)?;
     let mut recovery = opener.recovery;
-    let is_reached = |mark: Mark| {
-        mark.records == records_witnessed
-            && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
+    let is_reached = |mark: Mark, records| {
+        mark.records == records && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
     };
     let last = segments.values().rfind(|segment| segment.records > 0);
-    // On another host the store has gone on from the mark, and may have retired the mark's segment.
     let is_passed = |mark: Mark| {
         mark != Mark::LOSS
             && !segments.contains_key(&mark.segment)
-            && last.is_some_and(|last| last.stem.id > mark.segment)
+            && last.is_some_and(|last| {
+                last.stem.id > mark.segment && Line::of(last.stem.salt) == Line::of(mark.salt)
+            })
     };
-    recovery.is_old =
-        witnessed.is_some_and(|it| !is_reached(it.mark) && (it.is_fresh || !is_passed(it.mark)));
-    recovery.is_unbroken =
-        recovery.damaged == 0 && !recovery.is_old && witnessed.is_some_and(|it| it.is_fresh);
+    let is_missed = |mark, records| !is_reached(mark, records) && !is_passed(mark);
+    recovery.is_old = witnessed.is_some_and(|mark| is_missed(mark, records_witnessed))
+        || opening.is_some_and(|mark| is_missed(mark, 0));
+    recovery.is_unbroken = recovery.damaged == 0
+        && !recovery.is_old
+        && witnessed.is_some_and(|mark| is_reached(mark, records_witnessed));
+    let line = last.filter(|_| !recovery.is_old).map(|last| Line::of(last.stem.salt));
     let mark = last.map(|last| Mark {
         segment: last.stem.id,
         salt: last.stem.salt,
         end: last.end,
         records: last.records,
     });
-    Ok(Found { segments, spares: listing.spares, recovery, mark })
+    Ok(Found { segments, spares: listing.spares, recovery, mark, line })
 }
 
 impl Opener<'_> {

@@ -368,7 +368,7 @@ impl Space {
     }
 
     pub(crate) fn add_segment(&mut self, log: &mut Log, id: SegmentId) {
-        let stem = Stem { id, salt: log.random(), capacity: log.config.segment_bytes };
+        let stem = Stem { id, salt: log.new_salt(), capacity: log.config.segment_bytes };
         log.segments.insert(id, Segment::new(stem, Phase::Unbound, 0));
         self.unbound.push_back(id);
     }

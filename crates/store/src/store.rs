@@ -20,7 +20,7 @@ use crate::recover::{Found, Recovery, recover};
 use crate::segment::Subject;
 use crate::space::{Activity, Room, Space};
 use crate::witness::Marking;
-use crate::{Config, Location, SegmentId, SyncPoint, thin};
+use crate::{Config, Location, Mark, SegmentId, SyncPoint, thin};
 
 pub struct Store {
     log: Log,
@@ -31,6 +31,8 @@ pub struct Store {
     cleaner: Cleaner,
     gatherer: Gatherer,
     marking: Marking,
+    first_segment: SegmentId,
+    opening_mark: Option<Mark>,
 }
 
 impl Store {
@@ -42,13 +44,24 @@ impl Store {
         config: Config,
         mut visit: impl FnMut(Location, &[u8]),
     ) -> Result<(Self, Recovery), OpenError> {
-        let Found { segments, spares, recovery, mark } = recover(&mut *disk, &config, &mut visit)?;
-        let (mut log, mut space) = (Log::new(disk, config, segments), Space::new(spares));
+        let Found { segments, spares, recovery, mark, line } = recover(&mut *disk, &config, &mut visit)?;
+        let (mut log, mut space) = (Log::new(disk, config, segments, line), Space::new(spares));
         let first = log.tail.segment();
         space.add_segment(&mut log, first);
         let (reads, eraser, cleaner, gatherer) = Default::default();
         let (writer, marking) = (Writer::after(mark), Marking::new(recovery.is_old));
-        let mut store = Self { log, space, reads, writer, eraser, cleaner, gatherer, marking };
+        let mut store = Self {
+            log,
+            space,
+            reads,
+            writer,
+            eraser,
+            cleaner,
+            gatherer,
+            marking,
+            first_segment: first,
+            opening_mark: None,
+        };
         if recovery.is_unbroken {
             store.start_marking()
         } else {
@@ -128,7 +141,15 @@ impl Store {
         self.marking.forget_loss(&mut self.log);
     }
 
+    /// Once this opening has made something durable: a mark that no disk from before it reaches. It is for a witness
+    /// that outlasts a reboot, and so cannot follow each commit.
+    pub fn opening_mark(&self) -> Option<Mark> {
+        self.opening_mark
+    }
+
     fn follow_with_mark(&mut self) {
+        let latest = self.writer.mark().filter(|mark| mark.segment >= self.first_segment);
+        self.opening_mark = self.opening_mark.or(latest.map(Mark::start_of_segment));
         self.marking.follow(&mut self.log, self.writer.durable(), self.writer.mark());
     }
 

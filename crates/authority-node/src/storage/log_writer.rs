@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use postern_mounts::Mount;
 use postern_net::create_folder;
 use tokio::sync::watch;
 
@@ -34,6 +35,7 @@ pub(super) struct Job {
 
 pub(super) struct LogWriter {
     data: PathBuf,
+    mount: Mount,
     file: File,
     /// Up to here the file has its blocks.
     reserved: u64,
@@ -46,7 +48,14 @@ pub(super) struct LogWriter {
 }
 
 impl LogWriter {
-    pub(super) fn new(data: PathBuf, log: Log, snapshots: SnapshotFile, damage: Damage) -> io::Result<Self> {
+    pub(super) fn new(
+        data: PathBuf,
+        mount: Mount,
+        log: Log,
+        snapshots: SnapshotFile,
+        damage: Damage,
+    ) -> io::Result<Self> {
+        mount.check(&data)?;
         let file = match log_file::replace(&data, &log) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 log_file::reopen(&data, &log).ok_or(error)?
@@ -54,7 +63,7 @@ impl LogWriter {
             replaced => replaced?,
         };
         let (reserved, log) = (reserve(&file, 0), Arc::new(Mutex::new(log)));
-        Ok(Self { stamp: stamp(&file)?, data, file, reserved, log, snapshots, damage })
+        Ok(Self { stamp: stamp(&file)?, data, mount, file, reserved, log, snapshots, damage })
     }
 
     pub(super) fn log(&self) -> Arc<Mutex<Log>> {
@@ -84,6 +93,8 @@ impl LogWriter {
         let mut outcome = if self.is_log_in_place() { self.write(batch) } else { Ok(()) };
         while !(self.is_log_in_place() && self.snapshots.is_in_place()) {
             sleep(SETTLE_TIME);
+            // Another disk's files are not this run's to mend.
+            self.mount.check(&self.data)?;
             create_folder(&self.data)?;
             // The log may start where the snapshot ends, so the snapshot comes first.
             self.mend_snapshot()?;

@@ -14,6 +14,10 @@ use super::*;
 use crate::host::Host;
 use crate::types::{Entry, LogId, Peer, Proposal, Term, Types, Vote};
 
+fn open(data: &Path, root: PublicKey) -> io::Result<Opened> {
+    super::open(data, Mount::of(data)?, root)
+}
+
 fn root() -> SigningKey {
     SigningKey::from_seed([7; 32])
 }

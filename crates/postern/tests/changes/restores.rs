@@ -120,6 +120,10 @@ fn a_retirement_whose_cards_are_lost_with_the_relays_does_not_keep_the_authority
     eventually("the notes", || ZONES.iter().all(|zone| noted(zone).is_ok_and(|it| it.contains("= 3"))));
     let relays = ZONES.map(|zone| cluster.relay(zone, 0).unwrap().name);
     relays.iter().for_each(|relay| cluster.wipe(relay).unwrap());
+    // What the manual asks for if every relay's data is lost.
+    relays
+        .iter()
+        .for_each(|relay| std::fs::remove_file(cluster.dir().join(relay).join("disk.toml")).unwrap());
     restore(&cluster, "backup");
     relays.iter().for_each(|relay| cluster.start(relay).unwrap());
     assert_eq!(postern(&cluster, "authority rotate-key --root-key root.key")[0]["signer"], 3);

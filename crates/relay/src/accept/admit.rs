@@ -2,7 +2,7 @@
 //!
 //! | what comes | needs |
 //! | --- | --- |
-//! | An envelope or chunk from its sender, forwarded or not | A live grant, a header within the limits, both ends in an order's mission, a share of each custodian's disk, and room |
+//! | An envelope or chunk from its sender, forwarded or not | A live grant, a header within the limits, both ends in an order's mission, a share of each custodian's disk, room, and a custodian that has kept its disk |
 //! | A first custodian's copy of an envelope | An edge that has not ended, and room |
 //! | Its copy of a chunk | A sender that is not revoked, a share, and room |
 //!
@@ -57,7 +57,17 @@ impl Accepting<'_> {
             reason => reason,
         })?;
         self.second_zone(net, partition)?;
+        self.check_disks(partition)?;
         Ok(partition)
+    }
+
+    /// Empty disks may be mount points, and what only those hold vanishes when the real disks are mounted.
+    fn check_disks(&self, partition: Partition) -> Result<(), Reason> {
+        let is_blank = self.replicas.get(partition).is_some_and(|replica| replica.is_blank(self.view));
+        if is_blank && !self.view.co_custodians(partition).any(|peer| self.peers.has_its_disk(peer)) {
+            return Err(Reason::NotWhole);
+        }
+        Ok(())
     }
 
     /// Whether a second copy can be had.

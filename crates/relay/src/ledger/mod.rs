@@ -14,6 +14,7 @@ use crate::unsynced::Unsynced;
 use crate::view::View;
 
 pub(crate) use self::apply::Applying;
+pub use self::loss::DiskNote;
 pub(crate) use self::recall::Recalling;
 
 pub(crate) struct Ledger {
@@ -33,6 +34,10 @@ pub(crate) struct Ledger {
     /// The late bound at this boot's first lease.
     booted_by: Option<Time>,
     has_booted_on_loss: bool,
+    /// See [`View::is_blank`].
+    is_blank: bool,
+    /// From when the disk shows that the relay was whole, or its folder does.
+    was_whole_by: Option<SyncPoint>,
     /// What is durable, and what is on its way there.
     saved: Progress,
     saving: Unsynced<Progress>,
@@ -75,6 +80,8 @@ impl Ledger {
             save_checkpoint_at: BootTime::default(),
             booted_by: None,
             has_booted_on_loss: false,
+            is_blank: false,
+            was_whole_by: None,
             saved: Progress::default(),
             saving: Unsynced::default(),
             retired_at: None,
@@ -94,6 +101,7 @@ impl Ledger {
             keys,
             bulletin: self.bulletin.number,
             pass_key: self.pass_key.as_ref(),
+            is_blank: self.is_blank,
         }
     }
 

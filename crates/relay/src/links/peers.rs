@@ -66,6 +66,7 @@ pub(crate) struct Outbound {
     is_refusing: bool,
     is_full: bool,
     keeps_give_ups: bool,
+    is_blank: bool,
     usage: Option<pb::Usage>,
     has_skipped: bool,
 }
@@ -202,6 +203,11 @@ impl Peers {
     }
 
     /// Who held how much of the peer's disk at its last pong.
+    /// Whether it has answered, and is not known to have lost its disk.
+    pub(crate) fn has_its_disk(&self, relay: RelayId) -> bool {
+        self.outbound(relay).is_some_and(|link| link.is_ready && !link.is_blank)
+    }
+
     pub(crate) fn usage(&self, relay: RelayId) -> Option<&pb::Usage> {
         self.outbound(relay)?.usage.as_ref()
     }
@@ -296,6 +302,7 @@ impl Peers {
                 is_refusing: false,
                 is_full: false,
                 keeps_give_ups: false,
+                is_blank: false,
                 usage: None,
                 has_skipped: true,
             });
@@ -428,6 +435,7 @@ impl Peers {
             refusing: view.accepting(custody).err().unwrap_or(Reason::Unspecified).into(),
             usage: Some(custody.mail().usage_by_sender()),
             keeps_give_ups: true,
+            is_blank: view.is_blank,
         };
         reply(net, link, Reply::Pong(pong));
     }
@@ -463,6 +471,7 @@ impl Peers {
         link.round_trip = (now - link.pinged_at).min(known + known / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
         link.keeps_give_ups = pong.keeps_give_ups;
+        link.is_blank = pong.is_blank;
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
         (link.usage, link.awaits_pong) = (pong.usage, false);

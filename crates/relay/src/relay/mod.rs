@@ -25,7 +25,7 @@ use crate::effect::Effects;
 use crate::evidence::Evidence;
 use crate::fence::{DeadMan, Fence, Sockets};
 use crate::identity::Identity;
-use crate::ledger::Ledger;
+use crate::ledger::{DiskNote, Ledger};
 use crate::links::{Peers, Uplink};
 use crate::repair::Merges;
 use crate::replicas::Replicas;
@@ -124,6 +124,16 @@ impl Relay {
             relay.record().summon_again(recovered.found.damaged > 0);
         }
         Ok(relay)
+    }
+
+    /// Gives it the last [`Self::disk_note`] of an earlier boot, before any event.
+    pub fn recall_disk(&mut self, note: DiskNote) {
+        self.ledger.recall_disk(note, &self.custody);
+    }
+
+    /// It changes at most twice in a boot.
+    pub fn disk_note(&mut self) -> Option<DiskNote> {
+        self.ledger.disk_note(&mut self.custody)
     }
 
     /// Set once the relay can do nothing more. The process must exit and start again.
@@ -250,6 +260,7 @@ impl Relay {
         self.follow().tick_feed(net);
         self.wake().tick(net);
         self.repair().tick(net);
+        self.ledger.follow_disk(&self.custody);
         let (mut recording, sessions) = self.recording_and_sessions();
         recording.tick(net, |device| sessions.links_of(device).is_empty());
         self.pass_on_effects(net);

@@ -49,6 +49,7 @@ impl Relay {
             longest_wait_ms: longest_wait.as_millis() as u64,
             sync_wait_ms: sync_wait.max(read_wait).as_millis() as u64,
             withdrawn: self.is_withdrawn,
+            partitions_blank: self.replicas.count_blank(view),
             stranded: self.sessions.devices_stranded(now) as u64,
             saturated: longest_wait >= SATURATED_AFTER,
             signer_saved: self.uplink.signer_saved(durable),

@@ -101,7 +101,13 @@ impl Replica {
     fn coverage(&self, view: View, partition: Partition) -> Coverage {
         let Self { whole, unbroken_from, paired_in, whole_at, is_old, .. } = *self;
         let vacancy = view.layout.vacancy(partition).map(|vacancy| vacancy.from);
-        Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None, whole_at, is_old }
+        let is_blank = self.is_blank(view);
+        Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None, whole_at, is_old, is_blank }
+    }
+
+    /// See [`Coverage::is_blank`].
+    pub(crate) fn is_blank(&self, view: View) -> bool {
+        view.is_blank && !self.was_whole
     }
 
     fn note_lease(&mut self, view: View) {
@@ -194,6 +200,15 @@ impl Replicas {
             |&(since, generation)| (Coverage { left_whole: Some(since), ..Coverage::default() }, generation);
         let kept = self.get(partition).map(|replica| (replica.coverage(view, partition), replica.generation));
         kept.or(self.left_whole.get(&partition).map(left))
+    }
+
+    /// The partitions that no custodian is left to refill.
+    pub(crate) fn count_blank(&self, view: View) -> u32 {
+        let is_hopeless = |(partition, replica): &(Partition, &Replica)| {
+            let heard = replica.hearing(view, *partition, &replica.merged);
+            heard.are_all_blank() && heard.unheard().next().is_none()
+        };
+        self.iter().filter(|(_, replica)| replica.is_blank(view)).filter(is_hopeless).count() as u32
     }
 
     /// Whether the partition's grants have reached the number that the checkpoint names.

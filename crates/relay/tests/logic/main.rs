@@ -15,6 +15,7 @@ mod forgeries;
 mod frame_sizes;
 mod full_disks;
 mod large;
+mod late_disks;
 mod lone_survivor;
 mod merges;
 mod missions;

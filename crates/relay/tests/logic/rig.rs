@@ -251,6 +251,17 @@ impl Rig {
         self.restart_process(relay);
     }
 
+    /// Like [`Self::restart`], but on that disk, and with the note that its shell would have kept.
+    pub(crate) fn restart_with_folder(&mut self, relay: usize, disk: MemoryDisk) {
+        self.members[relay].relay.disk_note();
+        self.run(5);
+        let note = self.members[relay].relay.disk_note().expect("it has saved something");
+        disk.set_opening(note.mark);
+        self.members[relay].disk = disk;
+        self.restart(relay);
+        self.members[relay].relay.recall_disk(note);
+    }
+
     pub(crate) fn disk(&self, relay: usize) -> MemoryDisk {
         self.members[relay].disk.clone()
     }

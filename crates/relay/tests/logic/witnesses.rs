@@ -85,7 +85,7 @@ fn a_cut_off_end_is_a_loss_also_behind_harmless_damage() {
 }
 
 #[test]
-fn an_old_disk_is_a_loss_after_a_long_stop_too() {
+fn an_old_disk_is_a_loss_at_each_start() {
     let mut rig = Rig::new();
     let old = rig.disk(0).snapshot();
     rig.restart_process(0);
@@ -93,7 +93,6 @@ fn an_old_disk_is_a_loss_after_a_long_stop_too() {
     rig.run(400);
     rig.disk(0).roll_back(&old);
     for _ in 0..2 {
-        rig.disk(0).age_mark();
         rig.restart_process(0);
         assert!(has_lost_data(&mut rig));
     }
@@ -112,8 +111,51 @@ fn a_disk_that_has_gone_on_at_another_host_is_no_loss() {
     rig.run(7_000);
     first_host.roll_back(&rig.disk(0));
     assert!(!first_host.files().contains(&logs[0]));
-    first_host.age_mark();
     rig.members[0].disk = first_host;
     rig.restart_process(0);
     assert!(!has_lost_data(&mut rig));
+}
+
+/// It has retired the segments whose numbers an empty disk begins with.
+fn worn_disk(rig: &mut Rig) -> MemoryDisk {
+    for _ in 0..8 {
+        rig.restart_process(0);
+        rig.run(1_000);
+    }
+    rig.disk(0).snapshot()
+}
+
+#[test]
+fn a_former_disk_is_a_loss_once_the_relay_has_run_on_an_empty_one() {
+    for has_rebooted in [false, true] {
+        let mut rig = Rig::new();
+        let former = worn_disk(&mut rig);
+        rig.wipe(0);
+        rig.run(400);
+        revoke(&mut rig);
+        let is_log = |name: &str| name.ends_with(".log");
+        let last_used = rig.disk(0).files().into_iter().filter(|(name, _)| is_log(name)).max().unwrap();
+        assert!(former.files().iter().all(|(name, _)| !is_log(name) || name[..10] > last_used.0[..10]));
+        if has_rebooted {
+            rig.restart_with_folder(0, former);
+        } else {
+            rig.disk(0).roll_back(&former);
+            rig.restart_process(0);
+        }
+        assert!(has_lost_data(&mut rig));
+    }
+}
+
+#[test]
+fn after_a_reboot_a_disk_is_a_loss_only_if_it_is_from_before_the_last_start() {
+    for is_old in [false, true] {
+        let mut rig = Rig::new();
+        rig.run(400);
+        let old = rig.disk(0).snapshot();
+        rig.restart(0);
+        revoke(&mut rig);
+        rig.run(7_000);
+        rig.restart_with_folder(0, if is_old { old } else { rig.disk(0) });
+        assert_eq!(has_lost_data(&mut rig), is_old);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use postern_wire::{BootTime, Entropy};
+use postern_wire::Entropy;
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
@@ -18,7 +18,7 @@ use super::cached_reads::CachedReads;
 use super::gauge::Gauge;
 use super::lanes::{JobQueue, Next};
 use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume, WitnessFile};
-use crate::{Mark, OpenError, Recalled};
+use crate::{Mark, OpenError};
 
 const THREADS: [(Lane, &str, usize); 5] = [
     (Lane::Commit, "store-commit", 1),
@@ -53,11 +53,14 @@ pub struct FileDisk {
     gauge: Gauge,
     entropy: Entropy,
     witness: Option<WitnessFile>,
+    opening: Option<Mark>,
     _lock: File,
 }
 
 struct Shared {
     folder: PathBuf,
+    /// Of the folder that is locked.
+    inode: Inode,
     lanes: [JobQueue; THREADS.len()],
     wake: Arc<dyn Fn() + Send + Sync>,
     /// Set from a wake until the owner next finds no completion, to spare it further wakes.
@@ -78,8 +81,14 @@ impl FileDisk {
             TryLockError::WouldBlock => OpenError::InUse(folder.into()),
             TryLockError::Error(source) => unusable(source),
         })?;
-        let shared =
-            Arc::new(Shared { folder: absolute, lanes: Default::default(), wake, woken: false.into() });
+        let inode = inode_of(&lock.metadata().map_err(unusable)?);
+        let shared = Arc::new(Shared {
+            folder: absolute,
+            inode,
+            lanes: Default::default(),
+            wake,
+            woken: false.into(),
+        });
         let (done, completions) = mpsc::channel();
         let (starting, all_started) = mpsc::channel::<()>();
         let start = |starting: mpsc::Sender<()>| {
@@ -96,6 +105,7 @@ impl FileDisk {
             gauge,
             entropy: Entropy::from_os(),
             witness: None,
+            opening: None,
             _lock: lock,
         };
         for (lane, name, count) in THREADS {
@@ -117,6 +127,17 @@ impl FileDisk {
     pub fn set_witness(&mut self, witness: WitnessFile) {
         self.witness = Some(witness);
     }
+
+    /// See [`Disk::recall_opening`].
+    pub fn set_opening(&mut self, mark: Mark) {
+        self.opening = Some(mark);
+    }
+}
+
+type Inode = (u64, u64);
+
+fn inode_of(file: &fs::Metadata) -> Inode {
+    (file.dev(), file.ino())
 }
 
 fn open_folder(folder: &Path) -> io::Result<(PathBuf, File)> {
@@ -157,7 +178,7 @@ impl Shared {
                     if matches!(lane, Lane::PromptRead | Lane::Read) {
                         cached.open(&self.folder, &ops);
                     }
-                    let outcome = Runner { folder: &self.folder, open: None }.run(ops);
+                    let outcome = Runner { folder: &self.folder, inode: self.inode, open: None }.run(ops);
                     queue.come_back(left_at.elapsed());
                     outcome
                 },
@@ -178,12 +199,16 @@ impl Shared {
 }
 
 impl Disk for FileDisk {
-    fn recall_mark(&mut self) -> Option<Recalled> {
-        self.witness.as_ref()?.read(BootTime::now())
+    fn recall_mark(&mut self) -> Option<Mark> {
+        self.witness.as_ref()?.read()
+    }
+
+    fn recall_opening(&mut self) -> Option<Mark> {
+        self.opening
     }
 
     fn leave_mark(&mut self, mark: Option<Mark>) {
-        self.witness.iter().for_each(|witness| witness.write(mark, BootTime::now()));
+        self.witness.iter().for_each(|witness| witness.write(mark));
     }
 
     fn volume(&self) -> Volume {
@@ -233,6 +258,7 @@ impl Drop for FileDisk {
 /// Runs one job. A write and its sync share a descriptor, so that the sync reports the write's errors.
 struct Runner<'a> {
     folder: &'a Path,
+    inode: Inode,
     open: Option<(FileName, File)>,
 }
 
@@ -253,9 +279,19 @@ impl Runner<'_> {
         Ok(&self.open.insert((file.clone(), handle)).1)
     }
 
+    /// If a disk has been mounted over the folder, a segment made there would spoil that disk's own store. Other
+    /// operations fail by themselves, since names are random.
+    fn check_folder(&self) -> io::Result<()> {
+        match inode_of(&self.folder.metadata()?) == self.inode {
+            true => Ok(()),
+            false => Err(io::Error::other("another folder has taken the place of the store's")),
+        }
+    }
+
     fn apply(&mut self, op: &Op) -> io::Result<Bytes> {
         match op {
             Op::Create { file, bytes, prewrite } => {
+                self.check_folder()?;
                 let path = self.path(file);
                 let handle = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?;
                 allocate(&handle, *bytes, *prewrite).inspect_err(|_| drop(fs::remove_file(&path)))?;

@@ -8,7 +8,7 @@ use postern_wire::Entropy;
 
 use super::volatile::Folder;
 use super::{Completion, Disk, FileName, JobError, Lane, Op, Volume};
-use crate::{Mark, Recalled};
+use crate::Mark;
 
 /// Clones are handles on one disk: give one to the store, and keep one to inject faults.
 /// Jobs complete at the store's next poll, unless the disk is stalled.
@@ -24,8 +24,9 @@ struct State {
     syncs_fail: bool,
     capacity: u64,
     volume: Volume,
-    /// It is no part of the files.
-    mark: Option<Recalled>,
+    /// These two are no part of the files.
+    mark: Option<Mark>,
+    opening: Option<Mark>,
 }
 
 impl MemoryDisk {
@@ -40,6 +41,7 @@ impl MemoryDisk {
             capacity: u64::MAX,
             volume: Volume { bytes: u64::MAX, free_bytes: u64::MAX },
             mark: None,
+            opening: None,
         })))
     }
 
@@ -86,9 +88,9 @@ impl MemoryDisk {
         state.mark = None;
     }
 
-    /// As when the store stays closed for long.
-    pub fn age_mark(&self) {
-        self.state().mark.iter_mut().for_each(|recalled| recalled.is_fresh = false);
+    /// See [`Disk::recall_opening`].
+    pub fn set_opening(&self, mark: Mark) {
+        self.state().opening = Some(mark);
     }
 
     /// As when the host reboots in good order.
@@ -195,12 +197,16 @@ impl State {
 }
 
 impl Disk for MemoryDisk {
-    fn recall_mark(&mut self) -> Option<Recalled> {
+    fn recall_mark(&mut self) -> Option<Mark> {
         self.state().mark
     }
 
+    fn recall_opening(&mut self) -> Option<Mark> {
+        self.state().opening
+    }
+
     fn leave_mark(&mut self, mark: Option<Mark>) {
-        self.state().mark = mark.map(|mark| Recalled { mark, is_fresh: true });
+        self.state().mark = mark;
     }
 
     fn volume(&self) -> Volume {

@@ -22,8 +22,8 @@ pub use file::{FileDisk, ThreadHooks};
 pub use memory::MemoryDisk;
 pub use witness_file::WitnessFile;
 
+use crate::Mark;
 use crate::format::name::FileName;
-use crate::{Mark, Recalled};
 
 #[derive(Debug, Clone)]
 pub enum Op {
@@ -157,7 +157,10 @@ pub trait Disk: Send {
     fn random(&mut self) -> u64;
 
     /// The last mark that was left, if the disk has a witness that still knows it.
-    fn recall_mark(&mut self) -> Option<Recalled>;
+    fn recall_mark(&mut self) -> Option<Mark>;
+
+    /// The last [`crate::Store::opening_mark`] that the owner has noted apart from the disk.
+    fn recall_opening(&mut self) -> Option<Mark>;
 
     /// No earlier mark is recalled once this has returned. It must not block.
     fn leave_mark(&mut self, mark: Option<Mark>);

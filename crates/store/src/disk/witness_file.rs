@@ -6,18 +6,13 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use bytes::Buf;
-use postern_wire::BootTime;
 use rustix::fs::OFlags;
 
-use crate::{Mark, Recalled, SegmentId};
+use crate::Mark;
 
 const PREFIX: &str = "postern-witness-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// After a longer stop, the owner may have run on another host, and this disk be the old one.
-const MARK_LIFE: Duration = Duration::from_secs(60);
 const LITTER_AGE: Duration = Duration::from_secs(3_600);
-const MARK_BYTES: usize = 5 * size_of::<u64>();
 
 pub struct WitnessFile {
     path: PathBuf,
@@ -44,20 +39,15 @@ impl WitnessFile {
         Ok(Self { path, file, boot })
     }
 
-    pub(super) fn read(&self, now: BootTime) -> Option<Recalled> {
-        let mut bytes = vec![0; MARK_BYTES + self.boot.len()];
+    pub(super) fn read(&self) -> Option<Mark> {
+        let mut bytes = vec![0; Mark::BYTES + self.boot.len()];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
-        let mut fields = bytes.strip_suffix(&*self.boot)?;
-        let [written_at, segment, salt, end, records] = std::array::from_fn(|_| fields.get_u64());
-        let mark = Mark { segment: SegmentId(segment.try_into().ok()?), salt, end, records };
-        Some(Recalled { mark, is_fresh: now.0.checked_sub(Duration::from_millis(written_at))? <= MARK_LIFE })
+        bytes.strip_suffix(&*self.boot)?.try_into().ok().map(Mark::from_bytes)
     }
 
-    pub(super) fn write(&self, mark: Option<Mark>, now: BootTime) {
-        let written = mark.is_some_and(|Mark { segment, salt, end, records }| {
-            let fields =
-                [now.0.as_millis() as u64, segment.0.into(), salt, end, records].map(u64::to_be_bytes);
-            self.file.write_all_at(&[fields.as_flattened(), &self.boot].concat(), 0).is_ok()
+    pub(super) fn write(&self, mark: Option<Mark>) {
+        let written = mark.is_some_and(|mark| {
+            self.file.write_all_at(&[&mark.to_bytes()[..], &self.boot].concat(), 0).is_ok()
         });
         // An earlier mark would fit an old disk.
         if !written && self.file.set_len(0).is_err() {
@@ -102,16 +92,14 @@ fn only_a_file_that_is_old_and_has_no_owner_is_litter() {
 }
 
 #[test]
-fn a_mark_is_recalled_in_the_same_boot_and_fresh_for_a_minute_unless_it_is_taken_back() {
+fn a_mark_is_recalled_in_the_same_boot_unless_it_is_taken_back() {
     let folder = tempfile::tempdir().unwrap();
     let open = || WitnessFile::open(folder.path(), "north").unwrap();
-    let at = |seconds| BootTime(Duration::from_secs(seconds));
-    let mark = Some(Mark { segment: SegmentId(3), salt: 4, end: 5, records: 6 });
-    assert_eq!(open().read(at(100)), None);
-    open().write(mark, at(100));
-    let [fresh, stale] = [true, false].map(|is_fresh| mark.map(|mark| Recalled { mark, is_fresh }));
-    assert_eq!([99, 100, 160, 161].map(|now| open().read(at(now))), [None, fresh, fresh, stale]);
-    assert_eq!(WitnessFile { boot: vec![b'0'; open().boot.len()], ..open() }.read(at(100)), None);
-    open().write(None, at(100));
-    assert_eq!(open().read(at(100)), None);
+    let mark = Some(Mark { segment: crate::SegmentId(3), salt: 4, end: 5, records: 6 });
+    assert_eq!(open().read(), None);
+    open().write(mark);
+    assert_eq!(open().read(), mark);
+    assert_eq!(WitnessFile { boot: vec![b'0'; open().boot.len()], ..open() }.read(), None);
+    open().write(None);
+    assert_eq!(open().read(), None);
 }

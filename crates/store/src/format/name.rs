@@ -9,8 +9,8 @@ pub type FileName = Arc<str>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Stem {
     pub id: SegmentId,
-    /// Secret and random. It seeds the checks, so that neither what a recycled file held before nor
-    /// bytes chosen by a user can pass for a record.
+    /// Secret and random, though segments of one line share its upper half. It seeds the checks, so that
+    /// neither what a recycled file held before nor bytes chosen by a user can pass for a record.
     pub salt: u64,
     /// The length of the file before its first record, which exposes a cut-off end.
     pub capacity: u32,

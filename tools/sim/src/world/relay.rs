@@ -39,7 +39,7 @@ impl RelayHost {
     /// Whether the witness in the host's memory shows that those files have lost something.
     pub(crate) fn would_find_behind(&self, files: &MemoryDisk) -> bool {
         let mut copy = files.snapshot();
-        copy.leave_mark(self.disk.clone().recall_mark().map(|it| it.mark));
+        copy.leave_mark(self.disk.clone().recall_mark());
         Store::open(Box::new(copy), Config::tiny(), |_, _| {}).is_ok_and(|(_, found)| found.is_old)
     }
 
@@ -47,7 +47,7 @@ impl RelayHost {
         self.needs_witness = self.needs_witness && self.would_find_behind(&self.disk);
         let kept = self.disk.recall_mark().filter(|_| self.needs_witness);
         self.disk.lose_power();
-        self.disk.leave_mark(kept.map(|it| it.mark));
+        self.disk.leave_mark(kept);
     }
 }
 

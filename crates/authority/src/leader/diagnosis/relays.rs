@@ -20,7 +20,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
     for (id, condition) in conditions.all() {
         groups.entry((condition, &relays[&id].zone)).or_default().push(id);
     }
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(data_missing(view));
     for ((condition, zone), ids) in &groups {
         let each = |describe: fn(View, RelayId) -> Option<Problem>| {
             ids.iter().filter_map(move |id| describe(view, *id))
@@ -124,6 +124,16 @@ fn saturated(view: View) -> Option<Problem> {
         subject(view, &ids)
     );
     Some(problem("relay_saturated", message, None))
+}
+
+fn data_missing(view: View) -> Option<Problem> {
+    let is_blank = |id: &RelayId| {
+        view.reign.relays().tracker.recent_report(*id, view.now).is_some_and(|it| it.partitions_blank > 0)
+    };
+    let ids = Vec::from_iter(view.state.roster.relays.keys().copied().filter(is_blank));
+    let what = "started on an empty `data`, and no peer has a copy, so accepting nothing there; mount the data \
+        disks, and only if those are lost for good, remove `disk.toml` from each relay's folder and restart it";
+    (!ids.is_empty()).then(|| problem("data_missing", format!("{}: {what}", subject(view, &ids)), None))
 }
 
 fn stranded(view: View) -> Option<Problem> {

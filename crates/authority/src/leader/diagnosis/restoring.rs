@@ -26,6 +26,10 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
         return (MISLED.to_owned(), Some("postern authority restore BACKUP --dir FOLDER".to_owned()));
     } else if !view.is_new() && state.roster.placed.is_none() {
         ("a relay has told it who the relays are; start them".to_owned(), None)
+    } else if unheard.is_empty() && !wait.has_past() {
+        let until = "it finds some of its data: every node and relay has started on an empty `data`; mount their \
+            disks, or restore a backup if those are lost";
+        (until.to_owned(), None)
     } else if wait.needs_nobody() && view.reign.timekeeping().is_unknown() {
         ("it knows the time".to_owned(), None)
     } else if wait.needs_nobody() {

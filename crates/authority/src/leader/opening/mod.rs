@@ -257,6 +257,10 @@ impl Wait<'_> {
         self.restoring.unheard(self.state, self.hearing)
     }
 
+    pub(super) fn has_past(self) -> bool {
+        self.restoring.has_past()
+    }
+
     pub(super) fn unvouched(self) -> Vec<pb::RelayCard> {
         self.restoring.unvouched(self.state)
     }

@@ -2,6 +2,7 @@
 //! the lost one. The leader then takes four steps, and a later leader takes them again.
 //!
 //! 1. It learns the keys and the newest placement. Half of the relays that the log knew must have had their say.
+//!    If the log is empty, one of them must have kept its disk.
 //! 2. It asks each relay for everything. With half of the answers it has every committed revocation, in its
 //!    order, and knows the operators. From then on it can revoke by name.
 //! 3. It takes the rest as it comes.
@@ -54,6 +55,8 @@ pub(super) struct Restoring {
     /// The newest placement that the log lacks, after its key's epoch and its own, and with who had it.
     offered: Option<((u32, u64), String, pb::Signed)>,
     doubt_ends: Option<BootTime>,
+    /// The log or a relay has something of the network's past. Otherwise it would open with its first keys and no device.
+    has_past: bool,
     has_keys: bool,
     lists: Vec<List>,
     /// Until when the first lists wait for one that vouches for a retired key's revocations.
@@ -78,6 +81,7 @@ impl Restoring {
             introduced: BTreeMap::new(),
             offered: None,
             doubt_ends: None,
+            has_past: false,
             has_keys: false,
             lists: Vec::new(),
             voucher_due: None,
@@ -90,6 +94,10 @@ impl Restoring {
             adopted: Ticket::default(),
             is_leaving: false,
         }
+    }
+
+    pub(super) fn has_past(&self) -> bool {
+        self.has_past
     }
 
     /// Whether step 1 is done.
@@ -116,8 +124,9 @@ impl Restoring {
         self.waits_since + RELAYS_EXPECTED
     }
 
-    pub(super) fn introduce(&mut self, relay: RelayId, is_witness: bool) {
-        *self.introduced.entry(relay).or_default() |= is_witness;
+    pub(super) fn introduce(&mut self, relay: RelayId, hello: &pb::RelayHello, has_checkpoint: bool) {
+        self.has_past |= has_checkpoint || hello.placement_epoch > 0;
+        *self.introduced.entry(relay).or_default() |= has_checkpoint && !hello.has_lost_data;
     }
 
     /// Takes a placement whose signature has been checked.
@@ -177,6 +186,7 @@ impl Restoring {
         hearing: &mut Hearing,
         has_time: bool,
     ) {
+        self.has_past |= turn.state.lead.has_leased;
         if !hearing.is_settled(log) || self.adopt_placement(turn, log, hearing) {
             return;
         }
@@ -189,7 +199,8 @@ impl Restoring {
             // The bulletin that completes a retirement may have reached only one relay.
             let is_retirement_open = state.keys.ring().outgoing_before(u32::MAX) > state.roster.oldest_signer;
             let has_all = state.roster.in_service().all(|relay| self.introduced.contains_key(&relay));
-            self.has_keys = state.roster.short_of_hearing(&self.introduced) == 0
+            self.has_keys = self.has_past
+                && state.roster.short_of_hearing(&self.introduced) == 0
                 && (!is_retirement_open || has_all || hearing.resumed_at_key(state).is_some());
             if self.has_keys {
                 turn.wake_at(turn.now);
@@ -379,7 +390,9 @@ impl Restoring {
 
     /// Whether enough relays are in reach to take a new key.
     pub(super) fn has_majority(&self, state: &State, is_up: impl Fn(RelayId) -> bool) -> bool {
-        state.roster.short_of_majority(|relay| self.introduced.contains_key(&relay) && is_up(relay)) == 0
+        self.has_past
+            && state.roster.short_of_majority(|relay| self.introduced.contains_key(&relay) && is_up(relay))
+                == 0
             && state.roster.short_of_hearing(&self.introduced) == 0
     }
 
@@ -404,7 +417,7 @@ impl Restoring {
             Some(key) => keys.outgoing_before() > key,
             None => self.unheard(state, hearing).is_empty(),
         };
-        has_heard && !lacks_key(state) && !restore.is_misled
+        self.has_past && has_heard && !lacks_key(state) && !restore.is_misled
     }
 
     /// Whether the log may open, given the time.

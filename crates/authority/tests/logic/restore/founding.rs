@@ -65,3 +65,21 @@ fn a_network_that_is_known_to_have_had_relays_cannot_be_founded() {
         assert_eq!(found(&mut rig).unwrap_err().kind, ErrorKind::Refused);
     }
 }
+
+#[test]
+fn a_network_that_has_been_in_use_stays_closed_while_every_disk_is_empty() {
+    let mut rig = network();
+    let (placement, relays) = (rig.authority.take_placement_to_note().unwrap(), rig.relays.clone());
+    rig.relays.iter_mut().for_each(|relay| relay.wipe());
+    rig.take_over(None);
+    rig.authority.note_use();
+    rig.authority.note_placement(placement);
+    rig.run(seconds(60));
+    assert!(rig.has_problem("restoring") && rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+    let resume = Request::ResumeAuthority { agreed: None };
+    assert!(rig.ask_as(rig.root.public(), resume).unwrap_err().message.contains("mount their disks"));
+
+    rig.relays = relays;
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    rig.await_ready();
+}
