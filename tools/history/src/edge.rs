@@ -17,6 +17,7 @@ pub(crate) struct Parcel<'a> {
     /// An order for a late joiner, which a restored backup held without her. Each copy of its sender then
     /// decides for itself whether she gets it.
     pub(crate) may_be_for_others: bool,
+    pub(crate) repeated_at: Micros,
     pub(crate) accepted_at: Micros,
     pub(crate) refused_at: Micros,
     /// When it was refused for want of a grant.
@@ -134,7 +135,14 @@ impl<'a> Edge<'a> {
     /// Whether its sender may by then know nothing of this recipient's copy.
     pub(crate) fn may_be_forgotten(&self, parcel: &Parcel, by: Micros) -> bool {
         let addressed = parcel.answers.iter().find(|it| it.word == Word::Addressed);
-        self.sender.forgot(parcel.sent.at, by) || addressed.is_some_and(|it| self.sender.forgot(it.at, by))
+        let repeat = parcel.answers.iter().rfind(|it| it.word == Word::Repeated && it.at <= by);
+        self.sender.forgot(repeat.map_or(parcel.sent.at, |it| it.at), by)
+            || addressed.is_some_and(|it| self.sender.forgot(it.at, by))
+    }
+
+    /// Whether a second copy of its sender has had it by then, from a backup or from its ticket.
+    pub(crate) fn was_brought_back(&self, parcel: &Parcel, by: Micros) -> bool {
+        self.sender.restored_with(parcel.sent.at, by) || parcel.repeated_at <= by
     }
 
     pub(crate) fn index(&self, id: Id) -> Option<usize> {
@@ -275,6 +283,7 @@ impl<'a> Parcel<'a> {
         let mut parcel = Self {
             sent,
             may_be_for_others: false,
+            repeated_at: NEVER,
             accepted_at: NEVER,
             refused_at: NEVER,
             withheld_at: NEVER,
@@ -296,6 +305,7 @@ impl<'a> Parcel<'a> {
                 Word::Withheld => parcel.withheld_at = parcel.withheld_at.min(answer.at),
                 Word::InDoubt => parcel.doubted_at = parcel.doubted_at.min(answer.at),
                 Word::CancelAsked => parcel.cancel_asked_at = parcel.cancel_asked_at.min(answer.at),
+                Word::Repeated => parcel.repeated_at = parcel.repeated_at.min(answer.at),
                 Word::Addressed => {}
                 word => parcel.told = Some(word),
             }
@@ -321,6 +331,11 @@ impl<'a> Parcel<'a> {
 
     pub(crate) fn is_accepted(&self) -> bool {
         self.accepted_at != NEVER
+    }
+
+    /// Whether it may have come on a standby's branch, and not behind what was sent before it.
+    pub(crate) fn is_repeat(&self) -> bool {
+        self.repeated_at < self.delivered_at
     }
 
     pub(crate) fn is_delivered(&self) -> bool {

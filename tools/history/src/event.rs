@@ -205,6 +205,12 @@ pub enum Event<S = String> {
         id: S,
         to: S,
     },
+    /// Extra: the bundle was queued from its ticket later than its `sent` line says, as by a standby.
+    Repeated {
+        at: Micros,
+        id: S,
+        to: S,
+    },
     /// Extra.
     LeaveAsked {
         at: Micros,
@@ -266,6 +272,7 @@ impl<S> Event<S> {
                 | Self::ReleaseAsked { .. }
                 | Self::Ordered { .. }
                 | Self::Addressed { .. }
+                | Self::Repeated { .. }
                 | Self::LeaveAsked { .. }
                 | Self::LeaveCommitted { .. }
                 | Self::ReturnAsked { .. }

@@ -141,6 +141,7 @@ impl<'a> Recorder<'a> {
                 self.about(*at, mission, |mission| Fact::ForMission { bundle: Id::of(id.as_ref()), mission });
             }
             Event::Addressed { at, id, to } => self.answer(*at, id, to, Word::Addressed),
+            Event::Repeated { at, id, to } => self.answer(*at, id, to, Word::Repeated),
             Event::LeaveAsked { at, device, mission } => {
                 self.moved(*at, device, mission, Order::SuspendAsked)
             }

@@ -37,6 +37,7 @@ pub(crate) enum Word {
     CancelAsked,
     /// Also said by the sender: an order is for this late joiner too.
     Addressed,
+    Repeated,
     Cancelled,
     /// An order has ended, since one end had left its mission.
     NotMember,

@@ -847,3 +847,35 @@ fn only_a_backup_can_give_a_refused_bundle_its_position_behind_a_later_one() {
     assert!(is_in_order(overtaken().fault(10.0, "rollback", "device:a")));
     assert!(!is_in_order(overtaken()));
 }
+
+#[test]
+fn a_standbys_repeat() {
+    let repeated = |story: Story, at| story.line("repeated", at, json!({"id": "x", "to": "b"}));
+    let got_late = |story: Story, at, id: &str| {
+        let delivered = json!({"id": id, "device": "b", "from": "a", "digest": id, "late": true});
+        story.handed(at, id).line("delivered", at, delivered)
+    };
+    let accepted = |story: Story, at| story.line("accepted", at, json!({"id": "x", "to": ["b"]}));
+    let primary = || Story::new().fault(3.0, "snapshot", "device:a");
+    let lost = || primary().queued(4.0, "x", FAR).fault(6.0, "rollback", "device:a");
+
+    // It is owed an answer again, and comes once.
+    lost().passes();
+    repeated(lost(), 8.0).breaks(&["progress"]);
+    accepted(repeated(lost(), 8.0), 8.1).got(9.0, "x").passes();
+    accepted(repeated(lost().got(7.0, "x"), 8.0), 8.1).got(9.0, "x").breaks(&["P5"]);
+
+    // Behind something newer it is marked.
+    let behind = || accepted(repeated(lost().sent(7.0, "y", FAR).got(7.5, "y"), 8.0), 8.1);
+    behind().got(9.0, "x").breaks(&["P5"]);
+    got_late(behind(), 9.0, "x").passes();
+
+    // So is what it has passed, unless that was waiting already, and had to come first.
+    let passed = |at| {
+        let story = primary().sent(at, "w", FAR).queued(10.0, "x", FAR).fault(11.0, "rollback", "device:a");
+        accepted(repeated(story, 12.0), 12.1).got(13.0, "x")
+    };
+    passed(9.0).got(14.0, "w").breaks(&["P5"]);
+    got_late(passed(9.0), 14.0, "w").passes();
+    got_late(passed(4.0), 14.0, "w").breaks(&["P5"]);
+}

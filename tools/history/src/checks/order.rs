@@ -23,7 +23,8 @@ enum Passed {
 fn each_edge(edge: &Edge, finding: &mut Finding) {
     let parents = parents(edge);
     let mut passed: Vec<Option<Passed>> = vec![None; parents.len()];
-    let (mut notices, has_branches) = (Notices::of(edge), !edge.sender.restores.is_empty());
+    let has_repeats = edge.parcels.iter().any(|parcel| parcel.repeated_at != NEVER);
+    let (mut notices, has_branches) = (Notices::of(edge), !edge.sender.restores.is_empty() || has_repeats);
     let honest = |at| edge.recipient.hostile_since.is_none_or(|since| at < since);
     for delivery in edge.deliveries.iter().take_while(|delivery| honest(delivery.at)) {
         let Some(index) = edge.index(delivery.id) else { continue };
@@ -71,7 +72,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     last_gaps_have_notices(edge, &passed, notices, finding);
     if has_branches {
         branches_go_by_time(edge, finding);
-        late_joiners_orders_are_marked(edge, finding);
+        what_has_no_line_is_marked(edge, has_repeats, finding);
     }
 }
 
@@ -79,23 +80,33 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 /// not drop it: it has forgotten the bundle or its notice, or that notice went by another copy's earlier date.
 fn may_come_again(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
     let mut dealt_with = [parcel.delivered_at, parcel.withdrawn_at, parcel.stopped_at].into_iter();
-    edge.sender.restored_with(parcel.sent.at, now)
+    edge.was_brought_back(parcel, now)
         && (dealt_with.any(|at| edge.recipient.forgot(at, now))
             || edge.context.latest_expiries.contains_key(&parcel.sent.id))
 }
 
-/// An order that a backup has given a late joiner has no place in any line. It still must not pass for the last word.
-fn late_joiners_orders_are_marked(edge: &Edge, finding: &mut Finding) {
+/// A standby's repeat has no place in any line, nor has an order that a backup has given a late joiner. It still must
+/// not pass for the last word, nor must what a repeat has overtaken.
+fn what_has_no_line_is_marked(edge: &Edge, has_repeats: bool, finding: &mut Finding) {
     let doubt = edge.context.clock_error + super::SENDERS_CLOCK_ERROR;
     let honest_until = edge.recipient.hostile_since.unwrap_or(NEVER);
+    let is_later = |order: &Parcel, other: &Parcel| {
+        let is_repeat = order.is_repeat() || other.is_repeat();
+        // One copy of the sender knows which it had first.
+        let is_known = is_repeat && edge.sender.remembers(order.sent.at, other.sent.at);
+        (is_repeat || order.may_be_for_others)
+            && order.sent.at + if is_known { 0 } else { doubt } < other.sent.at
+    };
     for (index, delivery) in edge.deliveries.iter().enumerate().take_while(|(_, it)| it.at < honest_until) {
-        let Some(order) = edge.parcel(delivery.id).filter(|it| it.may_be_for_others && !delivery.late) else {
+        let Some(order) =
+            edge.parcel(delivery.id).filter(|it| !delivery.late && (has_repeats || it.may_be_for_others))
+        else {
             continue;
         };
         let remembered =
             edge.deliveries[..index].iter().filter(|it| edge.recipient.remembers(it.at, delivery.at));
         let mut earlier = remembered.filter_map(|it| edge.parcel(it.id));
-        if let Some(later) = earlier.find(|it| order.sent.at + doubt < it.sent.at) {
+        if let Some(later) = earlier.find(|it| is_later(order, it)) {
             finding.violation(|| {
                 format!("{} came unmarked after {}", edge.describe(order), edge.describe(later))
             });
@@ -113,7 +124,9 @@ fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
             continue;
         };
         let overtaker = youngest.filter(|it| parcel.accepted_at.saturating_add(doubt) < it.sent.at);
-        if let Some(later) = overtaker.filter(|later| edge.sender.forgot(parcel.sent.at, later.sent.at)) {
+        if let Some(later) =
+            overtaker.filter(|later| later.is_repeat() || edge.sender.forgot(parcel.sent.at, later.sent.at))
+        {
             finding.violation(|| {
                 format!("{} came after the later {}", edge.describe(parcel), edge.describe(later))
             });
@@ -129,7 +142,8 @@ fn parents(edge: &Edge) -> Vec<Option<usize>> {
         let precedes = |earlier: &Parcel| {
             // In a backup it may have had no position yet, and ended before it got a second one.
             let given_up = earlier.given_up_at < parcel.delivered_at;
-            !given_up && !earlier.may_be_for_others && edge.sender.remembers(earlier.sent.at, parcel.sent.at)
+            let is_in_line = !earlier.may_be_for_others && !earlier.is_repeat() && !parcel.is_repeat();
+            !given_up && is_in_line && edge.sender.remembers(earlier.sent.at, parcel.sent.at)
         };
         parents.push(edge.parcels[..index].iter().rposition(precedes));
     }
@@ -140,7 +154,7 @@ fn parents(edge: &Edge) -> Vec<Option<usize>> {
 fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
     let is_placed_later = parcel.refused_at < at
         && at < parcel.accepted_at
-        && edge.sender.restored_with(parcel.sent.at, parcel.accepted_at)
+        && edge.was_brought_back(parcel, parcel.accepted_at)
         && edge.sender.forgot(parcel.refused_at, parcel.accepted_at);
     (parcel.is_accepted() && !is_placed_later || parcel.refused_at == NEVER)
         && !edge.may_be_purged(parcel, at)

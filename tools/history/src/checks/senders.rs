@@ -51,7 +51,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static str> {
     let by = answer.at + edge.context.clock_error;
     // *In doubt* is about when the bundle was queued, which a backup's original may have known better.
-    let was_in_backup = edge.sender.restored_with(parcel.sent.at, by);
+    let was_in_backup = edge.was_brought_back(parcel, by);
     let has_come = parcel.delivered_at.min(parcel.handed_at) != NEVER;
     // A released library goes by the recipient's receipt, which knows nothing of a download that broke off.
     let was_had = if edge.context.has_released_senders { parcel.is_delivered() } else { has_come };

@@ -41,7 +41,10 @@ fn send(world: &mut World, Edge { from: host, .. }: Edge, audience: Audience) {
 
 /// `first` is the bundle that has the key, with how often the phone had been restored by then.
 fn attempt(world: &mut World, host: HostId, draft: Draft, mut first: Option<(Sent, u32)>, repeats: u64) {
-    let Some(restores) = world.phone(host).map(|phone| phone.restores) else { return };
+    // A dispatch server has tickets in their place.
+    let Some(restores) = world.phone(host).filter(|it| it.server.is_none()).map(|it| it.restores) else {
+        return;
+    };
     let knows = |world: &mut World, sent: Sent| {
         world.device(host).is_none_or(|device| device.sent(sent.id).expect("memory can be read").is_some())
     };

@@ -12,6 +12,7 @@ mod permissions;
 mod phones;
 mod placement;
 mod processes;
+mod standby;
 
 pub(crate) use disks::lose_anyway;
 pub(crate) use drills::{drill, restart_in_turn};
@@ -69,6 +70,7 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("phone stolen", phones::steal),
     Fault("phone syncs on byte budgets", phones::meter),
     Fault("send repeated under its key", keys::repeat_send),
+    Fault("standby takes over", standby::take_over),
     Fault("bundle cancelled", cancelling::cancel),
     Fault("earlier bundle or order cancelled", cancelling::cancel_any),
     Fault("revocation", permissions::revoke),

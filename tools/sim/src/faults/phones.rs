@@ -200,7 +200,7 @@ fn resume(world: &mut World, edge: Edge, Twin { device, store, echoes, .. }: Twi
     });
 }
 
-fn back_up(world: &mut World, host: HostId) {
+pub(super) fn back_up(world: &mut World, host: HostId) {
     let now = world.now();
     world.phone(host).into_iter().for_each(|phone| phone.backups.push((now, phone.store.snapshot())));
     world.observer.last_backup_step = now;
@@ -208,7 +208,7 @@ fn back_up(world: &mut World, host: HostId) {
 }
 
 /// Half the time to the newest backup. Another may be of a branch that an earlier restore has left.
-fn roll_back_to_any(world: &mut World, host: HostId) -> bool {
+pub(super) fn roll_back_to_any(world: &mut World, host: HostId) -> bool {
     let count = world.phone(host).map_or(0, |phone| phone.backups.len() as u64);
     let newer = if count < 2 || world.dice.percent(50) { 0 } else { world.dice.within(1..count) };
     roll_back(world, host, newer as usize)
@@ -229,6 +229,7 @@ fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
         (phone.store, phone.restores) = (backup, phone.restores + 1);
     }
     world.cancellations.forget(host);
+    world.plan_repeats(host);
     true
 }
 

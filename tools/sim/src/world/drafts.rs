@@ -78,14 +78,24 @@ impl World {
         self.device(host)?.time(now)
     }
 
-    /// Calls `send`, and records nothing. `None` if the phone does not run, or refuses for a cause that it may have.
+    /// Calls `send`, and records nothing.
     pub(crate) fn try_send(&mut self, host: HostId, draft: &Draft) -> Option<Result<Sent, Error>> {
+        self.try_call(host, draft, |device, now| draft.give_to(device, now))
+    }
+
+    /// `None` if the phone does not run, or refuses the draft for a cause that it has.
+    pub(super) fn try_call<T>(
+        &mut self,
+        host: HostId,
+        draft: &Draft,
+        call: impl Fn(&mut Device, BootTime) -> Result<T, Error>,
+    ) -> Option<Result<T, Error>> {
         if !self.is_running(host) {
             return None;
         }
         trace::enter(self.now(), &self.name(host));
         let (now, time) = (self.hosts[host].clock.monotonic(self.now()), self.time_on(host));
-        match (self.act(host, |device| draft.give_to(device, now))?, draft.term) {
+        match (self.act(host, |device| call(device, now))?, draft.term) {
             (Err(Error::DiskFull), _) if self.phone(host).is_some_and(|phone| phone.has_small_disk) => None,
             (Err(Error::NotJoined), _) => None,
             (Err(Error::Revoked), _) if self.roster.is_revoked(host) => None,
@@ -99,7 +109,11 @@ impl World {
     pub(crate) fn queue(&mut self, host: HostId, draft: &Draft) -> Option<Sent> {
         match self.try_send(host, draft)? {
             Ok(sent) => {
-                self.record_sent(host, draft, sent);
+                let line = self.observer.history.len();
+                self.record_sent(host, draft, sent, self.phone_time());
+                if draft.audience == Audience::Mission {
+                    self.note_order(host, sent.id, line);
+                }
                 return Some(sent);
             }
             // It has not heard of any member yet.
@@ -109,8 +123,14 @@ impl World {
         None
     }
 
-    fn record_sent(&mut self, host: HostId, draft: &Draft, sent: Sent) {
-        let (at, from, to) = (self.phone_time(), self.name(host), self.recipients(host, sent.id));
+    pub(super) fn record_sent(
+        &mut self,
+        host: HostId,
+        draft: &Draft,
+        sent: Sent,
+        at: postern_history::Micros,
+    ) {
+        let (from, to) = (self.name(host), self.recipients(host, sent.id));
         if self.observer.senders.insert(sent.id, host).is_some() {
             self.fail("keys", format!("{from} answered a new bundle with the earlier {}", sent.id));
         }
@@ -123,7 +143,7 @@ impl World {
             Term::Until(end) => self.fail("dates", format!("{sent:?} was to expire at {end:?}")),
         }
         if draft.audience == Audience::Mission {
-            self.note_order(host, sent.id);
+            self.observer.record(Event::Ordered { at, id: sent.id.to_string(), mission: MISSION.into() });
         }
         self.wake(host);
     }

@@ -239,14 +239,8 @@ impl World {
         self.queue(sender, &draft).map(|sent| sent.id)
     }
 
-    /// For the bundle that the history has just recorded.
-    pub(super) fn note_order(&mut self, sender: HostId, id: BundleId) {
-        let line = self.observer.history.len() - 1;
-        self.observer.record(Event::Ordered {
-            at: unix(self.now()),
-            id: id.to_string(),
-            mission: MISSION.into(),
-        });
+    /// For an order that goes to late joiners too, and is at that line of the history.
+    pub(super) fn note_order(&mut self, sender: HostId, id: BundleId, line: usize) {
         self.mission.orders.push(Order { id, sender, line, owed: BTreeMap::new() });
         self.note_who_is_owed(sender, |order| order == id);
     }

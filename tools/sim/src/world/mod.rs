@@ -3,6 +3,7 @@
 mod cancelling;
 mod consensus;
 mod dates;
+mod dispatch;
 pub(crate) mod drafts;
 pub(crate) mod hosts;
 mod metering;

@@ -4,6 +4,7 @@ use postern_device::{Clocks, Config, Delay, Delivery, Device, Event, MemoryStore
 use postern_history::Event as Line;
 use postern_wire::{BundleId, DeviceId, Entropy, Hash, SigningKey, pb};
 
+use super::dispatch::Server;
 use super::hosts::{HostId, Role};
 use super::metering::Meter;
 use super::twin::Twin;
@@ -20,6 +21,7 @@ pub(crate) struct Phone {
     pub(crate) restores: u32,
     pub(crate) twin: Option<Twin>,
     pub(crate) meter: Option<Meter>,
+    pub(crate) server: Option<Server>,
     pub(crate) next_start: Start,
     pub(crate) mode: Mode,
     pub(crate) joined: bool,
@@ -61,6 +63,7 @@ impl World {
             restores: 0,
             twin: None,
             meter: None,
+            server: None,
             next_start: Start::Plain,
             mode: Mode::Offline,
             joined: false,
@@ -133,6 +136,7 @@ impl World {
         let key = device.signing_key().clone();
         self.net.stations[host].key = key.public();
         self.hosts[host].key = key;
+        self.turn_failover_on(host);
         self.enter_mode(host, mode);
         self.review_outbox(host);
     }
@@ -177,6 +181,10 @@ impl World {
         self.review_dates(host);
         self.review_orders(host);
         self.review_cancellations(host);
+        if self.server(host).is_some_and(|server| server.is_hung) {
+            return;
+        }
+        self.send_orders(host);
         while let Some(event) = self.act(host, Device::next_event) {
             let handled = match event {
                 Ok(None) => return self.review_call(host),
