@@ -55,6 +55,7 @@ impl Crew {
             history_file: options.history_dir().join(format!("devices-{}-{shard}.jsonl", share.index)),
             relays: relays.into(),
             habits: Habits { track_delivery, restart_after: options.restart_after },
+            homes: options.sqlite.then(|| options.homes_dir().join(format!("{}-{shard}", share.index))),
             devices: devices.iter().skip(shard).step_by(threads).cloned().collect(),
         };
         let (notes, incoming) = mpsc::channel();

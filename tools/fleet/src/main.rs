@@ -118,6 +118,9 @@ struct RunArgs {
     /// Restart each sender's application after this many bundles, as a phone would.
     #[arg(long, value_name = "BUNDLES")]
     restart_after: Option<NonZeroU32>,
+    /// Give each device the SQLite store of a real phone, in place of one in memory.
+    #[arg(long)]
+    sqlite: bool,
     /// End where this phase would start, with figures but no check of the history.
     #[arg(long, value_name = "PHASE")]
     stop_before: Option<String>,
@@ -249,6 +252,7 @@ impl RunArgs {
             round_trips: self.round_trips.and_then(|times| times.try_into().ok()),
             history: self.history,
             restart_after: self.restart_after,
+            sqlite: self.sqlite,
             stop_before: self.stop_before,
             freezer: self.pause_by.freezer(),
             threads: self.threads,

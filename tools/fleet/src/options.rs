@@ -17,6 +17,8 @@ pub struct Options {
     pub round_trips: Option<[Duration; 3]>,
     /// Each sender's application restarts after this many bundles.
     pub restart_after: Option<NonZeroU32>,
+    /// Gives each device the SQLite store of a real phone, under `devices/`, in place of one in memory.
+    pub sqlite: bool,
     /// Ends the run where this phase would start. It then has figures, but no finale and no check.
     pub stop_before: Option<String>,
     /// What a `pause` of a node uses in place of SIGSTOP.
@@ -62,6 +64,7 @@ impl Options {
             stage,
             round_trips: None,
             restart_after: None,
+            sqlite: false,
             stop_before: None,
             freezer: None,
             threads: None,
@@ -78,6 +81,10 @@ impl Options {
             Stage::Own { .. } => Share::WHOLE,
             Stage::Running { share, .. } => share,
         }
+    }
+
+    pub(crate) fn homes_dir(&self) -> PathBuf {
+        self.out.join("devices")
     }
 
     pub(crate) fn history_dir(&self) -> PathBuf {

@@ -19,6 +19,8 @@ pub(crate) struct Brief {
     /// Each relay's address, and its name in the history.
     pub relays: Vec<(String, String)>,
     pub habits: Habits,
+    /// Gets a folder for each device's store, by slot. Without it they are in memory.
+    pub homes: Option<PathBuf>,
     /// By slot: a name and an invite.
     pub devices: Vec<(String, String)>,
 }

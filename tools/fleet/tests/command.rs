@@ -81,6 +81,18 @@ fn smoke_keeps_every_promise_and_a_planted_handover_is_caught() {
 }
 
 #[test]
+fn so_does_smoke_on_the_store_of_real_phones() {
+    let (dir, _) = (tempfile::tempdir().unwrap(), postern());
+    let dir = dir.path();
+    answer(start(dir, "generate smoke work"), 0);
+    let report = answer(start(dir, "run work --out out --threads 2 --sqlite --keep-data"), 0);
+    assert_eq!(report["warnings"], serde_json::json!([]));
+    let files = postern_cluster::files_under(&dir.join("out/devices")).unwrap();
+    // Ten devices, and one's backup.
+    assert_eq!(files.iter().filter(|file| file.ends_with("device.db")).count(), 11);
+}
+
+#[test]
 fn a_bad_line_stops_the_run_before_it_starts() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();

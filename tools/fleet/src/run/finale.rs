@@ -89,6 +89,9 @@ impl Run<'_> {
             for data in cluster_nodes.iter().flat_map(|node| [node.data.clone(), snapshot_dir(node)]) {
                 let _ = std::fs::remove_dir_all(data);
             }
+            if self.options.sqlite {
+                let _ = std::fs::remove_dir_all(self.options.homes_dir());
+            }
         }
         Ok(Outcome { report, history })
     }

@@ -72,7 +72,8 @@ impl Shard {
             entropy: Entropy::from_os(),
         };
         let phone = |(slot, (name, invite)): (Slot, (String, String))| {
-            Phone::create(slot, &name, &invite, brief.habits, &mut world)
+            let home = brief.homes.as_ref().map(|homes| homes.join(slot.to_string()));
+            Phone::create(slot, &name, &invite, home, brief.habits, &mut world)
                 .with_context(|| format!("making {name}"))
         };
         let phones = (0..).zip(brief.devices).map(phone).collect::<Result<_>>()?;

@@ -146,7 +146,7 @@ impl Phone {
     }
 
     fn open(&mut self) -> Result<()> {
-        let (store, machine) = (Box::new(self.machine.store.clone()), &self.machine);
+        let (store, machine) = (self.machine.storage.open()?, &self.machine);
         self.device = Some(Device::open(store, machine.config, Entropy::from_os(), machine.clocks())?);
         self.queued_since_start = 0;
         Ok(())
@@ -176,12 +176,13 @@ impl Phone {
         match action {
             FaultAction::Kill => self.kill(world),
             FaultAction::Snapshot => {
-                self.machine.snapshot = Some((self.machine.store.snapshot(), self.outbox.clone()));
+                self.machine.snapshot = Some((self.machine.storage.back_up()?, self.outbox.clone()));
             }
             FaultAction::Rollback => {
                 self.kill(world);
-                let (store, outbox) = self.machine.snapshot.as_ref().context("it has no snapshot")?;
-                (self.outbox, self.machine.store) = (outbox.copy_for_rollback(), store.snapshot());
+                let (backup, outbox) = self.machine.snapshot.as_ref().context("it has no snapshot")?;
+                self.outbox = outbox.copy_for_rollback();
+                self.machine.storage.restore(backup)?;
                 self.machine.boot = BootId(world.entropy.bytes());
             }
             FaultAction::Skew => self.machine.skew_ms = ms.unwrap_or(0),

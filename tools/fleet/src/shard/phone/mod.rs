@@ -2,14 +2,16 @@
 
 mod actions;
 mod inbox;
+mod storage;
 
 use std::num::NonZeroU32;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use postern_device::{Clocks, Config, Device, MemoryStore, Mode, State};
+use postern_device::{Clocks, Config, Device, Mode, State};
 use postern_net::{Event, Identity};
 use postern_seal::NamesKey;
 use postern_wire::pb::to_device::Kind;
@@ -17,6 +19,7 @@ use postern_wire::{BootId, BootTime, Entropy, LinkId, Message, Node, Time, pb};
 use postern_workload::HostileMode;
 
 use self::inbox::Session;
+use self::storage::Storage;
 use super::World;
 use super::links::{Air, Radio};
 use super::outbox::{Batch, Outbox};
@@ -62,8 +65,8 @@ pub(super) struct Phone {
 
 /// What outlives the device's process.
 struct Machine {
-    store: MemoryStore,
-    snapshot: Option<(MemoryStore, Outbox)>,
+    storage: Storage,
+    snapshot: Option<(Storage, Outbox)>,
     config: Config,
     boot: BootId,
     skew_ms: i64,
@@ -74,6 +77,7 @@ impl Phone {
         slot: Slot,
         name: &str,
         invite: &str,
+        home: Option<PathBuf>,
         Habits { track_delivery, restart_after }: Habits,
         world: &mut World,
     ) -> Result<Self> {
@@ -81,19 +85,14 @@ impl Phone {
         world.tap.names_key = Some(NamesKey::parse(&invite.names_key)?);
         let config = Config { track_delivery, remember_sent: Duration::ZERO, ..Config::default() };
         let machine = Machine {
-            store: MemoryStore::new(),
+            storage: Storage::new(home)?,
             snapshot: None,
             config,
             boot: BootId(world.entropy.bytes()),
             skew_ms: 0,
         };
-        let device = Device::create(
-            Box::new(machine.store.clone()),
-            &invite,
-            config,
-            Entropy::from_os(),
-            machine.clocks(),
-        )?;
+        let device =
+            Device::create(machine.storage.open()?, &invite, config, Entropy::from_os(), machine.clocks())?;
         Ok(Self {
             name: name.into(),
             radio: Radio::new(slot, Identity::new(device.signing_key())),
