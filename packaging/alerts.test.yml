@@ -21,6 +21,17 @@ tests:
         eval_time: 25s
         exp_samples:
           - { labels: '{alertname="PosternAuthorityRestoring"}', value: 1 }
+  - name: an authority that waits after a blackout, or for a repeat, pages for each
+    interval: 10s
+    input_series:
+      - { series: 'postern_authority_checkpoint{instance="a"}', values: 7+0x30 }
+      - { series: 'postern_authority_problem{instance="a",code="blackout"}', values: 1+0x30 }
+      - { series: 'postern_authority_problem{instance="a",code="restriction_held_up"}', values: 1+0x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25s
+        exp_samples:
+          - { labels: '{alertname="PosternAuthorityWaits"}', value: 2 }
   - name: a stalled authority pages for itself, the revocation and the relay
     interval: 10s
     input_series:

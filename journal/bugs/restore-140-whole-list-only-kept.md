@@ -1,5 +1,7 @@
 # restore-140: during a restore, a whole list with no last line break could be dropped
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** a reviewer of the fix for restore-63, which caused it.
 
 **How it showed.** Two of three relays had been heard. A revoker's list had no last line break, so it was only kept. Her key then expired, or was revoked, and when the third relay returned the phone collected.

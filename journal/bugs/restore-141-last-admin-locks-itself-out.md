@@ -1,5 +1,7 @@
 # restore-141: the last admin's kept revocation of itself locked it out of a restore
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** a reviewer of the fix for restore-61, which caused it.
 
 **How it showed.** During a restore the only admin asked to revoke its own key. The request could only be refused, but until then none of that key's requests was served, not even the write-off that would have ended the restore.

@@ -1,4 +1,6 @@
-# restore-142: a restore revives a request that only a dead leader had logged (open)
+# restore-142: a restore revives a request that only a dead leader had logged
+
+Ended by [keeping no request](../held-up-restrictions.md).
 
 **Found by** a reviewer of the fix for restore-65, which caused it.
 

@@ -1,4 +1,6 @@
-# restore-143: a kept revocation is dropped if its key ends before the restore does (open)
+# restore-143: a kept revocation is dropped if its key ends before the restore does
+
+Ended by [keeping no request](../held-up-restrictions.md).
 
 **Found by** a reviewer of the fixes to kept requests, as the rest of [restore-140](restore-140-whole-list-only-kept.md).
 

@@ -1,5 +1,7 @@
 # restore-30: a revocation was dropped while half of the relays were unheard
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** After an outage, one relay of three was up. `revoke --yes` exited with 3 and logged nothing. When the others came, the authority opened by itself, and the phone collected.

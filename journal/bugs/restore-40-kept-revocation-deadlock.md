@@ -1,5 +1,7 @@
 # restore-40: a kept `revoke --issued-by` stopped the authority for good
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** a reviewer of the fix for [restore-30](restore-30-revocation-before-the-hearing.md), which caused it. No release had it.
 
 **How it showed.** While half of the relays were unheard, an operator revoked a phone, and then revoked by issuer with nothing left to revoke. When the relays came, no lease was given and every command hung, also after a restart.

@@ -1,5 +1,7 @@
 # restore-41: after a rollback, a kept revocation hit the name's next phone
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** a reviewer of the fix for [restore-30](restore-30-revocation-before-the-hearing.md), which caused it. No release had it.
 
 **How it showed.** `revoke --device ben --yes` was kept twice, and the nodes' folders were copied. The network opened, and ben got a new phone. When the folders were put back, the new phone was revoked.

@@ -1,5 +1,7 @@
 # restore-43: a key that was newer than the backup could not revoke until the relays were heard
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** a reviewer of the fix for [restore-30](restore-30-revocation-before-the-hearing.md).
 
 **How it showed.** After a restore, one relay of three was up. An operator who was added after the backup ran `revoke --yes`, which exited with 3. The other relays came, the authority opened by itself, and the phone collected.

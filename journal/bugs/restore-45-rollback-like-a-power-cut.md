@@ -1,4 +1,6 @@
-# restore-45: a rollback that looks like a power cut (open)
+# restore-45: a rollback that looks like a power cut
+
+Ended by [waiting for every relay after a blackout](../blackout.md).
 
 **Found by** fixing [restore-44](restore-44-one-saver-rolled-back.md), of which it is the rest, and shown on real processes.
 

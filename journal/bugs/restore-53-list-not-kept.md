@@ -1,5 +1,7 @@
 # restore-53: a list with a title or a second column was not kept through a hearing
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** Two relays of three were down under a new leader. `revoke --file lost.csv --yes` exited with 3, the relays came back, and the listed phone collected. A list of bare names was kept.

@@ -1,5 +1,7 @@
 # restore-54: during a restore, one revoked name voided a revocation
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** A restored authority waited for one relay of three. `revoke --yes` named a live phone and one that was revoked already. It exited with 3, the relay came back, and the live phone collected.

@@ -1,5 +1,7 @@
 # restore-55: a revocation was dropped while a slow relay gave back what it had
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** After a restore, one relay answered over a slow link. `revoke --yes` waited for that answer, and exited with 3. The authority opened by itself, and the phone collected.

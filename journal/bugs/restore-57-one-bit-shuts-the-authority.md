@@ -1,5 +1,7 @@
 # restore-57: one bad bit kept the authority shut while a relay was dead
 
+A power cut with a dead relay now [needs a write-off](../blackout.md), so the scene keeps two nodes running.
+
 **Found by** an independent reviewer of the fix for [restore-44](restore-44-one-saver-rolled-back.md), which caused it.
 
 **How it showed.** One relay of three was dead. After a power cut, one bit was wrong early in another's log. Nothing was delivered, and `revoke` stayed pending.

@@ -1,5 +1,7 @@
 # restore-60: `--issued-by` under a key that is newer than the backup is not kept
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent reviewer of the fixes to restores.
 
 **How it showed.** A key was added after the backup. After the restore, with one relay of three up, its `revoke --issued-by lee --yes` exited with 3. The relays came back, and a phone that lee had invited collected. `suspend` does the same.

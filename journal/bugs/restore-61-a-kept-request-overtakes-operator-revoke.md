@@ -1,5 +1,7 @@
 # restore-61: a stolen key's kept request overtakes an earlier `operator revoke`
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent reviewer of the fixes to restores.
 
 **How it showed.** During a hearing, with one relay of three up, an admin ran `operator revoke kim --yes`, which waited. 3 s later kim's key ran `revoke --mission ridge --yes`. The relays came back, the whole mission was revoked for good, and then the admin's command exited with 0.

@@ -1,5 +1,7 @@
 # restore-62: a request that was refused for its role acts after a rollback
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent reviewer of the fixes to restores.
 
 **How it showed.** An issuer ran `revoke --device ben --yes` during a hearing, and the nodes were snapshotted. The network opened and rightly did nothing. Ben got a new phone, the issuer was made admin, and the snapshot was put back. The new phone was revoked, and its mail lost. It came with the fix of restore-43.

@@ -1,5 +1,7 @@
 # restore-63: a list that is cut off in a name is checked against the old log
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent reviewer of the fixes to restores.
 
 **How it showed.** `unit-12` was newer than the backup, and the list ended in `unit-1` with no line break. An open authority refuses that. During the restore it was kept: `unit-1` was revoked, and `unit-12` stayed active. The command gave no warning. It came with the fix of restore-53.

@@ -1,5 +1,7 @@
 # restore-64: an expired key leaves empty revocations
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent reviewer of the fixes to restores.
 
 **How it showed.** Each request of an expired key during a hearing left a committed, empty revocation under its name, with no audit entry. By reading there can be 1,024 for each hearing. No device is touched. It came with the fix of restore-43.

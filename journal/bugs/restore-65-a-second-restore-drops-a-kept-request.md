@@ -1,5 +1,7 @@
 # restore-65: a second restore drops a kept request
 
+The mechanism below is gone, and its tests are rewritten: see [keeping no request](../held-up-restrictions.md).
+
 **Found by** an independent reviewer of the fixes to restores.
 
 **How it showed.** During a restore, a revocation was answered "is kept". All nodes were then restored once more, the relays came back, and the phone collected. That goes for a backup taken after the request too. Restoring one node does no harm.

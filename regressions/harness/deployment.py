@@ -151,6 +151,9 @@ class Deployment:
         answer = self.op("status", "--timeout", "3", must=False, plain=True)
         return answer.text or answer.errors
 
+    def leader(self) -> str:
+        return "authority-" + str(next(it["zone"] for it in self.status()["authority"] if it["state"] == "leading"))
+
     def problems(self) -> list[str]:
         return [problem["code"] for problem in self.status().get("problems", [])]
 

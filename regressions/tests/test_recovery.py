@@ -807,61 +807,6 @@ def test_a_zone_in_another_spelling_is_not_a_second_zone(deploy, control):
     assert answer.code == 0 if control else 'is spelled "north"' in answer.errors
 
 
-@bug("restore-30")
-@pytest.mark.parametrize("log", ["kept", "restored"])
-def test_a_revocation_is_taken_while_half_of_the_relays_are_unheard(small, control, log):
-    net, backup = small, small.backup()
-    net.send("ana", "ben", "last night's orders")
-    net.nodes.kill(*net.nodes)
-    if log == "restored":
-        net.load_backup(backup)
-    early = RELAYS[:2] if control else RELAYS[:1]
-    net.nodes.start(*net.nodes.authorities, *early)
-    time.sleep(10)
-    net.op("revoke", "--device", "ben", "--yes", "--timeout", "10s", must=False)
-    net.nodes.restart(*net.nodes.authorities)
-    net.nodes.start(*(relay for relay in RELAYS if relay not in early))
-    net.settle()
-    assert not net.recv("ben").texts
-
-
-def keep_through_a_hearing(net, *commands):
-    """Leaves two relays of three down."""
-    net.nodes.kill(*net.nodes)
-    net.nodes.start(*net.nodes.authorities, RELAYS[0])
-    time.sleep(10)
-    for command in commands:
-        need(net.op(*command, "--yes", "--timeout", "6s", must=False).code == 3, "it is not pending")
-
-
-@bug("restore-40")
-def test_a_kept_revocation_with_nothing_to_do_does_not_stop_the_authority(small, control):
-    net, by_name, by_issuer = small, ("revoke", "--device", "lost"), ("revoke", "--issued-by", "kim")
-    net.add("lost")
-    net.add("rogue", key=net.add_operator("kim", "issuer"))
-    net.send("ana", "ben", "orders")
-    keep_through_a_hearing(net, by_issuer, by_name, *([] if control else [by_issuer]))
-    net.nodes.start(*RELAYS[1:])
-    assert net.becomes_well(90)
-    assert net.recv("ben").texts == ["orders"]
-
-
-@bug("restore-41")
-def test_a_rollback_does_not_turn_a_kept_revocation_against_the_new_phone(small, control):
-    net = small
-    keep_through_a_hearing(net, *[("revoke", "--device", "ben")] * (1 if control else 2))
-    net.nodes.snapshot(*net.nodes.authorities)
-    net.nodes.start(*RELAYS[1:])
-    net.settle()
-    net.replace_phone("ben", "ben2")
-    net.send("ana", "ben", "orders")
-    net.nodes.kill(*net.nodes.authorities)
-    net.nodes.put_back(*net.nodes.authorities)
-    net.nodes.start(*net.nodes.authorities)
-    net.settle()
-    assert net.recv("ben2").texts == ["orders"]
-
-
 @contextlib.contextmanager
 def revocation_that_the_nodes_forget(net, relay_in_snapshot=(), killed=(), restarted=()):
     """The first relay misses it, and the second is left dead. The third has it, and is unheard until the block ends."""
@@ -896,83 +841,6 @@ def test_a_write_off_does_not_spare_hearing_the_last_relay_with_a_revocation(sma
         assert not net.recv("ben", "30s").texts
     assert wait_for(lambda: net.op(*write_off, must=False).code == 0, 90)
     assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
-
-
-@bug("restore-43")
-def test_a_key_that_is_newer_than_the_backup_can_revoke_in_the_hearing(small, control):
-    net, early = small, small.backup("early")
-    kim = net.add_operator("kim", "admin")
-    late = net.backup("late")
-    net.send("ana", "ben", "last night's orders")
-    net.nodes.kill(*net.nodes)
-    net.load_backup(late if control else early)
-    net.nodes.start(*net.nodes.authorities, RELAYS[0])
-    time.sleep(10)
-    need(net.op("revoke", "--device", "ben", "--yes", "--timeout", "8s", key=kim, must=False).code == 3, "not pending")
-    net.nodes.start(*RELAYS[1:])
-    net.settle()
-    assert not net.recv("ben").texts
-
-
-@bug("restore-53")
-@pytest.mark.parametrize(
-    ("fault", "text"),
-    [("restore", "device,notes\nben,left in a taxi\n"), ("restore", "ben"), ("restart", "Lost phones:\n- ben\n")],
-    ids=["notes", "no last line break", "title and bullet"],
-)
-def test_an_ordinary_list_is_kept_through_the_hearing(small, control, fault, text):
-    net, backup = small, small.backup()
-    net.send("ana", "ben", "last night's orders")
-    net.nodes.kill(*net.nodes.authorities, *RELAYS[1:])
-    if fault == "restore":
-        net.load_backup(backup)
-    net.nodes.start(*net.nodes.authorities)
-    time.sleep(10)
-    (net.root / "lost.csv").write_text("ben\n" if control else text)
-    done = net.op("revoke", "--file", net.root / "lost.csv", "--yes", "--timeout", "8s", must=False)
-    need(done.code == 3, "not pending")
-    net.nodes.start(*RELAYS[1:])
-    net.settle()
-    assert not net.recv("ben").texts
-
-
-@bug("restore-54")
-@pytest.mark.parametrize("verb", ["revoke", "suspend"])
-def test_a_revoked_name_does_not_void_a_list_during_a_restore(small, control, verb):
-    net = small
-    net.add("cy")
-    net.op("revoke", "--device", "cy", "--yes")
-    net.send("ana", "ben", "last night's orders")
-    backup = net.backup()
-    net.nodes.kill(RELAYS[2])
-    net.restore(backup)
-    time.sleep(12)
-    names = net.sheet("lost.txt", "ben", *([] if control else ["cy"]))
-    need(net.op(verb, "--file", names, "--yes", "--timeout", "8s", must=False).code in (0, 3), "it is refused")
-    net.nodes.start(RELAYS[2])
-    net.settle()
-    assert not net.recv("ben").texts
-
-
-@bug("restore-55")
-@heavy
-def test_a_revocation_is_kept_while_a_slow_relay_gives_back_what_it_has(small, control):
-    net = small
-    net.send("ana", "ben", "last night's orders")
-    paths, backup = route_to_authority(net, RELAYS[2]), net.backup()
-    net.grant_all(net.crowd(1000, 15))
-    net.settle()
-    for path in paths:
-        path.bytes_per_second = 64_000
-    if control:
-        net.nodes.stop(RELAYS[2])
-    net.restore(backup)
-    time.sleep(8)
-    need(net.op("revoke", "--device", "ben", "--yes", "--timeout", "8s", must=False).code == 3, "not pending")
-    if control:
-        net.nodes.start(RELAYS[2])
-    need(wait_for(lambda: "restoring" not in net.problems(), 200), "it stays closed")
-    assert not net.recv("ben").texts
 
 
 @bug("restore-56")
@@ -1036,21 +904,23 @@ def revokes_and_delivers(net):
 
 @bug("restore-57")
 def test_one_bad_bit_does_not_keep_the_authority_shut_while_a_relay_is_dead(small, control):
+    """Two nodes keep running, so the next leader needs no operator if both other relays count as witnesses."""
     net = small
     net.add("hq")
     net.grant("hq", "ben")
     net.send("hq", "ben", "first")
     net.nodes.kill(RELAYS[2])
     time.sleep(20)
-    net.nodes.kill(*net.nodes)
+    restarted = [net.leader(), *RELAYS[:2]]
+    net.nodes.kill(*restarted)
     if not control:
         with min(net.nodes[RELAYS[0]].data.glob("*.log")).open("r+b") as log:
             log.seek(300)
             byte = log.read(1)[0]
             log.seek(300)
             log.write(bytes([byte ^ 1]))
-    Machines(net, *net.nodes).boot("later")
-    net.nodes.start(*net.nodes.authorities, *RELAYS[:2])
+    Machines(net, *restarted).boot("later")
+    net.nodes.start(*restarted[1:])
     assert revokes_and_delivers(net)
 
 
@@ -1069,18 +939,43 @@ def test_a_relay_that_comes_back_from_another_host_with_its_data_is_a_witness(sm
     net.send("hq", "ben", "first")
     net.nodes.kill(RELAYS[2])
     time.sleep(65)
-    net.nodes.stop(moved, *net.nodes.authorities)
+    leader = net.leader()
+    net.nodes.stop(moved)
+    net.nodes.kill(leader)
     net.nodes.environments.pop(moved, None)
-    net.nodes.start(moved, *net.nodes.authorities)
+    net.nodes.start(moved)
     assert revokes_and_delivers(net)
 
 
-@open_bug("restore-45")
+@bug("restore-45")
 def test_a_revocation_outlasts_a_rollback_that_looks_like_a_power_cut(small, control):
     net = small
     with revocation_that_the_nodes_forget(net, [] if control else [RELAYS[1]], killed=RELAYS[2:]):
         start_rolled_back_relay(net, is_rebooted=True)
         assert not net.recv("ben", "30s").texts
+    net.nodes.start(RELAYS[2])
+    assert wait_for(lambda: net.recv("ben", "5s").of("revoked"), 90)
+
+
+@bug("restore-45")
+def test_a_blackout_waits_for_a_dead_relay_until_it_is_written_off(small, control):
+    """Control: the relay comes back."""
+    net = small
+    net.add("hq")
+    net.grant("hq", "ben")
+    net.send("hq", "ben", "first")
+    net.nodes.kill(*net.nodes)
+    Machines(net, *net.nodes).boot("later")
+    net.nodes.start(*net.nodes.authorities, *RELAYS[:2])
+    assert not net.recv("ben", "30s").texts
+    first, *others = net.status()["problems"]
+    assert (first["code"], first["mend"]) == ("blackout", f"postern relay write-off {RELAYS[2]} --root-key FILE")
+    assert not [it for it in others for running in RELAYS[:2] if running in it["message"]]
+    if control:
+        net.nodes.start(RELAYS[2])
+    else:
+        net.op("relay", "write-off", RELAYS[2], "--root-key", net.root_key, "--yes")
+    assert revokes_and_delivers(net)
 
 
 @bug("restore-31")

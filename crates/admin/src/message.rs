@@ -168,6 +168,11 @@ pub enum Request {
         /// The earlier answer that the operator has agreed to. Without it, or if more is now at stake, nothing changes.
         agreed: Option<Resumption>,
     },
+    /// `HeldUp`: the first of the restrictions for which deliveries are still closed.
+    ResumeDeliveries {
+        /// From an earlier answer: those that the operator gives up.
+        agreed: Vec<RequestId>,
+    },
     /// `Done`: accepts the authority nodes' wall clocks after a large step, if they agree with `now`,
     /// the operator's own clock. A wrong step forward would delete bundles that are still valid.
     ConfirmClocks {
@@ -233,8 +238,8 @@ impl Request {
         Self::RotateSigner { signer, retire_older: false, invite_keys, skipped }
     }
 
-    /// Whether a leader that still waits for relays logs it, and carries it out before the first delivery.
-    pub fn is_kept_through_hearing(&self) -> bool {
+    /// Whether it revokes or suspends. A leader that must turn that away keeps deliveries closed until it is repeated.
+    pub fn cuts_off(&self) -> bool {
         match self {
             Self::Restrict(restrict) => !restrict.preview && restrict.action != Action::Resume,
             Self::RevokeOperator { .. } => true,
@@ -318,6 +323,7 @@ impl Request {
             | Self::GrantRows(_) => Role::Issuer,
             Self::Restrict(_)
             | Self::ChangeMembers(_)
+            | Self::ResumeDeliveries { .. }
             | Self::ReleaseQuarantine(_)
             | Self::DiscardQuarantine(_) => Role::Revoker,
             Self::AddOperator(_)

@@ -1,4 +1,4 @@
-use postern_wire::PublicKey;
+use postern_wire::{PublicKey, RequestId};
 use serde::{Deserialize, Serialize};
 
 /// Requests about consensus itself. The leader's process serves them once its logic has allowed them.
@@ -29,6 +29,15 @@ pub struct Member {
 pub struct Leader {
     pub address: String,
     pub key: PublicKey,
+}
+
+/// A revocation or a suspension that the authority could not do while it waited for relays.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct HeldUp {
+    pub id: RequestId,
+    pub operator: String,
+    /// Such as `revoke device ben`. A long one is cut short.
+    pub what: String,
 }
 
 /// Where a restored authority stands, and what going on from there gives up.

@@ -71,5 +71,6 @@ responses!(
     Relay(RelayInfo),
     WrittenOff(WrittenOff),
     Resumption(Resumption),
+    HeldUp(Vec<HeldUp>),
     Members(Vec<Member>),
 );

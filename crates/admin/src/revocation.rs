@@ -170,6 +170,9 @@ pub struct RevocationStatus {
     /// While pending: the authority was restored, and commits nothing until it opens.
     #[serde(default)]
     pub awaits_restore: bool,
+    /// Deliveries are closed for a restriction that was held up, and nothing commits until they open.
+    #[serde(default)]
+    pub awaits_repeat: bool,
 }
 
 /// Whom a revocation is about. An edge is `FROM:TO`.

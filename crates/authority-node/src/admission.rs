@@ -211,13 +211,7 @@ impl Round {
             // It has yet to learn that its log is outdated.
             let holding =
                 if answer.roster.is_superseded_by(&roster) { Holding::Outdated } else { answer.holding };
-            Standing {
-                key: *key,
-                holding,
-                checkpoint: answer.checkpoint,
-                kept_requests: answer.kept_requests,
-                last: answer.position.last,
-            }
+            Standing { key: *key, holding, checkpoint: answer.checkpoint, last: answer.position.last }
         })
     }
 

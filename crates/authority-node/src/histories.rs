@@ -30,8 +30,6 @@ pub(crate) struct Standing {
     pub key: PublicKey,
     pub holding: Holding,
     pub checkpoint: u64,
-    /// In its backup. Of copies of one backup, that of a node which was down when a request was kept lacks it.
-    pub kept_requests: usize,
     pub last: Option<LogId>,
 }
 
@@ -56,10 +54,7 @@ pub(crate) fn choose(own: Standing, others: &[Standing], may_begin: bool, is_rej
             let is_beaten = |other: &Standing| match other.holding {
                 Holding::Log => true,
                 Holding::Outdated => false,
-                Holding::Backup => {
-                    (other.checkpoint, other.kept_requests, other.key)
-                        < (own.checkpoint, own.kept_requests, own.key)
-                }
+                Holding::Backup => (other.checkpoint, other.key) < (own.checkpoint, own.key),
             };
             if may_begin && others.iter().all(is_beaten) { Course::Begin } else { Course::Wait }
         }
@@ -93,7 +88,7 @@ mod tests {
 
     fn standing(key: u8, holding: Holding, checkpoint: u64, term: u64) -> Standing {
         let last = (term > 0).then(|| LogId::new(Vote::new(Term(term << 32), 0).leader_id, 9));
-        Standing { key: PublicKey([key; 32]), holding, checkpoint, kept_requests: 0, last }
+        Standing { key: PublicKey([key; 32]), holding, checkpoint, last }
     }
 
     #[test]

@@ -163,7 +163,7 @@ impl Node {
             }
             None => (Holding::Log, self.reach.borrow().checkpoint),
         };
-        Standing { key, holding, checkpoint, kept_requests: backup.map_or(0, |it| it.kept_requests), last }
+        Standing { key, holding, checkpoint, last }
     }
 
     /// The first wish counts.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Change, DeferredRequest, Entry, Image, State, released};
+use crate::state::{Entry, Image, State, released};
 use crate::{FormatError, ListNumber, Reach};
 
 /// Postcard has no field names. So log entries only ever gain variants, at the ends of enums, and [`released`]
@@ -78,39 +78,10 @@ impl Restored {
         signed.map_or_else(ListNumber::default, ListNumber::of)
     }
 
-    /// Takes over those that it does not know to have been judged. Relays say which others have.
-    pub fn keep(&mut self, requests: &KeptRequests) {
-        requests.0.iter().for_each(|request| self.0.defer_unless_judged(request));
-    }
-
-    pub fn count_kept_requests(&self) -> usize {
-        self.0.deferred.iter().count()
-    }
-
     /// For a backup that takes the place of a node's data. Its next leader then knows that later entries are lost.
     pub fn into_backup(mut self) -> Snapshot {
         self.0.restore.is_from_backup = true;
         Snapshot(self.0.image())
-    }
-}
-
-/// The revocations and suspensions that a node's data has kept through a hearing. No relay has them, so a backup that
-/// takes that data's place must take them over.
-#[derive(Default)]
-pub struct KeptRequests(Vec<DeferredRequest>);
-
-impl KeptRequests {
-    pub fn add_from_state(&mut self, state: &Restored) {
-        self.0.extend(state.0.deferred.iter().cloned());
-    }
-
-    /// Whether or not the entry was committed: the request was made all the same.
-    pub fn add_from_entry(&mut self, command: &Command) -> Result<(), FormatError> {
-        self.0.extend(command.decode()?.changes.into_iter().filter_map(|change| match change {
-            Change::Defer(request) => Some(request),
-            _ => None,
-        }));
-        Ok(())
     }
 }
 

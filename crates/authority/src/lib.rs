@@ -34,7 +34,7 @@ use postern_wire::{BootTime, Entropy, LinkId, Network, Node, PublicKey, Service,
 pub use clock::KeptTime;
 use clock::Readings;
 pub use error::FormatError;
-pub use format::{Command, KeptRequests, Restored, Snapshot};
+pub use format::{Command, Restored, Snapshot};
 use genesis::Past;
 pub use genesis::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 pub use leader::Job;

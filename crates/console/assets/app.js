@@ -54,9 +54,10 @@ function showPulse() {
   const [tone, word] = HEALTH[(!doubt && status?.diagnosis.health) || "unknown"];
   fill(health, current && el(`span.badge.${tone}`, word));
   fill(doubts, doubt && sentence(doubt));
-  // Until a restore is finished the authority refuses most requests, so every page says why.
-  const restoring = !doubt && status?.problems.find(({ code }) => code === "restoring");
-  fill(closure, restoring && !current.showsProblems && problemText(restoring));
+  // While the authority is closed most requests are refused or stay pending, so every page says why.
+  const closes = ({ code }) => ["restoring", "blackout", "restriction_held_up"].includes(code);
+  const closed = !doubt && status?.problems.find(closes);
+  fill(closure, closed && !current.showsProblems && problemText(closed));
   main.classList.toggle("doubted", Boolean(doubt));
   current?.onPulse?.();
 }

@@ -74,9 +74,9 @@ struct Call<'a> {
     takes_lone_word: bool,
     /// What a leader has said of a key that it does not know yet.
     doubt: Option<Error>,
-    /// That leader, if it keeps requests and the last search ended with most nodes confirming it.
+    /// That leader, if it takes offers and the last search ended with most nodes confirming it.
     doubter: Option<Contact>,
-    /// The frames of a request that such a leader may keep, and what it has said to that.
+    /// The frames of a request that such a leader may keep deliveries closed for, and what it has said to that.
     offer: Option<Vec<Vec<u8>>>,
     answer_in_doubt: Option<Error>,
     /// How far the present attempt has come.
@@ -183,9 +183,9 @@ impl Client {
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
-        let offer = request.is_kept_through_hearing().then(|| request.clone().into_frames());
+        let offer = request.cuts_off().then(|| request.clone().into_frames());
         if let Some(needed) = release::needed_for(&request).filter(|needed| self.release < *needed) {
-            // A leader that doubts the key gives no status, but may keep the request.
+            // A leader that doubts the key gives no status, but may keep deliveries closed for the request.
             let (status, _) = self.send(Request::Status, offer.clone(), &mut |_, _| {}, &mut drop)?;
             self.release = release::of_leader(&expected(status)?);
             release::check(self.release, needed)?;
@@ -384,7 +384,7 @@ impl Client {
                     Some(contact.key)
                 }
                 Probed::Doubts(doubt) => {
-                    // An earlier release keeps nothing, and might misread the request if its doubt has ended.
+                    // An earlier release might misread the request if its doubt has ended.
                     doubters.extend((doubt.cause == Cause::KeyInDoubt).then(|| contact.clone()));
                     call.doubt = Some(doubt);
                     Some(contact.key)

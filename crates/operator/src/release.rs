@@ -10,6 +10,7 @@ type Release = [u32; 3];
 /// The first release that does what this one means by the request, unless any does.
 pub(crate) fn needed_for(request: &Request) -> Option<Release> {
     let is_since_third = match request {
+        Request::ResumeDeliveries { .. } => return Some([0, 5, 0]),
         Request::SyncRoster(_) => return Some([0, 4, 0]),
         Request::AddGrants(add) if add.sync.is_some() => return Some([0, 4, 0]),
         Request::ReleaseQuarantine(release) if release.is_list || !release.untagged_to.is_empty() => {

@@ -79,9 +79,6 @@ pub(crate) struct ProbeAnswer {
     /// The voters that did not answer its last probes.
     #[serde(deserialize_with = "or_default")]
     pub misses: Vec<PublicKey>,
-    /// In its backup.
-    #[serde(deserialize_with = "or_default")]
-    pub kept_requests: usize,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {

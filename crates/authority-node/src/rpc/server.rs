@@ -86,7 +86,6 @@ impl Session<'_> {
             roster,
             holding: standing.holding,
             checkpoint: standing.checkpoint,
-            kept_requests: standing.kept_requests,
             was_in_use: self.node.was_in_use(),
             wall_clock: Time::wall_clock(),
             kept_time,

@@ -4,15 +4,14 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use openraft::EntryPayload;
-use postern_authority::{Contact, KeptRequests, Restored, Snapshot};
+use postern_authority::{Contact, Restored, Snapshot};
 use postern_wire::PublicKey;
 
 use super::files::{BACKUP, LOG, SNAPSHOT, publish, set_aside};
 use super::log_file::{self, Log};
 use super::snapshot_file;
 use crate::roster::Roster;
-use crate::types::{LogId, Membership, Proposal, SnapshotMeta, Vote};
+use crate::types::{LogId, Membership, SnapshotMeta, Vote};
 
 pub(crate) struct Backup {
     state: Restored,
@@ -23,7 +22,6 @@ pub(crate) struct Backup {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct BackupSummary {
     pub checkpoint: u64,
-    pub kept_requests: usize,
     pub last: Option<LogId>,
 }
 
@@ -40,23 +38,8 @@ pub(crate) fn check_backup(file: File, root: PublicKey) -> io::Result<Backup> {
     Ok(Backup { state, root, meta })
 }
 
-pub(crate) fn restore(data: &Path, Backup { mut state, root, meta }: Backup) -> io::Result<()> {
-    state.keep(&kept_requests(data, root));
+pub(crate) fn restore(data: &Path, Backup { state, root, meta }: Backup) -> io::Result<()> {
     keep_as_backup(data, root, &meta, &state.into_backup())
-}
-
-/// From all that can still be read. Data that is missing or damaged is the usual reason for a restore.
-fn kept_requests(data: &Path, root: PublicKey) -> KeptRequests {
-    let (mut kept, mut log) = (KeptRequests::default(), Log::default());
-    let load = |name| snapshot_file::load(&File::open(data.join(name))?, root);
-    [BACKUP, SNAPSHOT].into_iter().flat_map(load).for_each(|(_, state)| kept.add_from_state(&state));
-    _ = log_file::read(data, &mut log);
-    for entry in &log.entries {
-        if let EntryPayload::Normal(Proposal(command)) = &entry.payload {
-            _ = kept.add_from_entry(command);
-        }
-    }
-    kept
 }
 
 /// Sets the node's other data aside.
@@ -75,11 +58,7 @@ pub(super) fn summary(data: &Path, root: PublicKey) -> io::Result<Option<BackupS
         return Ok(None);
     }
     let Backup { state, meta, .. } = check_backup(File::open(data.join(BACKUP))?, root)?;
-    Ok(Some(BackupSummary {
-        checkpoint: state.reach().checkpoint,
-        kept_requests: state.count_kept_requests(),
-        last: meta.last_log_id,
-    }))
+    Ok(Some(BackupSummary { checkpoint: state.reach().checkpoint, last: meta.last_log_id }))
 }
 
 pub(crate) fn drop_backup(data: &Path) -> io::Result<()> {

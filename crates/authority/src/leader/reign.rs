@@ -11,13 +11,13 @@ use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, Time,
 use super::chores::Chores;
 use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
-use super::proposer::Proposer;
+use super::proposer::{Proposer, Ticket};
 use super::relays::Relays;
 use super::tending::Tending;
 use super::timekeeping::Timekeeping;
 use super::turn::Turn;
 use crate::clock::Clock;
-use crate::state::{Change, Entry, State, backdating};
+use crate::state::{Change, Entry, Mark, State, backdating};
 
 pub(crate) struct Reign {
     term: u64,
@@ -34,6 +34,8 @@ pub(crate) struct Reign {
     /// The names of missions that are on their way through the log.
     pub(super) coming_missions: Vec<Weak<Looks>>,
     backdated_to: Option<Time>,
+    /// The last proposal that sets or lifts the brake.
+    braking: Ticket,
 }
 
 impl Reign {
@@ -51,6 +53,7 @@ impl Reign {
             naming: Weak::new(),
             coming_missions: Vec::new(),
             backdated_to: None,
+            braking: Ticket::default(),
         }
     }
 
@@ -78,6 +81,33 @@ impl Reign {
     /// had been made at the last known time.
     pub(super) fn lacks_only_time(&self, turn: &Turn) -> bool {
         self.lacks_time() && self.opening.is_whole(turn, &self.log)
+    }
+
+    /// Whether the log is whole, and takes changes, but gives no lease until the brake is lifted.
+    pub(super) fn is_braked(&self, state: &State) -> bool {
+        self.opening.is_informed() && !state.restore.is_closed && state.brake.is_on()
+    }
+
+    pub(super) fn is_brake_settled(&self) -> bool {
+        self.log.is_applied(self.braking)
+    }
+
+    /// Only before the first lease. Returns when the mark is in the log, if there is room for it.
+    pub(super) fn set_brake(&mut self, turn: &Turn, mark: Mark) -> Option<Ticket> {
+        if turn.state.brake.has(&mark) {
+            return Some(Ticket::default());
+        }
+        turn.state.brake.has_room_for(&mark).then(|| {
+            self.braking = self.log.propose(turn.now, vec![Change::Brake(mark)]);
+            self.braking
+        })
+    }
+
+    pub(super) fn lift_brake(&mut self, turn: &Turn, is_meant: impl Fn(&Mark) -> bool) {
+        let marks = turn.state.brake.select(is_meant);
+        if !marks.is_empty() {
+            self.braking = self.log.propose(turn.now, vec![Change::LiftBrake(marks)]);
+        }
     }
 
     /// Has the audit trail say, once for each date, that what follows is later than it is dated.
@@ -163,19 +193,20 @@ impl Reign {
                 self.chores.announce_members(turn, &mut self.log);
             }
         }
-        if self.opening.is_open() && turn.state.deferred.first().is_some() {
-            // No lease is given until they are logged, and one may wait for the rest of an import.
-            return self.chores.propose_bulk(turn, &mut self.log);
-        } else if self.opening.is_open() {
+        if self.opening.is_open() {
             return self.serve(turn, self.timekeeping.time(turn));
         }
-        self.opening.advance(turn, &mut self.log, &mut self.timekeeping);
+        let may_open = self.is_brake_settled() && !turn.state.brake.is_on();
+        self.opening.advance(turn, &mut self.log, &mut self.timekeeping, may_open);
         if self.opening.is_open() {
             tracing::info!(term = self.term, "the witnesses are heard, and checkpoints begin");
             self.relays.holders.rank.open_after(turn.state.lead.checkpoint);
             self.admitting().admit(turn);
             turn.wake_at(turn.now);
-        } else if self.lacks_only_time(turn) {
+        } else if self.lacks_only_time(turn) || self.is_braked(turn.state) {
+            if self.is_brake_settled() {
+                self.lift_brake(turn, |mark| !mark.is_revokers(&turn.state.operators));
+            }
             self.chores.propose_bulk(turn, &mut self.log);
             self.tending.poll(turn, &mut self.log, self.timekeeping.time(turn));
         }

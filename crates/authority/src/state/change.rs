@@ -7,8 +7,8 @@ use postern_admin::{AuditEntry, NewSigner};
 use postern_wire::{DeviceId, Hash, Partition, PublicKey, RelayId, RequestId, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
+use super::brake::Mark;
 use super::clearances::Clearance;
-use super::deferred::DeferredRequest;
 use super::directory::{
     Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, RearrangementPart, Rule,
     RulePart, Setback,
@@ -239,8 +239,8 @@ pub(crate) enum Change {
     WitnessCommits,
     /// For each device's name, the columns that say that its person has left.
     NoteLeavers(Vec<(String, Vec<u32>)>),
-    Defer(DeferredRequest),
-    /// The first of those has been carried out or refused.
+    Brake(Mark),
+    /// Release 0.4.0 has carried out or refused the request in the first mark.
     EndDeferred,
     NoteLag(Lag),
     /// This and the next: only in logs of release 0.4.0, whose time could go back.
@@ -273,4 +273,6 @@ pub(crate) enum Change {
         order: Order,
         now: Time,
     },
+    /// Removes marks, by their ids and keys.
+    LiftBrake(Vec<(RequestId, PublicKey)>),
 }

@@ -1,4 +1,4 @@
-//! Operators, relays, rules, people, commits, steps in time, kept requests and audit entries have cards too, with no
+//! Operators, relays, rules, people, commits, steps in time and audit entries have cards too, with no
 //! keys, so that relays witness what is recorded about them.
 
 use std::sync::Arc;
@@ -11,7 +11,6 @@ use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, pb};
 
 use super::State;
 use super::audit::is_adoption;
-use super::deferred::DeferredRequest;
 use super::directory::{Rule, Setback};
 use super::operators::{Issue, Operator, OperatorIndex};
 use super::roster::{Duty, Relay};
@@ -155,22 +154,12 @@ impl State {
         }
     }
 
-    /// Every request gets the card, whatever came of it. Relays are fed that before any later phone or key, and give it
-    /// back to a log that has gone back to before the request's end, which would otherwise try it on those.
+    /// The card means nothing any more. But it took a number in the directory, which a replay of the log must take too.
     pub(super) fn end_first_deferred(&mut self) {
-        if let Some(request) = self.deferred.take_first() {
-            self.witness(judgement_card_id(&request), Kind::RequestIsJudged(true));
+        if let Some(mark) = self.brake.take_first() {
+            let id = Hash::of(&[b"postern/1/judgement-id", &mark.key.0, &mark.id.0]).first_half();
+            self.witness(id, Kind::RequestIsJudged(true));
         }
-    }
-
-    pub(crate) fn defer_unless_judged(&mut self, request: &DeferredRequest) {
-        if !self.has_judged(request) {
-            self.deferred.add(request);
-        }
-    }
-
-    pub(crate) fn has_judged(&self, request: &DeferredRequest) -> bool {
-        self.directory.keyless_card(judgement_card_id(request)).is_some()
     }
 
     /// Releases before 0.3.0 made no such cards.
@@ -324,9 +313,4 @@ const TALKS: [Talk; 3] = [Talk::None, Talk::Leads, Talk::All];
 /// Of the card that exists once the revocation is committed.
 pub(crate) fn commit_card_id(request: RequestId) -> [u8; 16] {
     Hash::of(&[b"postern/1/commit-id", &request.0]).first_half()
-}
-
-/// With the key, so that nobody can end another's request by giving their own its id.
-fn judgement_card_id(request: &DeferredRequest) -> [u8; 16] {
-    Hash::of(&[b"postern/1/judgement-id", &request.key.0, &request.id.0]).first_half()
 }

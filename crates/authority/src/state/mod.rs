@@ -1,13 +1,13 @@
 //! The replicated state. It depends on the log alone, so every node's is the same.
 //!
 //! Each part imports only those before it: `table` and `measures`; `keys`, `operators`, `roster`, `clearances` and
-//! `audit`; `revocations` and `directory`; `change`. What spans parts is a method of [`State`], here or in
+//! `audit`; `brake`, `revocations` and `directory`; `change`. What spans parts is a method of [`State`], here or in
 //! `restrict` and `keyless_cards`.
 
 mod audit;
+mod brake;
 mod change;
 mod clearances;
-mod deferred;
 mod directory;
 mod keyless_cards;
 mod keys;
@@ -26,18 +26,18 @@ mod touched;
 
 use std::collections::BTreeSet;
 
-use postern_admin::{AuditEntry, Role};
+use postern_admin::{AuditEntry, HeldUp, Role};
 use postern_wire::{Hash, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::backdating;
 use audit::{Audit, AuditOrder};
+use brake::Brake;
+pub(crate) use brake::{Cutoff, Mark};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
 pub(crate) use clearances::Lapse;
-use deferred::Deferred;
-pub(crate) use deferred::DeferredRequest;
 pub(crate) use directory::*;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
@@ -87,7 +87,7 @@ pub(crate) struct State {
     is_replaying_release: bool,
     pub restore: Restore,
     pub clearances: Clearances,
-    pub deferred: Deferred,
+    pub brake: Brake,
     pub steps: Steps,
 }
 
@@ -127,7 +127,7 @@ pub(crate) struct Version4 {
     has_marked_outsiders: bool,
     joinings: Joinings,
     earlier_issues: EarlierIssues,
-    deferred: Deferred,
+    brake: Brake,
     /// Unread, since each has a card.
     _lags: Vec<Lag>,
     dates: Dates,
@@ -199,7 +199,7 @@ impl State {
             is_replaying_release: false,
             restore: image.restore,
             clearances: image.clearances,
-            deferred: image.version_4.deferred,
+            brake: image.version_4.brake,
         })
     }
 
@@ -239,7 +239,7 @@ impl State {
                 has_marked_outsiders: self.has_marked_outsiders,
                 joinings: self.directory.joinings.clone(),
                 earlier_issues: self.directory.earlier_issues.clone(),
-                deferred: self.deferred.clone(),
+                brake: self.brake.clone(),
                 _lags: Vec::new(),
                 _time_set_at: None,
                 dates: self.directory.dates.clone(),
@@ -277,6 +277,14 @@ impl State {
         self.directory.is_replaying_release = false;
         self.directory.write_long_lists(&self.operators);
         true
+    }
+
+    /// What revokers have asked for, and has kept deliveries closed since.
+    pub(crate) fn held_up(&self) -> impl Iterator<Item = HeldUp> {
+        self.brake.marks().filter(|mark| mark.is_revokers(&self.operators)).filter_map(|mark| {
+            let operator = self.operators.name(self.operators.by_key(mark.key)?).to_owned();
+            Some(HeldUp { id: mark.id, operator, what: mark.cutoff().words })
+        })
     }
 
     /// Means something only straight after a [`Change::Checkpoint`].
@@ -447,7 +455,8 @@ impl State {
                 notes.iter().for_each(|(device, by)| self.note_leaver(device, by.clone()))
             }
             Change::Close => restore.close(),
-            Change::Defer(request) => self.deferred.add(request),
+            Change::Brake(mark) => self.brake.add(mark),
+            Change::LiftBrake(marks) => self.brake.lift(marks),
             Change::EndDeferred => self.end_first_deferred(),
             Change::Believe { key, at } => restore.believe(*key, *at),
             Change::Misled => restore.is_misled = true,

@@ -171,6 +171,10 @@ impl Roster {
         }
     }
 
+    pub(crate) fn witnesses(&self) -> BTreeSet<RelayId> {
+        self.witnesses.iter().flat_map(|set| &set.relays).copied().collect()
+    }
+
     pub(crate) fn is_witness(&self, id: RelayId) -> bool {
         self.witnesses.iter().any(|set| set.relays.contains(&id))
     }

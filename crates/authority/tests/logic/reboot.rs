@@ -309,26 +309,20 @@ fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_i
 }
 
 #[test]
-fn a_revocation_that_the_hearing_holds_up_is_in_the_first_checkpoint_unless_its_key_proves_revoked() {
-    for (is_restored, is_key_revoked, outage) in
-        [(false, false, 60), (true, false, 60), (true, false, 7_200), (true, true, 60)]
-    {
+fn a_revocation_that_the_hearing_holds_up_keeps_deliveries_closed_whether_or_not_the_time_is_known() {
+    for (is_restored, outage) in [(false, 60), (false, 7_200), (true, 60), (true, 7_200)] {
         let mut rig = Rig::new(1);
         let kim = add_operator(&mut rig, "kim", Role::Admin, DAY_MS);
         let early = rig.backup();
         rig.add_devices("m", &["hq", "ben"]);
-        if is_key_revoked {
-            rig.ask(Request::RevokeOperator { name: "kim".into(), reason: String::new() }).unwrap();
-        }
-        let (log, before) = (if is_restored { early } else { rig.backup() }, rig.status().revocation);
+        let log = if is_restored { early } else { rig.backup() };
         rig.now = rig.now + seconds(outage);
         rig.relays.iter_mut().for_each(|relay| relay.restart());
         rig.relays[1..].iter_mut().for_each(|relay| relay.silent = true);
         rig.take_over(Some(&log));
         rig.run(seconds(1));
         let restrict = rig.restriction(Action::Revoke, vec![device("ben")]);
-        rig.send(kim, Request::Restrict(restrict));
-        rig.run(seconds(5));
+        assert_eq!(rig.ask_as(kim, Request::Restrict(restrict.clone())).unwrap_err().exit_code(), 3);
 
         rig.take_over(Some(&rig.backup()));
         rig.relays.iter_mut().for_each(|relay| relay.silent = false);
@@ -336,9 +330,11 @@ fn a_revocation_that_the_hearing_holds_up_is_in_the_first_checkpoint_unless_its_
             rig.run(seconds(5));
             rig.send(rig.root.public(), Request::ConfirmClocks { now: rig.true_time() });
         }
+        rig.run(seconds(30));
+        assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+        rig.send(kim, Request::Restrict(restrict));
         await_first_lease(&mut rig);
-        assert_eq!(rig.relays[0].checkpoint().revocation, before + u64::from(!is_key_revoked));
-        assert_eq!(rig.show("ben").device.state == DeviceState::Revoked, !is_key_revoked);
+        assert_eq!(rig.relays[0].checkpoint().revocation, 1);
     }
 }
 
@@ -362,49 +358,4 @@ fn a_confirmation_is_done_though_a_restore_still_waits_for_a_relay() {
     rig.run(seconds(5));
     assert_asks_first_for_a_confirmation(&mut rig);
     assert_eq!(confirm(&mut rig), Ok(Response::Done));
-}
-
-/// Two relays of three are down, and the leader has kept these requests.
-fn keep_through_a_hearing(rig: &mut Rig, requests: Vec<Restrict>) {
-    rig.relays.iter_mut().for_each(|relay| relay.restart());
-    rig.relays[1..].iter_mut().for_each(|relay| relay.silent = true);
-    rig.take_over(Some(&rig.backup()));
-    rig.run(seconds(4));
-    for restrict in requests {
-        rig.send(rig.operator, Request::Restrict(restrict));
-        rig.run(seconds(1));
-    }
-}
-
-#[test]
-fn a_kept_request_that_waits_only_for_a_commit_holds_up_no_lease() {
-    let mut rig = Rig::new(1);
-    rig.add_devices("m", &["ben"]);
-    add_operator(&mut rig, "kim", Role::Admin, DAY_MS);
-    let selection = Selection { issued_by: Some("kim".into()), ..Default::default() };
-    let by_name = rig.restriction(Action::Revoke, vec![device("ben")]);
-    let by_issuer = Restrict { selection, ..rig.restriction(Action::Revoke, Vec::new()) };
-    keep_through_a_hearing(&mut rig, vec![by_name, by_issuer]);
-    rig.relays.iter_mut().for_each(|relay| relay.silent = false);
-    await_first_lease(&mut rig);
-    rig.await_commit(1);
-}
-
-#[test]
-fn a_rollback_does_not_turn_a_kept_request_against_a_later_phone() {
-    let mut rig = Rig::new(1);
-    rig.add_devices("m", &["ben"]);
-    // The first is carried out, the second has nothing left to do, and the third is refused.
-    let requests = ["ben", "ben", "cy"].map(|name| rig.restriction(Action::Revoke, vec![device(name)]));
-    keep_through_a_hearing(&mut rig, requests.into());
-    let log = rig.backup();
-    rig.relays.iter_mut().for_each(|relay| relay.silent = false);
-    rig.await_ready();
-    let (request, name, reason) = (postern_wire::RequestId([1; 16]), "ben".into(), String::new());
-    rig.ask(Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false }).unwrap();
-    rig.add_devices("m", &["cy"]);
-
-    rig.take_over(Some(&log));
-    rig.await_ready();
-    assert_eq!(["ben", "cy"].map(|name| rig.show(name).device.state), [DeviceState::Invited; 2]);
 }

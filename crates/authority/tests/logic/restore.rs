@@ -1,5 +1,6 @@
 //! The authority's own failures: relays are the witnesses.
 
+mod brake;
 mod closed;
 mod common;
 mod confirmed;
@@ -8,7 +9,6 @@ mod dossiers;
 mod founding;
 mod holds;
 mod joinings;
-mod kept;
 mod members;
 mod savers;
 
@@ -187,7 +187,7 @@ fn a_grant_that_is_recovered_after_it_was_made_again_is_the_same_edge() {
             grant.grant = vec![7; 16].into();
             *signed = grant.sign(rig.root.public().network(), 2, &key);
         }
-        rig.take_over(Some(&backup));
+        rig.roll_back_unawares(&backup);
         rig.relays[..2].iter_mut().for_each(|relay| relay.restart());
         [false, false, true]
             .into_iter()
@@ -216,12 +216,13 @@ fn nothing_is_signed_until_a_majority_of_witnesses_is_heard() {
     rig.relays[2].restart();
     rig.take_over(Some(&backup));
     let restrict = rig.restriction(Action::Revoke, vec![device("a")]);
-    let link = rig.send(rig.operator, Request::Restrict(restrict.clone()));
-    assert_eq!(rig.answer(link, seconds(30)), None);
+    assert_eq!(rig.ask(Request::Restrict(restrict.clone())).unwrap_err().kind, ErrorKind::Unavailable);
+    rig.run(seconds(30));
     assert!(rig.relays[1..].iter().all(|relay| relay.leased_at.is_none()));
     assert!(rig.has_problem("witnesses_missing"));
 
     rig.relays[0].silent = false;
+    rig.run(seconds(1));
     assert_eq!(ask!(rig, Request::Restrict(restrict) => Restricted).revocation.unwrap().number, 2);
     rig.await_ready();
     assert!(rig.relays.iter().all(|relay| relay.revocations.len() == 2));
@@ -243,7 +244,7 @@ fn a_revocation_that_is_reported_late_gets_a_new_number() {
     rig.revoke(device("b"));
     rig.run(seconds(1));
     let lost = rig.relays[2].revocation(1);
-    rig.take_over(Some(&backup));
+    rig.roll_back_unawares(&backup);
     rig.relays[..2].iter_mut().for_each(|relay| relay.restart());
     [false, false, true].into_iter().zip(&mut rig.relays).for_each(|(silent, relay)| relay.silent = silent);
     assert_eq!(rig.revoke(device("c")), 1);

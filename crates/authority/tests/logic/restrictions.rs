@@ -83,7 +83,7 @@ fn a_resumption_that_a_restore_has_emptied_is_done_when_it_is_repeated() {
     let resume = Request::Restrict(rig.restriction(Action::Resume, vec![device("b")]));
     ask!(rig, resume.clone() => Restricted);
     rig.run(seconds(1));
-    rig.take_over(Some(&backup));
+    rig.roll_back_unawares(&backup);
     rig.relays[..2].iter_mut().for_each(|relay| relay.restart());
     [false, false, true].into_iter().zip(&mut rig.relays).for_each(|(silent, relay)| relay.silent = silent);
     restrict(&mut rig, Action::Suspend, device("b"));

@@ -11,8 +11,6 @@ use crate::relay::Relay;
 
 pub(crate) const ZONES: [&str; 3] = ["north", "south", "west"];
 pub(crate) const EPOCH: Time = Time(1_800_000_000_000);
-/// What a leader gives the other relays, if the nodes and a relay that it counts on have restarted.
-pub(crate) const STRAGGLERS_WAIT: Duration = Duration::from_secs(3);
 /// What a frame or a log entry takes to arrive.
 const HOP: Duration = Duration::from_millis(2);
 
@@ -185,6 +183,14 @@ impl Rig {
         self.take_over(Some(&self.backup()));
         for node in &self.genesis.authorities {
             self.authority.hear_uptime(node.key, self.now.0, self.now);
+        }
+    }
+
+    /// The nodes go back to that log with their memory, so they seem to have kept running, and wait for only half of the relays.
+    pub(crate) fn roll_back_unawares(&mut self, log: &[u8]) {
+        self.take_over(Some(log));
+        for node in &self.genesis.authorities {
+            self.authority.hear_uptime(node.key, Duration::from_hours(7 * 24), self.now);
         }
     }
 

@@ -268,7 +268,7 @@ fn lose_a_rotation() -> Rig {
     assert_eq!(pending.unwrap_err().kind, ErrorKind::Unavailable);
     rig.revoke(device("b"));
     rig.run(seconds(1));
-    rig.take_over(Some(&backup));
+    rig.roll_back_unawares(&backup);
     for relay in &mut rig.relays {
         relay.restart();
         relay.silent = !relay.silent;

@@ -2,9 +2,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use postern_admin::{ErrorKind, Member, NodeRequest, Request, Resumption};
+use postern_admin::{ErrorKind, HeldUp, Member, NodeRequest, Request, Resumption};
 use postern_authority_node::NewNode;
-use postern_operator::{Contact, authority_time};
+use postern_operator::{Client, Contact, authority_time};
 use postern_wire::PublicKey;
 use serde_json::json;
 
@@ -86,6 +86,15 @@ pub(crate) enum Command {
         #[arg(long)]
         yes: bool,
     },
+    /// Give up the revocations and suspensions that were held up and not repeated, so that deliveries start without them
+    ResumeDeliveries {
+        /// Act with the root.key that `postern init` made, in place of your own key
+        #[arg(long, value_name = "FILE")]
+        root_key: Option<PathBuf>,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
     /// Accept the nodes' wall clocks after a large step, or after every machine has rebooted
     ConfirmTime {
         /// Act with the root.key that `postern init` made, in place of your own key
@@ -141,7 +150,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         }
         Command::Restore { file, dir } => {
             postern_authority_node::restore(&dir, &file)?;
-            let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later.";
+            let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed.";
             out.result(&json!({"dir": dir, "state": "restored"}), text)
         }
         Command::RotateKey { root_key, retire_older } => {
@@ -153,11 +162,9 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
         Command::Resume { root_key, yes } => resume(&root_key, yes, context),
+        Command::ResumeDeliveries { root_key, yes } => resume_deliveries(root_key, yes, context),
         Command::ConfirmTime { root_key } => {
-            let mut admin = context.admin()?;
-            if let Some(path) = root_key {
-                admin.act_as(&read_root(&path, &admin)?);
-            }
+            let mut admin = admin_or_root(root_key, context)?;
             // A request that had to search for the leader carries a time that has grown old, and is refused.
             let mut confirm =
                 || admin.ask::<()>(Request::ConfirmClocks { now: authority_time(jiff::Timestamp::now()) });
@@ -166,6 +173,29 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             out.result(&json!({"state": "confirmed"}), "The authority now goes by its nodes' wall clocks.")
         }
     }
+}
+
+fn admin_or_root(root_key: Option<PathBuf>, context: &Context) -> Result<Client> {
+    let mut admin = context.admin()?;
+    if let Some(path) = root_key {
+        admin.act_as(&read_root(&path, &admin)?);
+    }
+    Ok(admin)
+}
+
+fn resume_deliveries(root_key: Option<PathBuf>, yes: bool, context: &Context) -> Result<()> {
+    let (mut admin, out, mut given_up) = (admin_or_root(root_key, context)?, context.out, Vec::new());
+    let mut left: Vec<HeldUp> = admin.ask(Request::ResumeDeliveries { agreed: Vec::new() })?;
+    while !left.is_empty() {
+        for it in &left {
+            out.note(format!("NOT done: {:?} by {}", it.what, shell_word(&it.operator)));
+        }
+        out.confirm("Deliver without that?", yes)?;
+        let agreed = left.iter().map(|it| it.id).collect();
+        given_up.append(&mut left);
+        left = admin.ask(Request::ResumeDeliveries { agreed })?;
+    }
+    out.result(&json!({"given_up": given_up}), "No revocation or suspension keeps deliveries closed.")
 }
 
 fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {

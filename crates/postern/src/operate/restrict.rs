@@ -93,7 +93,7 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
         if is_unanswered && preview && !caution.dry_run && action != Action::Resume {
             context
                 .out
-                .note("NOTHING is logged. With --yes, even a leader that still waits for relays takes this.");
+                .note("NOTHING is logged. With --yes, a leader that still waits for relays keeps deliveries closed for this.");
         }
         Ok(answer?)
     })
@@ -105,7 +105,7 @@ fn start_of_selection(since: Past, context: &Context) -> Result<Time> {
     let now = context.admin()?.likely_now().inspect_err(|error| {
         if error.cause == Cause::KeyInDoubt {
             context.out.note(
-                "The leader cannot tell this key the time yet. It keeps the request if --since is a date.",
+                "The leader cannot tell this key the time yet. If --since is a date, it keeps deliveries closed for this.",
             );
         }
     })?;

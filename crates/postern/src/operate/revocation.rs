@@ -120,6 +120,9 @@ pub(super) fn verdict(status: &RevocationStatus) -> String {
     if status.awaits_restore {
         waits.push("the restored authority to open, before which nothing is delivered".to_owned());
     }
+    if status.awaits_repeat {
+        waits.push("deliveries to open, once what `postern status` lists as held up is repeated".to_owned());
+    }
     if waits.is_empty() {
         format!("{title} is pending.")
     } else {

@@ -27,9 +27,9 @@ use super::proposer::Ticket;
 use super::reign::Reign;
 use super::turn::Turn;
 use crate::guide;
-use crate::state::{Change, DeferredRequest, OperatorIndex, State};
+use crate::state::{Change, Cutoff, OperatorIndex, State};
+use session::brake;
 use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
-use session::deferral::{Doubted, Replay};
 use session::dispatch::{RowsAhead, dispatch};
 use session::queue::Queue;
 
@@ -39,8 +39,6 @@ pub(super) struct Sessions {
     /// Imports that were being staged when their links ended.
     abandoned: Vec<u64>,
     node_requests: Vec<(LinkId, NodeRequest)>,
-    replay: Replay,
-    doubted: Doubted,
 }
 
 struct Session {
@@ -52,10 +50,8 @@ struct Session {
     for_node: Option<NodeRequest>,
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
-    /// Whether the parked request has been offered for deferral.
-    has_offered: bool,
-    /// The request under way, if it is to be kept should a closed log turn it away.
-    keepable: Option<DeferredRequest>,
+    /// What the request under way cuts off, while the brake may be set or lifted for it.
+    cutoff: Option<Cutoff>,
 }
 
 enum Phase {
@@ -68,10 +64,10 @@ enum Phase {
     /// The key is no valid operator's. Its frames are dropped, and the link ends with this error after the next
     /// checkpoint, so that it costs no memory and no log entry.
     Refusing(Ticket, Error),
-    /// The log does not accept the key, but relays have yet to be heard. It waits for one frame, which may be kept.
+    /// The log does not accept the key, but relays have yet to be heard. It waits for one frame, which may set the brake.
     Doubted(Error),
-    /// That frame is on its way into the log. The link then ends with this error.
-    Keeping(Ticket, Error),
+    /// Its mark is on its way into the log. The link then ends with this error.
+    Braking(Ticket, Error),
 }
 
 impl Sessions {
@@ -92,9 +88,9 @@ impl Sessions {
         let Some(session) = self.sessions.get_mut(&link) else { return };
         let Some(operator) = session.vet(turn, reign) else {
             if let Phase::Doubted(error) = &session.phase {
-                let kept = self.doubted.offer(turn, reign, key, &frame);
-                let error = session::closed::qualify_refusal(error, kept.is_some());
-                session.phase = Phase::Keeping(kept.unwrap_or_default(), error);
+                let braked = brake::hold_up_in_doubt(turn, reign, key, &frame);
+                let error = session::closed::qualify_refusal(error, braked.is_some());
+                session.phase = Phase::Braking(braked.unwrap_or_default(), error);
             }
             return;
         };
@@ -121,8 +117,7 @@ impl Sessions {
         for import in self.abandoned.drain(..) {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
-        let (mut wanted_proof, is_replaying) = (None, self.replay.poll(turn, reign));
-        let to_be_revoked = session::deferral::keys_to_be_revoked(turn, reign);
+        let mut wanted_proof = None;
         for (&link, session) in &mut self.sessions {
             if reign.log.is_stalled(turn.now) {
                 guide::point_to_leader(turn.net, link, Service::Admin, None);
@@ -130,9 +125,7 @@ impl Sessions {
                 continue;
             }
             session.vet(turn, reign);
-            let is_to_be_revoked = session.operator.is_some_and(|it| to_be_revoked.contains(&it));
-            session.work(turn, reign, link, is_replaying || is_to_be_revoked);
-            session::deferral::defer(session, turn, reign);
+            session.work(turn, reign, link);
             if !matches!(session.phase, Phase::Working(..)) && session.so_far.lane.take().is_some() {
                 turn.wake_at(turn.now);
             }
@@ -159,15 +152,14 @@ impl Session {
             so_far: SoFar::nothing(Role::Admin),
             for_node: None,
             rows: Ok(RowsAhead::default()),
-            has_offered: false,
-            keepable: None,
+            cutoff: None,
         }
     }
 
     /// The one check of who is calling. Returns the operator for as long as the key is valid.
     fn vet(&mut self, turn: &Turn, reign: &Reign) -> Option<OperatorIndex> {
         match self.phase {
-            Phase::Refusing(..) | Phase::Keeping(..) => return None,
+            Phase::Refusing(..) | Phase::Braking(..) => return None,
             Phase::Doubted(_) => self.phase = Phase::Idle,
             _ => {}
         }
@@ -196,8 +188,8 @@ impl Session {
         !self.frames.is_empty() && turn.net.backlog(link) <= BACKLOG_MAX
     }
 
-    /// Takes one step. While deferred requests come first, it starts only what needs no hearing, such as a status.
-    fn work(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, is_behind_deferred: bool) {
+    /// Takes one step.
+    fn work(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId) {
         let request = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
@@ -220,15 +212,19 @@ impl Session {
             Phase::Refusing(ticket, error) if !reign.opening().is_open() || reign.log.is_applied(ticket) => {
                 return fail(turn, link, error);
             }
-            Phase::Keeping(ticket, error) if reign.log.is_applied(ticket) => return fail(turn, link, error),
-            waiting @ (Phase::Proving(..) | Phase::Refusing(..) | Phase::Doubted(_) | Phase::Keeping(..)) => {
+            Phase::Braking(ticket, error) if reign.log.is_applied(ticket) => return fail(turn, link, error),
+            waiting @ (Phase::Proving(..) | Phase::Refusing(..) | Phase::Doubted(_) | Phase::Braking(..)) => {
                 return self.phase = waiting;
             }
         };
-        if (is_behind_deferred && !session::closed::needs_no_hearing(&request))
-            || session::closed::must_wait(&request, turn, reign)
-        {
-            return self.phase = Phase::Parked(request);
+        if session::closed::must_wait(&request, turn, reign) {
+            return self.phase = match brake::hold_up(turn, reign, self.key, &request) {
+                Some((ticket, error)) => {
+                    turn.wake_at(turn.now);
+                    Phase::Proving(ticket, Reply::Failed(error).encode())
+                }
+                None => Phase::Parked(request),
+            };
         }
         match Lane::of(&request).map(|lane| reign.lanes.enter(lane, turn.state, &reign.log)) {
             Some(None) => {
@@ -252,9 +248,7 @@ impl Session {
         let is_proven =
             !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
         self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
-        let is_restoring = turn.state.restore.is_closed && !reign.lacks_only_time(turn);
-        self.keepable =
-            is_restoring.then(|| session::deferral::to_keep(turn.state, reign, self.key, &request)).flatten();
+        self.cutoff = (!reign.opening().is_open()).then(|| Cutoff::of(&request)).flatten();
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
@@ -295,6 +289,12 @@ impl Session {
         operator: OperatorIndex,
         outcome: Outcome,
     ) {
+        let is_done = matches!(outcome, Ok(Step::Done(_)));
+        if let Some(cutoff) = self.cutoff.take_if(|_| is_done || self.so_far.has_logged_all) {
+            reign.lift_brake(turn, |mark| mark.cutoff().id == cutoff.id);
+            // Nobody repeats a request that is answered, so the answer waits for the log.
+            self.so_far.is_proven &= !is_done || reign.is_brake_settled();
+        }
         match outcome {
             Ok(Step::Wait) => {}
             Ok(Step::Then(task)) => {
@@ -326,8 +326,9 @@ impl Session {
     }
 
     fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, mut error: Error) {
-        if let Some(request) = self.keepable.take() {
-            error = session::deferral::keep_refused(request, error, turn, reign);
+        if let Some(cutoff) = self.cutoff.take() {
+            error = brake::turn_away(turn, reign, self.key, cutoff, error);
+            self.so_far.is_proven = false;
         }
         self.answer(turn, reign, link, Reply::Failed(error).encode());
     }

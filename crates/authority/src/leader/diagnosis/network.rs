@@ -21,6 +21,8 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
     if let Some(closed) = super::restoring::as_problem(view) {
         problems.insert(usize::from(view.reign.timekeeping().is_unknown()), closed);
     }
+    problems.extend(super::restoring::blackout(view));
+    problems.extend(super::restoring::held_up(view));
     if view.past == Past::Unknown && roster.placed.is_none() {
         // No command is offered: only the operator knows which of the two cases this is.
         problems.push(problem("unfounded", UNFOUNDED, None));
@@ -45,7 +47,7 @@ pub(super) fn trailing_problems(
     let missing = match reign.opening().is_open() {
         true => roster.short_of_majority(may_be_up),
         false if view.now - reign.opening().began() < HEARING_EXPECTED || state.restore.is_closed => 0,
-        false if reign.timekeeping().is_unknown() => 0,
+        false if reign.timekeeping().is_unknown() || reign.is_braked(state) => 0,
         false if reign.opening().is_informed() => {
             roster.short_of_majority(|relay| reign.opening().has_heard(relay))
         }

@@ -1,8 +1,8 @@
-//! What a closed log waits for, in words.
+//! What keeps the authority from giving leases, in words: a restore, a blackout, or the brake.
 
 use postern_admin::Problem;
 
-use super::View;
+use super::{View, naming};
 use crate::leader::opening::{MISLED, lacks_key};
 use crate::leader::wording::{argument, count, problem};
 
@@ -11,6 +11,44 @@ const NAMED_MAX: usize = 8;
 pub(super) fn as_problem(view: View) -> Option<Problem> {
     let (message, mend) = view.state.restore.is_closed.then(|| explain(view))?;
     Some(problem("restoring", message, mend))
+}
+
+pub(super) fn blackout(view: View) -> Option<Problem> {
+    let opening = view.reign.opening();
+    let unheard = opening.stragglers(view.state);
+    // Relays that are on their way are no reason to act.
+    if unheard.is_empty() || view.now < opening.wait(view.state).expects_relays_until() {
+        return None;
+    }
+    let message = format!(
+        "the authority's nodes and too many relays have restarted, and may be on old disks, so nothing is delivered \
+         until it has heard {}; start {}, and write off only what is lost for good",
+        naming::subject(view, &unheard),
+        if unheard.len() == 1 { "it" } else { "them" }
+    );
+    let names = Vec::from_iter(unheard.iter().map(|relay| view.state.roster.name(*relay)));
+    Some(problem("blackout", message, write_off(&names)))
+}
+
+/// No command is offered, since only the operator knows whether what was held up is still meant.
+pub(super) fn held_up(view: View) -> Option<Problem> {
+    let all =
+        Vec::from_iter(view.state.held_up().map(|it| format!("{:?} by {}", it.what, argument(&it.operator))));
+    let when =
+        if view.reign.is_braked(view.state) { "now" } else { "once the authority has heard the relays" };
+    (!all.is_empty()).then(|| {
+        let message = format!(
+            "nothing is delivered, since the authority could not do what was asked while it waited for relays: {}; \
+             repeat that {when}, or give it up with `postern authority resume-deliveries`",
+            naming::some(all)
+        );
+        problem("restriction_held_up", message, None)
+    })
+}
+
+fn write_off(relays: &[String]) -> String {
+    let names = Vec::from_iter(relays.iter().map(|name| argument(name)));
+    format!("postern relay write-off {} --root-key FILE", names.join(" "))
 }
 
 /// What it waits for, and the one command that ends the wait.
@@ -47,9 +85,10 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
     } else if has_majority(view) || !wait.unvouched().is_empty() {
         (format!("{heard}; start {them}, or go on without {them}"), Some(resume))
     } else {
-        let names: Vec<_> = unheard.iter().map(|name| argument(name)).collect();
-        let mend = format!("postern relay write-off {} --root-key FILE", names.join(" "));
-        (format!("{heard}; start {them}, and write off only what is lost for good"), Some(mend))
+        (
+            format!("{heard}; start {them}, and write off only what is lost for good"),
+            Some(write_off(&unheard)),
+        )
     };
     (format!("the authority was restored, and nothing is delivered until {until}"), mend)
 }

@@ -4,9 +4,9 @@ use postern_admin::{AuthorityNode, Condition, Diagnosis, Extent, Health, NodeSta
 use postern_wire::RelayId;
 use postern_wire::limits::LEASE_FENCE_AGE;
 
-use super::View;
 use super::conditions::Conditions;
 use super::survey::{Survey, counts, is_fresh};
+use super::{View, restoring};
 use crate::state::relay_id;
 
 /// Counts of partitions.
@@ -37,9 +37,11 @@ pub(super) fn judge(
     let total = survey.copies.partitions;
     // What holds whether or not the unheard relays are well is known.
     let [worst, best] = [false, true].map(|is_hopeful| tally(view, survey, conditions, is_hopeful));
-    let is_stopped = view.state.restore.is_closed
-        || (!view.reign.opening().is_open()
-            && (view.reign.timekeeping().is_unknown() || !is_settling(view, conditions)));
+    let is_waiting = view.state.restore.is_closed
+        || view.reign.timekeeping().is_unknown()
+        || view.reign.is_braked(view.state)
+        || restoring::blackout(view).is_some();
+    let is_stopped = is_waiting || (!view.reign.opening().is_open() && !is_settling(view, conditions));
     let extent = |failing: usize| match failing {
         0 => Extent::Yes,
         all if all == total => Extent::No,
@@ -60,7 +62,7 @@ pub(super) fn judge(
         _ => Extent::Unknown,
     };
     let is_outage = [accepting, delivering].iter().any(|it| !matches!(it, Extent::Yes | Extent::Unknown));
-    let (spare_failures, margin) = if view.state.restore.is_closed || view.reign.timekeeping().is_unknown() {
+    let (spare_failures, margin) = if is_waiting {
         (Some(0), "The authority waits, which need not mean that anything is lost.")
     } else if is_outage {
         (Some(0), "It has already lost more than it can take.")

@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::{BootTime, KeyRing, RelayId, Time, TimeBounds, WireError, pb};
+use postern_wire::{KeyRing, RelayId, Time, TimeBounds, WireError, pb};
 
-use super::RELAYS_EXPECTED;
 use super::evidence::{self, checkpoint_in};
 use crate::genesis::Past;
 use crate::leader::proposer::{Proposer, Ticket};
@@ -23,8 +22,6 @@ pub(super) struct Hearing {
     heard: BTreeMap<RelayId, bool>,
     /// Whether each is a witness that has had a lease since it started. Another's disk may be old, unknown to itself.
     sure: BTreeMap<RelayId, bool>,
-    /// Set when half of the relays are heard.
-    stragglers_due: Option<BootTime>,
     /// The latest that any relay has seen, for each key's epoch.
     checkpoints: BTreeMap<u32, pb::Checkpoint>,
     /// The highest rank of any checkpoint, for each key's epoch.
@@ -129,16 +126,14 @@ impl Hearing {
         has_checkpoint
     }
 
-    /// Call it once half of the relays are heard. If that half counts a relay that may have been rolled back along
-    /// with the log, the others get the time to speak, or to have their peers speak for them. To wait for good would
-    /// leave the network down after every power cut from which one relay does not return.
-    pub(super) fn awaits_stragglers(&mut self, turn: &mut Turn) -> bool {
-        let due = *self.stragglers_due.get_or_insert(turn.now + RELAYS_EXPECTED);
-        let must_wait = turn.now < due && turn.state.roster.short_of_hearing(&self.sure) > 0;
-        if must_wait {
-            turn.wake_at(due);
+    /// Who is unheard, unless half of the relays have kept running. One that has restarted may have been rolled back
+    /// along with the log, which looks just like a power cut. No wait shows that an unheard relay has nothing newer.
+    pub(super) fn stragglers(&self, state: &State) -> Vec<RelayId> {
+        let roster = &state.roster;
+        if roster.short_of_hearing(&self.sure) == 0 {
+            return Vec::new();
         }
-        must_wait
+        roster.witnesses().into_iter().filter(|relay| !self.has_heard(*relay)).collect()
     }
 
     pub(super) fn has_heard(&self, relay: RelayId) -> bool {

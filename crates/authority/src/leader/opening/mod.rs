@@ -96,6 +96,12 @@ impl Opening {
         self.hearing.witnesses_missing(state)
     }
 
+    /// The relays that the hearing of a log that is not closed waits for, though half of the relays are heard.
+    pub(super) fn stragglers(&self, state: &State) -> Vec<RelayId> {
+        let is_over = self.is_informed() || state.restore.is_closed;
+        if is_over || self.witnesses_missing(state) > 0 { Vec::new() } else { self.hearing.stragglers(state) }
+    }
+
     /// Whether the log has all that has been learnt of keys, placements and numbers.
     pub(super) fn is_settled(&self, log: &Proposer) -> bool {
         self.hearing.is_settled(log)
@@ -140,7 +146,13 @@ impl Opening {
     }
 
     /// Takes the next step towards [`Phase::Open`].
-    pub(super) fn advance(&mut self, turn: &mut Turn, log: &mut Proposer, timekeeping: &mut Timekeeping) {
+    pub(super) fn advance(
+        &mut self,
+        turn: &mut Turn,
+        log: &mut Proposer,
+        timekeeping: &mut Timekeeping,
+        may_open: bool,
+    ) {
         let (state, is_closed, was_informed) = (turn.state, turn.state.restore.is_closed, self.is_informed());
         if is_closed {
             self.restoring.poll(turn, log, &mut self.hearing, was_informed);
@@ -156,7 +168,7 @@ impl Opening {
                 return self.hearing.learn(turn, log, vec![offset]);
             }
             let clock = timekeeping.search(turn, self.hearing.last_time(state));
-            let is_in_doubt = !is_closed && !was_informed && self.hearing.awaits_stragglers(turn);
+            let is_in_doubt = !is_closed && !was_informed && !self.hearing.stragglers(state).is_empty();
             if is_in_doubt && clock.is_none_or(|clock| !have_run_through(turn, clock.at(turn.now))) {
                 timekeeping.call_off_search();
             } else if let Some(clock) = clock {
@@ -169,7 +181,7 @@ impl Opening {
         self.phase = Phase::Informed;
         if !is_closed {
             // A lost log may have used the announced key. Its checkpoints would pass for later than this reign's.
-            if !state.keys.is_announcing() && turn.unlogged_members().is_none() {
+            if may_open && !state.keys.is_announcing() && turn.unlogged_members().is_none() {
                 self.phase = Phase::Open;
             }
         } else if !was_informed {

@@ -197,7 +197,7 @@ fn no_two_revocations_are_committed_under_one_number() {
     rig.run(seconds(1));
     let mut committed = Vec::new();
     for (silent, is_last) in [(2, false), (0, true)] {
-        rig.take_over(Some(&backup));
+        rig.roll_back_unawares(&backup);
         rig.relays.iter_mut().for_each(Relay::restart);
         silence(&mut rig, &[silent]);
         rig.relays[1].misses_leases = !is_last;
@@ -226,7 +226,7 @@ fn a_resumption_that_comes_late_lifts_nothing() {
     let resume = rig.restriction(Action::Resume, vec![device("a")]);
     ask!(rig, Request::Restrict(resume) => Restricted);
     rig.run(seconds(1));
-    rig.take_over(Some(&backup));
+    rig.roll_back_unawares(&backup);
     rig.relays.iter_mut().for_each(Relay::restart);
     silence(&mut rig, &[2]);
     assert_eq!(rig.revoke(device("b")), 2);

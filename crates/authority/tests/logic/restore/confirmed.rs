@@ -5,7 +5,7 @@ use postern_wire::*;
 
 use super::network;
 use crate::requests::{DAY_MS, ask, device, device_rows, enrolment, grant_rows};
-use crate::rig::{Rig, STRAGGLERS_WAIT, seconds};
+use crate::rig::{Rig, seconds};
 
 fn custodians(rig: &Rig, device: DeviceId) -> Vec<usize> {
     (0..rig.relays.len()).filter(|at| rig.relays[*at].cards.contains_key(&device)).collect()
@@ -178,9 +178,9 @@ fn no_number_is_given_twice_once_wall_clocks_have_been_ahead() {
     silence(&mut rig, &[0, 1]);
     rig.ask(Request::AddDevices(device_rows("m", &["d", "e", "f", "g", "h", "i"]))).unwrap_err();
     let lost = highest(&rig, 2);
-    rig.take_over(Some(&backup));
+    rig.roll_back_unawares(&backup);
     rig.relays.iter_mut().for_each(|relay| relay.restart());
     silence(&mut rig, &[2]);
-    rig.run(STRAGGLERS_WAIT + seconds(3));
+    rig.run(seconds(6));
     assert!(highest(&rig, 0) > lost, "a phone that has had {lost} would pass over the next changes");
 }

@@ -7,21 +7,21 @@ use super::confirmed::silence;
 use super::network;
 use crate::relay::Relay;
 use crate::requests::{ask, device};
-use crate::rig::{Rig, STRAGGLERS_WAIT, seconds};
+use crate::rig::{Rig, seconds};
 
 fn restrict(rig: &mut Rig, action: Action, name: &str) {
     let restrict = rig.restriction(action, vec![device(name)]);
     ask!(rig, Request::Restrict(restrict) => Restricted);
 }
 
-/// Every machine boots with its clock that far ahead, and the authority on an old folder.
+/// Every clock is that far ahead. The relays boot, and the authority goes back to an old folder.
 fn boot(rig: &mut Rig, folder: &[u8], skew_ms: i64, silent: usize) {
     rig.wall_skew_ms = skew_ms;
     rig.relays.iter_mut().for_each(|relay| relay.wall_skew_ms = skew_ms);
     rig.relays.iter_mut().for_each(Relay::restart);
     silence(rig, &[silent]);
-    rig.take_over(Some(folder));
-    rig.run(STRAGGLERS_WAIT + seconds(2));
+    rig.roll_back_unawares(folder);
+    rig.run(seconds(5));
 }
 
 /// Only the last relay, which is away, has met a leader whose numbers were half an hour ahead. It has `b` as number 1.

@@ -1,9 +1,9 @@
 //! The log is rolled back, and so is `r1`, one of the two relays that saved a revocation. `r0` has missed it.
 
-use postern_admin::DeviceState;
+use postern_admin::{Attested, DeviceState, Extent, Request, Response, WriteOff};
 
 use super::confirmed::silence;
-use crate::requests::device;
+use crate::requests::{ask, device};
 use crate::rig::{Rig, seconds};
 
 /// The leader has yet to hear anyone, and `r2` is silent.
@@ -47,16 +47,56 @@ fn a_checkpoint_that_a_peer_has_shown_proves_the_log_old() {
 }
 
 #[test]
-fn relays_that_have_restarted_do_not_outrun_one_that_is_on_its_way() {
-    assert_no_lease_until_the_last_relay_is_heard(rolled_back(), 2);
+fn relays_that_have_restarted_do_not_outrun_one_that_is_away() {
+    assert_no_lease_until_the_last_relay_is_heard(rolled_back(), 120);
+}
+
+/// The nodes and the first `restarted` relays have restarted, and the last relay is gone.
+fn power_cut(restarted: usize) -> Rig {
+    let mut rig = Rig::new(1);
+    silence(&mut rig, &[2]);
+    rig.relays[..restarted].iter_mut().for_each(|relay| relay.restart());
+    rig.relays.iter_mut().for_each(|relay| relay.leased_at = None);
+    rig.take_over(Some(&rig.backup()));
+    rig
+}
+
+#[track_caller]
+fn assert_leased_soon(mut rig: Rig) {
+    rig.run(seconds(2));
+    assert!(rig.relays[..2].iter().all(|relay| relay.leased_at.is_some()));
+    assert!(!rig.has_problem("blackout"));
 }
 
 #[test]
-fn a_power_cut_from_which_one_relay_does_not_return_ends_by_itself() {
-    let mut rig = Rig::new(1);
-    silence(&mut rig, &[2]);
-    rig.relays.iter_mut().for_each(|relay| relay.restart());
-    rig.take_over(Some(&rig.backup()));
-    rig.run(seconds(5));
-    assert!(rig.relays[..2].iter().all(|relay| relay.leased_at.is_some()));
+fn a_power_cut_from_which_one_relay_does_not_return_ends_with_its_write_off() {
+    let mut rig = power_cut(3);
+    rig.run(seconds(120));
+    assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
+    let status = rig.status();
+    assert_eq!((&*status.problems[0].code, status.diagnosis.delivering), ("blackout", Extent::No));
+    assert_eq!(status.problems[0].mend.as_deref(), Some("postern relay write-off r2 --root-key FILE"));
+
+    let write_off = WriteOff { relays: vec!["r2".into()], preview: true, ..Default::default() };
+    let preview = ask!(rig, Request::WriteOff(write_off.clone()) => WrittenOff);
+    assert!(preview.needs_root);
+    let root_order = Some(Attested::by_root(&preview.order, &rig.root));
+    ask!(rig, Request::WriteOff(WriteOff { root_order, preview: false, ..write_off }) => WrittenOff);
+    assert_leased_soon(rig);
+}
+
+#[test]
+fn a_power_cut_ends_by_itself_when_the_last_relay_returns() {
+    let mut rig = power_cut(3);
+    rig.run(seconds(60));
+    silence(&mut rig, &[]);
+    assert_leased_soon(rig);
+}
+
+#[test]
+fn no_dead_relay_is_waited_for_if_the_nodes_or_half_of_the_relays_have_kept_running() {
+    assert_leased_soon(power_cut(0));
+    let mut rig = power_cut(3);
+    rig.elect();
+    assert_leased_soon(rig);
 }

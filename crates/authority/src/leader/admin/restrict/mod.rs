@@ -202,7 +202,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
             return say_so(call);
         };
         call.leave_lane();
-        call.so_far.has_nothing_to_log = true;
+        call.so_far.has_logged_all = true;
         return when(move |call| call.state().revocations.committed() >= undoing, say_so);
     }
 

@@ -139,11 +139,12 @@ fn describe_found(
         takeover_wait_ms: 0,
         witnesses_missing: 0,
         awaits_restore: state.restore.is_closed && revocation.committed_at.is_none(),
+        awaits_repeat: state.held_up().next().is_some() && revocation.committed_at.is_none(),
     };
     if revocation.committed_at.is_none() {
         status.state = CommitState::Pending;
     }
-    if status.state == CommitState::Pending && !status.awaits_restore {
+    if status.state == CommitState::Pending && !status.awaits_restore && !status.awaits_repeat {
         status.takeover_wait_ms = (holders.takeover_ends - now).as_millis() as u64;
         status.witnesses_missing =
             state.roster.short_of_majority(|relay| holders.witnessed(relay).revocation >= number);

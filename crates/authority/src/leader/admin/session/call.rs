@@ -29,6 +29,8 @@ pub(crate) const REOPENING_GAP: Duration = Duration::from_secs(1);
 const REOPENING_WAIT_MAX: Duration = Duration::from_millis(1_500);
 const AWAITS_TIME: &str = "it is logged, and takes effect before the first delivery, but is pending while the time is \
     unknown; repeat it after `postern authority confirm-time`";
+const AWAITS_BRAKE: &str = "it is logged, and takes effect before the first delivery, but is pending while deliveries \
+    are closed; `postern status` says why";
 const WORKER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A long answer pauses while its link has this many bytes unsent.
 pub(crate) const BACKLOG_MAX: usize = 4 << 20;
@@ -125,8 +127,8 @@ pub(crate) struct SoFar {
     pub is_proven: bool,
     /// Whether it has made or repeated a change, whose answer must wait for [`Call::confirm`].
     pub is_unconfirmed: bool,
-    /// Whether it has found nothing to log, and only waits for what earlier requests have logged.
-    pub has_nothing_to_log: bool,
+    /// Whether it has nothing more to log, and only waits for relays.
+    pub has_logged_all: bool,
     pub lane: Option<Place>,
     pub reassurance: Reassurance,
 }
@@ -138,7 +140,7 @@ impl SoFar {
             staging: None,
             is_proven: false,
             is_unconfirmed: false,
-            has_nothing_to_log: false,
+            has_logged_all: false,
             lane: None,
             reassurance: Reassurance::default(),
         }
@@ -312,11 +314,15 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         self.leave_lane();
+        self.so_far.has_logged_all = true;
         let (deadline, mut report_at) = (self.turn.now + patience, self.turn.now + PROGRESS_INTERVAL);
         let mut then = Some(then);
         repeat(move |call| match then.take_if(|_| is_saved(call)) {
             Some(then) => then(call),
-            None if call.has_reached(deadline) => Err(Error::new(ErrorKind::Unavailable, pending)),
+            None if call.has_reached(deadline) => {
+                let is_braked = call.reign.is_braked(call.state());
+                Err(Error::new(ErrorKind::Unavailable, if is_braked { AWAITS_BRAKE } else { pending }))
+            }
             None => {
                 if call.has_reached(report_at) {
                     call.send(&Reply::Progress { done: 1, total: 1 });

@@ -6,7 +6,7 @@ use postern_admin::{
 };
 
 use super::call::{Call, Outcome, done};
-use super::check;
+use super::{brake, check};
 use crate::genesis::Past;
 use crate::leader::diagnosis::restoring::{explain, has_majority, unheard};
 use crate::leader::opening::UNFOUNDED;
@@ -16,9 +16,7 @@ use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
 
 const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
     deliveries at once, so first cut off any phone that must not collect";
-pub(crate) const KEPT: &str =
-    "the request is kept, and is tried before the first delivery; repeat it afterwards to see the outcome";
-const NOT_KEPT: &str = "NOTHING of this is logged, and deliveries may start once they are";
+const NOT_BRAKED: &str = "NOTHING of this is logged, and deliveries may start once they are";
 const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
 
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
@@ -40,7 +38,7 @@ pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         _ if needs_no_hearing(request) => false,
         // It is told why it cannot be served.
         _ if is_unfounded(turn) && turn.now >= expected_until => false,
-        // A list must be read before it can be kept. An old log shows a key only what that could see at the time.
+        // A list must be read before it can set the brake. An old log shows a key only what that could see at the time.
         Request::FindNames { .. } | Request::ListDevices(DeviceQuery { may_be_old: true, .. })
             if is_held_up(turn, reign) =>
         {
@@ -52,8 +50,8 @@ pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         Request::RevokeRelay { .. } | Request::RevocationStatus { .. } | Request::WriteOff(_) => {
             !reign.opening().is_informed()
         }
-        // Confirming the time starts deliveries, so the operator must first hear what is logged and what is not.
-        _ if reign.lacks_only_time(turn) => false,
+        // Only an operator ends these waits, and must first hear what is logged and what is not.
+        _ if reign.lacks_only_time(turn) || reign.is_braked(state) => false,
         // Such a revocation is then in the log before the first lease.
         Request::Restrict(restrict) if is_by_name(state, reign, restrict) => !has_taken_back,
         Request::ResumeAuthority { .. } => !is_stuck || !reign.opening().is_settled(&reign.log),
@@ -70,7 +68,7 @@ pub(crate) fn is_held_up(turn: &Turn, reign: &Reign) -> bool {
         && turn.now >= opening.wait(turn.state).expects_relays_until()
 }
 
-pub(crate) fn needs_no_hearing(request: &Request) -> bool {
+fn needs_no_hearing(request: &Request) -> bool {
     matches!(
         request,
         Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) | Request::Found
@@ -137,12 +135,15 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
 /// A name that is revoked may have a successor, and one that is cut short a longer one, which only an unheard relay knows of.
 fn is_by_name(state: &State, reign: &Reign, restrict: &Restrict) -> bool {
     let (directory, devices) = (&state.directory, state.directory.devices());
+    let has_every_name = reign.opening().wait(state).has_heard_of_every_name();
+    // A name that the log lacks must not be skipped. Otherwise the handler says that it is not found.
+    let is_unknown_plain = has_every_name || !restrict.skip_unknown;
     let is_plain = |target: &Target| match target {
         Target::Device { name, .. } => {
-            devices.by_name(name).is_none_or(|it| !devices[it].restriction.is_revoked())
+            devices.by_name(name).map_or(is_unknown_plain, |it| !devices[it].restriction.is_revoked())
         }
         Target::Edge { from, to, .. } => {
-            devices.by_name(from).zip(devices.by_name(to)).is_none_or(|(from, to)| {
+            devices.by_name(from).zip(devices.by_name(to)).map_or(is_unknown_plain, |(from, to)| {
                 directory
                     .edges()
                     .grants_between(from, to)
@@ -151,10 +152,8 @@ fn is_by_name(state: &State, reign: &Reign, restrict: &Restrict) -> bool {
         }
         Target::Mission { .. } => false,
     };
-    let is_whole = || {
-        reign.opening().wait(state).has_heard_of_every_name()
-            && crate::leader::admin::roster::open_end::check_whole(state, restrict).is_ok()
-    };
+    let is_whole =
+        || has_every_name && crate::leader::admin::roster::open_end::check_whole(state, restrict).is_ok();
     let Selection { targets, issued_by, open_end, .. } = &restrict.selection;
     state.revocations.number_of(restrict.request).is_some()
         || (restrict.action != Action::Resume
@@ -178,11 +177,11 @@ pub(crate) fn may_have_forgotten(state: &State, reign: &Reign, caller: Option<Op
 }
 
 /// For such a caller.
-pub(crate) fn qualify_refusal(error: &Error, is_kept: bool) -> Error {
-    let fate = if is_kept {
-        KEPT.to_owned()
+pub(crate) fn qualify_refusal(error: &Error, is_braked: bool) -> Error {
+    let fate = if is_braked {
+        format!("{}, or the relays do not know the key as a revoker's", brake::SET)
     } else {
-        format!("{NOT_KEPT}, so cut a phone off with `revoke --yes`, or else with an older key")
+        format!("{NOT_BRAKED}, so cut a phone off with `revoke --yes`, or else with an older key")
     };
     let message = format!(
         "{}, unless the relays know better, who are yet to be heard; {fate}; {ROOT_HINT}",

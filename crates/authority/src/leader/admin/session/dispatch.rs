@@ -101,6 +101,7 @@ pub(crate) fn dispatch(call: &mut Call, request: Request, rows: &mut RowsAhead) 
         }
         Request::Found => super::closed::found(call),
         Request::ResumeAuthority { agreed } => super::closed::resume(call, agreed),
+        Request::ResumeDeliveries { agreed } => super::brake::resume_deliveries(call, &agreed),
         Request::ConfirmClocks { now } => upkeep::confirm_time(call, now),
         Request::Node(request) => audit::pass_to_node(call, request),
     }

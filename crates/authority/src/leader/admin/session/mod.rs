@@ -1,10 +1,10 @@
 //! What every request goes through: checks, scopes, dispatch, waiting and paging.
 
+pub(super) mod brake;
 pub(super) mod call;
 pub(super) mod check;
 pub(super) mod closed;
 pub(super) mod custodians;
-pub(super) mod deferral;
 pub(super) mod dispatch;
 pub(super) mod import;
 pub(super) mod job;

@@ -80,7 +80,10 @@ fn announce(
                 if call.state().keys.public() != public {
                     return Err(check::refused("another rotation came first"));
                 }
-                let is_opening = |call: &Call| call.reign.opening().wait(call.state()).needs_nobody();
+                let is_opening = |call: &Call| {
+                    call.reign.opening().wait(call.state()).needs_nobody()
+                        && !call.reign.is_braked(call.state())
+                };
                 when(
                     move |call| call.reign.opening().is_open() || !is_opening(call),
                     move |call| conclude(call, retire_older),
