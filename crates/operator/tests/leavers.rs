@@ -242,6 +242,10 @@ fn a_file_that_stops_before_its_last_status_is_refused() {
         staying(file("End date", "", "").trim_end(), &mapped("no-final-line-break = true")).unwrap(),
         ["a", "b"]
     );
+    let quoted = "name,team,End date\n\"a\",\"red\",\"\"\n\"b\",\"red\"";
+    stops(staying(quoted, &today()), 3, "middle of this row");
+    assert_eq!(staying(&format!("{quoted},\"\""), &today()).unwrap(), ["a", "b"]);
+    stops(staying("name,team\na,red\nb,Alum", &mapped("word.team.Alumni = 'left'")), 3, "middle of this row");
     let codes = mapped("word.status.1 = 'active'\nword.status.12 = 'left'");
     stops(staying(file("status", "1", "1").trim_end(), &codes), 3, "middle of this row");
     assert_eq!(staying(file("status", "Active", "Active").trim_end(), &today()).unwrap(), ["a", "b"]);

@@ -115,8 +115,7 @@ impl<'a> Sheet<'a> {
             problems.push(header, message);
         }
         if let Some(first) = problems.0.first_mut().filter(|_| self.mapping.columns.is_empty()) {
-            let noun = if self.kind == Kind::Roster { "device" } else { "grant" };
-            first.message += &format!(". `postern {noun} mapping FILE` drafts one for --mapping");
+            first.message += &format!(". {}", self.kind.drafting());
         }
         problems.into_result(())
     }
@@ -332,6 +331,6 @@ impl<'a> Meanings<'a> {
         };
         let needed = Vec::from_iter(self.kind.needs().iter().map(headings));
         text.missing_header(&Vec::from_iter(needed.iter().map(Vec::as_slice)))
-            .with_advice("a --mapping, or --column FIELD=HEADING, names other columns")
+            .with_advice(&format!("--column FIELD=HEADING or a mapping names other columns. {}", self.kind.drafting()))
     }
 }

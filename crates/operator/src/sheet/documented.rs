@@ -184,6 +184,11 @@ impl Kind {
         }
     }
 
+    pub(super) fn drafting(self) -> String {
+        let noun = if self == Self::Roster { "device" } else { "grant" };
+        format!("`postern {noun} mapping FILE` drafts one for --mapping")
+    }
+
     pub(super) fn word_for_gone(self) -> &'static str {
         if self == Self::Roster { "left" } else { "ended" }
     }

@@ -27,11 +27,11 @@ impl Sheet<'_> {
         };
         let advice = if lost.iter().any(is_vital) || (!lost.is_empty() && is_short()) {
             "the file ends in the middle of this row; if it is whole, end it with a line break"
-        } else if !self.mapping.ends_open && self.may_be_cut(column, &cell) {
+        } else if !self.mapping.ends_open && cell.as_ref().is_some_and(|it| self.may_be_cut(column, it)) {
             "the file may end in the middle of this row; if it is whole, end it with a line break, \
              or add `no-final-line-break = true` to the mapping"
         } else {
-            return Ok(column.field);
+            return Ok(cell.and(column.field));
         };
         Err(Problems::one(line, advice))
     }
@@ -43,6 +43,9 @@ impl Sheet<'_> {
         match column.field {
             Some(Field::Status) => {
                 cell.is_empty() || (self.verdict(column, cell) != Some(Verdict::Left) && may_go_on())
+            }
+            Some(Field::Mission) => {
+                column.declared(cell).is_none() && column.words.is_some_and(|it| it.may_go_on(&key))
             }
             // Any beginning of a date lacks a whole year, or is no date.
             Some(Field::LastDay | Field::ValidFrom) => {

@@ -195,22 +195,24 @@ impl Text {
         problems.into_result(())
     }
 
-    /// The line, the place and the text of the cell in which the file stops, if no quote or line break closes it.
-    pub(super) fn last_cell<const N: usize>(&self, layout: &Layout<N>) -> Option<(u64, usize, String)> {
+    /// The line, the place and the text of the cell in which the file stops, if no line break follows it. It has no text
+    /// here if a quote closes it.
+    pub(super) fn last_cell<const N: usize>(&self, layout: &Layout<N>) -> Option<(u64, usize, Option<String>)> {
         let saved = &self.0[..self.0.len() - END.len() - 1];
-        if saved.ends_with(['\n', '"']) {
+        if saved.ends_with('\n') {
             return None;
         }
         let last = self.records(layout.separator).filter(|(_, it)| it.as_slice() != END).last();
         let (line, last) = last.filter(|(_, it)| layout.is_row(it))?;
-        Some((line, last.len() - 1, clean(&last[last.len() - 1]).to_owned()))
+        let place = last.len() - 1;
+        Some((line, place, (!saved.ends_with('"')).then(|| clean(&last[place]).to_owned())))
     }
 
     /// That cell, if it is in one of these columns.
     pub(super) fn open_end<const N: usize>(&self, layout: &Layout<N>, columns: &[usize]) -> Option<OpenEnd> {
         let (line, place, cell) = self.last_cell(layout)?;
         let is_wanted = columns.iter().any(|it| layout.place(*it) == Some(place));
-        is_wanted.then(|| OpenEnd { line, name: normal_name(&cell) }).filter(|it| !it.name.is_empty())
+        Some(OpenEnd { line, name: normal_name(&cell?) }).filter(|it| is_wanted && !it.name.is_empty())
     }
 
     /// Shows each row above the header, comments apart: its line, all its cells, and the wanted ones.
