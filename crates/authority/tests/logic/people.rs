@@ -460,3 +460,24 @@ fn a_rule_and_a_device_bring_no_look_alike_missions_at_once() {
         );
     }
 }
+
+#[test]
+fn an_import_whose_leader_has_died_still_keeps_its_look_alikes_out() {
+    let rule = SetMissions { missions: vec!["lan".into()], talk: Some(Talk::All), ..Default::default() };
+    let rows = vec![roster(&["lvy//red"]).rows.remove(0).device];
+    for request in
+        [Request::SetMissions(rule), Request::AddDevices(AddDevices { rows, ..Default::default() })]
+    {
+        let mut rig = Rig::new(1);
+        let names = Vec::from_iter((0..40_000).map(|at| format!("d{at}")));
+        let mut import = crate::requests::device_rows("red", &names);
+        import.rows.push(roster(&["Ivy//Ian"]).rows.remove(0).device);
+        rig.send(rig.operator, Request::AddDevices(import));
+        while rig.authority.metrics(rig.now).devices == 0 {
+            rig.step();
+        }
+        rig.elect();
+        let error = rig.ask(request).unwrap_err();
+        assert!(error.message.contains("looks like"), "{error:?}");
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::records::Batch;
+use super::records::{Batch, NewDevice, Rows};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Imports {
@@ -19,6 +19,14 @@ impl Imports {
     /// Batches of activated imports: those that have been issued, and all there have been.
     pub(crate) fn progress(&self) -> (u64, u64) {
         (self.issued, self.issued + self.activated.len() as u64)
+    }
+
+    /// The devices that have yet to be issued, whether or not their request is still there.
+    pub(crate) fn coming_devices(&self) -> impl Iterator<Item = &NewDevice> {
+        self.activated.iter().flat_map(|batch| match &batch.rows {
+            Rows::Devices { rows, .. } => &rows[..],
+            _ => &[],
+        })
     }
 
     pub(in crate::state) fn stage(&mut self, import: u64, batch: Arc<Batch>) {

@@ -1,5 +1,6 @@
 //! The names of devices and missions that one request brings in.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
@@ -58,11 +59,19 @@ pub(crate) fn claim_missions<'a>(
     call: &mut Call,
     names: impl Iterator<Item = &'a Arc<str>>,
 ) -> Result<Arc<Looks>, Error> {
-    let (missions, coming) = (call.state().directory.missions(), &mut call.reign.coming_missions);
+    let (directory, coming) = (&call.state().directory, &mut call.reign.coming_missions);
     coming.retain(|it| it.strong_count() > 0);
     let (others, mut own) = (Vec::from_iter(coming.iter().filter_map(Weak::upgrade)), Looks::default());
+    // An import goes on being issued after its request, or its leader, is gone.
+    let imported = LazyCell::new(|| {
+        let (names, mut looks) = (directory.imports.coming_devices().map(|it| &it.mission), Looks::default());
+        BTreeSet::from_iter(names).into_iter().for_each(|name| looks.insert(name));
+        looks
+    });
+    let missions = directory.missions();
     for name in BTreeSet::from_iter(names).into_iter().filter(|it| missions.by_name(it).is_none()) {
         let alike = missions.name_like(name).or_else(|| others.iter().find_map(|it| it.alike(name)));
+        let alike = alike.or_else(|| imported.alike(name));
         check::new_name("mission", name, alike)?;
         own.insert(name);
     }
@@ -102,7 +111,10 @@ impl Newcomers {
     ) -> Outcome {
         let Self { mut devices, looks, compared } = self;
         devices.extend(corrections);
-        let is_free = move |call: &mut Call| compared.is_none() || !call.reign.is_naming();
+        let is_free = move |call: &mut Call| {
+            let is_importing = || call.state().directory.imports.coming_devices().next().is_some();
+            compared.is_none() || !(call.reign.is_naming() || is_importing())
+        };
         when(is_free, move |call| {
             let (known, naming) = (call.state().directory.devices(), Arc::new(()));
             let first = known.len() as DeviceIndex;
