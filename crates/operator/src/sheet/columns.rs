@@ -330,7 +330,9 @@ impl<'a> Meanings<'a> {
             if declared.is_empty() { documented.flat_map(|it| it.1.concat()).collect() } else { declared }
         };
         let needed = Vec::from_iter(self.kind.needs().iter().map(headings));
-        text.missing_header(&Vec::from_iter(needed.iter().map(Vec::as_slice)))
-            .with_advice(&format!("--column FIELD=HEADING or a mapping names other columns. {}", self.kind.drafting()))
+        text.missing_header(&Vec::from_iter(needed.iter().map(Vec::as_slice))).with_advice(&format!(
+            "--column FIELD=HEADING or a mapping names other columns. {}",
+            self.kind.drafting()
+        ))
     }
 }

@@ -197,7 +197,10 @@ impl Text {
 
     /// The line, the place and the text of the cell in which the file stops, if no line break follows it. It has no text
     /// here if a quote closes it.
-    pub(super) fn last_cell<const N: usize>(&self, layout: &Layout<N>) -> Option<(u64, usize, Option<String>)> {
+    pub(super) fn last_cell<const N: usize>(
+        &self,
+        layout: &Layout<N>,
+    ) -> Option<(u64, usize, Option<String>)> {
         let saved = &self.0[..self.0.len() - END.len() - 1];
         if saved.ends_with('\n') {
             return None;
