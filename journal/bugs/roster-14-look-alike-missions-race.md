@@ -1,5 +1,7 @@
 # Two look-alike missions that were added at once both passed
 
+The limit is ended in [declared-rosters.md](../declared-rosters.md).
+
 **Found** by a reading of the stated limits, and shown on real processes.
 
 **Cause.** Requests that add devices take turns and check the devices' names again, but did not check their missions' again.

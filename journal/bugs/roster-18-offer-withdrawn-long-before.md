@@ -1,4 +1,6 @@
-# roster-18: a hire who withdrew long before her first day is taken for a rehire (open)
+# roster-18: a hire who withdrew long before her first day is taken for a rehire
+
+Ended in [declared-rosters.md](../declared-rosters.md).
 
 **Found by** a reviewer of the fix for roster-3.
 

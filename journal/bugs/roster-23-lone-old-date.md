@@ -1,4 +1,6 @@
-# roster-23: an old last day with a short year in front can pass for one to come (open)
+# roster-23: an old last day with a short year in front can pass for one to come
+
+Ended in [declared-rosters.md](../declared-rosters.md).
 
 **Found** while fixing [roster-19](roster-19-short-year-in-front.md), of which it is the rest.
 

@@ -1,4 +1,6 @@
-# roster-25: a grant's column in unknown words is passed over (open)
+# roster-25: a grant's column in unknown words is passed over
+
+Ended in [declared-rosters.md](../declared-rosters.md).
 
 **Found** while fixing [roster-24](roster-24-unapproved-grants.md), of which it is the rest.
 

@@ -1,5 +1,7 @@
 # `yes` under `Left`, and a second column of last days, were ignored
 
+The guessing, and its limits, are ended in [declared-rosters.md](../declared-rosters.md).
+
 **Found** by independent testers of permissions and of field use. The sync exited 0, even with `--column status=Left`.
 
 **Cause.** Yes meant "stays" under every heading but nine. Only the best column of last days was read. A column that was not read counted only if its heading was on a list, and choosing any status column switched that check off for all others.

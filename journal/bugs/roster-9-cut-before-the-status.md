@@ -1,5 +1,7 @@
 # A file cut before its last status brought a leaver back
 
+The rest is ended in [declared-rosters.md](../declared-rosters.md).
+
 **Found** by an independent tester of permissions. The file ended just after a comma, the sync exited 0, and she collected her held mail.
 
 **Cause.** Only a missing cell counted as a cut, and an empty or shortened one did not.

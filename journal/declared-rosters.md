@@ -1,0 +1,85 @@
+# A roster's meaning is declared
+
+## The problem
+
+The reader of 0.4.0 took the columns that it knew, and guessed whether any other might say who had left: by English words in
+the heading, by marks, by the spread of short codes, by past days. Of the journal's 25 roster bugs, most were a guess that
+missed, and each fix was a longer list of words. Six misses were still open, each with exit 0 and a leaver who collects or a
+grant that nobody approved:
+
+| miss | the guess |
+| --- | --- |
+| `Active` beside a past day under `Austritt` | A status outweighs a column with an unknown heading |
+| `accountExpires`, `userAccountControl`, `OU=Disabled`; and 1601-01-01 made a leaver | A day looks like a date, and a date is a day |
+| roster-25: `nein` under `Genehmigt` | Columns speak English |
+| roster-18: a hire who withdrew | A gap of over 90 days is a rehire's |
+| roster-23: `24-03-28` | The reading nearer to today is meant |
+| roster-9: a cut just before the last day | An empty last cell is empty |
+
+Each file is byte for byte another organization's, where it means the opposite. So no better guess exists. Only the operator knows.
+
+## The design
+
+Every column, status word and date form is documented or declared. Anything else stops the run with the line to add.
+
+- **A column** has one field, or is `unread`, and then nothing looks at it.
+- **A word** is `active`, `left` or `neutral`. Two values were not enough. With `Enabled = True` as *active*, every contractor
+  whose account has run out contradicts her last day and stops the night's run. Letting a last day always win would instead
+  drop rehires in silence, whose rows keep the old one.
+- **A date** is read in every order that fits the file's dates of its shape, and counts if all readings answer the question
+  alike. So most files need no form, and the lean towards today is gone, on the command line too.
+- **The mapping** is TOML with dotted keys and no tables. With tables, a line that is pasted at the end lands in the wrong one.
+- **The draft** writes `?` wherever it does not know, and a `?` does not load. It calls a column `unread` only if *every* word
+  of the heading is on a short list. The old rule took any one word, which is how `Login Enabled` passed (roster-21).
+  It does not declare an id that may count rows, since a declared one counts as the operator's word.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Wider guesses | Two rounds for grants and three for rosters each stopped ordinary files and left other words out |
+| Flags alone, `--column unread=` for each column | Kept for one run. But a word then holds for every column, and a wide export has dozens of flags |
+| A draft that calls all unknown columns `unread` | Not built. One command and no edit, but whoever does not read it gets `Austritt` back |
+| Know only Postern's own headings | Not built. It would save about 130 lines of headings, and stop every `name,department,employee id` that 0.4.0's manual promises to read |
+| Refuse every file with no final line break | Not built. It would save `cut_row.rs`, `LastCell` and most of `ending.rs`, about 180 lines. But many exporters and most typed files end so, and the checks by the authority's names cost them nothing. Only a row that may have lost its status or last day is refused |
+| An expected count of rows | Not built. A file cut between rows makes leavers, which only holds mail, and `unusual.rs` counts those |
+
+## Numbers
+
+**Size.** The estimate was 1,500 lines fewer. `crates/operator/src` went from 3,824 lines to 3,759, and the command gained about 70.
+Some 1,100 lines of guessing went, and about as many came back as the mapping, its messages, the draft and the documented
+headings. The estimate had counted the table reader and the telling apart of namesakes as guessing, and neither is.
+
+**Time.** `device sync` of 40,000 rows with 400 movers, in the dev profile, old and new alternately, against one local cluster
+on a machine with a load of about 50 on 32 cores. The command's own CPU time is in brackets.
+
+| file | before | after |
+| --- | --- | --- |
+| Four documented columns | 0.82, 0.84, 0.86 s (0.32, 0.38, 0.32) | 0.81, 0.99, 0.86 s (0.30, 0.40, 0.38) |
+| Twelve columns, with a status, dates and a mapping | 1.36, 1.91, 1.54 s (0.77, 0.82, 0.91) | 1.45, 1.43, 2.22 s (0.79, 0.76, 0.90) |
+
+No difference shows above that noise.
+
+**Respelled files.** Two rosters and two files of grants were saved again in 234 ways, and a mapping in 27. None was misread.
+One ordinary form is refused, on purpose: a further column.
+
+## Wrong guesses
+
+- That a cell with a closing quote shows a whole row. It shows a whole cell. An export that quotes everything, cut just there,
+  still kept its leaver after the first fix.
+- That a choice in a mapping could set the other headings of that field aside, as `--column mission=` does. A new
+  `Org Unit Path` with `/Disabled users` would then pass unread. Only the flag does that.
+
+## Costs and limits
+
+- A wide export needs a mapping once. A new column or status stops that night's run, and that day's leavers stay in until someone looks.
+- A declaration is believed. `unread` on a column that says who has left keeps her in, and `no-final-line-break` gives up the check on the last row.
+- Rows of one id that disagree no longer count by their order, which is a guess too: histories come newest first as well.
+
+## Beside it
+
+**roster-14's rest.** An import is issued on after its leader has died, and nobody held its claim on new names. Its waiting rows
+are in the state, so new missions are now compared with those, and new devices wait for them.
+
+**A mission that outgrows its orders.** Refusing that sync would keep the night's leavers in, and a large mission may be
+there for its edges alone. So the sync and `status` say it.
