@@ -75,7 +75,11 @@ def test_a_keyed_order_is_accepted_with_one_relay_down_and_one_emptied(net, cont
     time.sleep(1)
     net.nodes.wipe(emptied)
     net.nodes.start(emptied)
-    sent = hq.send(["ana"], b"go", HOUR) if control else send_recorded(net, hq, "17", ["ana"], b"go", hq.time() + 3_600_000)
+    sent = (
+        hq.send(["ana"], b"go", HOUR)
+        if control
+        else send_recorded(net, hq, "17", ["ana"], b"go", hq.time() + 3_600_000)
+    )
     assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
 
 
@@ -92,7 +96,11 @@ def test_a_new_process_has_a_keyed_order_accepted_with_one_relay_down_and_one_em
     net.nodes.start(emptied)
     hq = load(net, "hq")
     hq.follow()
-    sent = hq.send(["ana"], b"go", HOUR) if control else send_recorded(net, hq, "17", ["ana"], b"go", hq.time() + 3_600_000)
+    sent = (
+        hq.send(["ana"], b"go", HOUR)
+        if control
+        else send_recorded(net, hq, "17", ["ana"], b"go", hq.time() + 3_600_000)
+    )
     assert wait_for(lambda: hq.deliveries(sent.id)[0].state.name == "ACCEPTED", 35)
 
 

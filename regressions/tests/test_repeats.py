@@ -120,7 +120,9 @@ def test_a_standbys_cancellation_covers_a_member_who_is_away(net, control, joine
     if cancels == "at_once":
         net.nodes.freeze(*net.nodes.relays)
     patience = "1s" if cancels == "at_once" else "30s"
-    order = net.send_recorded(server, "17", "blow the bridge", "--mission", "ridge", timeout=patience, must=False).last["id"]
+    order = net.send_recorded(server, "17", "blow the bridge", "--mission", "ridge", timeout=patience, must=False).last[
+        "id"
+    ]
     if cancels == "at_once":
         net.dev(server, "cancel", order, "--timeout", patience, must=False)
         net.nodes.thaw(*net.nodes.relays)
@@ -201,7 +203,9 @@ def test_a_standbys_cancellation_lists_nobody_who_was_never_sent_the_order(net, 
         net.send("hq", name, "hold on")
         net.recv(name)
     server = take_over(net, control)
-    order = net.send_recorded(server, "17", "blow the bridge", "--mission", "ridge", timeout="5s", must=False).last["id"]
+    order = net.send_recorded(server, "17", "blow the bridge", "--mission", "ridge", timeout="5s", must=False).last[
+        "id"
+    ]
     answers = [it for it in net.dev(server, "cancel", order, must=False).records if "member" not in it.get("to", "")]
     for name in strangers:
         net.send(server, name, "carry on")
