@@ -24,16 +24,6 @@ The wait applies only if most nodes have restarted **and** fewer than half of th
 - restore-57 and restore-58 ask that a relay counts as a witness. After a write-off every relay left has spoken, and it would not matter whether it counts. So their scenes now keep two nodes running and kill the leader, which still needs that witness and no operator.
 - Fourteen logic tests need a leader that goes on from an old log without one relay. Only nodes that are rolled back with their memory still do that, so the tests set that up, with the same checks.
 
-## The simulator
-
-It had never rolled back a relay that could not notice it along with the authority, and had kept such a relay's witness through power cuts. Both exceptions are gone. Its operator writes off a destroyed relay when `status` says `blackout`.
-
-| seeds | failed |
-| --- | --- |
-| 1,500 of all kinds. A blackout waited 92 times, and the brake was on 218 times, as seen every 5 s | 0 |
-| 3,168 with an old disk and a restore behind a revocation | 0 |
-| 2,201 with a destroyed relay and a reboot of every machine | 0 |
-
 ## What is left
 
 Machines that are rolled back with their memory seem to have kept running, and a revocation whose savers are all rolled back is lost. No rule can see either.
