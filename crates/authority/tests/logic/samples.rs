@@ -4,7 +4,7 @@ use postern_admin::*;
 use postern_authority::{Command, FormatError, Snapshot};
 use postern_wire::RequestId;
 
-use crate::requests::{ask, device, edge, enrolment};
+use crate::requests::{DAY_MS, ask, device, edge, enrolment};
 use crate::rig::{Rig, seconds};
 
 const SNAPSHOT: &[u8] = include_bytes!("../samples/snapshot-v1");
@@ -87,6 +87,23 @@ fn a_version_3_log_replays_to_what_its_snapshot_has() {
         replay(&mut rig, include_str!("../samples/log-v3"), include_bytes!("../samples/snapshot-v3"));
     rig.take_over(Some(&replayed));
     assert!(rig.status().revocation_committed > 10);
+}
+
+/// Release 0.4.0 wrote both. Its time went five hours ahead, three edges were granted, and the time was set back in two
+/// steps. An end of each edge then moved to another mission, under a date that is earlier than the grant's.
+#[test]
+fn acts_keep_their_order_across_a_time_that_a_release_has_set_back() {
+    let mut rig = Rig::new(1);
+    let (log, snapshot) =
+        (include_str!("../samples/log-v4-set-back"), include_bytes!("../samples/snapshot-v4-set-back"));
+    let replayed = replay(&mut rig, log, snapshot);
+    rig.now = rig.now + seconds(120);
+    rig.take_over(Some(&replayed));
+    rig.await_ready();
+    let (expiring_within_ms, validity) = (90 * DAY_MS, Validity::ForMs(90 * DAY_MS));
+    let all = RenewGrants { expiring_within_ms, validity, skip_lapsed: false, mission: None, dry_run: false };
+    let found = ask!(rig, Request::RenewGrants(all) => GrantsRenewed);
+    assert_eq!((found.renewed, found.parted), (0, 3));
 }
 
 #[test]

@@ -1,6 +1,7 @@
-//! The order of operators' acts, which their dates no longer give once the time has been set back.
+//! The order of operators' acts across a time that release 0.4.0 has set back. No later release does that, so this is
+//! empty in most networks, and never grows.
 //!
-//! Dates are signed, and stay as they are. So each step notes the ones that it leaves in the future.
+//! Dates are signed, and stay as they are. So each step has noted the ones that it left in the future.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,6 +40,14 @@ pub(crate) struct Dates {
 impl Dates {
     pub(crate) fn moment(&self, date: Time) -> Moment {
         self.overtaken.get(&date).copied().unwrap_or(Moment { at: date, turn: u32::MAX as usize })
+    }
+
+    /// The date for a new act, which must not be taken for one from before a step.
+    pub(crate) fn fresh(&self, mut now: Time) -> Time {
+        while self.overtaken.contains_key(&now) {
+            now.0 += 1;
+        }
+        now
     }
 
     fn set_back(&mut self, step: Setback, dates: impl Iterator<Item = Time>) {

@@ -124,6 +124,38 @@ fn the_signed_time_never_goes_back_and_operators_see_utc() {
     }
 }
 
+#[test]
+fn a_broken_phone_is_released_up_to_its_replacement_and_no_further() {
+    let mut rig = ridge();
+    rig.step_time(5 * HOUR_MS);
+    rig.add_devices("ridge", &["cy"]);
+    rig.grant(&[("cy", "ana")]);
+    let report = rig.mail_by_network_time("cy", "ana");
+    rig.step_time(0);
+    let replacement = rig.replacement("cy", true);
+    rig.obey(replacement);
+    rig.run(seconds(60));
+    let later = Mail { received_at: rig.relays[0].checkpoint().time().early, ..report };
+    assert_eq!([report, later].map(|it| rig.hands_over(it)), [true, false]);
+}
+
+#[test]
+fn no_other_node_hears_of_a_step_before_it_is_logged() {
+    let mut rig = ridge();
+    rig.shift_clocks(HOUR_MS);
+    rig.run(seconds(1));
+    rig.stuck = true;
+    rig.send(rig.operator, Request::ConfirmClocks { now: rig.true_time() + seconds(3_600) });
+    rig.run(seconds(1));
+    rig.proposed.clear();
+    rig.stuck = false;
+    rig.elect();
+    rig.run(seconds(5));
+    let checkpoint = rig.relays[0].checkpoint();
+    assert_eq!(checkpoint.stepped_ms, 0);
+    assert!(checkpoint.time_early <= rig.true_time().0, "{checkpoint:?}");
+}
+
 /// The shorter lag needs no confirmation.
 #[test]
 fn a_lag_that_a_reboot_has_healed_frees_no_forgery() {

@@ -175,7 +175,7 @@ impl<'t> Call<'_, 't> {
     }
 
     pub(crate) fn issue(&self) -> Issue {
-        Issue { by: self.operator, at: self.time().late }
+        Issue { by: self.operator, at: self.state().directory.dates().fresh(self.time().late) }
     }
 
     /// How long until senders can tell that what they queue comes after this revocation.
