@@ -179,7 +179,7 @@ def test_a_phone_that_died_after_confirming_goes_on_with_a_full_disk(net, contro
     net.send("ana", "hq", "all well")
 
 
-@open_bug("phone-18")
+@bug("phone-18")
 def test_a_step_forward_cuts_no_validity_though_the_phones_clock_was_wrong_too(deploy, control):
     net, off, relays = deploy(partitions=16, start=False), 25 * 60, [f"{zone}-0" for zone in ZONES]
     machines = Machines(net, *net.nodes, *relays, *(() if control else ("ana",)))

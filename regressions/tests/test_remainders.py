@@ -87,7 +87,7 @@ def test_since_spares_what_was_issued_earlier_while_the_time_was_ahead(deploy, c
     assert net.op("revoke", "--issued-by", "laptop", "--since", utc(lost), "--dry-run").last["device_names"] == []
 
 
-@open_bug("restore-82")
+@bug("restore-82")
 def test_a_release_frees_what_was_sent_while_the_time_was_ahead(deploy, control):
     net, correct = founded_ahead(deploy, 0 if control else 5 * 3600)
     net.pair("ana", "hq")
@@ -116,7 +116,7 @@ def test_a_release_by_a_time_from_before_the_correction_frees_no_forgery(deploy,
     assert net.recv("hq", "8s").texts == ["report"]
 
 
-@open_bug("restore-82")
+@bug("restore-82")
 def test_a_release_by_the_time_of_a_theft_frees_what_was_sent_while_the_time_was_ahead(deploy, control):
     net, correct = founded_ahead(deploy, 0 if control else 5 * 3600)
     net.pair("ana", "hq")

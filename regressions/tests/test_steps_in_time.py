@@ -1,4 +1,4 @@
-"""Releases and `--since` across a step in the network's time, and with two stolen keys."""
+"""Corrections of the network's time, and releases with two stolen keys."""
 
 import time
 
@@ -7,7 +7,7 @@ import pytest
 from harness.command import need, utc, wait_for
 from harness.machines import Machines
 
-bug, open_bug = pytest.mark.bug, pytest.mark.open_bug
+bug = pytest.mark.bug
 
 RELAYS = ["north-0", "south-0", "west-0"]
 
@@ -29,13 +29,21 @@ def correct(net, machines, shift=0):
     net.settle()
 
 
+def reboot(net, machines, shift):
+    net.nodes.stop(*net.nodes)
+    machines.boot("later")
+    machines.shift_clocks(shift)
+    net.nodes.start(*net.nodes)
+    net.settle()
+
+
 @bug("permit-47")
 @pytest.mark.heavy
 def test_a_lag_that_is_confirmed_while_the_time_is_unknown_frees_no_forgery(deploy, control):
     assert_a_late_confirmation_frees_no_forgery(deploy, control, "late")
 
 
-@open_bug("permit-47")
+@bug("permit-47")
 def test_a_lag_that_is_confirmed_after_a_reboot_frees_no_forgery(deploy, control):
     assert_a_late_confirmation_frees_no_forgery(deploy, control, "reboot")
 
@@ -61,6 +69,66 @@ def assert_a_late_confirmation_frees_no_forgery(deploy, control, how):
         correct(net, machines)
     net.op("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes", must=False)
     assert not net.recv("hq").texts
+
+
+@bug("permit-47")
+def test_a_lag_that_a_reboot_heals_unasked_frees_no_forgery(deploy, control):
+    """It is under an hour, so nobody confirms the time."""
+    net, machines = founded(deploy, 0 if control else -1800)
+    net.pair("ana", "hq")
+    lost = time.time()
+    time.sleep(4)
+    net.send("ana", "hq", "forged")
+    net.op("revoke", "--device", "ana", "--yes")
+    reboot(net, machines, 0)
+    net.op("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes", must=False)
+    assert not net.recv("hq").texts
+
+
+@bug("permit-47")
+def test_a_release_across_a_power_cut_says_what_frees_the_rest(deploy):
+    net, machines = founded(deploy, 0, "operator")
+    net.pair("ana", "hq")
+    net.send("ana", "hq", "report")
+    time.sleep(4)
+    lost = time.time()
+    net.op("revoke", "--device", "ana", "--yes")
+    reboot(net, machines, 1800)
+    release = ("quarantine", "release", "--device", "ana", "--before", utc(lost), "--yes")
+    assert "--clocks-were-right" in (said := net.op(*release, plain=True)).text + said.errors
+    assert not net.recv("hq").texts
+    net.op(*release, "--clocks-were-right")
+    assert net.recv("hq").texts == ["report"]
+
+
+@bug("permit-80")
+def test_a_grant_made_while_the_time_was_ahead_ends_in_time_after_a_restore(deploy, control):
+    net, machines = founded(deploy, 20)
+    net.pair("hq", "ana")
+    a_day_later = time.time() + 86_400
+    if not control:
+        net.restore(net.backup())
+        net.settle()
+    time.sleep(20)
+    correct(net, machines)
+    assert abs(net.op("grant", "list").last["expires_at"] / 1000 - a_day_later) < 5
+
+
+@bug("restore-33")
+def test_a_keyed_order_after_a_correction_is_not_late(deploy, control):
+    ahead = 0 if control else 5 * 3600
+    net, machines = founded(deploy, ahead)
+    net.team("hq", "ana")
+    net.dev("hq", "settings", "--failover", "on")
+    net.recv("hq")
+    net.order("hq", "ridge", "first", "--idempotency-key", "17", "--valid-until", utc(time.time() + ahead + 3600))
+    need(net.recv("ana").texts == ["first"], "no order")
+    correct(net, machines)
+    deadline = int(time.time()) + 3600
+    net.recv("hq")
+    net.order("hq", "ridge", "second", "--idempotency-key", "18", "--valid-until", utc(deadline))
+    (second,) = net.recv("ana").bundles
+    assert (bool(second.get("late")), abs(second["sent_at"] / 1000 - time.time()) < 30) == (False, True)
 
 
 @bug("permit-48")
