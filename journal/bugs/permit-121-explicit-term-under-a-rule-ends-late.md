@@ -1,5 +1,7 @@
 # permit-121: `confirm-time` did not shorten an explicit term that a rule outlasted
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** an independent reviewer of the fix of [permit-80](permit-80-grant-outlasts-a-late-correction.md).
 
 **How it showed.** The time is five hours ahead, and a mission's rule covers an edge that is also granted for 40 s. The time is corrected and the rule is narrowed. The edge stayed open for five hours.

@@ -1,5 +1,7 @@
 # A release across a step in time freed a thief's mail
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** trying what nobody had tried, on real processes.
 
 **How it showed.** The network's time was an hour behind. A phone was lost, its thief sent a bundle, and it was revoked. The time was then corrected, and a release by the true time of the loss delivered that bundle.

@@ -1,4 +1,6 @@
-# permit-47: a lag is not noted if the time was unknown when it was confirmed (open after a reboot)
+# permit-47: a lag is not noted if the time was unknown when it was confirmed
+
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
 
 **Found by** an independent tester of the fix for permit-34.
 

@@ -1,5 +1,7 @@
 # permit-80: a grant ended late if the time was corrected after its date had passed
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** reading, as what was left of [restore-11](restore-11-grants-from-a-corrected-time.md), and then shown on the real programs.
 
 **How it showed.** The network's time is 20 s ahead, and a grant is made for a day. `confirm-time` follows 27 s later. The grant then ended a day and 20 s after it was made.

@@ -1,5 +1,7 @@
 # After the time was corrected, the next bundle had the wrong expiry
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** an independent tester of clocks.
 
 **How it showed.** The network's clocks were set 25 minutes forward. A phone's next bundle was *accepted* with an expiry 900 s in the past. With an hour set back, one that was valid for 8 s was delivered after 20.

@@ -1,5 +1,7 @@
 # Grants from a time that was later corrected delivered nothing
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** A network was set up with its clocks five hours ahead, and then corrected with `confirm-time`. Mail was accepted and held as `grant_lapsed` for five hours, while every tool said that all was well.

@@ -1,5 +1,7 @@
 # restore-130: after a step back, a release by the time of a theft freed the thief's mail
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** an independent reviewer of the fix of [restore-82](restore-82-release-misses-mail-stamped-ahead.md), which had caused it. No release has it.
 
 **How it showed.** The time is 40 s ahead. A phone sends a report, is stolen, sends a forgery and is revoked. The time is corrected, and the operator releases by the time that the network showed at the theft. Both were delivered.

@@ -1,5 +1,7 @@
 # After the time was set back, earlier acts counted as later
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** A network was founded five hours ahead and corrected with `confirm-time`. For five hours `grant renew` extended a mover's old edge, and `device replace --broken` quarantined the phone's mail.

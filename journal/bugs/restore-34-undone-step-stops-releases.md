@@ -1,5 +1,7 @@
 # After a wrong step forward was undone, a release freed nothing new
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** an independent tester of the fix for permit-34, which had caused it.
 
 **Cause.** The step was noted as a lag that ended at the wrong time, five hours ahead. Until then every release went by a time five hours earlier, and still said *committed*.

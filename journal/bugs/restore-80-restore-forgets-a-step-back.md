@@ -1,5 +1,7 @@
 # restore-80: a restore forgot that the time was set back
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** reading, as what was left of [restore-33](restore-33-order-after-the-time-is-set-back.md), and then shown on the real programs.
 
 **How it showed.** A network runs five hours ahead, is backed up, corrected with `confirm-time`, and restored from that backup. Both faults of restore-33 were back:

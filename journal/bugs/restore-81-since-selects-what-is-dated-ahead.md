@@ -1,5 +1,7 @@
 # restore-81: `--since` revoked what was issued earlier and dated ahead
 
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
+
 **Found by** reading, as what was left of [restore-33](restore-33-order-after-the-time-is-set-back.md), and then shown on the real programs.
 
 **How it showed.** An operator adds a device while the network's time is five hours ahead. The time is corrected, and the operator's key is lost after that.

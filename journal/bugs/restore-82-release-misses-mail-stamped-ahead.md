@@ -1,4 +1,6 @@
-# restore-82: a release misses mail that arrived while the time was ahead (open)
+# restore-82: a release misses mail that arrived while the time was ahead
+
+Ended by its root cause: see [time that never goes back](../time-never-goes-back.md). What follows is the earlier state.
 
 **Found by** reading, as what was left of [restore-33](restore-33-order-after-the-time-is-set-back.md), and then shown on the real programs.
 

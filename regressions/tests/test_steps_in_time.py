@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.command import need, utc, wait_for
+from harness.command import need, released, utc, wait_for
 from harness.machines import Machines
 
 bug = pytest.mark.bug
@@ -115,20 +115,38 @@ def test_a_grant_made_while_the_time_was_ahead_ends_in_time_after_a_restore(depl
 
 
 @bug("restore-33")
-def test_a_keyed_order_after_a_correction_is_not_late(deploy, control):
-    ahead = 0 if control else 5 * 3600
-    net, machines = founded(deploy, ahead)
+def test_a_standbys_new_order_after_a_correction_is_not_late(deploy, control):
+    net, machines = founded(deploy, 0 if control else 5 * 3600)
     net.team("hq", "ana")
     net.dev("hq", "settings", "--failover", "on")
     net.recv("hq")
-    net.order("hq", "ridge", "first", "--idempotency-key", "17", "--valid-until", utc(time.time() + ahead + 3600))
+    net.copy("hq", "standby")
+    net.order("hq", "ridge", "first")
     need(net.recv("ana").texts == ["first"], "no order")
     correct(net, machines)
-    deadline = int(time.time()) + 3600
-    net.recv("hq")
-    net.order("hq", "ridge", "second", "--idempotency-key", "18", "--valid-until", utc(deadline))
-    (second,) = net.recv("ana").bundles
-    assert (bool(second.get("late")), abs(second["sent_at"] / 1000 - time.time()) < 30) == (False, True)
+    net.recv("standby")
+    net.order("standby", "ridge", "second")
+    assert not net.recv("ana").bundles[0].get("late")
+    net.send_recorded("standby", "18", "third", "--mission", "ridge", "--valid-until", utc(time.time() + 3600))
+    (third,) = net.recv("ana").bundles
+    assert not third.get("late")
+    assert abs(third["sent_at"] / 1000 - time.time()) < 30
+
+
+@bug("restore-33")
+def test_phones_and_relays_on_0_4_0_take_checkpoints_with_steps_and_an_offset(deploy):
+    net, machines = founded(deploy, 0, "operator")
+    old = released("0.4.0")
+    net.nodes.stop(*RELAYS)
+    net.nodes.start(*RELAYS, program=old)
+    net.settle()
+    for name in ("hq", "ana"):
+        net.dev(name, "join", net.invite(name), program=old)
+    net.grant("hq", "ana")
+    correct(net, machines, 3600)
+    correct(net, machines)
+    net.dev("hq", "send", "--to", "ana", "orders", program=old)
+    assert net.dev("ana", "recv", program=old).texts == ["orders"]
 
 
 @bug("permit-48")
