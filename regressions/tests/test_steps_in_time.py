@@ -5,6 +5,7 @@ import time
 import pytest
 
 from harness.command import need, released, utc, wait_for
+from harness.library import load, seconds
 from harness.machines import Machines
 
 bug = pytest.mark.bug
@@ -147,6 +148,19 @@ def test_phones_and_relays_on_0_4_0_take_checkpoints_with_steps_and_an_offset(de
     correct(net, machines)
     net.dev("hq", "send", "--to", "ana", "orders", program=old)
     assert net.dev("ana", "recv", program=old).texts == ["orders"]
+    net.send("hq", "ana", "after the upgrade", "--valid-until", utc(time.time() + 600))
+    assert net.recv("ana").texts == ["after the upgrade"]
+
+
+@bug("restore-33")
+def test_a_device_that_stays_connected_hears_of_the_offset(deploy):
+    net, machines = founded(deploy, 5 * 3600)
+    net.pair("hq", "ana")
+    hq = load(net, "hq")
+    hq.sync(seconds(20))
+    hq.follow()
+    correct(net, machines)
+    assert abs(hq.time() / 1000 - time.time()) < 5
 
 
 @bug("permit-48")
