@@ -319,7 +319,8 @@ impl Selected {
         let surely_since = selection
             .since
             .map(|since| state.audit.earliest_date_since(state.steps.earliest_stamp(since, true)));
-        let is_misdated = |issue: Issue| is_hit(&issue) && Some(directory.dates().moment(issue.at).at) < surely_since;
+        let is_misdated =
+            |issue: Issue| is_hit(&issue) && Some(directory.dates().moment(issue.at).at) < surely_since;
         let (misdated, devices): (Vec<_>, Vec<_>) = devices
             .partition(|(_, it)| is_misdated(it.issue) && (it.joined_at.is_some() || !had_open_invite(it)));
         self.misdated.extend(misdated.into_iter().map(|(index, _)| index));
