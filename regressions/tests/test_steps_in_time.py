@@ -148,6 +148,7 @@ def test_phones_and_relays_on_0_4_0_take_checkpoints_with_steps_and_an_offset(de
     correct(net, machines)
     net.dev("hq", "send", "--to", "ana", "orders", program=old)
     assert net.dev("ana", "recv", program=old).texts == ["orders"]
+    net.recv("hq")
     net.send("hq", "ana", "after the upgrade", "--valid-until", utc(time.time() + 600))
     assert net.recv("ana").texts == ["after the upgrade"]
 

@@ -251,7 +251,8 @@ impl Anchor {
     /// A step counts as far as it is both signed and seen. The signed sum has outages in it, through which the
     /// device's clock has run. And a jump that nobody has signed is a pause of that clock.
     pub(crate) fn correction_since(self, old: Self) -> Option<Correction> {
-        let offsets = [old, self].map(Self::utc_offset);
+        // Release 0.4.0 took deadlines in authority time.
+        let offsets = [if old.steps.is_some() { old } else { self }, self].map(Self::utc_offset);
         let unmeasured = Correction { offsets, ..Correction::default() };
         if self.boot.is_none() || self.boot != old.boot || self.since_boot < old.since_boot {
             return Some(unmeasured);
@@ -272,5 +273,19 @@ impl Anchor {
     fn reading(self) -> Reading {
         let asked = BootTime(self.since_boot.saturating_sub(self.lag));
         Reading { bounds: self.bounds, asked, answered: BootTime(self.since_boot) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_offset_after_an_upgrade_moves_no_deadline() {
+        let (bounds, zero) = (TimeBounds::default(), Duration::ZERO);
+        let old = Anchor { bounds, lag: zero, since_boot: zero, boot: None, wall: Time(0), steps: None };
+        let steps = Some(Steps { forward: zero, utc_offset: Duration::from_secs(3_600) });
+        let [before, after] = Anchor { steps, ..old }.correction_since(old).unwrap().offsets;
+        assert_eq!(before, after);
     }
 }

@@ -149,7 +149,9 @@ fn no_other_node_hears_of_a_step_before_it_is_logged() {
     rig.run(seconds(1));
     rig.proposed.clear();
     rig.stuck = false;
+    let told = rig.authority.kept_time(rig.now).unwrap();
     rig.elect();
+    rig.authority.keep_time(told, rig.now, rig.now);
     rig.run(seconds(5));
     let checkpoint = rig.relays[0].checkpoint();
     assert_eq!(checkpoint.stepped_ms, 0);
