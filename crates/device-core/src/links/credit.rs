@@ -7,6 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use postern_wire::BootTime;
+use postern_wire::pb::from_device::Kind;
+
+use crate::uplink::Uplink;
 
 /// A link that shakes hands faster than this empties any buffer in a few seconds, and is left unlimited.
 const SLOW_HANDSHAKE: Duration = Duration::from_millis(400);
@@ -24,6 +27,8 @@ pub(super) struct Credit {
     connect: Duration,
     received_bytes: u64,
     granted: Option<u64>,
+    /// Once it is taken back: how many bytes the link had sent by then.
+    recalled_at: Option<u64>,
     pub(super) has_brought_mail: bool,
     /// Recent values of `received_bytes`.
     history: VecDeque<(BootTime, u64)>,
@@ -47,8 +52,25 @@ impl Credit {
         self.granted.map_or(u64::MAX, |granted| granted.saturating_sub(self.received_bytes))
     }
 
+    /// Stops the mail. The pong comes behind the last of it.
+    pub(super) fn recall(&mut self, uplink: &mut Uplink) {
+        if self.recalled_at.is_none() && self.granted != Some(0) {
+            uplink.send(Kind::Credit(0));
+            uplink.ping();
+            self.recalled_at = Some(uplink.sent_bytes());
+        }
+    }
+
+    /// Whether no mail is on its way, and none will be sent.
+    pub(super) fn is_closed(&self, uplink: &Uplink) -> bool {
+        self.recalled_at.map_or(self.granted == Some(0), |at| at <= uplink.arrived_bytes())
+    }
+
     /// The new limit to send, if any.
     pub(super) fn renew(&mut self, now: BootTime, handshake: Duration, budget_bytes: u64) -> Option<u64> {
+        if self.recalled_at.take().is_some() {
+            self.granted = Some(self.received_bytes);
+        }
         let affordable = self.received_bytes.saturating_add(budget_bytes);
         let limit = self.link_limit(now, handshake.max(2 * self.connect)).min(affordable);
         let step = self.window_min() / 5;

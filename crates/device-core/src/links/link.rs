@@ -255,6 +255,10 @@ impl Link {
         if self.uplink.sent_bytes() > before {
             self.receipts_through = self.uplink.sent_bytes();
         }
+        let recalls_credit = has_budget && self.has_verdict() && self.share_for_mail(outbox) == 0;
+        if recalls_credit {
+            self.credit.recall(&mut self.uplink);
+        }
         if has_signed_for_all {
             if self.intake.resume(tx, directory, inbox, &mut self.uplink)? {
                 self.collector.iter_mut().for_each(Collector::ask_again);
@@ -263,7 +267,7 @@ impl Link {
             let budget_bytes = self.share_for_mail(outbox);
             let remembered = || directory.handshake_with(self.target.key).unwrap_or_default();
             let handshake = if self.peer.is_some() { self.uplink.link_handshake() } else { remembered() };
-            if let Some(limit) = self.credit.renew(now, handshake, budget_bytes) {
+            if !recalls_credit && let Some(limit) = self.credit.renew(now, handshake, budget_bytes) {
                 self.uplink.send(Kind::Credit(limit));
             }
             let (collector, before) = (self.collector.get_or_insert_default(), self.uplink.sent_bytes());
@@ -275,10 +279,13 @@ impl Link {
         if std::mem::take(&mut self.flushes_next_turn) {
             self.flush_through = self.receipts_through;
         }
-        let is_collecting = self.collector.as_ref().is_some_and(|it| !it.has_verdict());
-        match if is_collecting { self.credit.outstanding() } else { 0 } {
-            0 => self.uplink.allow_crossing(is_collecting && self.credit.has_brought_mail),
-            bytes => self.uplink.set_aside(bytes.saturating_mul(MAIL_COST)),
+        // Live mail can follow a verdict, for as long as the relay has credit.
+        if self.collector.is_none() || self.has_verdict() && self.credit.is_closed(&self.uplink) {
+            self.uplink.allow_crossing(false);
+        } else if !self.has_verdict() && self.credit.outstanding() == 0 {
+            self.uplink.allow_crossing(self.credit.has_brought_mail);
+        } else {
+            self.uplink.set_aside(self.credit.outstanding().saturating_mul(MAIL_COST));
         }
         if self.serving {
             due =
@@ -398,7 +405,8 @@ impl Link {
             0
         } else if !self.uplink.has_budget() {
             u64::MAX
-        } else if self.questions_turn.holds_mail_back() {
+        } else if self.questions_turn.holds_mail_back() || self.has_verdict() && self.has_outbox_work(outbox)
+        {
             0
         } else if self.submitter.can_yield(outbox)
             && !self.canceller.awaits_answers(outbox)
@@ -408,6 +416,20 @@ impl Link {
         } else {
             self.credit.outstanding().clamp(affordable.div_ceil(2), affordable)
         }
+    }
+
+    fn has_verdict(&self) -> bool {
+        self.collector.as_ref().is_some_and(Collector::has_verdict)
+    }
+
+    /// Retries count only once the device is caught up, since they may never end.
+    fn has_outbox_work(&self, outbox: &Outbox) -> bool {
+        let has_sent = if self.delay().is_none() {
+            self.submitter.is_done(outbox)
+        } else {
+            self.submitter.can_yield(outbox)
+        };
+        !has_sent || !self.has_outcomes(outbox) || self.awaits_word_to_send(outbox)
     }
 
     pub(super) fn lacks_room(&self) -> bool {

@@ -81,6 +81,22 @@ fn an_edge_flows_again_once_the_bundle_that_did_not_fit_has_shrunk() {
 }
 
 #[test]
+fn a_frame_passes_the_budget_only_once_no_live_mail_can() {
+    let (authority, mut alice, _, _) = pair();
+    alice.post(&authority);
+    alice.send_for(&["bob"], &[7; 12_000], HOUR);
+    alice.device.set_budget(Some(5_000));
+    alice.connect(&authority, Mode::Collect);
+    let is_submit = |frame: &Up| matches!(frame, Up::Submit(_));
+    assert!(!alice.verdict(CAUGHT_UP).iter().any(is_submit));
+    let said = alice.said();
+    assert!(!said.iter().any(is_submit));
+    let [Up::Credit(0), Up::Ping(ping)] = said[..] else { panic!("{said:?}") };
+    alice.hear(Down::Pong(ping));
+    assert_eq!(alice.submits().len(), 1);
+}
+
+#[test]
 fn an_edge_that_is_refused_does_not_take_every_budget() {
     let (mut authority, mut alice, _, to_bob) = pair();
     let carol = Phone::join(&mut authority, "carol");
