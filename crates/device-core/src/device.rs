@@ -12,9 +12,9 @@ use crate::budget::Budget;
 use crate::identity::enrol;
 use crate::inbox::{Next, open_ahead};
 use crate::links::{Input, Links};
-use crate::outbox;
+use crate::outbox::{self, Sender};
 use crate::parts::Parts;
-use crate::records::{self, Records};
+use crate::records::{self, Basis, Records};
 use crate::store::BUSY_TIME_MAX;
 use crate::timing::earliest;
 use crate::utc::InUtc;
@@ -243,7 +243,9 @@ impl Device {
 
     /// Seals and stores an order. Its recipients are fixed once a relay has told who is in the mission now.
     pub fn send_to_mission(&mut self, now: BootTime, order: ToMission) -> Result<Sent> {
-        self.queue(now, |Parts { tx, directory, outbox, .. }| outbox.queue_order(tx, directory, order))
+        let ToMission { mission, payload, valid_for, idempotency_key } = order;
+        let to = Recipients::Mission(mission);
+        self.queue(now, |s| outbox::queue(s, to, payload, (valid_for, Basis::Validity), idempotency_key))
     }
 
     /// As [`send`](Self::send), for a bundle that expires at a deadline in [authority time](Self::time).
@@ -255,12 +257,7 @@ impl Device {
         deadline: Time,
         idempotency_key: Option<&str>,
     ) -> Result<Sent> {
-        self.queue(now, |Parts { tx, directory, outbox, .. }| {
-            let outgoing =
-                Outgoing { to, payload, valid_for: outbox::time_left(tx, deadline)?, idempotency_key };
-            outgoing.check()?;
-            outbox.queue(tx, directory, &outgoing, None).and_then(|sent| outbox::keep_deadline(tx, sent))
-        })
+        self.queue_until(now, Recipients::Names(to), payload, deadline, idempotency_key)
     }
 
     /// The same for an [order](Self::send_to_mission).
@@ -272,10 +269,19 @@ impl Device {
         deadline: Time,
         idempotency_key: Option<&str>,
     ) -> Result<Sent> {
-        self.queue(now, |Parts { tx, directory, outbox, .. }| {
-            let valid_for = outbox::time_left(tx, deadline)?;
-            let order = ToMission { mission, payload, valid_for, idempotency_key };
-            outbox.queue_order(tx, directory, order).and_then(|sent| outbox::keep_deadline(tx, sent))
+        self.queue_until(now, Recipients::Mission(mission), payload, deadline, idempotency_key)
+    }
+
+    fn queue_until(
+        &mut self,
+        now: BootTime,
+        to: Recipients,
+        payload: &[u8],
+        deadline: Time,
+        key: Option<&str>,
+    ) -> Result<Sent> {
+        self.queue(now, |s| {
+            outbox::queue(s, to, payload, (outbox::time_left(s.tx, deadline)?, Basis::Deadline), key)
         })
     }
 
@@ -288,34 +294,37 @@ impl Device {
         payload: &[u8],
         deadline: Time,
     ) -> Result<Ticket> {
-        self.parts.transact(now, |Parts { tx, directory, outbox, .. }| {
-            outbox.prepare(tx, directory, to, payload, deadline)
-        })
+        self.parts.transact(now, |parts| outbox::prepare(&mut parts.sender(), to, payload, deadline))
     }
 
     /// Queues the ticket's bundle, unless this store has. It reaches each recipient once, whichever copies send it.
     pub fn send_prepared(&mut self, now: BootTime, ticket: &Ticket, payload: &[u8]) -> Result<Sent> {
-        self.queue(now, |Parts { tx, directory, outbox, .. }| {
-            outbox.queue_prepared(tx, directory, ticket, payload)
-        })
+        self.queue(now, |s| outbox::queue_prepared(s, ticket, payload))
     }
 
     /// Whom it may reach, as of its last connection.
     pub fn contacts(&mut self) -> Result<Vec<Contact>> {
-        let contacts = |Parts { tx, directory, outbox, .. }: &mut Parts| outbox.contacts(tx, directory);
+        let contacts = |parts: &mut Parts| outbox::contacts(&mut parts.sender());
         self.parts.transact(self.parts.tx.now, contacts).map(|all| self.in_utc(all))
     }
 
     /// All or none, in one transaction.
     pub fn send_all(&mut self, now: BootTime, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
-        bundles.iter().try_for_each(Outgoing::check)?;
-        self.queue(now, |Parts { tx, directory, outbox, .. }| {
-            bundles.iter().map(|outgoing| outbox.queue(tx, directory, outgoing, None)).collect()
-        })
+        let queue = |s: &mut Sender, it: &Outgoing| {
+            outbox::queue(
+                s,
+                Recipients::Names(it.to),
+                it.payload,
+                (it.valid_for, Basis::Validity),
+                it.idempotency_key,
+            )
+        };
+        self.queue(now, |s| bundles.iter().map(|it| queue(s, it)).collect())
     }
 
-    fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Parts) -> Result<T>) -> Result<T> {
-        let sent = match self.parts.transact(now, &queue) {
+    fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Sender) -> Result<T>) -> Result<T> {
+        let queue = |parts: &mut Parts| queue(&mut parts.sender());
+        let sent = match self.parts.transact(now, queue) {
             // The store's log may be what takes the room.
             Err(Error::DiskFull) if self.parts.tx.records.0.scrub() => self.parts.transact(now, queue),
             result => result,
@@ -329,16 +338,12 @@ impl Device {
 
     /// Stores a request to take a bundle back from the recipients in `to`, or from all if that is empty.
     pub fn cancel(&mut self, id: BundleId, to: &[String]) -> Result<()> {
-        self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
-            outbox.cancel(tx, directory, id, to)
-        })
+        self.parts.transact(self.parts.tx.now, |parts| outbox::cancel(&mut parts.sender(), id, to))
     }
 
     /// What became of such a request.
     pub fn cancellations(&mut self, id: BundleId, to: &[String]) -> Result<Vec<Cancellation>> {
-        self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
-            outbox.cancellations(tx, directory, id, to)
-        })
+        self.parts.transact(self.parts.tx.now, |parts| outbox::cancellations(&mut parts.sender(), id, to))
     }
 
     /// Outcomes from other processes come last, so that old ones never stand before news.
@@ -473,12 +478,12 @@ impl Device {
 
     /// Whether the device knows of a grant to that name that has not ended.
     pub fn can_reach(&self, name: &str) -> bool {
-        self.parts.outbox.live_grant_to(&self.parts.directory, name).is_some()
+        self.parts.outbox.edges.live_grant_to(&self.parts.directory, name).is_some()
     }
 
     /// Asks for every receipt that relays have for this device. It is [unfinished](Self::unfinished) until they have come.
     pub fn fetch_outcomes(&mut self) {
-        self.parts.outbox.fetch_outcomes();
+        self.parts.outbox.readings.fetch();
     }
 
     /// Whether a recipient has yet to sign for a bundle that was accepted.
@@ -488,7 +493,7 @@ impl Device {
 
     /// Whether relays have yet to say what became of bundles that can go no more.
     pub fn awaits_custodians(&self) -> bool {
-        (self.parts.outbox.awaits_custodians() || self.links.awaits_answers())
+        (self.parts.outbox.awaits_custodians() || self.links.awaits_answers(&self.parts))
             && !self.parts.directory.is_revoked()
     }
 
@@ -514,9 +519,8 @@ impl Device {
     /// All that recipients have not signed for yet, oldest first.
     pub fn outbox(&mut self) -> Result<Vec<Pending>> {
         let wait_on = |grant| if self.must_hang_up { Wait::Connection } else { self.links.wait_on(grant) };
-        let pending = self.parts.transact(self.parts.tx.now, |Parts { tx, directory, outbox, .. }| {
-            outbox.pending(tx, directory, wait_on)
-        });
+        let pending =
+            self.parts.transact(self.parts.tx.now, |parts| outbox::pending(&mut parts.sender(), wait_on));
         pending.map(|all| self.in_utc(all))
     }
 
@@ -536,7 +540,7 @@ impl Device {
 
     /// Whether any bundle is still `Queued` for any recipient.
     pub fn has_queued(&self) -> bool {
-        self.parts.outbox.has_queued()
+        self.parts.tx.counters.queued > 0
     }
 
     pub fn is_revoked(&self) -> bool {
@@ -620,13 +624,13 @@ impl Device {
             } else if inbox.has_lost() && links.has_heard_all() {
                 *must_hang_up |= inbox.stop_waiting(tx, directory, &links.held_edges())?;
             }
-            outbox.place_waiting(tx, directory)?;
+            outbox::place_waiting(&mut outbox.with(tx, directory))?;
             if tx.clock.can_date() {
-                outbox.unblock_edges(tx, directory)?;
+                outbox.edges.unblock(tx, directory)?;
             }
             if *sweep_at <= now && tx.clock.is_anchored() {
                 *sweep_at = now + SWEEP_INTERVAL;
-                outbox.sweep(tx)?;
+                outbox::sweep(&mut outbox.with(tx, directory))?;
                 inbox.sweep(tx, directory)?;
             }
             let until_expiry = outbox.next_expiry().map(|at| at - tx.clock.passed(now));

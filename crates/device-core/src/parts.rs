@@ -12,9 +12,9 @@ use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::identity::Me;
 use crate::inbox::Inbox;
-use crate::migrate::migrate;
-use crate::outbox::Outbox;
+use crate::outbox::{self, Outbox, Sender};
 use crate::records::{self, Anchor, Changes, Counters, Records};
+use crate::released::migrate;
 use crate::transaction::{Events, Transaction};
 use crate::{Clocks, Config, Error, Event, MemoryStore, Result, Settings};
 
@@ -67,11 +67,13 @@ impl Parts {
         // Before the transaction, so that other processes need not wait while a long directory is read.
         parts.load().ok();
         parts.stale = true;
-        parts.transact(clocks.now, |parts| {
-            migrate(&mut parts.tx, &mut parts.directory, &mut parts.outbox, &mut parts.inbox)
-        })?;
+        parts.transact(clocks.now, migrate)?;
         parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)
+    }
+
+    pub(crate) fn sender(&mut self) -> Sender<'_> {
+        self.outbox.with(&mut self.tx, &self.directory)
     }
 
     /// Runs `work` on current state. If anything fails, nothing has changed and no event is left.
@@ -97,9 +99,9 @@ impl Parts {
                 (outcomes, logged) = (self.outbox.outcomes.count(), self.change_log.count());
             }
             let result = work(self)?;
-            self.outbox.review_headers(&mut self.tx)?;
             self.save()?;
             self.tx.records.0.commit()?;
+            self.outbox.end_transaction(true);
             Ok(result)
         };
         let result = attempt().inspect_err(|_| {
@@ -107,6 +109,7 @@ impl Parts {
             self.tx.events.keep_earliest(events);
             (self.tx.counters, self.tx.needs_scrub) = (counters, true);
             self.outbox.outcomes.roll_back(outcomes);
+            self.outbox.end_transaction(false);
             self.inbox.forget_read_ahead();
             if !self.take_changes().is_empty() || self.change_log.count() != logged {
                 self.change_log.lose_track();
@@ -201,17 +204,13 @@ impl Parts {
         let Some(correction) = anchors.and_then(|(new, old)| new.correction_since(old)) else {
             return Ok(());
         };
-        self.outbox.follow_correction(&mut self.tx, &self.directory, correction)
+        outbox::follow_correction(&mut self.sender(), correction)
     }
 
     /// Closes those of these edges that have ended, and decides the copies that waited for any of them.
     fn follow_edges(&mut self, grants: &BTreeSet<GrantId>) -> Result<()> {
-        let Self { tx, directory, outbox, inbox, .. } = self;
-        outbox.close_ended_edges(tx, directory, grants)?;
-        outbox.follow_holds(tx, directory, grants)?;
-        inbox.close_ended_edges(tx, directory, grants)?;
-        outbox.look_at(directory, grants);
-        outbox.place_waiting(tx, directory)
+        self.inbox.close_ended_edges(&mut self.tx, &self.directory, grants)?;
+        outbox::follow_edges(&mut self.sender(), grants)
     }
 
     fn load(&mut self) -> Result<()> {
@@ -222,17 +221,11 @@ impl Parts {
         let counters = tx.records.find(&records::counters())?.unwrap_or_default();
         let settings = tx.records.find(&records::settings())?.unwrap_or_default();
         let Rows { are_all, peers, edges } = change_log.read(&mut tx.records)?;
-        let waiting = tx.records.all(&records::waiting())?;
-        let orders = tx.records.all(&records::unaddressed())?;
-        let claims = tx.records.all(&records::claims())?;
-        let cancellations = tx.records.between(&records::cancelling(), &records::cancelling(), 1)?;
-        let giving_up = tx.records.all(&records::giving_up())?;
-        let outcomes = tx.records.find(&records::outcome_count())?.unwrap_or(0);
+        let sent = outbox::Stored::read(&mut tx.records)?;
         let lost = tx.records.all(&records::lost_items())?;
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
-        outbox.reload(are_all, waiting, &orders, outcomes);
-        outbox.load_questions(&claims, !cancellations.is_empty(), &giving_up);
+        outbox.reload(are_all, sent);
         inbox.reload(are_all);
         inbox.load_lost(lost);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));
@@ -252,7 +245,7 @@ impl Parts {
         let mut changes = self.directory.take_changes();
         changes
             .edges
-            .extend(self.outbox.take_changed_edges().into_iter().chain(self.inbox.take_changed_edges()));
+            .extend(self.outbox.edges.take_changed().into_iter().chain(self.inbox.take_changed_edges()));
         changes
     }
 
@@ -262,7 +255,7 @@ impl Parts {
         // First, so that its count shows the changes whatever fails.
         change_log.write(&mut tx.records, &changes, directory.edge_count())?;
         for &grant in &changes.edges {
-            tx.records.put_edge(directory.edge(grant), outbox.sending(grant), inbox.receiving(grant))?;
+            tx.records.put_edge(directory.edge(grant), outbox.edges.get(grant), inbox.receiving(grant))?;
         }
         for &id in &changes.peers {
             tx.records.put(&records::peers().id(&id.0), directory.peer(id))?;

@@ -16,10 +16,11 @@ use super::route::Target;
 use crate::budget::GREETING_BYTES_MAX;
 use crate::directory::ShownLease;
 use crate::inbox::{Collector, Intake, Parcel};
-use crate::outbox::{Canceller, GiveUpAsker, Outbox, OverdueWatcher, ReceiptWatcher, Submitter};
+use crate::outbox::{self, Asker, Outbox, ReceiptWatcher, Submitter};
 use crate::parts::Parts;
 use crate::records::{self, Reminding};
 use crate::timing::{backoff, earliest};
+use crate::transaction::Transaction;
 use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN, Uplink};
 use crate::{Delay, Result};
 
@@ -70,13 +71,11 @@ pub(super) struct Link {
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
     questions_turn: QuestionsTurn,
-    pub canceller: Canceller,
-    pub overdue: OverdueWatcher,
+    asker: Asker,
     /// Whether, when this link was dialled, some copy rested on the word of a stale relay.
     has_to_confirm: Option<bool>,
     /// The last that was sent on this link.
     wake_token: Option<String>,
-    pub give_ups: GiveUpAsker,
     pub collector: Option<Collector>,
     intake: Intake,
     greeted_at: Option<BootTime>,
@@ -125,11 +124,9 @@ impl Link {
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
             questions_turn: QuestionsTurn::default(),
-            canceller: Canceller::default(),
-            overdue: OverdueWatcher::default(),
+            asker: Asker::default(),
             has_to_confirm: None,
             wake_token: None,
-            give_ups: GiveUpAsker::default(),
             collector: None,
             intake: Intake::default(),
             greeted_at: None,
@@ -236,7 +233,7 @@ impl Link {
             && self.lease.is_some_and(|lease| lease.is_fresh())
             && !parts.directory.lags()
         {
-            parts.outbox.address_orders(&mut parts.tx, &parts.directory, self.greeted_after)?;
+            outbox::address_orders(&mut parts.sender(), self.greeted_after)?;
         }
         self.vouch(parts)?;
         let mut due = self.greet(parts)?;
@@ -244,7 +241,7 @@ impl Link {
         let has_budget = self.uplink.has_budget();
         self.submitter.has_time =
             self.lease.is_some() && !self.is_doubted() && !tx.clock.disputes(directory.anchor());
-        self.submitter.follow_budget(tx, outbox, has_budget)?;
+        self.submitter.follow_budget(&mut outbox.with(tx, directory), has_budget)?;
         if has_budget {
             self.questions_turn.load(tx)?;
         }
@@ -255,7 +252,7 @@ impl Link {
         if self.uplink.sent_bytes() > before {
             self.receipts_through = self.uplink.sent_bytes();
         }
-        let recalls_credit = has_budget && self.has_verdict() && self.share_for_mail(outbox) == 0;
+        let recalls_credit = has_budget && self.has_verdict() && self.share_for_mail(tx, outbox) == 0;
         if recalls_credit {
             self.credit.recall(&mut self.uplink);
         }
@@ -264,7 +261,7 @@ impl Link {
                 self.collector.iter_mut().for_each(Collector::ask_again);
             }
             due = earliest(due, self.intake.due(now));
-            let budget_bytes = self.share_for_mail(outbox);
+            let budget_bytes = self.share_for_mail(tx, outbox);
             let remembered = || directory.handshake_with(self.target.key).unwrap_or_default();
             let handshake = if self.peer.is_some() { self.uplink.link_handshake() } else { remembered() };
             if !recalls_credit && let Some(limit) = self.credit.renew(now, handshake, budget_bytes) {
@@ -288,12 +285,11 @@ impl Link {
             self.uplink.set_aside(self.credit.outstanding().saturating_mul(MAIL_COST));
         }
         if self.serving {
-            due =
-                earliest(due, self.give_ups.pump(tx, directory, outbox, &mut self.uplink, !self.marks_ends)?);
-        }
-        // Cancellations are urgent, and a long outbox would leave them nothing.
-        if has_budget && self.serving {
-            self.canceller.pump(tx, directory, outbox, &mut self.uplink)?;
+            let (is_trusted, sender) =
+                (!self.is_stale() && !self.is_doubted(), &mut outbox.with(tx, directory));
+            self.asker.review(sender, &mut self.uplink, is_trusted)?;
+            // A long outbox would leave urgent questions nothing.
+            self.asker.ask(sender, &mut self.uplink, true)?;
         }
         // A budget pays for nothing that a relay which does not serve would throw away.
         if if has_budget {
@@ -309,46 +305,43 @@ impl Link {
                 self.receipts_through = self.uplink.sent_bytes();
             }
             // Asking for receipts can use up any budget, and leave nothing done.
-            if !has_budget || self.submitter.can_yield(outbox) {
-                due =
-                    earliest(due, self.watcher.pump(tx, directory, outbox, &mut self.uplink, self.serving)?);
+            if !has_budget || self.submitter.can_yield(&outbox.edges) {
+                due = earliest(
+                    due,
+                    self.watcher.pump(&mut outbox.with(tx, directory), &mut self.uplink, self.serving)?,
+                );
             }
             // A retry that crosses the budget would end the link before the checkpoint comes.
             self.submitter.awaits_outcomes = self.watcher.awaited_bytes() > 0
-                || self.overdue.awaits_batch()
+                || self.asker.has_flights()
                 || outbox.needs_checkpoint() && !self.is_stale();
             if self.has_to_confirm.is_none() {
-                self.has_to_confirm = Some(outbox.has_unconfirmed(tx)?);
+                self.has_to_confirm = Some(tx.counters.unconfirmed > 0);
             }
             let rivals_until = self.uplink.spoke_at + 2 * self.uplink.handshake + RIVALS_TIME;
             if self.has_to_confirm == Some(true) && !self.is_vouched_for(now) && now < rivals_until {
                 due = earliest(due, Some(rivals_until));
             } else {
-                due = earliest(due, self.submitter.pump(tx, directory, outbox, &mut self.uplink)?);
+                due = earliest(due, self.submitter.pump(&mut outbox.with(tx, directory), &mut self.uplink)?);
             }
         }
         if !self.serving {
             return Ok(due);
         }
-        due = earliest(due, self.canceller.pump(tx, directory, outbox, &mut self.uplink)?);
-        if !self.is_stale() && !self.is_doubted() {
-            due = earliest(due, self.overdue.pump(tx, directory, outbox, &mut self.uplink)?);
-        }
+        due = earliest(due, self.asker.ask(&mut outbox.with(tx, directory), &mut self.uplink, false)?);
         self.watcher.survey().into_iter().for_each(|digest| self.submitter.note_survey(digest));
         // Questions about a body can use up the budget before the outbox has had its turn.
-        let awaits_turn = self.submitter.goes_first(outbox) && !self.uplink.has_crossed();
+        let awaits_turn = self.submitter.goes_first(&outbox.edges) && !self.uplink.has_crossed();
         let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);
-        self.submitter.save_turns(tx, outbox, is_spent, self.has_outcomes(outbox))?;
+        let has_outcomes = self.has_outcomes(tx, outbox);
+        self.submitter.save_turns(&mut outbox.with(tx, directory), is_spent, has_outcomes)?;
         if self.synced {
-            let has_questions = self.awaits_word_to_send(outbox) || !self.has_outcomes(outbox);
+            let has_questions = self.awaits_word_to_send(outbox) || !has_outcomes;
             let (was_mail, handshake) =
                 (is_spent && self.credit.has_brought_mail, self.uplink.link_handshake());
             due = earliest(due, self.questions_turn.advance(tx, has_questions, was_mail, handshake)?);
         }
-        let awaits_answer = self.submitter.awaits_answer()
-            || self.canceller.awaits_batch()
-            || self.overdue.awaits_batch()
-            || self.give_ups.awaits_answer();
+        let awaits_answer = self.submitter.awaits_answer() || self.asker.has_flights();
         self.has_spent = is_spent
             && self.uplink.is_settled()
             && !awaits_answer
@@ -389,27 +382,32 @@ impl Link {
     }
 
     /// Whether a short connection has nothing more to ask about what became of bundles.
-    pub(super) fn has_outcomes(&self, outbox: &Outbox) -> bool {
-        !outbox.is_fetching() && !self.canceller.awaits_answers(outbox) && !self.overdue.awaits_answers()
+    pub(super) fn has_outcomes(&self, tx: &Transaction, outbox: &Outbox) -> bool {
+        !outbox.readings.is_fetching() && !outbox.awaits_custodians() && !self.awaits_answers(tx, outbox)
+    }
+
+    pub(super) fn awaits_answers(&self, tx: &Transaction, outbox: &Outbox) -> bool {
+        self.asker.awaits_answers(tx, outbox, self.uplink.is_over_budget())
     }
 
     /// Whether a bundle may be waiting for a checkpoint, or for its custodians.
     pub(super) fn awaits_word_to_send(&self, outbox: &Outbox) -> bool {
-        outbox.needs_checkpoint() || self.give_ups.has_requests(outbox)
+        outbox.needs_checkpoint() || self.asker.awaits_marks(outbox)
     }
 
     /// How much mail the relay may send. Under a budget, sending gets as much.
-    fn share_for_mail(&self, outbox: &Outbox) -> u64 {
+    fn share_for_mail(&self, tx: &Transaction, outbox: &Outbox) -> u64 {
         let affordable = self.uplink.budget_left().div_ceil(MAIL_COST);
-        if self.intake.is_paused() || self.submitter.goes_first(outbox) {
+        if self.intake.is_paused() || self.submitter.goes_first(&outbox.edges) {
             0
         } else if !self.uplink.has_budget() {
             u64::MAX
-        } else if self.questions_turn.holds_mail_back() || self.has_verdict() && self.has_outbox_work(outbox)
+        } else if self.questions_turn.holds_mail_back()
+            || self.has_verdict() && self.has_outbox_work(tx, outbox)
         {
             0
-        } else if self.submitter.can_yield(outbox)
-            && !self.canceller.awaits_answers(outbox)
+        } else if self.submitter.can_yield(&outbox.edges)
+            && !(outbox.is_cancelling() && self.awaits_answers(tx, outbox))
             && !self.awaits_word_to_send(outbox)
         {
             affordable
@@ -423,13 +421,13 @@ impl Link {
     }
 
     /// Retries count only once the device is caught up, since they may never end.
-    fn has_outbox_work(&self, outbox: &Outbox) -> bool {
+    fn has_outbox_work(&self, tx: &Transaction, outbox: &Outbox) -> bool {
         let has_sent = if self.delay().is_none() {
-            self.submitter.is_done(outbox)
+            self.submitter.is_done(&outbox.edges)
         } else {
-            self.submitter.can_yield(outbox)
+            self.submitter.can_yield(&outbox.edges)
         };
-        !has_sent || !self.has_outcomes(outbox) || self.awaits_word_to_send(outbox)
+        !has_sent || !self.has_outcomes(tx, outbox) || self.awaits_word_to_send(outbox)
     }
 
     pub(super) fn lacks_room(&self) -> bool {
@@ -441,8 +439,9 @@ impl Link {
     }
 
     fn vouch(&mut self, Parts { tx, directory, outbox, .. }: &mut Parts) -> Result<()> {
-        if self.submitter.vouch(tx, directory, outbox, self.is_vouched_for(tx.now))? {
-            self.watcher.retry_early(tx, directory, outbox)?;
+        let is_vouched_for = self.is_vouched_for(tx.now);
+        if self.submitter.vouch(&mut outbox.with(tx, directory), is_vouched_for)? {
+            self.watcher.retry_early(&mut outbox.with(tx, directory))?;
             self.has_to_confirm = Some(false);
         }
         Ok(())
@@ -564,20 +563,20 @@ impl Link {
                     .iter_mut()
                     .filter(is_too_new)
                     .for_each(|it| it.set_reason(Reason::RelaysOutdated));
-                self.submitter.take_answers(tx, directory, outbox, &answers)?;
-                self.watcher.retry_early(tx, directory, outbox)?;
+                self.submitter.take_answers(&mut outbox.with(tx, directory), &answers)?;
+                self.watcher.retry_early(&mut outbox.with(tx, directory))?;
             }
             (Frame::Receipts(receipts), _) => {
                 self.uplink.note_receipts(receipts.receipts.len());
-                self.watcher.take_receipts(tx, directory, outbox, &receipts.receipts)?;
-                self.overdue.drop_ended(tx, outbox)?;
+                self.watcher.take_receipts(&mut outbox.with(tx, directory), &receipts.receipts)?;
             }
             (Frame::CancelAnswer(answer), _) => {
-                self.canceller.take_answer(tx, directory, outbox, &answer)?;
-                self.overdue.take_answer(tx, directory, outbox, &answer)?
+                self.asker.take_fate(&mut outbox.with(tx, directory), &answer)?
             }
-            (Frame::GiveUps(answer), _) => self.give_ups.take_answer(tx, directory, outbox, &answer)?,
-            (Frame::Watched(answer), _) => self.watcher.take_watched(tx, directory, outbox, &answer)?,
+            (Frame::GiveUps(answer), _) => self.asker.take_marks(&mut outbox.with(tx, directory), &answer)?,
+            (Frame::Watched(answer), _) => {
+                self.watcher.take_watched(&mut outbox.with(tx, directory), &answer)?
+            }
             (Frame::Resubmit(_), _) => {
                 self.submitter.start_over();
                 self.watcher.start_over(tx.now);
@@ -673,7 +672,7 @@ impl Link {
             {
                 Some(Reason::DirectoryBehind)
             }
-            _ if self.give_ups.is_in_vain() => Some(Reason::NoSecondZone),
+            _ if self.asker.is_in_vain() => Some(Reason::NoSecondZone),
             _ => self.submitter.trouble(),
         }
     }

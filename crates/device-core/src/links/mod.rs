@@ -288,7 +288,7 @@ impl Links {
         }
         self.serving = self.search.finish(id);
         self.serving.iter_mut().for_each(|link| (link.serving, link.submitter.is_serving) = (true, true));
-        parts.outbox.gain_link(welcome.salt);
+        parts.outbox.edges.gain_link(welcome.salt);
         self.dismissal = None;
     }
 
@@ -310,7 +310,8 @@ impl Links {
         }
         let refuser =
             self.serving.as_ref().filter(|link| link.has_spent && link.submitter.trouble().is_some());
-        let (has_unaccepted, spent_at) = (parts.outbox.has_unaccepted(), refuser.and_then(|link| link.peer));
+        let (has_unaccepted, spent_at) =
+            (!parts.outbox.edges.unaccepted().is_empty(), refuser.and_then(|link| link.peer));
         self.search.router.follow_refusals(&mut parts.tx, has_unaccepted, spent_at)?;
         let (wants_another, review_at) = self.review_serving(parts);
         due = earliest(due, review_at);
@@ -374,7 +375,7 @@ impl Links {
     fn end(&mut self, parts: &mut Parts, id: LinkId, fault: Fault) {
         if let Some(link) = self.serving.take_if(|link| link.id == id) {
             self.backlog = Backlog::default();
-            parts.outbox.lose_link();
+            parts.outbox.edges.lose_link();
             self.search.router.penalize(&mut parts.tx, &link.target.address, fault);
             self.search.ended.push(id);
         }
@@ -403,8 +404,8 @@ impl Links {
     }
 
     /// About bundles that have expired.
-    pub(crate) fn awaits_answers(&self) -> bool {
-        self.serving.as_ref().is_some_and(|link| link.overdue.awaits_answers())
+    pub(crate) fn awaits_answers(&self, parts: &Parts) -> bool {
+        self.serving.as_ref().is_some_and(|link| link.awaits_answers(&parts.tx, &parts.outbox))
     }
 
     /// Whether all that the relay has sent was too much for the disk.
@@ -414,7 +415,7 @@ impl Links {
 
     /// Ends every link, and forgets every penalty. What was handed to the network may still leave.
     pub(crate) fn hang_up(&mut self, parts: &mut Parts, net: &mut dyn Network) {
-        parts.outbox.lose_link();
+        parts.outbox.edges.lose_link();
         let mut links = std::mem::take(self);
         links.serving.iter().for_each(|link| net.close(link.id));
         links.search.keep_only(None);
@@ -468,9 +469,9 @@ impl Links {
     pub(crate) fn outbox_delay(&self, parts: &Parts) -> Option<Delay> {
         let Some(link) = &self.serving else { return self.delay() };
         let is_done = self.is_synced()
-            && link.submitter.is_done(&parts.outbox)
+            && link.submitter.is_done(&parts.outbox.edges)
             && !link.awaits_word_to_send(&parts.outbox)
-            && link.has_outcomes(&parts.outbox);
+            && link.has_outcomes(&parts.tx, &parts.outbox);
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))
     }
 

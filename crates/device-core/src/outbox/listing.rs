@@ -1,75 +1,72 @@
-//! Lists what recipients have not signed for, and what each copy waits for.
+//! What the application can list: whom the device may reach, and what each unfinished copy waits for.
+
+use std::collections::BTreeMap;
 
 use postern_wire::GrantId;
 
-use super::Outbox;
 use super::bundles::sent_bundle;
-use super::unconfirmed::shown_state;
-use crate::directory::Directory;
-use crate::records::{self, CopyId};
-use crate::transaction::Transaction;
-use crate::{Pending, Reason, Result, State, Wait};
+use super::edges::entries;
+use super::queue::has_lapsed;
+use super::{Sender, copies};
+use crate::records::{self, Reach, Stage, Subject, Topic};
+use crate::{Contact, Pending, Reason, Result, Wait};
 
-impl Outbox {
-    /// `on_link` says what an edge's unaccepted positions wait for.
-    pub(crate) fn pending(
-        &self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        on_link: impl Fn(GrantId) -> Wait,
-    ) -> Result<Vec<Pending>> {
-        let mut copies: Vec<(CopyId, Wait)> = Vec::new();
-        let busy = self.sending.iter().filter(|(_, sending)| sending.settled < sending.tip.seq);
-        for (grant, sending) in busy {
-            for entry in tx.records.all(&records::entries().id(&grant.0))? {
-                let state = tx.records.get(&entry.copy.key())?.state;
-                let waits_for = match entry.seq <= sending.accepted {
-                    // One that has ended is kept for its header or a receipt, and neither may ever get through.
-                    _ if state != State::Queued && !state.is_in_custody() => continue,
-                    _ if directory.has_ended(grant) => Wait::Custodians,
-                    _ if directory.is_held(grant) => Wait::Held,
-                    true => Wait::RecipientToCollect,
-                    false => on_link(grant),
-                };
-                copies.push((entry.copy, waits_for));
-            }
-        }
-        for claim in tx.records.all(&records::claims())? {
-            if tx.records.get(&claim.copy.key())?.state.is_in_custody() {
-                copies.push((claim.copy, Wait::Custodians));
-            }
-        }
-        for (copy, _) in tx.records.all(&records::giving_up())?.into_iter().filter_map(|it| it.copy) {
-            if tx.records.get(&copy.key())?.state == State::Queued {
-                copies.push((copy, Wait::Custodians));
-            }
-        }
-        for waiting in tx.records.all(&records::waiting())? {
-            let grant = self.live_grant_to(directory, &waiting.name);
-            let waits_for = match grant.map(|grant| directory.peer(directory.edge(grant).recipient).keys) {
-                _ if tx.records.get(&waiting.copy.key())?.state != State::Queued => continue,
-                _ if self.awaits_members(sent_bundle(tx, waiting.copy.bundle)?.number) => Wait::Members,
-                _ if self.doubts.contains_key(&waiting.copy) => Wait::Custodians,
-                None => Wait::Grant,
-                Some(_) if self.give_ups.asks_about(waiting.copy) => Wait::Relay,
-                Some(_) if grant.is_some_and(|grant| directory.is_held(grant)) => Wait::Held,
-                Some(Some(_)) if !tx.clock.is_anchored() => Wait::Connection,
-                Some(Some(_)) if !tx.clock.can_date() => Wait::Retry(Reason::TimeUncertain),
-                Some(_) => Wait::RecipientToJoin,
-            };
-            copies.push((waiting.copy, waits_for));
-        }
-        let describe = |(copy, waits_for): (CopyId, Wait)| {
-            let addressee = tx.records.get(&copy.key())?;
-            Ok(Pending {
-                sent: sent_bundle(tx, copy.bundle)?.summary(),
-                to: addressee.name,
-                state: shown_state(tx, copy, addressee.state)?,
-                waits_for,
-            })
-        };
-        let mut pending = copies.into_iter().map(describe).collect::<Result<Vec<_>>>()?;
-        pending.sort_by(|a, b| (a.sent.number, &a.to).cmp(&(b.sent.number, &b.to)));
-        Ok(pending)
+/// In the order of their names. The device learns them from its grants alone.
+pub(crate) fn contacts(s: &mut Sender) -> Result<Vec<Contact>> {
+    let directory = s.directory;
+    let mut reach =
+        BTreeMap::from_iter(s.tx.records.all(&records::reach())?.into_iter().map(|it| (it.grant, it)));
+    let live = directory
+        .grants_by_name()
+        .filter_map(|grants| s.edges.choose(directory, grants))
+        .filter(|grant| s.edges.is_live(directory, *grant) && !directory.is_held(*grant));
+    let contacts = live
+        .map(|grant| (grant, reach.remove(&grant)))
+        .filter(|(_, reach)| !reach.as_ref().is_some_and(|reach| has_lapsed(directory, reach)));
+    let describe = |(grant, reach): (GrantId, Option<Reach>)| {
+        let peer = directory.peer(directory.edge(grant).recipient);
+        let (until, missions) = reach.map(|reach| (reach.not_after, reach.missions)).unzip();
+        let (name, missions) = (peer.name.clone(), missions.unwrap_or_default());
+        Contact { name, missions, until, has_joined: peer.keys.is_some() }
+    };
+    Ok(contacts.map(describe).collect())
+}
+
+/// `on_link` says what an edge's unaccepted positions wait for.
+pub(crate) fn pending(s: &mut Sender, on_link: impl Fn(GrantId) -> Wait) -> Result<Vec<Pending>> {
+    let mut ids = Vec::from_iter(s.tx.records.all(&records::lines())?.into_iter().map(|it| it.copy));
+    ids.extend(
+        [Topic::Vouch, Topic::MarkGivenUp].into_iter().flat_map(|it| s.questions.of(it)).map(|it| it.copy),
+    );
+    for (grant, _) in s.edges.all().filter(|(_, sending)| sending.settled < sending.tip.seq) {
+        ids.extend(entries(s.tx, grant, 0..=u64::MAX)?.into_iter().map(|it| it.copy));
     }
+    let (directory, mut pending) = (s.directory, BTreeMap::new());
+    for id in ids {
+        // One that has ended is kept for its header or a receipt, and neither may ever get through.
+        let Some(copy) = copies::find(s, id)?.filter(|it| it.is_open()) else { continue };
+        let sent = sent_bundle(s.tx, id.bundle)?;
+        let asks = |topic| s.questions.is_open(Subject::new(topic, &sent, id));
+        let waits_for = match copy.stage {
+            Stage::Placed { grant, .. } if directory.has_ended(grant) => Wait::Custodians,
+            Stage::Placed { grant, .. } if directory.is_held(grant) => Wait::Held,
+            Stage::Placed { grant, seq, .. } if seq > s.edges.get(grant).accepted => on_link(grant),
+            Stage::Placed { .. } => Wait::RecipientToCollect,
+            Stage::Waiting(_) if s.lines.awaits_members(sent.number) => Wait::Members,
+            Stage::Waiting(_) if !asks(Topic::Vouch) => match s.live_grant_to(&copy.name) {
+                None => Wait::Grant,
+                Some(grant) if directory.is_held(grant) => Wait::Held,
+                Some(grant) if directory.peer(directory.edge(grant).recipient).keys.is_none() => {
+                    Wait::RecipientToJoin
+                }
+                Some(_) if !s.tx.clock.is_anchored() => Wait::Connection,
+                Some(_) if !s.tx.clock.can_date() => Wait::Retry(Reason::TimeUncertain),
+                Some(_) => Wait::Relay,
+            },
+            _ => Wait::Custodians,
+        };
+        let listed = Pending { sent: sent.summary(), to: copy.name.clone(), state: copy.shown(), waits_for };
+        pending.insert((sent.number, copy.name), listed);
+    }
+    Ok(pending.into_values().collect())
 }

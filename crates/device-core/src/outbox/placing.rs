@@ -1,280 +1,238 @@
-//! Gives each copy of a bundle its position, or keeps it waiting until it can have one.
+//! Gives each waiting copy its position, gives it up, or says what it waits for.
 
-use postern_wire::{GrantId, Header};
+use postern_wire::{GrantId, Header, MissionTag};
 
-use super::Outbox;
-use super::bundles::{envelop, sent_bundle, wrap};
-use super::dating::{dated, latest_expiry, signed_time};
-use super::orders::{has_left, mission_of};
-use super::parked::Dates;
-use super::unplaced::waiting_key;
-use crate::directory::Directory;
-use crate::records::{CopyId, Edge, SentBundle, Waiting};
+use super::bundles::{envelop, sent_bundle};
+use super::copies::{self, change, settle};
+use super::fate::{give_up, last_word, was_given_up};
+use super::queue::{dated, may_come_unmarked, sign_in_turn};
+use super::{Sender, lines};
+use crate::directory::takes_orders;
+use crate::records::{CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
 use crate::{Result, State};
 
+const READ_AT_ONCE: usize = 64;
+
 enum Decision {
     Go(GrantId),
-    AwaitJoin,
-    AwaitReopening,
-    AwaitCheckpoint,
-    AwaitReceipts,
-    /// For whether a backup's original has given it up.
-    AwaitCustodians,
-    /// Only its header may go.
-    Stop(State),
+    Stay(Cause),
+    /// It ends while its edge lives on: it expires during a hold, or is an order that the edge no longer takes. Its sender
+    /// is told at once, since a hold may last for good. But its header stays in line, or the next bundle could arrive ahead
+    /// of the notice for a position that a backup's original gave it.
+    End(State),
     GiveUp(State),
 }
 
-impl Outbox {
-    pub(super) fn place_or_wait(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        sent: &SentBundle,
-        copy: CopyId,
-        name: &str,
-    ) -> Result<()> {
-        let meant_for = self.live_grant_to(directory, name);
-        let is_next = !self.unplaced.contains(name) && !self.awaits_members(sent.number);
-        if let Some(grant) =
-            meant_for.filter(|grant| is_next && tx.clock.can_date() && !directory.is_held(*grant))
-            && self.place(tx, directory, sent, (copy, State::Queued), grant)?
-        {
-            return Ok(());
-        }
-        if meant_for.is_none() || !tx.clock.can_date() {
-            self.unplaced.await_checkpoint(name);
-        }
-        self.unplaced.own.insert(sent.number);
-        let known_dead = self.grant_to(directory, name).filter(|_| meant_for.is_none());
-        self.unplaced.wait(
-            tx,
-            sent,
-            Waiting { copy, name: name.into(), meant_for, known_dead, was_submitted: false, recalled: None },
-        )
-    }
+#[derive(PartialEq)]
+enum Cause {
+    Join,
+    Checkpoint,
+    /// Whatever ends it has the copy looked at again.
+    Other,
+}
 
-    /// Places or gives up the copies that wait, if anything has happened that could decide one.
-    pub(crate) fn place_waiting(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
-        let passed = tx.clock.passed(tx.now);
-        let mut dates = Dates::new();
-        for (name, is_routine) in self.unplaced.take_due(passed) {
-            let (copies, mut parking) = self.unparked(tx, directory, (&name, is_routine), &mut dates)?;
-            for waiting in copies {
-                parking.begin_copy();
-                self.give_ups.withdraw_question(waiting.copy);
-                // An expiry is signed for good, so it waits for authority time.
-                let sent = match dated(tx, waiting.copy.bundle)? {
-                    Some(sent) => sent,
-                    None if directory.is_revoked() => sent_bundle(tx, waiting.copy.bundle)?,
-                    None => {
-                        self.unplaced.await_checkpoint(&name);
-                        self.unplaced.keep(name.clone());
-                        continue;
-                    }
-                };
-                let is_first = !self.unplaced.contains(&name);
-                let is_own = self.unplaced.own.contains(&sent.number);
-                let has_expired = sent.expires_at <= passed;
-                if self.awaits_members(sent.number) && !has_expired && !directory.is_revoked() {
-                    self.unplaced.keep(name.clone());
-                    self.unplaced.expect_expiry(sent.expires_at);
-                    continue;
+/// For a copy that is being queued. It skips the line if nothing stands in its way.
+pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name: &str) -> Result<()> {
+    let (waiting, can_date) = (s.edges.address(s.directory, name), s.tx.clock.can_date());
+    let is_next = can_date && !s.lines.has(name) && !s.lines.awaits_members(sent.number);
+    if let Some(grant) = waiting.meant_for.filter(|grant| is_next && !s.directory.is_held(*grant))
+        && let Some(placed) = place(s, sent, id, true, grant)?
+    {
+        return copies::add(s, sent, id, &SentCopy::new(name, State::Queued, placed));
+    }
+    if waiting.meant_for.is_none() || !can_date {
+        s.lines.await_checkpoint(name);
+    }
+    s.lines.note_own(sent.number);
+    copies::add(s, sent, id, &SentCopy::new(name, State::Queued, Stage::Waiting(waiting)))
+}
+
+/// Decides the copies for which anything has happened.
+pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
+    let passed = s.passed();
+    for (name, pass) in s.lines.take_due(passed) {
+        let mut is_first = lines::read(s.tx, &name, 0, 1)?.iter().all(|first| first.number >= pass.from);
+        let mut next = pass.from;
+        'line: while let rows @ [.., last] = &lines::read(s.tx, &name, next, READ_AT_ONCE)?[..] {
+            next = last.number + 1;
+            for row in rows {
+                if row.number > pass.through && !is_first {
+                    break 'line;
+                } else if pass.skips_parked && row.parked_until > Some(passed) {
+                    s.lines.keep(&name, row.number, true, row.parked_until);
+                    is_first = false;
+                } else {
+                    is_first &= step(s, row, is_first)?;
                 }
-                let is_current = directory.checkpoint_time() >= sent.expires_at && !directory.lags();
-                let (decision, before) = self.end_in_line(tx, directory, &sent, &waiting)?;
-                let has_ended = before != State::Queued;
-                let decision = match decision {
-                    Decision::AwaitJoin if has_ended && directory.lags() => Decision::AwaitCheckpoint,
-                    Decision::GiveUp(_) | Decision::AwaitJoin if has_ended => Decision::GiveUp(before),
-                    Decision::AwaitJoin if has_expired && !is_current => Decision::AwaitCheckpoint,
-                    // No copy of this phone has sent it, if the recipient has still not joined.
-                    Decision::AwaitJoin if has_expired && !waiting.was_submitted => {
-                        Decision::GiveUp(State::Expired)
-                    }
-                    Decision::AwaitJoin if has_expired => self
-                        .last_word(tx, directory, &sent, &waiting, State::Expired)?
-                        .map_or(Decision::AwaitReceipts, Decision::GiveUp),
-                    Decision::GiveUp(state) => self
-                        .last_word(tx, directory, &sent, &waiting, state)?
-                        .map_or(Decision::AwaitReceipts, Decision::GiveUp),
-                    decision => decision,
-                };
-                match decision {
-                    Decision::GiveUp(state) if has_ended => self.settle(tx, waiting.copy, state)?,
-                    Decision::GiveUp(state) => self.give_up(tx, directory, &sent, &waiting, state)?,
-                    // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since
-                    // sent both. If the restored phone left A out, B could arrive ahead of the notice for A.
-                    Decision::Go(grant)
-                        if is_first && self.place(tx, directory, &sent, (waiting.copy, before), grant)? =>
-                    {
-                        let horizon = &mut self.sending.get_mut(grant).horizon;
-                        *horizon = latest_expiry(tx, &sent)?.max(*horizon);
-                        // The custodians have vouched for one that has ended otherwise.
-                        if before == State::Unknown || !is_own && !has_ended {
-                            tx.records.put(&waiting.copy.inherited_key(), &())?;
-                        }
-                    }
-                    decision => {
-                        if has_expired || matches!(decision, Decision::AwaitJoin) && !has_ended {
-                            parking.park(&sent);
-                        }
-                        if matches!(decision, Decision::AwaitCheckpoint) {
-                            self.unplaced.await_checkpoint(&name);
-                        }
-                        if has_ended {
-                            self.unplaced.keep_place(name.clone());
-                            continue;
-                        }
-                        self.unplaced.keep(name.clone());
-                        if !has_expired {
-                            self.unplaced.expect_expiry(sent.expires_at);
-                        }
-                        continue;
-                    }
-                }
-                self.doubts.remove(&waiting.copy);
-                self.give_ups.forget_question(waiting.copy);
-                tx.records.delete(&waiting_key(tx, sent.number, &waiting))?;
-                parking.end_copy();
             }
-            parking.save(tx)?;
         }
-        Ok(())
-    }
-
-    /// Returns what is to become of the copy, and its state.
-    ///
-    /// A copy can end while its edge lives on: it expires during a hold, or is an order that the edge no longer takes.
-    /// Its sender is told at once, since a hold may last for good. But its header stays in line, or the next bundle could
-    /// arrive ahead of the notice for a position that a backup's original gave it.
-    fn end_in_line(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        sent: &SentBundle,
-        waiting: &Waiting,
-    ) -> Result<(Decision, State)> {
-        let before = tx.records.get(&waiting.copy.key())?.state;
-        let end = match self.decide(tx, directory, sent, waiting, before)? {
-            Decision::Stop(state) => state,
-            Decision::AwaitReopening
-                if before == State::Queued && sent.expires_at <= tx.clock.passed(tx.now) =>
-            {
-                State::Expired
-            }
-            decision => return Ok((decision, before)),
-        };
-        let Some(state) = self.last_word(tx, directory, sent, waiting, end)? else {
-            return Ok((Decision::AwaitReceipts, before));
-        };
-        self.advance(tx, waiting.copy, false, |_| state)?;
-        self.doubts.remove(&waiting.copy);
-        Ok((self.decide(tx, directory, sent, waiting, state)?, state))
-    }
-
-    fn decide(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        sent: &SentBundle,
-        waiting: &Waiting,
-        state: State,
-    ) -> Result<Decision> {
-        // Its ticket names a grant of which relays no longer tell.
-        if waiting.meant_for.is_some_and(|grant| directory.find_edge(grant).is_none()) {
-            return Ok(Decision::GiveUp(State::Unknown));
+        if is_first {
+            s.lines.note_empty(&name);
         }
-        let Some(grant) = self.live_grant_to(directory, &waiting.name) else {
-            // A backup's original may have sent it under a grant that came after an older checkpoint.
-            let is_current = directory.checkpoint_time() > sent.queued_by
-                && !directory.lags()
-                && (directory.has_checkpoint_since_link()
-                    || directory.checkpoint_time() >= latest_expiry(tx, sent)?);
-            let dead = waiting.meant_for.or_else(|| self.grant_to(directory, &waiting.name));
-            return Ok(match dead {
-                _ if !is_current && !directory.is_revoked() => Decision::AwaitCheckpoint,
-                Some(dead) => Decision::GiveUp(self.state_on_dead_edge(directory, dead)),
-                None => Decision::GiveUp(State::NoGrant),
-            });
-        };
-        let edge = directory.edge(grant);
-        let mission = mission_of(tx, waiting.copy.bundle)?.filter(|_| state == State::Queued);
-        let bar = self.bar(directory, sent, waiting, edge);
-        let is_left_behind = mission.is_some() && tx.records.find(&waiting.copy.left_behind_key())?.is_some();
-        Ok(match bar {
-            Some(state) => Decision::GiveUp(state),
-            None if directory.lags() && has_left(tx, grant, mission)? => Decision::AwaitCheckpoint,
-            None if is_left_behind || has_left(tx, grant, mission)? => {
-                Decision::Stop(if waiting.was_submitted { State::Unknown } else { State::NotMember })
-            }
-            None if directory.is_held(grant) => Decision::AwaitReopening,
-            None if directory.peer(edge.recipient).keys.is_none() => Decision::AwaitJoin,
-            None if state != State::Queued => Decision::Go(grant),
-            None => match self.give_ups.was_given_up(tx, sent, waiting, grant)? {
-                None => Decision::AwaitCustodians,
-                Some(true) => Decision::GiveUp(State::InDoubt),
-                Some(false) => Decision::Go(grant),
-            },
-        })
     }
+    Ok(())
+}
 
-    /// Why a copy must not go on a live edge. What was queued before a revocation stays dead, so only
-    /// what certainly came after it goes: that was merely addressed by a directory that lagged.
-    fn bar(&self, directory: &Directory, sent: &SentBundle, waiting: &Waiting, edge: &Edge) -> Option<State> {
-        if waiting.meant_for == Some(edge.grant) {
-            return None;
-        }
-        let ended = waiting.meant_for.filter(|old| !self.can_send_on(directory, *old));
-        let follows_revocation = edge.follows.map_or(ended.is_none(), |(last, revoked_by)| {
-            waiting.known_dead == Some(last) || sent.queued_after > revoked_by
-        });
-        let precedes_grant = sent.queued_by < edge.not_before;
-        if follows_revocation && !(ended.is_some() && precedes_grant) {
-            return None;
-        }
-        Some(match ended.map_or(State::Withheld, |old| self.state_on_dead_edge(directory, old)) {
-            State::Withheld if !precedes_grant => State::InDoubt,
-            state => state,
-        })
-    }
-
-    /// Returns false if the recipient has no usable key.
-    fn place(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        sent: &SentBundle,
-        (copy, state): (CopyId, State),
-        grant: GrantId,
-    ) -> Result<bool> {
-        let edge = directory.edge(grant);
-        let (recipient, sending) = (directory.peer(edge.recipient), self.sending.get(grant));
-        if recipient.keys.is_none() {
+/// Returns whether the copy has left its line.
+fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_first: bool) -> Result<bool> {
+    // An expiry is signed for good, so it waits for authority time.
+    let sent = match dated(s.tx, id.bundle)? {
+        Some(sent) => sent,
+        None if s.directory.is_revoked() => sent_bundle(s.tx, id.bundle)?,
+        None => {
+            s.lines.await_checkpoint(&row.name);
+            s.lines.keep(&row.name, number, false, None);
             return Ok(false);
         }
-        let header = Header {
-            version: sent.envelope_version(),
-            sender_epoch: directory.key_epoch(),
-            recipient_epoch: recipient.key_epoch,
-            grant,
-            expires_at: sent.expires_at,
-            horizon: sending.horizon,
-            body_bytes: sent.body_bytes,
-            body_hash: sent.body_hash,
-            mission: mission_of(tx, copy.bundle)?,
-            ..Header::default()
+    };
+    let copy = copies::get(s, id)?;
+    let Stage::Waiting(waiting) = copy.stage else { return lines::remove(s.tx, row).map(|()| true) };
+    let is_queued = copy.state == State::Queued;
+    let cause = match decide(s, &sent, id, &copy, &waiting)? {
+        // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since sent both. If
+        // the restored phone left A out, B could arrive ahead of the notice for A.
+        Decision::Go(grant) if is_first && let Some(placed) = place(s, &sent, id, is_queued, grant)? => {
+            s.edges.raise_horizon(grant, sent.dates.latest_expiry());
+            // The custodians have vouched for one that has ended otherwise.
+            let is_inherited = copy.state == State::Unknown || is_queued && !s.lines.is_own(number);
+            let edit =
+                |it: &mut SentCopy| (it.stage, it.is_inherited) = (placed, it.is_inherited || is_inherited);
+            return change(s, id, edit).map(|()| true);
         }
-        .queued_within(signed_time(tx, sent)?);
-        let header = self.position(tx, header)?;
-        let envelope = match state {
-            State::Queued => envelop(tx, directory, header, sent)?,
-            _ => wrap(tx, directory, header, [0; 32]).map(|whole| whole.shrunk()),
-        };
-        let Some(envelope) = envelope else { return Ok(false) };
-        self.append(tx, copy, &envelope, false)?;
-        self.expect_expiry(tx, sent)?;
-        Ok(true)
+        Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| true),
+        Decision::GiveUp(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
+            return give_up(s, &sent, id, &copy.name, word).map(|()| true);
+        }
+        Decision::End(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
+            change(s, id, |it| it.state = word)?;
+            return step(s, row, is_first);
+        }
+        Decision::Stay(cause) => cause,
+        _ => Cause::Other,
+    };
+    let expiry = Some(sent.dates.expires_at).filter(|at| is_queued && *at > s.passed());
+    let parked_until = expiry.filter(|_| cause == Cause::Join);
+    if parked_until != waiting.parked_until {
+        change(s, id, |it| it.waiting_mut().into_iter().for_each(|it| it.parked_until = parked_until))?;
     }
+    if cause == Cause::Checkpoint {
+        s.lines.await_checkpoint(&row.name);
+    }
+    s.lines.keep(&row.name, number, parked_until.is_some(), expiry);
+    Ok(false)
+}
+
+fn decide(
+    s: &mut Sender,
+    sent: &SentBundle,
+    id: CopyId,
+    copy: &SentCopy,
+    waiting: &Waiting,
+) -> Result<Decision> {
+    use Decision::*;
+    let (directory, dates) = (s.directory, &sent.dates);
+    let (is_queued, has_expired) = (copy.state == State::Queued, dates.expires_at <= s.passed());
+    if s.lines.awaits_members(sent.number) && !has_expired && !directory.is_revoked() {
+        return Ok(Stay(Cause::Other));
+    } else if waiting.meant_for.is_some_and(|grant| directory.find_edge(grant).is_none()) {
+        // Its ticket names a grant of which relays no longer tell.
+        return Ok(GiveUp(State::Unknown));
+    }
+    let Some(grant) = s.live_grant_to(&copy.name) else {
+        // A backup's original may have sent it under a grant that came after an older checkpoint.
+        let is_current = directory.checkpoint_time() > dates.queued_by
+            && !directory.lags()
+            && (directory.has_checkpoint_since_link()
+                || directory.checkpoint_time() >= dates.latest_expiry());
+        return Ok(match waiting.meant_for.or_else(|| s.edges.grant_to(directory, &copy.name)) {
+            _ if !is_current && !directory.is_revoked() => Stay(Cause::Checkpoint),
+            Some(dead) => GiveUp(s.edges.word_for_dead(directory, dead)),
+            None => GiveUp(State::NoGrant),
+        });
+    };
+    let (edge, mission) = (directory.edge(grant), sent.mission.filter(|_| is_queued));
+    let has_left = has_left(s.tx, grant, mission)?;
+    let has_joined = directory.peer(edge.recipient).keys.is_some();
+    Ok(match bar(s, sent, waiting, edge) {
+        Some(word) => GiveUp(word),
+        None if has_left && directory.lags() => Stay(Cause::Checkpoint),
+        None if has_left || is_queued && waiting.is_left_behind => {
+            End(if waiting.was_submitted { State::Unknown } else { State::NotMember })
+        }
+        None if directory.is_held(grant) && is_queued && has_expired => End(State::Expired),
+        None if directory.is_held(grant) => Stay(Cause::Other),
+        None if !has_joined && is_queued && !has_expired => Stay(Cause::Join),
+        None if !has_joined => {
+            match directory.lags() || is_queued && directory.checkpoint_time() < dates.expires_at {
+                true => Stay(Cause::Checkpoint),
+                false => GiveUp(State::Expired),
+            }
+        }
+        None if !is_queued => Go(grant),
+        None if may_come_unmarked(s.tx, sent, grant)? => GiveUp(State::Unknown),
+        // A copy that this store is taking back gets a fence on that grant.
+        None if waiting.meant_for == Some(grant) || has_expired || copy.take_back.is_pending() => Go(grant),
+        None => match was_given_up(s, sent, id, grant) {
+            None => Stay(Cause::Other),
+            Some(true) => GiveUp(State::InDoubt),
+            Some(false) => Go(grant),
+        },
+    })
+}
+
+/// Whether the bundle is an order that the edge no longer takes.
+pub(super) fn has_left(tx: &mut Transaction, grant: GrantId, mission: Option<MissionTag>) -> Result<bool> {
+    mission.map_or(Ok(false), |mission| Ok(!takes_orders(tx, grant, mission)?))
+}
+
+/// Why a copy must not go on a live edge. What was queued before a revocation stays dead, so only
+/// what certainly came after it goes: that was merely addressed by a directory that lagged.
+fn bar(s: &Sender, sent: &SentBundle, waiting: &Waiting, edge: &Edge) -> Option<State> {
+    if waiting.meant_for == Some(edge.grant) {
+        return None;
+    }
+    let ended = waiting.meant_for.filter(|old| !s.edges.is_live(s.directory, *old));
+    let follows_revocation = edge.follows.map_or(ended.is_none(), |(last, revoked_by)| {
+        waiting.known_dead == Some(last) || sent.dates.queued_after > revoked_by
+    });
+    let precedes_grant = sent.dates.queued_by < edge.not_before;
+    if follows_revocation && !(ended.is_some() && precedes_grant) {
+        return None;
+    }
+    Some(match ended.map_or(State::Withheld, |old| s.edges.word_for_dead(s.directory, old)) {
+        State::Withheld if !precedes_grant => State::InDoubt,
+        state => state,
+    })
+}
+
+/// Stores the envelope, or only its header unless it `is_whole`. `None` if the recipient has no usable key.
+fn place(
+    s: &mut Sender,
+    sent: &SentBundle,
+    id: CopyId,
+    is_whole: bool,
+    grant: GrantId,
+) -> Result<Option<Stage>> {
+    let recipient = s.directory.peer(s.directory.edge(grant).recipient);
+    if recipient.keys.is_none() {
+        return Ok(None);
+    }
+    let header = Header {
+        version: sent.envelope_version(),
+        sender_epoch: s.directory.key_epoch(),
+        recipient_epoch: recipient.key_epoch,
+        grant,
+        expires_at: sent.dates.expires_at,
+        horizon: s.edges.get(grant).horizon,
+        body_bytes: sent.body_bytes,
+        body_hash: sent.body_hash,
+        mission: sent.mission,
+        ..Header::default()
+    }
+    .queued_within(sign_in_turn(s.tx, sent, grant)?);
+    let header = s.edges.position(s.tx, header)?;
+    let Some(envelope) = envelop(s.tx, s.directory, header, sent.key_if(is_whole)?) else { return Ok(None) };
+    s.edges.append(s.tx, id, &envelope, false)?;
+    Ok(Some(Stage::Placed { grant, seq: header.place.seq, is_unanswered: false }))
 }

@@ -12,15 +12,15 @@ use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, BundleId, Envelope, GrantId, Hash, Header, Place, chunk_count};
 
-use super::Outbox;
-use super::bundles::{chunk, entry_key};
-use super::runs::{Proof, first_number};
-use crate::directory::Directory;
-use crate::records::Sending;
+use super::bundles::sent_bundle;
+use super::custody::{accept_next, accept_unconfirmed, envelope_to_submit, recall};
+use super::edges::{Edges, Proof, entry_key, first_number};
+use super::{Sender, copies};
+use crate::records::{Caveat, Sending};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
-use crate::{Error, Result, records};
+use crate::{Error, Result, State, records};
 use ration::Ration;
 use turns::{Candidate, Rota, Work};
 
@@ -130,21 +130,15 @@ impl Head {
 
 impl Submitter {
     /// Sends what the window allows, and returns when a refused edge is to be tried again.
-    pub(crate) fn pump(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        uplink: &mut Uplink,
-    ) -> Result<Option<BootTime>> {
-        self.lanes.retain(|grant, _| outbox.unaccepted.contains(grant));
-        for grant in &outbox.unaccepted {
+    pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
+        self.lanes.retain(|grant, _| s.edges.unaccepted().contains(grant));
+        for grant in s.edges.unaccepted() {
             self.lanes.entry(*grant).or_insert_with(|| Lane::after(self.last_ticket));
         }
-        self.follow_runs(tx, outbox)?;
-        while self.take_turns(tx, directory, outbox, uplink)? {}
-        self.ask_for_proofs(outbox, uplink);
-        Ok(self.lanes.values().map(|lane| lane.retry_at).filter(|at| *at > tx.now).min())
+        self.follow_runs(s)?;
+        while self.take_turns(s, uplink)? {}
+        self.ask_for_proofs(s.edges, uplink);
+        Ok(self.lanes.values().map(|lane| lane.retry_at).filter(|at| *at > s.tx.now).min())
     }
 
     pub(crate) fn take_pong(&mut self, token: u64) {
@@ -158,16 +152,16 @@ impl Submitter {
 
     /// One ping stands for all the positions that have been given since the last. Its token names their bundles, so a
     /// pong that was meant for another copy of this process proves nothing here.
-    fn ask_for_proofs(&mut self, outbox: &Outbox, uplink: &mut Uplink) {
+    fn ask_for_proofs(&mut self, edges: &Edges, uplink: &mut Uplink) {
         let (mut asking, mut lineages) = (Vec::new(), Vec::new());
         for (grant, lane) in &mut self.lanes {
-            let Sending { tip, submitted, .. } = *outbox.sending.get(*grant);
+            let Sending { tip, submitted, .. } = *edges.get(*grant);
             if self.is_serving
                 && tip.seq > submitted
                 && tip != lane.pings.back().map_or(lane.proven, |(_, asked)| *asked)
-                && outbox.runs.is_of_serving_link(*grant, tip.run)
+                && edges.is_of_serving_link(*grant, tip.run)
             {
-                lineages.extend(grant.0.into_iter().chain(outbox.runs.tip_lineage(*grant).0));
+                lineages.extend(grant.0.into_iter().chain(edges.tip_lineage(*grant).0));
                 asking.push((lane, tip));
             }
         }
@@ -179,12 +173,12 @@ impl Submitter {
     }
 
     /// Forgets what was sent in a run that this process or another has left since.
-    fn follow_runs(&mut self, tx: &mut Transaction, outbox: &Outbox) -> Result<()> {
+    fn follow_runs(&mut self, s: &mut Sender) -> Result<()> {
         for (grant, lane) in &mut self.lanes {
-            let (&Sending { tip, accepted, .. }, furthest) = (outbox.sending.get(*grant), lane.furthest);
+            let (&Sending { tip, accepted, .. }, furthest) = (s.edges.get(*grant), lane.furthest);
             if std::mem::replace(&mut lane.tip_run, tip.run) != tip.run
                 && furthest.seq > accepted
-                && tx
+                && s.tx
                     .records
                     .find(&entry_key(*grant, furthest.seq))?
                     .is_none_or(|entry| entry.run != furthest.run)
@@ -196,13 +190,7 @@ impl Submitter {
     }
 
     /// One round. Returns whether anything was sent.
-    fn take_turns(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        uplink: &mut Uplink,
-    ) -> Result<bool> {
+    fn take_turns(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<bool> {
         // Lanes at the same bundle go together. Expired headers travel apart, as they have no body.
         let mut groups: BTreeMap<(u64, bool), Vec<GrantId>> = BTreeMap::new();
         let mut unproven = BTreeMap::new();
@@ -210,13 +198,13 @@ impl Submitter {
             if self.is_vouched_for && std::mem::take(&mut lane.has_skipped) {
                 (lane.next, lane.head) = (0, None);
             } else if !self.is_vouched_for && self.ration.is_some() {
-                self.awaits_lease |= lane.skip_unconfirmed(tx, outbox, *grant)?;
+                self.awaits_lease |= lane.skip_unconfirmed(s, *grant)?;
             }
             // After a refusal one bundle tests the way, rather than a whole window.
             lane.is_testing = lane.refusal.is_some() || self.rota.is_turned_away(*grant);
-            if !self.has_time && lane.would_fix_a_date(tx, outbox, *grant)? {
+            if !self.has_time && lane.would_fix_a_date(s, *grant)? {
                 continue;
-            } else if let Some(head) = lane.load_head(tx, directory, outbox, *grant, &mut unproven)? {
+            } else if let Some(head) = lane.load_head(s, *grant, &mut unproven)? {
                 groups.entry((head.number, head.envelope.wrapped_key().is_some())).or_default().push(*grant);
             }
         }
@@ -253,7 +241,7 @@ impl Submitter {
             } else if is_urgent || uplink.has_room() {
                 let served = self.affordable(uplink, group, *work);
                 if !served.is_empty() {
-                    self.serve(tx, directory, outbox, uplink, (&served, candidate))?;
+                    self.serve(s, uplink, (&served, candidate))?;
                 }
             }
         }
@@ -265,9 +253,7 @@ impl Submitter {
     /// Under a budget, the `group` may be only some of the lanes that are `waiting` for its body.
     fn serve(
         &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
+        s: &mut Sender,
         uplink: &mut Uplink,
         (group, Candidate { lanes: waiting, work, is_first_in_line }): (&[GrantId], &Candidate),
     ) -> Result<()> {
@@ -277,13 +263,18 @@ impl Submitter {
             (head.envelope.header().bundle(), head.chunks_to_upload(), head.envelope.wrapped_key().is_some());
         let next = group.iter().map(|grant| self.head(*grant).chunk).min().flatten();
         let index = if count == 0 { has_body.then_some(0) } else { next.filter(|index| *index < count) };
-        let data = match index.map(|index| chunk(tx, bundle, index)).transpose() {
+        let data = match index
+            .map(|index| s.tx.records.get(&records::bodies().id(&bundle.0).number(index)))
+            .transpose()
+        {
             Err(Error::Damaged(cause)) => {
                 tracing::warn!(%bundle, cause, "a queued bundle cannot be read, and is given up");
                 for &grant in waiting {
                     let lane = self.lane(grant);
                     lane.head = None;
-                    outbox.give_up_body(tx, grant, lane.next)?;
+                    // Its header goes alone, so that the edge flows on. A receipt for an earlier try still settles it.
+                    let copy = s.tx.records.get(&entry_key(grant, lane.next))?.copy;
+                    copies::change(s, copy, |it| it.state = State::Unknown)?;
                 }
                 return Ok(());
             }
@@ -301,9 +292,7 @@ impl Submitter {
         }
         for grant in group {
             let seq = self.head(*grant).envelope.header().place.seq;
-            if outbox.sending.get(*grant).submitted < seq {
-                outbox.sending.get_mut(*grant).submitted = seq;
-            }
+            s.edges.note_submitted(*grant, seq);
             let turn = self.turns;
             if std::mem::replace(&mut self.lane(*grant).last_turn, turn) == 0 {
                 uplink.expect_receipt();
@@ -320,7 +309,7 @@ impl Submitter {
                 let unasked = waiting.iter().filter(|grant| self.head(**grant).chunk.is_none());
                 let by_partition: BTreeMap<_, _> = unasked
                     .chain(&lanes)
-                    .map(|grant| (directory.edge(*grant).recipient_partition, grant.to_bytes()))
+                    .map(|grant| (s.directory.edge(*grant).recipient_partition, grant.to_bytes()))
                     .collect();
                 let grants = by_partition.into_values().collect();
                 uplink.send(Kind::Upload(pb::Upload { bundle: bundle.to_bytes(), index, data, grants }));
@@ -365,14 +354,8 @@ impl Submitter {
         self.last_ticket << TICKET_NAME_BITS | name >> (u64::BITS - TICKET_NAME_BITS)
     }
 
-    pub(crate) fn take_answers(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        answers: &pb::Answers,
-    ) -> Result<()> {
-        self.follow_runs(tx, outbox)?;
+    pub(crate) fn take_answers(&mut self, s: &mut Sender, answers: &pb::Answers) -> Result<()> {
+        self.follow_runs(s)?;
         for ticket in &answers.stored {
             let is_probe =
                 |it: &Ticket| self.lanes.get(&it.grant).is_some_and(|lane| lane.probe == Some(it.seq));
@@ -383,7 +366,7 @@ impl Submitter {
             let Some((grant, seq, lane)) = self.redeem(*ticket) else { continue };
             lane.sent.insert(seq, true);
             self.ration.iter_mut().for_each(|ration| ration.has_moved = true);
-            self.accept_stored(tx, directory, outbox, grant)?;
+            self.accept_stored(s, grant)?;
         }
         let (is_final, has_budget) = (self.is_vouched_for, self.ration.is_some());
         self.awaits_lease |= !is_final;
@@ -393,38 +376,38 @@ impl Submitter {
             if seq <= lane.next {
                 (lane.next, lane.head) = (seq, None);
             }
-            let is_next = outbox.unaccepted.contains(&grant) && seq == outbox.sending.get(grant).accepted + 1;
+            let is_next = s.edges.unaccepted().contains(&grant) && seq == s.edges.get(grant).accepted + 1;
             let earlier = lane.refusal;
             match refusal.reason() {
                 Reason::PositionTaken if is_next => {
-                    outbox.move_to_new_run(tx, directory, grant, seq)?;
-                    self.follow_runs(tx, outbox)?;
+                    s.edges.move_to_new_run(s.tx, s.directory, grant, seq)?;
+                    self.follow_runs(s)?;
                 }
                 Reason::EdgeRevoked | Reason::RecipientRevoked
-                    if is_final && outbox.unaccepted.contains(&grant) =>
+                    if is_final && s.edges.unaccepted().contains(&grant) =>
                 {
-                    outbox.recall(tx, directory, grant)?
+                    recall(s, grant)?
                 }
                 Reason::BodyMissing if seq > lane.next => {}
                 Reason::BodyMissing => {
                     // Only a relay that has kept nothing of the last upload calls for a pause.
                     if lane.resume.replace((seq, refusal.next_chunk)) == Some((seq, refusal.next_chunk)) {
-                        lane.pause(tx, Reason::BodyMissing);
+                        lane.pause(s.tx, Reason::BodyMissing);
                     } else if is_next {
                         self.rota.let_in(grant);
                     }
                 }
                 // Only a new edition of the grant ends a hold, and that brings a retry.
-                Reason::Suspended if directory.is_held(grant) => {
-                    (lane.refusal, lane.retry_at) = (Some(Reason::Suspended), tx.now + RETRY_HELD)
+                Reason::Suspended if s.directory.is_held(grant) => {
+                    (lane.refusal, lane.retry_at) = (Some(Reason::Suspended), s.tx.now + RETRY_HELD)
                 }
                 // A budget does not pay twice for the same refusal, unless its link lasts.
                 reason if has_budget && closes_edge(reason) => {
-                    (lane.refusal, lane.retry_at) = (Some(reason), tx.now + RETRY_MAX)
+                    (lane.refusal, lane.retry_at) = (Some(reason), s.tx.now + RETRY_MAX)
                 }
                 // Even a final refusal of a position is retried, or the edge would have a gap for good.
                 // Once the bundle has expired, its header takes its place.
-                reason => lane.pause(tx, reason),
+                reason => lane.pause(s.tx, reason),
             }
             if let Some(reason) = self.refusal(grant).filter(|reason| Some(*reason) != earlier) {
                 self.rota.turn_away(grant, closes_edge(reason));
@@ -433,23 +416,17 @@ impl Submitter {
         Ok(())
     }
 
-    fn accept_stored(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        grant: GrantId,
-    ) -> Result<()> {
+    fn accept_stored(&mut self, s: &mut Sender, grant: GrantId) -> Result<()> {
         let (is_final, lane) = (self.is_vouched_for, self.lanes.entry(grant).or_default());
-        while outbox.unaccepted.contains(&grant) {
-            let accepted = outbox.sending.get(grant).accepted;
+        while s.edges.unaccepted().contains(&grant) {
+            let accepted = s.edges.get(grant).accepted;
             let next = 1 + if is_final { accepted } else { accepted.max(lane.stored_through) };
             if lane.sent.get(&next) != Some(&true) {
                 break;
             } else if is_final {
-                outbox.accept_next(tx, directory, grant)?;
+                accept_next(s, grant)?;
             } else {
-                outbox.accept_unconfirmed(tx, grant, next)?;
+                accept_unconfirmed(s, grant, next)?;
             }
             (lane.stored_through, lane.refusal, lane.strikes) = (next.max(lane.stored_through), None, 0);
             self.rota.let_in(grant);
@@ -458,21 +435,15 @@ impl Submitter {
     }
 
     /// Says whether the relay's word is final now. Returns whether that has settled anything that waited.
-    pub(crate) fn vouch(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        is_vouched_for: bool,
-    ) -> Result<bool> {
+    pub(crate) fn vouch(&mut self, s: &mut Sender, is_vouched_for: bool) -> Result<bool> {
         self.is_vouched_for = is_vouched_for;
         if !is_vouched_for || !std::mem::take(&mut self.awaits_lease) {
             return Ok(false);
         }
         // The relay's word was about the old positions of bundles that have moved since.
-        self.follow_runs(tx, outbox)?;
+        self.follow_runs(s)?;
         for grant in Vec::from_iter(self.lanes.keys().copied()) {
-            self.accept_stored(tx, directory, outbox, grant)?;
+            self.accept_stored(s, grant)?;
         }
         Ok(true)
     }
@@ -519,9 +490,9 @@ impl Submitter {
 
     /// Whether all is accepted that any custodian would accept at present. A budget that cannot pay for a try of every
     /// closed edge goes by the calls just before it.
-    pub(crate) fn is_done(&self, outbox: &Outbox) -> bool {
+    pub(crate) fn is_done(&self, edges: &Edges) -> bool {
         let is_spent = self.ration.as_ref().is_some_and(|it| it.is_spent) && !self.awaits_answer();
-        outbox.unaccepted.iter().all(|grant| match self.refusal(*grant) {
+        edges.unaccepted().iter().all(|grant| match self.refusal(*grant) {
             Some(reason) => closes_edge(reason),
             None => is_spent && self.rota.was_closed_just_now(*grant),
         })
@@ -546,21 +517,21 @@ impl Lane {
         Self { void_through: last_ticket, ..Self::default() }
     }
 
-    /// Whether its next position has never left, and could still be [dated anew](super::redating).
-    fn would_fix_a_date(&mut self, tx: &mut Transaction, outbox: &Outbox, grant: GrantId) -> Result<bool> {
-        let sending = outbox.sending.get(grant);
+    /// Whether its next position has never left, and could still be [dated anew](super::queue).
+    fn would_fix_a_date(&mut self, s: &mut Sender, grant: GrantId) -> Result<bool> {
+        let sending = s.edges.get(grant);
         self.move_past_sent(sending.accepted);
         Ok(self.next > sending.submitted
-            && tx.records.find(&entry_key(grant, self.next))?.is_none_or(|entry| entry.lineage.is_some()))
+            && s.tx.records.find(&entry_key(grant, self.next))?.is_none_or(|entry| entry.lineage.is_some()))
     }
 
     /// A second word that is not final adds nothing, and would take every budget. Returns whether there were any.
-    fn skip_unconfirmed(&mut self, tx: &mut Transaction, outbox: &Outbox, grant: GrantId) -> Result<bool> {
-        let accepted = outbox.sending.get(grant).accepted;
+    fn skip_unconfirmed(&mut self, s: &mut Sender, grant: GrantId) -> Result<bool> {
+        let accepted = s.edges.get(grant).accepted;
         self.move_past_sent(accepted);
         while self.next == accepted.max(self.stored_through) + 1
-            && let Some(entry) = tx.records.find(&entry_key(grant, self.next))?
-            && tx.records.find(&entry.copy.unconfirmed_key())?.is_some()
+            && let Some(entry) = s.tx.records.find(&entry_key(grant, self.next))?
+            && copies::get(s, entry.copy)?.caveat == Some(Caveat::Unconfirmed)
         {
             (self.stored_through, self.next, self.has_skipped) = (self.next, self.next + 1, true);
         }
@@ -583,31 +554,30 @@ impl Lane {
 
     fn load_head(
         &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
+        s: &mut Sender,
         grant: GrantId,
         unproven: &mut BTreeMap<GrantId, BundleId>,
     ) -> Result<Option<&Head>> {
-        let sending = outbox.sending.get(grant);
+        let sending = s.edges.get(grant);
         let (accepted, submitted, tip) = (sending.accepted, sending.submitted, sending.tip);
         self.move_past_sent(accepted);
         let ahead_max = if self.is_testing { 1 } else { TICKETS_MAX as u64 };
         if self.next > tip.seq.min(accepted.max(self.stored_through) + ahead_max)
             || self.probe.is_some()
-            || self.retry_at > tx.now
+            || self.retry_at > s.tx.now
         {
             return Ok(None);
         }
-        let passed = tx.clock.passed(tx.now);
+        let passed = s.tx.clock.passed(s.tx.now);
         self.head.take_if(|head| {
             let header = head.envelope.header();
             header.place.seq != self.next
                 || header.expires_at <= passed && head.envelope.wrapped_key().is_some()
         });
-        if std::mem::replace(&mut self.withdrawals, outbox.withdrawals()) != outbox.withdrawals()
+        if std::mem::replace(&mut self.withdrawals, s.edges.withdrawals()) != s.edges.withdrawals()
             && self.head.as_ref().is_some_and(|head| head.envelope.wrapped_key().is_some())
-            && outbox.is_withdrawn(tx, grant, self.next)?
+            && let copy = s.tx.records.get(&entry_key(grant, self.next))?.copy
+            && copies::get(s, copy)?.is_withdrawn()
         {
             self.head = None;
         }
@@ -615,7 +585,7 @@ impl Lane {
             let is_answered =
                 self.proven.run == tip.run && (tip.first..=self.proven.seq).contains(&self.next);
             if self.next > submitted && !is_answered {
-                match outbox.prove_without_ping(tx, directory, grant, self.next)? {
+                match s.edges.prove_without_ping(s.tx, s.directory, grant, self.next)? {
                     Proof::Sure => {}
                     Proof::AwaitsPong(bundle) => {
                         unproven.insert(grant, bundle);
@@ -624,10 +594,11 @@ impl Lane {
                     Proof::AwaitsKey => return Ok(None),
                 }
             }
-            let (envelope, sent) = outbox.envelope_to_submit(tx, directory, grant, self.next)?;
+            let envelope = envelope_to_submit(s, grant, self.next)?;
+            let sent = sent_bundle(s.tx, envelope.header().bundle())?;
             let place = envelope.header().place;
             self.furthest = std::cmp::max_by_key(self.furthest, place, |it| it.seq);
-            let repeat = self.next <= submitted || !outbox.runs.is_own(grant, place.run);
+            let repeat = self.next <= submitted || !s.edges.is_own_run(grant, place.run);
             let chunk = match self.resume {
                 Some((seq, chunk))
                     if seq == self.next
@@ -645,7 +616,7 @@ impl Lane {
             (it.is_marked || it.version < 3) && it.place.first > accepted + 1 && it.horizon > passed
         };
         let waits = self.head.as_ref().is_some_and(|head| is_early(head.envelope.header()))
-            && tx.records.find(&records::from_first_release())?.is_some();
+            && s.tx.records.find(&records::from_first_release())?.is_some();
         Ok(self.head.as_ref().filter(|_| !waits))
     }
 

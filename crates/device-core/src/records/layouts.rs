@@ -1,18 +1,16 @@
-//! Every stored record. Changing a layout here needs a new store version.
+//! The stored records, but for those of sent bundles. Changing a layout here needs a new store version.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_seal::PayloadKey;
 use postern_wire::{
-    self as wire, BootId, BundleId, DeviceId, GrantId, Hash, Header, Lineage, MissionTag, Place, PublicKey,
-    Time,
+    self as wire, BootId, BundleId, DeviceId, GrantId, Header, Lineage, MissionTag, Place, PublicKey, Time,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::added_later::added_later;
-use crate::{Bundle, Delivery, Sent, Skipped, State};
+use crate::{Bundle, Delivery, Skipped};
 
 /// A store without a format record has format 1.
 pub(crate) const FORMAT: u8 = 5;
@@ -78,6 +76,11 @@ pub(crate) struct Counters {
     pub sent: u64,
     pub inbox: u64,
     pub receipts: u64,
+    /// Of the sent copies: how many are queued, and how many of those are [unconfirmed](super::Caveat::Unconfirmed).
+    #[serde(deserialize_with = "added_later")]
+    pub queued: u64,
+    #[serde(deserialize_with = "added_later")]
+    pub unconfirmed: u64,
 }
 
 /// The device at the other end of an edge.
@@ -141,16 +144,7 @@ pub(crate) struct Outsider {
     pub joined: Vec<(MissionTag, Time)>,
 }
 
-/// A bundle that waits for a directory which is newer than itself: an order, or one from a ticket.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Unaddressed {
-    pub number: u64,
-    pub bundle: BundleId,
-    /// It was cancelled for everyone, and so also for those who have joined since.
-    pub is_cancelled: bool,
-}
-
-/// `settled <= accepted <= tip.seq`, and an [`Entry`] exists for each position after `settled`.
+/// `settled <= accepted <= tip.seq`, and an [`Entry`](super::Entry) exists for each position after `settled`.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sending {
     #[serde(with = "PlaceLayout")]
@@ -215,137 +209,6 @@ pub(crate) struct Run {
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SkipRange(#[serde(with = "SkipLayout")] pub wire::Skip);
-
-/// A bundle that this device sent.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SentBundle {
-    pub number: u64,
-    /// The earliest and the latest that it can have been queued.
-    pub queued_after: Time,
-    pub queued_by: Time,
-    pub expires_at: Time,
-    pub body_bytes: u32,
-    pub body_hash: Hash,
-    /// Erased with the body, once no recipient is queued.
-    pub key: Option<[u8; 32]>,
-    pub recipients: u16,
-    pub queued: u16,
-    pub unsettled: u16,
-    pub idempotency: Option<Hash>,
-    /// Its body was sealed for envelopes of version 3. An older one goes out in version 2.
-    #[serde(deserialize_with = "added_later")]
-    pub commits_to_key: bool,
-}
-
-/// What the clocks said of a moment at which authority time was unknown.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Moment {
-    pub boot: BootId,
-    pub since_boot: Duration,
-    pub wall: Time,
-    /// The last authority time before it.
-    pub floor: Time,
-    /// From when a validity counts, if no monotonic clock connects the moment to the next contact.
-    pub counts_from: Option<Time>,
-}
-
-/// What a send with an idempotency key asked for.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Intent {
-    pub payload: Hash,
-    pub valid_for: Duration,
-}
-
-/// The end of a sent copy, which the application has not confirmed.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Outcome {
-    pub number: u64,
-    pub at: Time,
-    pub id: BundleId,
-    pub to: String,
-    pub state: State,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Addressee {
-    pub name: String,
-    pub state: State,
-}
-
-/// Names a bundle's copy for one [`Addressee`].
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct CopyId {
-    pub bundle: BundleId,
-    pub index: u16,
-}
-
-/// A copy that has a position.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub copy: CopyId,
-    pub run: u64,
-    pub seq: u64,
-    /// Empty once accepted.
-    pub envelope: Bytes,
-    /// `None` for an envelope before version 3.
-    #[serde(deserialize_with = "added_later")]
-    pub lineage: Option<Lineage>,
-    /// Its run was drawn after its bundle was fixed, so no copy of this device has another bundle there.
-    #[serde(deserialize_with = "added_later")]
-    pub is_proven: bool,
-}
-
-/// What a receipt says of a copy that it skips, until the custodians have answered.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Claim {
-    pub copy: CopyId,
-    pub grant: GrantId,
-    pub run: u64,
-    pub seq: u64,
-    pub state: State,
-    /// In vain, so nobody waits for the answer any more.
-    pub was_asked: bool,
-}
-
-/// What this store will not send, and has yet to say so.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GivingUp {
-    pub mark: [u8; 16],
-    /// No copy of the device gives the bundle a later expiry.
-    pub expires_by: Time,
-    /// With the word for it. `None` for a cancellation, whose answer has the word.
-    pub copy: Option<(CopyId, State)>,
-}
-
-/// A copy that has no position yet.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Waiting {
-    pub copy: CopyId,
-    pub name: String,
-    /// The grant that was in force when it was queued.
-    pub meant_for: Option<GrantId>,
-    /// If there was none: the last one, which the device knew to have ended.
-    pub known_dead: Option<GrantId>,
-    /// It went out under the grant that it was meant for, and so may have been delivered.
-    pub was_submitted: bool,
-    /// The position that it had there, if a receipt can exist for that.
-    #[serde(deserialize_with = "added_later")]
-    pub recalled: Option<Recalled>,
-}
-
-/// The copies for one name, up to the bundle with this number, wait for it to join unless they have expired.
-#[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Parked {
-    pub through: u64,
-    pub first_expiry: Option<Time>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Recalled {
-    pub run: u64,
-    pub seq: u64,
-    pub lineage: Option<Lineage>,
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum InboxItem {
@@ -440,34 +303,6 @@ pub(crate) struct Turns {
     pub at: Option<Time>,
     /// The digest of a survey that had those edges closed.
     pub survey: Option<u64>,
-}
-
-impl SentBundle {
-    /// It lacks its times of queueing.
-    pub(crate) fn new(number: u64, expires_at: Time, key: &PayloadKey, body: &[u8], recipients: u16) -> Self {
-        Self {
-            number,
-            queued_after: Time(0),
-            queued_by: Time(0),
-            expires_at,
-            body_bytes: body.len() as u32,
-            body_hash: Hash::of(&[body]),
-            key: Some(*key.as_bytes()),
-            recipients,
-            queued: recipients,
-            unsettled: recipients,
-            idempotency: None,
-            commits_to_key: true,
-        }
-    }
-
-    pub(crate) fn envelope_version(&self) -> u8 {
-        if self.commits_to_key { wire::ENVELOPE_VERSION } else { 2 }
-    }
-
-    pub(crate) fn summary(&self) -> Sent {
-        Sent { id: BundleId(self.body_hash.first_half()), number: self.number, expires_at: self.expires_at }
-    }
 }
 
 mod header_layout {

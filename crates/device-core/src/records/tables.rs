@@ -1,22 +1,21 @@
 //! Where each kind of record is kept, and typed access to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
-use std::time::Duration;
 
 use bytes::Bytes;
 use postern_seal::RepeatId;
-use postern_wire::{BundleId, DeviceId, GrantId, Hash, MissionTag, PublicKey, Time};
+use postern_wire::{BundleId, DeviceId, GrantId, PublicKey, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::layouts::{
-    Addressee, Changes, Claim, CopyId, Counters, Edge, Entry, GivingUp, HeldReceipt, Identity, InboxItem,
-    Intent, KnownNetwork, Label, LastReceipts, Lost, Moment, Outcome, Outsider, Parked, Partial, Peer, Reach,
-    Receiving, Reminding, Repeatable, Run, Sending, SentBundle, Turns, Unaddressed, Waiting,
+use super::{
+    Changes, Counters, Edge, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label,
+    LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
+    Sending, SentBundle, SentCopy, Subject, Turns,
 };
 use crate::store::KeyBytes;
-use crate::{Cancelled, Error, Result, Settings, Store};
+use crate::{Error, Result, Settings, Store};
 
 /// The key of a record of type `T`, or the prefix of several.
 pub(crate) struct Key<T>(KeyBytes, PhantomData<T>);
@@ -54,6 +53,7 @@ macro_rules! tables {
     };
 }
 
+// A letter is printable, since a store keeps lower keys for itself. `released` names those that earlier formats had.
 tables! {
     format = b"v": u8;
     /// Present if release 0.1.0 made the store.
@@ -68,7 +68,7 @@ tables! {
     counters = b"c": Counters;
     settings = b"S": Settings;
     /// How many this store and those that it is a copy of have seen.
-    takeovers = b"\x03": u32;
+    takeovers = b":": u32;
     /// By device.
     peers = b"p": Peer;
     /// By grant. The directory, the outbox and the inbox each keep their share in memory.
@@ -86,10 +86,8 @@ tables! {
     mission_names = b"T": String;
     /// By tag and grant: the outgoing edges that take a mission's orders.
     audiences = b"U": GrantId;
-    /// By bundle, for those that are orders.
-    order_missions = b"W": MissionTag;
-    /// By the bundle's number.
-    unaddressed = b"X": Unaddressed;
+    /// By the bundle's number: those that wait for a directory which is newer than they are.
+    unaddressed = b"X": (u64, BundleId);
     /// By bundle, for those whose records are [filed](Records::file_under) under their number.
     bundle_numbers = b"I": u64;
     /// By the bundle's number, another table's letter, and the rest of the key there.
@@ -99,61 +97,22 @@ tables! {
     /// By bundle and chunk.
     bodies = b"b": Bytes;
     /// By bundle and index.
-    addressees = b"a": Addressee;
+    copies = b"a": SentCopy;
     /// By grant and sequence number.
     entries = b"n": Entry;
     /// By the hash of the name's key, the bundle's number and the copy's index.
-    waiting = b"w": Waiting;
-    /// By the hash of the name's key.
-    parked = b"|": Parked;
+    lines = b"@": InLine;
+    /// By the bundle's number, the copy's index and the topic, each with when a link last had no answer.
+    questions = b"6": (Subject, Option<Time>);
     /// By the key's hash.
     idempotency = b"y": BundleId;
-    /// By bundle, for orders: the hash of the key alone, under which it is listed as well as with its mission.
-    order_keys = b"1": Hash;
-    /// By bundle: those whose expiry the application gave as a time.
-    deadlines = b"9": ();
-    // Release 0.4.0 may have left a record under `_`.
-    /// By bundle.
-    intents = b"j": Intent;
-    /// When a bundle was queued and how long it is valid, by bundle, until it can be dated.
-    undated = b"u": (Moment, Duration);
-    /// By bundle, for those that were undated: the latest expiry that any copy of this device can give it.
-    latest_expiries = b"E": Time;
-    /// By bundle and recipient: queued copies that a relay without a fresh lease has called stored.
-    unconfirmed = b"Y": ();
-    /// By bundle and recipient: copies that expired before they were accepted. Relays then keep only a header.
-    lapsed = b"J": ();
     /// No copy that has a position and may still come expires before this.
     first_expiry = b"Z": Time;
-    /// By bundle and recipient: copies that a primary on release 0.4.0 may have sent where no custodian would know.
-    unvouchable = b"*": ();
-    /// By bundle: when it was queued by this device's own count, where that is after `queued_after`.
-    counted_times = b"q": Time;
-    /// With failover: the time of queueing that the newest bundle's headers sign.
+    /// With failover: the time of queueing of the newest bundle or ticket, and that of the newest ticket.
     last_signed_time = b"}": Time;
-    /// By bundle and recipient: copies that a backup may have held without a position. The phone that was backed up
-    /// can have sent them at a position of its own, of which no receipt tells this one.
-    inherited = b"l": ();
-    /// By bundle and recipient: copies to take back, until that is answered.
-    cancelling = b"C": CopyId;
-    /// By bundle and recipient: why relays have turned the last such request down.
-    cancel_refusals = b"R": Cancelled;
-    /// By bundle and recipient: copies whose header has left alone, before such a request was answered.
-    left_bare = b"&": ();
-    /// By bundle and recipient: an order's waiting copies that custodians may have blocked, since the recipient had left.
-    left_behind = b")": ();
-    /// By bundle: those that were queued from a ticket.
-    ticketed = b"\x01": ();
-    /// The time of queueing that the newest ticket has.
-    last_prepared = b"\x02": Time;
-    /// By bundle: those whose ticket is another copy's, or older than what was queued before them.
-    out_of_turn = b",": ();
-    /// By mark, until the custodians keep that.
-    giving_up = b"(": GivingUp;
-    /// By grant and sequence number.
-    claims = b"Q": Claim;
-    /// By grant and sequence number: copies that are unknown only for want of an answer.
-    unanswered = b"5": (GrantId, u64);
+    last_prepared = b";": Time;
+    /// By grant, with failover: the newest time that its headers sign, and by when those were queued that sign a vague one.
+    newest_signed = b"4": (Time, Time);
     /// By number.
     outcomes = b"m": Outcome;
     /// By bundle and the name's hash.
@@ -195,8 +154,6 @@ tables! {
     watched_in_part = b">": BTreeMap<GrantId, u64>;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
     last_receipts = b"<": LastReceipts;
-    /// The copies whose cancellation budgets have asked for with no answer, and when the last did.
-    cancelled_in_vain = b"?": (BTreeSet<CopyId>, Time);
     /// By the number of the inbox that must be confirmed first, grant and run.
     held_receipts = b"7": HeldReceipt;
     /// By grant and bundle.
@@ -205,7 +162,7 @@ tables! {
     downloads = b"d": Bytes;
 }
 
-/// The letters of `sent_bundles`, `addressees` and `bodies`. Reading one as a whole finds only earlier releases' bundles.
+/// The letters of `sent_bundles`, `copies` and `bodies`. Reading one as a whole finds only earlier releases' bundles.
 const FILED_TABLES: &[u8] = b"oab";
 /// Several times the bundles that can await a relay's answer.
 const NUMBERS_KEPT_MAX: usize = 16_384;

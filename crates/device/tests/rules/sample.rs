@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use postern_device::{Clocks, Config, Device, Mode, SqliteStore, State, Store, Wait};
+use postern_device::{Clocks, Config, Device, Mode, SqliteStore, State, Store, ToMission, Wait};
 use postern_wire::{BootTime, Entropy, Envelope, Time, pb};
 
 use crate::stage::*;
@@ -133,4 +133,71 @@ fn the_second_format_opens_and_what_it_queued_goes_out_unchanged() {
     let headers = Vec::from_iter(phone.submits().iter().map(|submit| *envelope(submit).header()));
     let sent = Vec::from_iter(headers.iter().map(|header| (header.version, header.bundle())));
     assert_eq!(sent, [(2, outbox[2].sent.id), (2, outbox[3].sent.id)]);
+}
+
+/// Release 0.4.0 wrote it, with failover on. Each row is a copy, as that release listed it, and how it ends.
+#[test]
+fn the_fourth_format_opens_with_every_copy_as_it_was_and_each_goes_on() {
+    use State::*;
+    use postern_device::Cancelled::{Maybe, OverLimit, Pending, TooLate, Yes};
+    let collect = Some(Wait::RecipientToCollect);
+    let copies = [
+        ("511851cb9a06f7a7301ee75a637b4694", 0, Delivered, None, TooLate, Delivered),
+        // Nobody has answered about a skip in a receipt, and about an expiry.
+        ("2bdb1ac3e2df7d3f2a9eac2eaf194728", 0, Unknown, None, Maybe, Expired),
+        ("68370d05b8b8bb0d9e553326bbf22be6", 0, Unknown, None, Maybe, Expired),
+        ("26b6a366f95e86595d5a9bc7d8e6be90", 0, Withheld, None, Maybe, Withheld),
+        ("7565fbfd9ead6056af49d2a3fd84f8c1", 0, Held, Some(Wait::Held), Maybe, Held),
+        ("2a72d93cd1fbea53e9e72f7c7a923e76", 0, Cancelled, None, Yes, Cancelled),
+        ("a257846aafb0e6e927e0d0cc5c7a2693", 0, Accepted, collect, OverLimit, Accepted),
+        ("e7f4c7309a746e790b0fa5b028f00f9c", 0, Accepted, collect, Pending, Cancelled),
+        // An order whose mark for joiners is not kept yet, and one with the key 17.
+        ("49f8fad80df773fd488910565cb1c18e", 0, Accepted, collect, Pending, Cancelled),
+        ("8a1407bf1128fb74b7a95fc33da2156b", 0, Accepted, collect, Maybe, Accepted),
+        ("1598f6980191081ee993443259326d7e", 0, NoGrant, None, Maybe, NoGrant),
+        ("7239ce26bb0f829c990e1c4a945e6580", 0, Queued, Some(Wait::RecipientToJoin), Maybe, Queued),
+        // It expired before it was accepted. The next is given up, and the one after has only a stale relay's word.
+        ("c1e2c1e4042197ce2e4815eb5dc3c995", 0, Queued, collect, Maybe, Expired),
+        ("8538d05d448bd3c0ba3d41152fdc3557", 0, Queued, Some(Wait::Custodians), Maybe, NoGrant),
+        ("85fa449898b004b38e52623b1b35ca45", 0, Accepted, Some(Wait::Connection), Maybe, Accepted),
+        ("20ef797895493694a341aafb7351e5d4", 0, Queued, Some(Wait::Connection), Maybe, Accepted),
+        ("20ef797895493694a341aafb7351e5d4", 1, Queued, Some(Wait::Connection), Maybe, Accepted),
+        // An order that is not addressed, a keyed bundle that may be a repeat, and one that is not dated.
+        ("c22bc4762f15e1e0f4a201c970c3cdf9", 0, Queued, Some(Wait::Members), Maybe, Accepted),
+        ("5b8f2893ed8ee6ba36a49f7906c8e501", 0, Queued, Some(Wait::Members), Maybe, Accepted),
+        ("dea2108926edd3ced484b134d11653c0", 0, Queued, Some(Wait::Members), Maybe, Accepted),
+    ];
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("device.db");
+    std::fs::copy(sample().with_file_name("device-4.db"), &path).unwrap();
+    let mut hq = Phone::join(&mut Authority::default(), "stand-in");
+    hq.now = BootTime(Duration::from_secs(212));
+    for _ in ["converted", "opened again"] {
+        hq.device =
+            Device::open(open(&path), Config::default(), Entropy::from_seed(1), clocks(hq.now)).unwrap();
+        let outbox = hq.device.outbox().unwrap();
+        for (id, index, state, waits_for, answer, _) in copies {
+            let id = id.parse().unwrap();
+            let copy = hq.device.deliveries(id).unwrap().remove(index);
+            let listed = outbox.iter().find(|it| it.sent.id == id && it.to == copy.to).map(|it| it.waits_for);
+            let cancellation = hq.device.cancellations(id, &[]).unwrap()[index].answer;
+            assert_eq!((copy.state, listed, cancellation), (state, waits_for, answer), "{id}");
+        }
+        assert_eq!((hq.device.outcomes().unwrap().len(), hq.device.has_queued()), (7, true));
+    }
+    let order =
+        ToMission { mission: "ridge", payload: b"order", valid_for: 9 * HOUR, idempotency_key: Some("17") };
+    assert_eq!(hq.device.send_to_mission(hq.now, order).unwrap().id.to_string(), copies[9].0);
+
+    hq.connect(&Authority::default(), Mode::SendOnly);
+    let bodies = Vec::from_iter(hq.post_on_link().into_iter().filter_map(|it| match it {
+        Down::Parcel(it) => Some(it.body.len()),
+        _ => None,
+    }));
+    assert!(bodies.len() == 5 && !bodies.contains(&0), "{bodies:?}");
+    hq.wait(millis(3_000));
+    hq.answer_watches();
+    for (id, index, .., end) in copies {
+        assert_eq!(hq.device.deliveries(id.parse().unwrap()).unwrap()[index].state, end, "{id}");
+    }
 }

@@ -300,6 +300,8 @@ impl Network for Wires {
 pub(crate) struct Phone {
     /// The bundles that its custodians do not vouch for.
     pub handed: Vec<postern_device::BundleId>,
+    /// Otherwise its custodians keep each mark at once, and have none to find.
+    pub leaves_marks_to_test: bool,
     pub device: Device,
     pub store: MemoryStore,
     pub wires: Wires,
@@ -357,6 +359,7 @@ impl Phone {
             booted_after: Duration::ZERO,
             request: 0,
             handed: Vec::new(),
+            leaves_marks_to_test: false,
             due: now,
             starts,
         };
@@ -429,6 +432,12 @@ impl Phone {
             *connected = true;
             self.device.connected(self.now, *link);
             self.poll();
+        }
+        let is_for_marks = |frame: &mut Up| !self.leaves_marks_to_test && matches!(frame, Up::GiveUps(_));
+        let frames = self.wires.open.get_mut(&self.link);
+        if let Some(Up::GiveUps(mut asked)) = frames.and_then(|all| all.extract_if(.., is_for_marks).next()) {
+            asked.give_ups.iter_mut().for_each(|it| it.is_kept = it.until > 0);
+            self.hear(Down::GiveUps(asked));
         }
     }
 

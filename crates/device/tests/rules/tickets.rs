@@ -40,7 +40,7 @@ fn questions(frames: Vec<Up>) -> Vec<pb::Cancel> {
 #[test]
 fn an_order_comes_once_whichever_copies_send_it_and_asks_relays_for_no_note() {
     let (mut authority, mut alice, mut bob, _) = dispatch();
-    authority.marks_ends = true;
+    (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
     let standby = alice.store.snapshot();
     let ticket = prepare(&mut alice, Recipients::Mission("ridge"), b"go");
     let mut parcels = Vec::new();

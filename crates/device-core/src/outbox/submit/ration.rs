@@ -4,10 +4,9 @@ use postern_wire::GrantId;
 use postern_wire::limits::CHUNK_BYTES;
 
 use super::turns::Work;
-use super::{Outbox, Submitter};
+use super::{Edges, Sender, Submitter};
 use crate::Result;
 use crate::records;
-use crate::transaction::Transaction;
 use crate::uplink::{RECEIPT_BYTES, Uplink};
 
 /// A ticket, there and back.
@@ -37,51 +36,40 @@ impl Ration {
 
 impl Submitter {
     /// For the start of each turn.
-    pub(crate) fn follow_budget(
-        &mut self,
-        tx: &mut Transaction,
-        outbox: &Outbox,
-        is_limited: bool,
-    ) -> Result<()> {
+    pub(crate) fn follow_budget(&mut self, s: &mut Sender, is_limited: bool) -> Result<()> {
         if !is_limited {
             self.ration = None;
         } else if self.ration.is_none() {
-            let sends_first = tx.records.find(&records::sends_first())?.unwrap_or_default();
+            let sends_first = s.tx.records.find(&records::sends_first())?.unwrap_or_default();
             self.ration = Some(Ration { sends_first, ..Ration::default() });
         }
-        self.rota.load(tx, outbox, is_limited)
+        self.rota.load(s, is_limited)
     }
 
     /// Whether collecting has to wait, since it used up the last budget while something was to be sent.
-    pub(crate) fn goes_first(&self, outbox: &Outbox) -> bool {
-        self.ration.as_ref().is_some_and(|it| it.sends_first && !it.has_had_turn()) && !self.can_yield(outbox)
+    pub(crate) fn goes_first(&self, edges: &Edges) -> bool {
+        self.ration.as_ref().is_some_and(|it| it.sends_first && !it.has_had_turn()) && !self.can_yield(edges)
     }
 
     /// Whether only retries are left, which take what others leave of a budget.
-    pub(crate) fn can_yield(&self, outbox: &Outbox) -> bool {
-        !self.rota.owes_a_retry() && outbox.unaccepted.iter().all(|grant| self.rota.is_turned_away(*grant))
+    pub(crate) fn can_yield(&self, edges: &Edges) -> bool {
+        !self.rota.owes_a_retry() && edges.unaccepted().iter().all(|grant| self.rota.is_turned_away(*grant))
     }
 
     /// For the end of each turn. The sync `has_outcomes` once it has nothing more to ask.
-    pub(crate) fn save_turns(
-        &mut self,
-        tx: &mut Transaction,
-        outbox: &Outbox,
-        is_spent: bool,
-        has_outcomes: bool,
-    ) -> Result<()> {
-        let can_yield = self.can_yield(outbox);
+    pub(crate) fn save_turns(&mut self, s: &mut Sender, is_spent: bool, has_outcomes: bool) -> Result<()> {
+        let can_yield = self.can_yield(s.edges);
         if let Some(ration) = &mut self.ration {
             ration.is_spent = is_spent;
             let sends_first = (ration.sends_first || is_spent) && !ration.has_had_turn() && !can_yield;
             if std::mem::replace(&mut ration.sends_first, sends_first) != sends_first {
-                tx.records.put(&records::sends_first(), &sends_first)?;
+                s.tx.records.put(&records::sends_first(), &sends_first)?;
             }
         }
-        if has_outcomes && self.is_done(outbox) {
+        if has_outcomes && self.is_done(s.edges) {
             self.rota.end_round();
         }
-        self.rota.save(tx)
+        self.rota.save(s.tx)
     }
 
     /// Those of the lanes at one bundle that are to be served now.

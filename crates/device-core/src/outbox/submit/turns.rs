@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use postern_wire::GrantId;
 
-use super::{Outbox, Submitter};
+use super::{Sender, Submitter};
 use crate::Result;
-use crate::outbox::receipts::is_in_a_row;
+use crate::outbox::fate::is_in_a_row;
 use crate::records::{self, Turns};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
@@ -57,11 +57,11 @@ struct Refusal {
 
 impl Rota {
     /// For the start of each turn.
-    pub(super) fn load(&mut self, tx: &mut Transaction, outbox: &Outbox, has_budget: bool) -> Result<()> {
+    pub(super) fn load(&mut self, s: &mut Sender, has_budget: bool) -> Result<()> {
         if !std::mem::replace(&mut self.is_loaded, true) {
             let Turns { turned_away, waits, at, survey } =
-                tx.records.find(&records::turns())?.unwrap_or_default();
-            let goes_on = is_in_a_row(tx, at);
+                s.tx.records.find(&records::turns())?.unwrap_or_default();
+            let goes_on = is_in_a_row(s.tx, at);
             for (grant, is_recent) in turned_away {
                 self.turn_away(grant, is_recent && goes_on);
             }
@@ -76,7 +76,7 @@ impl Rota {
             self.is_changed = self.turned_away.values().any(|refusal| refusal.is_recent);
         }
         let count = self.turned_away.len();
-        self.turned_away.retain(|grant, _| outbox.unaccepted.contains(grant));
+        self.turned_away.retain(|grant, _| s.edges.unaccepted().contains(grant));
         self.is_changed |= self.turned_away.len() < count;
         Ok(())
     }

@@ -20,12 +20,11 @@ use postern_wire::{
     BootTime, BundleId, Envelope, GrantId, Hash, Header, Lineage, MissionTag, Place, Receipt, Time,
 };
 
-use super::Outbox;
-use super::bundles::{entry_key, envelop, sent_bundle, wrap};
-use super::judge::names;
 use super::version1::may_be_of_first_release;
+use super::{Edges, entries, entry_key};
 use crate::directory::Directory;
-use crate::records::{self, CopyId, Entry, Sending, SentBundle};
+use crate::outbox::bundles::{envelop, sent_bundle};
+use crate::records::{CopyId, Dates, Entry, Sending};
 use crate::transaction::Transaction;
 use crate::{Error, Result};
 
@@ -38,11 +37,16 @@ const ACCEPTED_RUNS_MAX: usize = 8;
 /// before its own skips could be too many. Each [turn](OwnTip::turns_at) can begin one skip, and split another.
 const TURNS_MAX: usize = RECEIPT_SKIPS_MAX / 2 - 1;
 
-pub(super) fn first_number(hash: Hash) -> u64 {
+pub(crate) fn first_number(hash: Hash) -> u64 {
     u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer"))
 }
 
-pub(super) enum Proof {
+/// A receipt of an earlier version names no bundles, and is taken at its word.
+pub(crate) fn names(receipt: &Receipt, lineage: Option<Lineage>) -> bool {
+    receipt.lineage.is_none_or(|named| lineage == Some(named))
+}
+
+pub(crate) enum Proof {
     Sure,
     AwaitsPong(BundleId),
     /// The recipient's key is set aside while the directory is fetched anew, so the bundle cannot move yet.
@@ -82,25 +86,10 @@ impl OwnTip {
 }
 
 impl Runs {
-    /// Any other run may come from a backup, whose record of submissions is out of date.
-    pub(super) fn is_own(&self, grant: GrantId, run: u64) -> bool {
-        self.own_tips.get(&grant).is_some_and(|own| own.place.run == run || own.earlier.contains(&run))
-    }
-
-    /// Whether the run was drawn while the link that serves now was serving.
-    pub(super) fn is_of_serving_link(&self, grant: GrantId, run: u64) -> bool {
-        self.has_link
-            && self.own_tips.get(&grant).is_some_and(|own| (own.place.run, own.era) == (run, self.era))
-    }
-
     pub(super) fn note_all_accepted(&mut self, grant: GrantId) {
         if let Some(OwnTip { earlier, .. }) = self.own_tips.get_mut(&grant) {
             earlier.drain(..earlier.len().saturating_sub(ACCEPTED_RUNS_MAX));
         }
-    }
-
-    pub(super) fn tip_lineage(&self, grant: GrantId) -> Lineage {
-        self.own_tips.get(&grant).and_then(|own| own.lineage).unwrap_or_default()
     }
 
     fn set_tip(&mut self, header: &Header, written_at: BootTime) {
@@ -119,7 +108,22 @@ impl Runs {
     }
 }
 
-impl Outbox {
+impl Edges {
+    /// Any other run may come from a backup, whose record of submissions is out of date.
+    pub(crate) fn is_own_run(&self, grant: GrantId, run: u64) -> bool {
+        self.runs.own_tips.get(&grant).is_some_and(|own| own.place.run == run || own.earlier.contains(&run))
+    }
+
+    /// Whether the run was drawn while the link that serves now was serving.
+    pub(crate) fn is_of_serving_link(&self, grant: GrantId, run: u64) -> bool {
+        let Runs { era, has_link, own_tips, .. } = &self.runs;
+        *has_link && own_tips.get(&grant).is_some_and(|own| (own.place.run, own.era) == (run, *era))
+    }
+
+    pub(crate) fn tip_lineage(&self, grant: GrantId) -> Lineage {
+        self.runs.own_tips.get(&grant).and_then(|own| own.lineage).unwrap_or_default()
+    }
+
     /// A link has begun to serve, perhaps in another's place.
     pub(crate) fn gain_link(&mut self, salt: u64) {
         (self.runs.era, self.runs.has_link, self.runs.salt) = (self.runs.era + 1, true, salt);
@@ -130,7 +134,7 @@ impl Outbox {
     }
 
     /// The header, with the position after the edge's tip. A run has one version, as its receipts do.
-    pub(super) fn position(&self, tx: &mut Transaction, header: Header) -> Result<Header> {
+    pub(crate) fn position(&self, tx: &mut Transaction, header: Header) -> Result<Header> {
         self.position_in_run(tx.now, header)
             .map_or_else(|| self.position_in_new_run(tx, header, &header.bundle().0), Ok)
     }
@@ -159,7 +163,7 @@ impl Outbox {
     }
 
     /// Stores an envelope whose header came from [`Self::position`], as the edge's new tip.
-    pub(super) fn append(
+    pub(crate) fn append(
         &mut self,
         tx: &mut Transaction,
         copy: CopyId,
@@ -167,7 +171,6 @@ impl Outbox {
         is_moved: bool,
     ) -> Result<()> {
         let header @ Header { grant, place, .. } = *envelope.header();
-        let envelope_is_shrunk = envelope.wrapped_key().is_none();
         let (envelope, lineage) = (envelope.bytes().clone(), header.lineage());
         let is_proven = is_moved || place.seq == place.first;
         tx.records.put(
@@ -178,14 +181,11 @@ impl Outbox {
         (sending.tip, sending.horizon) = (place, sending.horizon.max(header.expires_at));
         self.runs.set_tip(&header, tx.now);
         self.unaccepted.insert(grant);
-        if envelope_is_shrunk {
-            self.headers.look_at(grant);
-        }
         Ok(())
     }
 
     /// For a position that has never left, and that no ping has proven. It moves if none can.
-    pub(super) fn prove_without_ping(
+    pub(crate) fn prove_without_ping(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
@@ -196,9 +196,7 @@ impl Outbox {
         // An envelope of an earlier version is left as it is, as its release would have sent it.
         if entry.is_proven || entry.lineage.is_none() {
             Ok(Proof::Sure)
-        } else if self.runs.is_of_serving_link(grant, entry.run)
-            && self.sending.get(grant).tip.run == entry.run
-        {
+        } else if self.is_of_serving_link(grant, entry.run) && self.sending.get(grant).tip.run == entry.run {
             // A ping proves the run of the store's tip, which another process may have moved on.
             Ok(Proof::AwaitsPong(entry.copy.bundle))
         } else if directory.peer(directory.edge(grant).recipient).keys.is_none() {
@@ -212,55 +210,53 @@ impl Outbox {
     ///
     /// The proofs rule that out for positions that have left, so this only stands behind them. Say that this process
     /// ended a run at 5, and the recipient has signed for 7. The receipt does not say which bundle was at 5.
-    pub(super) fn is_contested(&self, tx: &mut Transaction, receipt: &Receipt) -> Result<bool> {
-        let Receipt { grant, place, .. } = *receipt;
-        let Sending { submitted, tip, .. } = *self.sending.get(grant);
-        Ok(match tx.records.find(&entry_key(grant, place.seq))? {
-            Some(entry) if entry.run == place.run => !names(receipt, entry.lineage),
-            // An edge's end takes back positions that have left.
-            None if place.seq <= submitted && tip.seq < place.seq => false,
-            _ => self.runs.is_own(grant, place.run),
-        })
-    }
-
-    /// A relay calls stored whatever a receipt has gone past. So what is not accepted yet leaves a contested run.
-    pub(super) fn leave_contested_run(
+    ///
+    /// A relay calls stored whatever a receipt has gone past. So what is not accepted yet leaves such a run.
+    pub(crate) fn leave_if_contested(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         receipt: &Receipt,
-    ) -> Result<()> {
-        let (grant, next) = (receipt.grant, self.sending.get(receipt.grant).accepted + 1);
-        match tx.records.find(&entry_key(grant, next))? {
-            Some(entry) if entry.run == receipt.place.run => self.move_to_new_run(tx, directory, grant, next),
-            _ => Ok(()),
+    ) -> Result<bool> {
+        let Receipt { grant, place, .. } = *receipt;
+        let Sending { submitted, tip, accepted, .. } = *self.sending.get(grant);
+        let is_contested = match tx.records.find(&entry_key(grant, place.seq))? {
+            Some(entry) if entry.run == place.run => !names(receipt, entry.lineage),
+            // An edge's end takes back positions that have left.
+            None if place.seq <= submitted && tip.seq < place.seq => false,
+            _ => self.is_own_run(grant, place.run),
+        };
+        if is_contested
+            && tx.records.find(&entry_key(grant, accepted + 1))?.is_some_and(|it| it.run == place.run)
+        {
+            self.move_to_new_run(tx, directory, grant, accepted + 1)?;
         }
+        Ok(is_contested)
     }
 
     /// Seals the positions from `first` on again, in a new run. None of them may be accepted.
     ///
     /// The phone that this store is a backup of may have sent these bundles too. The recipient knows them by their ids
     /// and drops the second copies. They keep their `seq`, up to which it calls nothing expired that it cannot name.
-    pub(super) fn move_to_new_run(
+    pub(crate) fn move_to_new_run(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         grant: GrantId,
         first: u64,
     ) -> Result<()> {
-        self.move_and_amend(tx, directory, (grant, first), |_, header, _| Ok(header))
+        self.move_and_amend(tx, directory, (grant, first), |header, _| header)
     }
 
     /// The same, with each header as `amend` makes it.
-    pub(super) fn move_and_amend(
+    pub(crate) fn move_and_amend(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         (grant, first): (GrantId, u64),
-        mut amend: impl FnMut(&mut Transaction, Header, &SentBundle) -> Result<Header>,
+        mut amend: impl FnMut(Header, &Dates) -> Header,
     ) -> Result<()> {
-        let all = records::entries().id(&grant.0);
-        let entries = tx.records.between(&entry_key(grant, first), &all, usize::MAX)?;
+        let entries = entries(tx, grant, first..=u64::MAX)?;
         let bundles = Vec::from_iter(entries.iter().flat_map(|entry| entry.copy.bundle.0));
         for entry in entries {
             let old = Envelope::parse(entry.envelope).map_err(Error::damaged)?;
@@ -269,13 +265,10 @@ impl Outbox {
                 self.sending.get_mut(grant).tip = Place { run, seq, ..Place::default() };
             }
             let sent = sent_bundle(tx, entry.copy.bundle)?;
-            let header = amend(tx, Header { version: sent.envelope_version(), ..*old.header() }, &sent)?;
+            let header = amend(Header { version: sent.envelope_version(), ..*old.header() }, &sent.dates);
             let in_run = self.position_in_run(tx.now, header).filter(|_| entry.seq > first);
             let header = in_run.map_or_else(|| self.position_in_new_run(tx, header, &bundles), Ok)?;
-            let envelope = match old.wrapped_key() {
-                Some(_) => envelop(tx, directory, header, &sent)?,
-                None => wrap(tx, directory, header, [0; 32]).map(|whole| whole.shrunk()),
-            };
+            let envelope = envelop(tx, directory, header, sent.key_if(old.wrapped_key().is_some())?);
             let envelope = envelope.ok_or_else(|| Error::Damaged("a recipient's key is gone".into()))?;
             self.append(tx, entry.copy, &envelope, true)?;
         }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, GrantId, pb};
 
-use super::Outbox;
 use crate::Result;
-use crate::directory::Directory;
+use crate::outbox::Sender;
+use crate::outbox::custody::finish_ending;
 use crate::records::{self, Key, LastReceipts, Sending};
 use crate::transaction::Transaction;
 use crate::uplink::{RECEIPT_BYTES, Uplink};
@@ -95,46 +95,34 @@ impl Inquiries {
     }
 
     /// Returns how many receipts a budget is to expect, if it has asked.
-    pub(super) fn ask_about_endings(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &Outbox,
-        uplink: &mut Uplink,
-    ) -> Result<Option<usize>> {
+    pub(super) fn ask_about_endings(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<usize>> {
         let is_in_part = uplink.has_budget();
         // Any budget pays for a link's first request, or other work could starve these.
-        if outbox.endings.is_empty()
+        if s.readings.endings.is_empty()
             || self.open.values().any(|inquiry| is_in_part || !inquiry.endings.is_empty())
             || self.has_asked_about_endings && uplink.is_over_budget()
         {
             return Ok(None);
         }
         let affordable = (uplink.budget_left() / RECEIPT_BYTES / CUSTODIANS).clamp(1, RATION as u64) as usize;
-        let grants = Vec::from_iter(outbox.endings.iter().copied().take(affordable));
-        let (mut watch, mut endings) = (outbox.watch(&grants), BTreeMap::new());
+        let grants = Vec::from_iter(s.readings.endings.iter().copied().take(affordable));
+        let (mut watch, mut endings) = (watch(s, &grants), BTreeMap::new());
         for (after, &grant) in watch.after.iter_mut().zip(&grants) {
-            endings.insert(grant, LastReceipts { occasion: outbox.occasion(directory, grant), after: None });
-            if is_in_part && let Some(read) = outbox.last_receipts(tx, directory, grant)? {
+            endings.insert(grant, LastReceipts { occasion: occasion(s, grant), after: None });
+            if is_in_part && let Some(read) = last_receipts(s, grant)? {
                 *after = read.after.unwrap_or_default().max(*after);
             }
         }
         let receipts_max = if is_in_part { (affordable / grants.len()) as u32 } else { 0 };
-        let request = self.add(tx.now, Inquiry { endings, is_in_part, ..Inquiry::default() });
+        let request = self.add(s.tx.now, Inquiry { endings, is_in_part, ..Inquiry::default() });
         uplink.send(Kind::Watch(pb::Watch { request, everywhere: true, receipts_max, ..watch }));
         self.has_asked_about_endings = true;
         Ok(is_in_part.then_some(affordable * CUSTODIANS as usize))
     }
 
-    pub(super) fn take_answer(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        answer: &pb::Watched,
-    ) -> Result<()> {
+    pub(super) fn take_answer(&mut self, s: &mut Sender, answer: &pb::Watched) -> Result<()> {
         let Some(mut inquiry) = self.open.remove(&answer.request) else { return Ok(()) };
-        self.heard_at = tx.now;
+        self.heard_at = s.tx.now;
         inquiry.answers += 1;
         inquiry.digest = inquiry.digest.map(|digest| digest ^ answer.digest);
         for cut in &answer.cuts {
@@ -149,11 +137,11 @@ impl Inquiries {
         self.survey = inquiry.digest.or(self.survey);
         for (grant, read) in inquiry.endings {
             if inquiry.is_in_part {
-                tx.records.put(&last_receipts_key(grant), &read)?;
+                s.tx.records.put(&last_receipts_key(grant), &read)?;
             }
             let (had_ended, ..) = read.occasion;
-            if had_ended == directory.has_ended(grant) && read.after.is_none() {
-                outbox.finish_ending(tx, directory, grant)?;
+            if had_ended == s.directory.has_ended(grant) && read.after.is_none() {
+                finish_ending(s, grant)?;
             }
         }
         Ok(())
@@ -165,41 +153,32 @@ fn last_receipts_key(grant: GrantId) -> Key<LastReceipts> {
 }
 
 /// For when a hold begins or ends.
-pub(super) fn forget_last_receipts(tx: &mut Transaction, grant: GrantId) -> Result<()> {
+pub(crate) fn forget_reading(tx: &mut Transaction, grant: GrantId) -> Result<()> {
     tx.records.delete(&last_receipts_key(grant))
 }
 
-impl Outbox {
-    /// Each start finds the same edges again. Budgets that read them anew might never get to the last.
-    pub(super) fn finish_read_endings(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
-        for grant in self.endings.clone() {
-            if self.last_receipts(tx, directory, grant)?.is_some_and(|read| read.after.is_none()) {
-                self.finish_ending(tx, directory, grant)?;
-            }
+pub(super) fn finish_read_endings(s: &mut Sender) -> Result<()> {
+    for grant in s.readings.endings.clone() {
+        if last_receipts(s, grant)?.is_some_and(|read| read.after.is_none()) {
+            finish_ending(s, grant)?;
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    fn last_receipts(
-        &self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        grant: GrantId,
-    ) -> Result<Option<LastReceipts>> {
-        let stored = tx.records.find(&last_receipts_key(grant))?;
-        Ok(stored.filter(|read| read.occasion == self.occasion(directory, grant)))
-    }
+fn last_receipts(s: &mut Sender, grant: GrantId) -> Result<Option<LastReceipts>> {
+    Ok(s.tx.records.find(&last_receipts_key(grant))?.filter(|read| read.occasion == occasion(s, grant)))
+}
 
-    fn occasion(&self, directory: &Directory, grant: GrantId) -> (bool, bool, u64) {
-        let Sending { refused, accepted, .. } = *self.sending.get(grant);
-        (directory.has_ended(grant), refused, accepted)
-    }
+fn occasion(s: &Sender, grant: GrantId) -> (bool, bool, u64) {
+    let Sending { refused, accepted, .. } = *s.edges.get(grant);
+    (s.directory.has_ended(grant), refused, accepted)
+}
 
-    pub(super) fn watch(&self, grants: &[GrantId]) -> pb::Watch {
-        pb::Watch {
-            grants: grants.iter().map(|grant| grant.to_bytes()).collect(),
-            after: grants.iter().map(|grant| self.sending.get(*grant).settled).collect(),
-            ..Default::default()
-        }
+pub(super) fn watch(s: &Sender, grants: &[GrantId]) -> pb::Watch {
+    pb::Watch {
+        grants: grants.iter().map(|grant| grant.to_bytes()).collect(),
+        after: grants.iter().map(|grant| s.edges.get(*grant).settled).collect(),
+        ..Default::default()
     }
 }

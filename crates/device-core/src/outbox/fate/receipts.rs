@@ -7,10 +7,10 @@ use bytes::Bytes;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, GrantId, Lane, Receipt, Time, pb};
 
-use super::inquiries::{Inquiries, RATION};
-use super::{Fetches, Outbox};
+use super::inquiries::{Inquiries, RATION, finish_read_endings, watch};
+use super::judge::take_receipt;
 use crate::Result;
-use crate::directory::Directory;
+use crate::outbox::Sender;
 use crate::records::{self, Sending};
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
@@ -27,6 +27,52 @@ const REPEAT_MIN: Duration = Duration::from_secs(4);
 const REPEAT_MAX: Duration = Duration::from_secs(60);
 /// Budgets that are further apart do not speak for each other.
 const LAP_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// Which receipts are wanted, beyond those that come by themselves.
+#[derive(Default)]
+pub(crate) struct Readings {
+    /// Edges that have ended or are held, and whose last receipts are still to be asked for.
+    pub(super) endings: BTreeSet<GrantId>,
+    fetches: Fetches,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Fetches {
+    wanted: u64,
+    done: u64,
+    budgeted: u64,
+}
+
+impl Readings {
+    pub(crate) fn reload(&mut self, all: bool, endings: impl Iterator<Item = GrantId>) {
+        self.endings.retain(|_| !all);
+        self.endings.extend(endings);
+    }
+
+    pub(crate) fn begin_ending(&mut self, grant: GrantId) {
+        self.endings.insert(grant);
+    }
+
+    pub(crate) fn end_ending(&mut self, grant: GrantId) {
+        self.endings.remove(&grant);
+    }
+
+    pub(crate) fn is_ending(&self, grant: GrantId) -> bool {
+        self.endings.contains(&grant)
+    }
+
+    pub(crate) fn has_endings(&self) -> bool {
+        !self.endings.is_empty()
+    }
+
+    pub(crate) fn fetch(&mut self) {
+        self.fetches.wanted += 1;
+    }
+
+    pub(crate) fn is_fetching(&self) -> bool {
+        self.fetches.done < self.fetches.wanted
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ReceiptWatcher {
@@ -151,63 +197,51 @@ impl ReceiptWatcher {
     /// Returns when to be called again.
     pub(crate) fn pump(
         &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
+        s: &mut Sender,
         uplink: &mut Uplink,
         is_serving: bool,
     ) -> Result<Option<BootTime>> {
-        if self.inquiries.lost_at().is_some_and(|at| at <= tx.now) {
-            self.start_over(tx.now);
+        if self.inquiries.lost_at().is_some_and(|at| at <= s.tx.now) {
+            self.start_over(s.tx.now);
         }
-        let due = self
-            .fetch(tx, outbox, uplink, is_serving)?
-            .then(|| self.repeat(tx, outbox, uplink, is_serving))
-            .flatten();
+        let due = self.fetch(s, uplink, is_serving)?.then(|| self.repeat(s, uplink, is_serving)).flatten();
         if is_serving {
             if uplink.has_budget() {
-                outbox.finish_read_endings(tx, directory)?;
+                finish_read_endings(s)?;
             }
-            self.asked =
-                self.inquiries.ask_about_endings(tx, directory, outbox, uplink)?.unwrap_or(self.asked);
+            self.asked = self.inquiries.ask_about_endings(s, uplink)?.unwrap_or(self.asked);
         }
         Ok(earliest(due, self.inquiries.lost_at()))
     }
 
     /// Goes through a round without pauses, if the application waits for its outcomes. Returns whether it waits no more.
-    fn fetch(
-        &mut self,
-        tx: &mut Transaction,
-        outbox: &mut Outbox,
-        uplink: &mut Uplink,
-        is_serving: bool,
-    ) -> Result<bool> {
-        let Fetches { wanted, done, budgeted } = outbox.fetches;
+    fn fetch(&mut self, s: &mut Sender, uplink: &mut Uplink, is_serving: bool) -> Result<bool> {
+        let Fetches { wanted, done, budgeted } = s.readings.fetches;
         if wanted == done {
             return Ok(true);
         }
         // From before the survey, which must not take the turn of the first request.
         let (is_first, is_over_budget) = (self.rounds == 0, uplink.is_over_budget());
         if self.fetching.replace(wanted) != Some(wanted) {
-            self.start_round(tx, outbox);
-            self.lap = uplink.has_budget().then(|| Lap::resume(tx, &mut self.unwatched)).transpose()?;
+            self.start_round(s);
+            self.lap = uplink.has_budget().then(|| Lap::resume(s.tx, &mut self.unwatched)).transpose()?;
             if self.lap.is_some() {
-                outbox.fetches.budgeted = wanted;
+                s.readings.fetches.budgeted = wanted;
             }
             self.inquiries.forget_survey();
             // A call that can look at everything itself needs none.
             if self.lap.as_ref().is_some_and(|lap| {
                 lap.follows_others
                     || self.unwatched.len() as u64 > (uplink.budget_left() / RECEIPT_BYTES).max(1)
-                    || !outbox.unaccepted.is_empty()
+                    || !s.edges.unaccepted().is_empty()
             }) {
-                self.inquiries.ask_for_survey(tx.now, uplink);
+                self.inquiries.ask_for_survey(s.tx.now, uplink);
                 self.asked = 1;
             }
         }
         let has_lapped = match &mut self.lap {
             Some(lap) if self.inquiries.is_idle() => {
-                lap.advance(tx, &mut self.unwatched, self.inquiries.survey)?
+                lap.advance(s.tx, &mut self.unwatched, self.inquiries.survey)?
             }
             _ => false,
         };
@@ -224,8 +258,8 @@ impl ReceiptWatcher {
             && !is_over_budget
             && (!uplink.has_budget() || self.may_ask_within_budget())
         {
-            let (request, grants) = (self.inquiries.begin(tx.now), self.take_ration(ration, uplink));
-            let (mut watch, count) = (pb::Watch { request, ..outbox.watch(&grants) }, grants.len());
+            let (request, grants) = (self.inquiries.begin(s.tx.now), self.take_ration(ration, uplink));
+            let (mut watch, count) = (pb::Watch { request, ..watch(s, &grants) }, grants.len());
             if let Some(lap) = self.lap.as_mut().filter(|_| uplink.has_budget()) {
                 lap.limit(&mut watch, grants, uplink);
             }
@@ -236,16 +270,16 @@ impl ReceiptWatcher {
         let is_done =
             (self.unwatched.is_empty() || has_lapped && uplink.is_over_budget()) && self.inquiries.is_idle();
         if is_done {
-            (outbox.fetches.done, self.due) = (wanted, None);
+            (s.readings.fetches.done, self.due) = (wanted, None);
             // A device that stays connected ends the round after the call has run out. The next call goes on with the lap.
             if self.lap.is_none() && budgeted == wanted {
                 return Ok(true);
             }
-            if tx.records.find(&records::next_watched())?.is_some() {
-                tx.records.delete(&records::next_watched())?;
+            if s.tx.records.find(&records::next_watched())?.is_some() {
+                s.tx.records.delete(&records::next_watched())?;
             }
-            if tx.records.find(&records::watched_in_part())?.is_some() {
-                tx.records.delete(&records::watched_in_part())?;
+            if s.tx.records.find(&records::watched_in_part())?.is_some() {
+                s.tx.records.delete(&records::watched_in_part())?;
             }
         }
         Ok(is_done)
@@ -271,68 +305,56 @@ impl ReceiptWatcher {
         self.unwatched.split_off(self.unwatched.len().saturating_sub(count))
     }
 
-    fn repeat(
-        &mut self,
-        tx: &mut Transaction,
-        outbox: &Outbox,
-        uplink: &mut Uplink,
-        is_serving: bool,
-    ) -> Option<BootTime> {
+    fn repeat(&mut self, s: &mut Sender, uplink: &mut Uplink, is_serving: bool) -> Option<BootTime> {
         let is_first = self.rounds == 0;
-        if !tx.config.track_delivery || !(is_first || is_serving) {
+        if !s.tx.config.track_delivery || !(is_first || is_serving) {
             return None;
         }
         let mut wait = || {
             if self.unwatched.is_empty() {
-                backoff(&mut tx.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds - 1)
+                backoff(&mut s.tx.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds - 1)
             } else {
                 REST_AFTER
             }
         };
-        if !is_first && *self.due.get_or_insert_with(|| tx.now + wait()) > tx.now {
+        if !is_first && *self.due.get_or_insert_with(|| s.tx.now + wait()) > s.tx.now {
             return self.due;
         }
         if self.unwatched.is_empty() {
-            self.start_round(tx, outbox);
+            self.start_round(s);
         }
         let grants = self.take_ration(if is_first { FIRST_RATION } else { RATION }, uplink);
         if !grants.is_empty() {
             // The rest are for the next request of the application, which goes through them all.
             let is_limited = uplink.has_budget() && self.fetching.is_some();
             let receipts_max = if is_limited { receipts_max(grants.len(), uplink) } else { 0 };
-            uplink.send(Kind::Watch(pb::Watch { receipts_max, ..outbox.watch(&grants) }));
+            uplink.send(Kind::Watch(pb::Watch { receipts_max, ..watch(s, &grants) }));
         }
         self.due = None;
-        self.repeat(tx, outbox, uplink, is_serving)
+        self.repeat(s, uplink, is_serving)
     }
 
-    fn start_round(&mut self, tx: &mut Transaction, outbox: &Outbox) {
+    fn start_round(&mut self, s: &mut Sender) {
         self.rounds += 1;
         let is_owed = |sending: &Sending| {
-            tx.config.track_delivery && sending.settled < sending.submitted.min(sending.tip.seq)
+            s.tx.config.track_delivery && sending.settled < sending.submitted.min(sending.tip.seq)
         };
         self.unwatched =
-            outbox.sending.iter().filter(|(_, sending)| is_owed(sending)).map(|(grant, _)| grant).collect();
+            s.edges.all().filter(|(_, sending)| is_owed(sending)).map(|(grant, _)| grant).collect();
         // From a random start, so that many short connections cover them all.
-        let start = tx.entropy.below(self.unwatched.len() as u64);
+        let start = s.tx.entropy.below(self.unwatched.len() as u64);
         self.unwatched.rotate_left(start as usize);
     }
 
-    pub(crate) fn take_receipts(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        receipts: &[Bytes],
-    ) -> Result<()> {
-        self.inquiries.note_progress(tx.now);
+    pub(crate) fn take_receipts(&mut self, s: &mut Sender, receipts: &[Bytes]) -> Result<()> {
+        self.inquiries.note_progress(s.tx.now);
         let parsed = receipts.iter().filter_map(|signed| Some((Receipt::parse(signed).ok()?, signed)));
         let receipts = Vec::from_iter(parsed.filter(|(receipt, _)| receipt.lane == Lane::Main));
         for (receipt, signed) in receipts {
-            if outbox.take_receipt(tx, directory, &receipt, signed)? && !self.unwatched.is_empty() {
-                self.due = Some(tx.now);
+            if take_receipt(s, &receipt, signed)? && !self.unwatched.is_empty() {
+                self.due = Some(s.tx.now);
             }
-            if is_early(tx, outbox, &receipt) {
+            if is_early(s, &receipt) {
                 let early = self.early.entry(receipt.grant).or_default();
                 early.retain(|(kept, _)| {
                     kept.place.run != receipt.place.run || kept.place.seq > receipt.place.seq
@@ -344,35 +366,19 @@ impl ReceiptWatcher {
         Ok(())
     }
 
-    pub(crate) fn take_watched(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-        answer: &pb::Watched,
-    ) -> Result<()> {
+    pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Result<()> {
         if let Some(lap) = self.lap.as_mut().filter(|_| self.inquiries.is_open(answer.request)) {
             let cuts =
                 answer.cuts.iter().filter_map(|cut| Some((GrantId::parse(&cut.grant).ok()?, cut.after)));
             lap.new_cuts.extend(cuts.filter(|(grant, _)| lap.asked.contains(grant)));
         }
-        self.inquiries.take_answer(tx, directory, outbox, answer)
+        self.inquiries.take_answer(s, answer)
     }
 
     /// More positions have been accepted.
-    pub(crate) fn retry_early(
-        &mut self,
-        tx: &mut Transaction,
-        directory: &Directory,
-        outbox: &mut Outbox,
-    ) -> Result<()> {
+    pub(crate) fn retry_early(&mut self, s: &mut Sender) -> Result<()> {
         let early = std::mem::take(&mut self.early);
-        self.take_receipts(
-            tx,
-            directory,
-            outbox,
-            &early.into_values().flatten().map(|(_, signed)| signed).collect::<Vec<_>>(),
-        )
+        self.take_receipts(s, &early.into_values().flatten().map(|(_, signed)| signed).collect::<Vec<_>>())
     }
 
     pub(crate) fn start_over(&mut self, now: BootTime) {
@@ -387,13 +393,13 @@ fn receipts_max(edges: usize, uplink: &Uplink) -> u32 {
 }
 
 /// Whether a budget that ended then speaks for this one.
-pub(super) fn is_in_a_row(tx: &Transaction, at: Option<Time>) -> bool {
+pub(crate) fn is_in_a_row(tx: &Transaction, at: Option<Time>) -> bool {
     let now = tx.clock.counted(tx.now);
     at.is_some_and(|at| (now - at).max(at - now) <= LAP_PAUSE_MAX)
 }
 
-fn is_early(tx: &Transaction, outbox: &Outbox, receipt: &Receipt) -> bool {
-    tx.config.track_delivery
-        && outbox.unaccepted.contains(&receipt.grant)
-        && outbox.sending.get(receipt.grant).accepted < receipt.place.seq
+fn is_early(s: &Sender, receipt: &Receipt) -> bool {
+    s.tx.config.track_delivery
+        && s.edges.unaccepted().contains(&receipt.grant)
+        && s.edges.get(receipt.grant).accepted < receipt.place.seq
 }

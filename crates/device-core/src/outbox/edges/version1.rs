@@ -5,9 +5,9 @@ use std::time::Duration;
 use postern_wire::limits::{VALIDITY_CLOCK_SLACK, VALIDITY_MAX};
 use postern_wire::{Envelope, GrantId, Header, Time, TimeBounds};
 
-use super::Outbox;
-use super::bundles::{entry_key, envelop, sent_bundle, wrap};
+use super::{Edges, entries, entry_key};
 use crate::directory::Directory;
+use crate::outbox::bundles::{envelop, save, sent_bundle};
 use crate::records::{self, Entry, SentBundle};
 use crate::transaction::Transaction;
 use crate::{Error, Result};
@@ -21,16 +21,15 @@ pub(super) fn may_be_of_first_release(tx: &mut Transaction, grant: GrantId, seq:
         && tx.records.find(&entry_key(grant, seq))?.is_none_or(|entry| entry.lineage.is_none()))
 }
 
-impl Outbox {
+impl Edges {
     /// Format 1 signed whatever the wall clock said, and an expiry that no relay takes blocks its edge.
     /// As no relay has that envelope, its position can be signed again.
-    pub(crate) fn unblock_edges(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+    pub(crate) fn unblock(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
         let limit = tx.clock.latest(tx.now) + VALIDITY_MAX + VALIDITY_CLOCK_SLACK;
         let is_blocked = |grant: &GrantId| self.sending.get(*grant).horizon > limit;
         for grant in Vec::from_iter(self.unaccepted.iter().copied().filter(is_blocked)) {
-            let first = entry_key(grant, self.sending.get(grant).accepted + 1);
             let mut horizon = None;
-            for entry in tx.records.between(&first, &records::entries().id(&grant.0), usize::MAX)? {
+            for entry in entries(tx, grant, self.get(grant).accepted + 1..=u64::MAX)? {
                 horizon = Some(sign_again(tx, directory, grant, entry, horizon, limit)?);
             }
             self.sending.get_mut(grant).horizon = horizon.unwrap_or(limit);
@@ -50,20 +49,19 @@ fn sign_again(
 ) -> Result<Time> {
     let old = Envelope::parse(entry.envelope).map_err(Error::damaged)?;
     let mut sent = sent_bundle(tx, entry.copy.bundle)?;
-    if sent.expires_at > limit {
+    if sent.dates.expires_at > limit {
         date_by_neighbours(tx, directory, &mut sent, grant)?;
     }
     let header = Header {
-        expires_at: sent.expires_at,
+        expires_at: sent.dates.expires_at,
         horizon: horizon.unwrap_or(old.header().horizon.min(limit)),
         version: sent.envelope_version(),
         ..*old.header()
     }
-    .queued_within(TimeBounds { early: sent.queued_after, late: sent.queued_by });
+    .queued_within(TimeBounds { early: sent.dates.queued_after, late: sent.dates.queued_by });
     if (header.expires_at, header.horizon) != (old.header().expires_at, old.header().horizon) {
-        let whole = if old.wrapped_key().is_some() { envelop(tx, directory, header, &sent)? } else { None };
         // A recipient without a usable key could read neither form.
-        if let Some(envelope) = whole.or_else(|| Some(wrap(tx, directory, header, [0; 32])?.shrunk())) {
+        if let Some(envelope) = envelop(tx, directory, header, sent.key_if(old.wrapped_key().is_some())?) {
             let envelope = envelope.bytes().clone();
             tx.records.put(&entry_key(grant, entry.seq), &Entry { envelope, ..entry })?;
         }
@@ -80,11 +78,11 @@ fn date_by_neighbours(
 ) -> Result<()> {
     let latest = tx.clock.latest(tx.now);
     let earlier = tx.records.all(&records::sent_bundles())?.into_iter();
-    let earlier = earlier.filter(|other| other.number < sent.number && other.queued_after <= latest);
+    let earlier = earlier.filter(|other| other.number < sent.number && other.dates.queued_after <= latest);
     let queued_after =
-        earlier.map(|other| other.queued_after).fold(directory.edge(grant).not_before, Time::max);
-    let valid_for = Some(sent.expires_at - sent.queued_by).filter(|span| *span <= VALIDITY_MAX);
-    sent.expires_at = queued_after + valid_for.unwrap_or(Duration::ZERO);
-    (sent.queued_after, sent.queued_by) = (Time(0), latest);
-    tx.records.put(&records::sent_bundles().id(&sent.summary().id.0), sent)
+        earlier.map(|other| other.dates.queued_after).fold(directory.edge(grant).not_before, Time::max);
+    let valid_for = Some(sent.dates.expires_at - sent.dates.queued_by).filter(|span| *span <= VALIDITY_MAX);
+    sent.dates.expires_at = queued_after + valid_for.unwrap_or(Duration::ZERO);
+    (sent.dates.queued_after, sent.dates.signed_at, sent.dates.queued_by) = (Time(0), Time(0), latest);
+    save(tx, sent)
 }

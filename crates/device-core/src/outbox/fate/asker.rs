@@ -1,0 +1,374 @@
+//! Asks the open [questions](super::questions) on one link, until each has its answer.
+//!
+//! A relay that cannot answer says nothing. So a question waits in line, is in flight for about a second, and then rests
+//! for ever longer before it joins the line again. Those that have been asked least go first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::limits::GIVE_UPS_A_FRAME_MAX;
+use postern_wire::pb::from_device::Kind;
+use postern_wire::{BootTime, GrantId, Time, pb};
+
+use super::{cancel, is_in_a_row, marks, vouching};
+use crate::Result;
+use crate::outbox::{Outbox, Sender, place_waiting};
+use crate::records::{Subject, Topic};
+use crate::timing::{backoff, earliest};
+use crate::transaction::Transaction;
+use crate::uplink::Uplink;
+
+/// With the wait for their answers, that stays within the pace at which relays take them.
+const IN_FLIGHT_MAX: usize = 256;
+const PATIENCE: Duration = Duration::from_secs(1);
+const REST_MIN: Duration = Duration::from_millis(500);
+const REST_MAX: Duration = Duration::from_secs(8);
+/// For what nobody waits for, and for a mark that was over the custodians' limit.
+const LONG_REST: Duration = Duration::from_secs(60);
+/// After this many, a short connection stops waiting for a cancellation, and a lasting one tries another custodian.
+const SILENCES_AWAITED: u32 = 2;
+
+#[derive(Clone)]
+pub(super) enum Question {
+    /// Whether a bundle was ever handed over, and perhaps to block it.
+    Fate(pb::Cancel),
+    Mark(pb::GiveUp),
+}
+
+pub(super) enum Wording {
+    Ask(Question),
+    AskAfter(Duration),
+    /// Until the questions are [woken](super::Questions::wake).
+    Postpone,
+    Moot,
+}
+
+/// What a question shares with its answer.
+type Handle = (Bytes, Bytes, bool);
+
+impl Question {
+    fn handle(&self) -> Handle {
+        match self {
+            Self::Fate(it) => (it.bundle.clone(), it.grant.clone(), true),
+            Self::Mark(it) => (it.mark.clone(), Bytes::new(), it.until > 0),
+        }
+    }
+}
+
+impl Topic {
+    /// A question and its answer, with room to spare, so that a budget does not end before the answers have come.
+    fn exchange_bytes(self) -> u64 {
+        if self.is_mark() { 64 } else { 500 }
+    }
+
+    /// A bundle or a cancellation waits for it, and not just a word.
+    fn is_urgent(self) -> bool {
+        self.is_mark() || self == Self::TakeBack
+    }
+}
+
+/// The order of the line: how often it was asked in vain, whether it can wait, and when an earlier link had no answer.
+type Rank = (u32, bool, Option<Time>, Subject);
+
+#[derive(Default)]
+struct Attempt {
+    silences: u32,
+    /// As it was last asked. A late answer is as good as any.
+    question: Option<Question>,
+    rank: Option<Rank>,
+    rests_until: BootTime,
+}
+
+struct Flight {
+    subject: Subject,
+    sent_at: BootTime,
+    until: BootTime,
+    /// The link's bytes up to the question's end.
+    through: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Asker {
+    attempts: BTreeMap<Subject, Attempt>,
+    by_handle: BTreeMap<Handle, BTreeSet<Subject>>,
+    line: BTreeSet<Rank>,
+    flights: Vec<Flight>,
+    resting: BTreeSet<(BootTime, Subject)>,
+    /// The marks for which the custodians have no room.
+    refused: BTreeSet<Subject>,
+    /// Ended edges that have been decided as a whole.
+    decided: BTreeSet<GrantId>,
+    /// Whether the relay's word counted at the last turn, once there has been one.
+    was_trusted: Option<bool>,
+    answered_at: Option<BootTime>,
+    has_met_silence: bool,
+    is_in_vain: bool,
+    look_at: BootTime,
+}
+
+impl Asker {
+    /// For the start of a link's turn. Only a relay that `is_trusted` is asked to vouch.
+    pub(crate) fn review(&mut self, s: &mut Sender, uplink: &mut Uplink, is_trusted: bool) -> Result<()> {
+        if self.was_trusted == Some(false) && is_trusted {
+            s.questions.wake();
+        }
+        let is_new = self.was_trusted.replace(is_trusted).is_none();
+        s.questions.take_news(is_new).into_iter().for_each(|subject| self.begin(s, subject));
+        while let Some(&(_, subject)) = self.resting.first().filter(|(until, _)| *until <= s.tx.now) {
+            self.resting.pop_first();
+            self.refused.remove(&subject);
+            self.line_up(s, subject);
+        }
+        let now = s.tx.now;
+        for flight in
+            self.flights.iter_mut().filter(|it| it.until <= now && it.through > uplink.arrived_bytes())
+        {
+            // It may be waiting behind a transfer.
+            flight.until = now + PATIENCE;
+        }
+        let is_over = |it: &mut Flight| it.until <= now || !s.questions.is_open(it.subject);
+        for flight in Vec::from_iter(self.flights.extract_if(.., is_over)) {
+            self.take_silence(s, flight)?;
+        }
+        if is_trusted && self.look_at <= now && !s.questions.has(Topic::Overdue) {
+            self.look_at = now + vouching::find_overdue(s)?;
+        }
+        self.is_in_vain &= Topic::MARKS.into_iter().chain([Topic::TakeBack]).any(|it| s.questions.has(it));
+        place_waiting(s)
+    }
+
+    /// Returns when to be called again. Under a budget, urgent questions come before the outbox, and leave it half.
+    pub(crate) fn ask(
+        &mut self,
+        s: &mut Sender,
+        uplink: &mut Uplink,
+        only_urgent: bool,
+    ) -> Result<Option<BootTime>> {
+        s.questions.take_news(false).into_iter().for_each(|subject| self.begin(s, subject));
+        let (left, first, mut marks) = (uplink.budget_left(), self.flights.len(), Vec::new());
+        let mut bytes: u64 = self.flights.iter().map(|it| it.subject.topic.exchange_bytes()).sum();
+        while let Some(&(.., subject @ Subject { topic, .. })) = self.line.first() {
+            let share = if topic == Topic::Unanswered { 4 } else { 1 + u64::from(topic.is_urgent()) };
+            // Any budget pays for one.
+            let is_paid =
+                bytes + topic.exchange_bytes() <= left / share || self.flights.is_empty() && left > 0;
+            if !s.questions.is_open(subject) {
+                self.forget(subject);
+                continue;
+            } else if self.flights.len() >= IN_FLIGHT_MAX || !is_paid || only_urgent && !topic.is_urgent() {
+                break;
+            }
+            self.line.pop_first();
+            let Some(question) = self.word(s, subject)? else { continue };
+            bytes += topic.exchange_bytes();
+            uplink.set_aside(topic.exchange_bytes() / 2);
+            let until = s.tx.now + PATIENCE + 2 * uplink.link_handshake();
+            self.flights.push(Flight { subject, sent_at: s.tx.now, until, through: 0 });
+            match question {
+                Question::Fate(cancel) => uplink.send(Kind::Cancel(cancel)),
+                Question::Mark(mark) => marks.push(mark),
+            }
+        }
+        for give_ups in marks.chunks(GIVE_UPS_A_FRAME_MAX) {
+            uplink.send(Kind::GiveUps(pb::GiveUps { give_ups: give_ups.into() }));
+        }
+        if self.flights.len() > first {
+            self.flights[first..].iter_mut().for_each(|it| it.through = uplink.sent_bytes());
+            uplink.ping();
+        }
+        let due = earliest(self.flights.iter().map(|it| it.until).min(), self.resting.first().map(|it| it.0));
+        let may_look = self.was_trusted == Some(true) && !s.questions.has(Topic::Overdue);
+        let look_at =
+            vouching::until_overdue(s)?.filter(|_| may_look).map(|wait| self.look_at.max(s.tx.now + wait));
+        Ok(earliest(due, look_at))
+    }
+
+    /// `None` if it is not to be asked now.
+    fn word(&mut self, s: &mut Sender, subject: Subject) -> Result<Option<Question>> {
+        let wording = match subject.topic {
+            Topic::TakeBack => cancel::word(s, subject)?,
+            topic if topic.is_mark() => marks::word(s, subject)?,
+            _ if self.was_trusted != Some(true) => Wording::Postpone,
+            _ => vouching::word(s, subject)?,
+        };
+        match wording {
+            Wording::Ask(question) => {
+                self.set_question(subject, Some(question.clone()));
+                return Ok(Some(question));
+            }
+            Wording::AskAfter(wait) => self.rest(subject, s.tx.now + wait),
+            Wording::Postpone => {
+                s.questions.postpone(subject);
+                self.forget(subject);
+            }
+            Wording::Moot => {
+                s.questions.erase(s.tx, subject)?;
+                self.forget(subject);
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_silence(&mut self, s: &mut Sender, Flight { subject, sent_at, .. }: Flight) -> Result<()> {
+        let Some(attempt) = self.attempts.get_mut(&subject).filter(|_| s.questions.is_open(subject)) else {
+            self.forget(subject);
+            return Ok(());
+        };
+        // It may have been past the relay's pace.
+        if self.answered_at >= Some(sent_at) {
+            self.line_up(s, subject);
+            return Ok(());
+        }
+        (attempt.silences, self.has_met_silence) = (attempt.silences + 1, true);
+        let silences = attempt.silences;
+        if silences == 1 {
+            s.questions.note_silence(s.tx, subject)?;
+        }
+        // No custodian can answer a cancellation while another is down, so they are changed ever more rarely for that.
+        let moves = if subject.topic.is_mark() { 0 } else { s.questions.silent_links };
+        if let Some(Question::Fate(asked)) = attempt.question.clone().filter(|_| !subject.topic.is_urgent()) {
+            vouching::take_silence(s, subject, &asked, silences, &mut self.decided)?;
+        } else if silences >= SILENCES_AWAITED * (1 + 2 * moves)
+            && !std::mem::replace(&mut self.is_in_vain, true)
+        {
+            s.questions.silent_links += 1;
+        }
+        if subject.topic == Topic::Unanswered {
+            self.rest(subject, s.tx.now + LONG_REST);
+        } else if silences < SILENCES_AWAITED {
+            self.line_up(s, subject);
+        } else {
+            let wait = backoff(&mut s.tx.entropy, REST_MIN, REST_MAX, silences - SILENCES_AWAITED);
+            self.rest(subject, s.tx.now + wait);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_fate(&mut self, s: &mut Sender, answer: &pb::CancelAnswer) -> Result<()> {
+        let Some(asked) = &answer.cancel else { return Ok(()) };
+        for subject in self.subjects_of(s, &Question::Fate(asked.clone())) {
+            let question = self.attempts.get(&subject).and_then(|it| it.question.as_ref());
+            if !matches!(question, Some(Question::Fate(it)) if it == asked) || !s.questions.is_open(subject) {
+                continue;
+            } else if subject.topic != Topic::TakeBack {
+                vouching::take_answer(s, subject, answer, &mut self.decided)?;
+            } else if answer.is_pending || !cancel::take_answer(s, subject, asked, answer)? {
+                continue;
+            }
+            self.note_answer(s, subject);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_marks(&mut self, s: &mut Sender, answer: &pb::GiveUps) -> Result<()> {
+        for mark in &answer.give_ups {
+            for subject in self.subjects_of(s, &Question::Mark(mark.clone())) {
+                let is_done = marks::take_answer(s, subject, mark.is_kept)?;
+                self.note_answer(s, subject);
+                if !is_done {
+                    self.forget(subject);
+                    self.refused.insert(subject);
+                    self.rest(subject, s.tx.now + LONG_REST);
+                }
+            }
+        }
+        place_waiting(s)
+    }
+
+    /// Not those that have been raised anew since they were asked.
+    fn subjects_of(&mut self, s: &mut Sender, question: &Question) -> Vec<Subject> {
+        s.questions.take_news(false).into_iter().for_each(|subject| self.begin(s, subject));
+        let subjects = self.by_handle.get(&question.handle()).into_iter().flatten();
+        subjects.copied().filter(|it| s.questions.is_open(*it)).collect()
+    }
+
+    fn note_answer(&mut self, s: &mut Sender, subject: Subject) {
+        (self.answered_at, self.is_in_vain, s.questions.silent_links) = (Some(s.tx.now), false, 0);
+        // The answers to those that left with it, or later, may be on a slow link.
+        let sent_at = self.flights.iter().find(|it| it.subject == subject).map(|it| it.sent_at);
+        for flight in self.flights.iter_mut().filter(|it| sent_at.is_some_and(|at| at <= it.sent_at)) {
+            flight.until = flight.until.max(s.tx.now + PATIENCE / 2);
+        }
+        if !s.questions.is_open(subject) {
+            self.forget(subject);
+        }
+    }
+
+    fn begin(&mut self, s: &Sender, subject: Subject) {
+        self.forget(subject);
+        self.line_up(s, subject);
+    }
+
+    fn line_up(&mut self, s: &Sender, subject: Subject) {
+        let attempt = self.attempts.entry(subject).or_default();
+        let silences =
+            attempt.silences + if subject.topic == Topic::Unanswered { SILENCES_AWAITED } else { 0 };
+        let rank = (silences, !subject.topic.is_urgent(), s.questions.silent_at(subject), subject);
+        self.line.insert(*attempt.rank.insert(rank));
+    }
+
+    fn rest(&mut self, subject: Subject, until: BootTime) {
+        self.attempts.entry(subject).or_default().rests_until = until;
+        self.resting.insert((until, subject));
+    }
+
+    fn set_question(&mut self, subject: Subject, question: Option<Question>) {
+        let (attempt, new) =
+            (self.attempts.entry(subject).or_default(), question.as_ref().map(Question::handle));
+        if let Some(old) = std::mem::replace(&mut attempt.question, question).map(|it| it.handle())
+            && self.by_handle.get_mut(&old).is_some_and(|all| all.remove(&subject) && all.is_empty())
+        {
+            self.by_handle.remove(&old);
+        }
+        new.into_iter().for_each(|new| _ = self.by_handle.entry(new).or_default().insert(subject));
+    }
+
+    fn forget(&mut self, subject: Subject) {
+        if self.attempts.contains_key(&subject) {
+            self.set_question(subject, None);
+            self.flights.retain(|it| it.subject != subject);
+        }
+        let Some(Attempt { rank, rests_until, .. }) = self.attempts.remove(&subject) else { return };
+        rank.into_iter().for_each(|rank| _ = self.line.remove(&rank));
+        self.resting.remove(&(rests_until, subject));
+        self.refused.remove(&subject);
+    }
+
+    /// Whether any question may yet be answered in time.
+    pub(crate) fn has_flights(&self) -> bool {
+        !self.flights.is_empty()
+    }
+
+    /// Whether a bundle, or the word for one, waits for a mark.
+    pub(crate) fn awaits_marks(&self, outbox: &Outbox) -> bool {
+        let mut marks = Topic::MARKS.into_iter().flat_map(|it| outbox.questions.of(it));
+        marks.any(|subject| !self.refused.contains(&subject))
+    }
+
+    /// Whether a short connection has answers to wait for. No small budget pays for the rounds after which it ends, so
+    /// calls in a row share them.
+    pub(crate) fn awaits_answers(&self, tx: &Transaction, outbox: &Outbox, is_over_budget: bool) -> bool {
+        let questions = &outbox.questions;
+        let is_awaited = |subject: &Subject| {
+            let silences = self.attempts.get(subject).map_or(0, |it| it.silences);
+            questions.is_open(*subject)
+                && match subject.topic {
+                    Topic::TakeBack => silences < SILENCES_AWAITED,
+                    Topic::Vouch | Topic::Overdue => silences == 0,
+                    Topic::Unanswered => !self.has_met_silence,
+                    _ => false,
+                }
+        };
+        let line = self.line.iter().take_while(|(silences, ..)| *silences < SILENCES_AWAITED);
+        let mut line = line.filter(|(_, _, silent_at, _)| !(is_over_budget && is_in_a_row(tx, *silent_at)));
+        questions.has_news()
+            || self.flights.iter().any(|it| is_awaited(&it.subject))
+            || line.any(|it| is_awaited(&it.3))
+    }
+
+    /// A reason to try another custodian.
+    pub(crate) fn is_in_vain(&self) -> bool {
+        self.is_in_vain
+    }
+}

@@ -1,0 +1,106 @@
+//! Keeps a backup from sending what its original has given up, where no custodian could block that.
+//!
+//! A copy that is given up for want of a live grant has no edge to be blocked on. Nor has a cancelled order's copy for
+//! someone who joins later. So the device has its own custodians keep a *mark* for each, and tells its application only
+//! once they do. No process knows whether it is a backup's. So each asks for the marks of a copy that is to go under a
+//! grant for which it was not queued.
+
+use std::time::Duration;
+
+use postern_names::name_key;
+use postern_wire::{BundleId, GrantId, pb};
+
+use super::asker::{Question, Wording};
+use crate::outbox::Sender;
+use crate::outbox::bundles::{save, sent_bundle};
+use crate::outbox::copies::{self, change, settle};
+use crate::records::{CopyId, Joiners, SentBundle, Stage, Subject, TakeBack, Topic};
+use crate::transaction::Transaction;
+use crate::{Result, State};
+
+/// A backup may date the same bundle a little later.
+const MARK_SLACK: Duration = Duration::from_secs(24 * 3600);
+
+/// It tells relays neither the bundle nor the name.
+fn mark(tx: &Transaction, bundle: BundleId, name: &str) -> [u8; 16] {
+    tx.me.blind(&format!("given up\0{bundle}\0{}", name_key(name))).first_half()
+}
+
+pub(crate) fn joiners_mark(tx: &Transaction, bundle: BundleId) -> [u8; 16] {
+    mark(tx, bundle, "")
+}
+
+/// What keeps a copy from a live edge keeps a backup's from that and all later ones, if it has the same dates.
+pub(super) fn needs_mark(s: &Sender, sent: &SentBundle, name: &str) -> bool {
+    let is_barred = s.live_grant_to(name).is_some() && !sent.dates.may_differ();
+    !is_barred && !s.directory.is_revoked() && sent.dates.latest_expiry() > s.passed()
+}
+
+/// For a waiting copy that is still queued, and will wait no more.
+pub(crate) fn give_up(s: &mut Sender, sent: &SentBundle, id: CopyId, name: &str, word: State) -> Result<()> {
+    match needs_mark(s, sent, name) {
+        true => change(s, id, |it| it.stage = Stage::GivingUp(word)),
+        false => settle(s, id, |_| word),
+    }
+}
+
+pub(crate) fn set_joiners(s: &mut Sender, sent: SentBundle, joiners: Joiners) -> Result<()> {
+    let subject = Subject::new(Topic::MarkJoiners, &sent, CopyId { bundle: sent.id(), index: 0 });
+    save(s.tx, &SentBundle { joiners, ..sent })?;
+    s.questions.wake();
+    if joiners == Joiners::Marking {
+        s.questions.store(s.tx, subject)
+    } else {
+        s.questions.erase(s.tx, subject)
+    }
+}
+
+/// For a copy that could go under the grant now. The original may have given it up between two grants. `None` until the
+/// custodians have answered.
+pub(crate) fn was_given_up(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> Option<bool> {
+    let mut seek = |topic| s.questions.answer_for(Subject::new(topic, sent, id), grant, false);
+    let (own, orders) = (
+        seek(Topic::Seek),
+        if sent.joiners == Joiners::None { Some(false) } else { seek(Topic::SeekJoiners) },
+    );
+    Some(own? | orders?)
+}
+
+pub(super) fn word(s: &mut Sender, subject @ Subject { topic, copy: id, .. }: Subject) -> Result<Wording> {
+    let Some(copy) = copies::find(s, id)? else { return Ok(Wording::Moot) };
+    let until = match topic {
+        Topic::Seek | Topic::SeekJoiners if s.questions.memo(subject).is_none() => return Ok(Wording::Moot),
+        Topic::Seek | Topic::SeekJoiners => 0,
+        _ => (sent_bundle(s.tx, id.bundle)?.dates.latest_expiry() + MARK_SLACK).0,
+    };
+    let name = if matches!(topic, Topic::MarkJoiners | Topic::SeekJoiners) { "" } else { &copy.name };
+    let mark = mark(s.tx, id.bundle, name).to_vec().into();
+    Ok(Wording::Ask(Question::Mark(pb::GiveUp { mark, until, ..Default::default() })))
+}
+
+/// Returns false for a cancellation's mark that is to be offered again, since the custodians had no room.
+pub(super) fn take_answer(
+    s: &mut Sender,
+    subject @ Subject { copy: id, number, .. }: Subject,
+    is_kept: bool,
+) -> Result<bool> {
+    let Some(copy) = copies::find(s, id)? else { return s.questions.erase(s.tx, subject).map(|()| true) };
+    let sent = sent_bundle(s.tx, id.bundle)?;
+    match (subject.topic, copy.stage) {
+        (Topic::Seek | Topic::SeekJoiners, _) => {
+            s.questions.note_answer(subject, is_kept);
+            s.lines.look_at_copy(&copy.name, number);
+        }
+        (Topic::MarkGivenUp, Stage::GivingUp(word)) => {
+            let word = if is_kept { word } else { State::Unknown };
+            settle(s, id, |state| if state == State::Queued { word } else { state })?
+        }
+        _ if !is_kept && !s.directory.is_revoked() && sent.dates.latest_expiry() > s.passed() => {
+            return Ok(false);
+        }
+        (Topic::MarkJoiners, _) => set_joiners(s, sent, Joiners::Barred)?,
+        (Topic::MarkCancelled, _) => change(s, id, |it| it.take_back = TakeBack::Marked)?,
+        _ => s.questions.erase(s.tx, subject)?,
+    }
+    Ok(true)
+}

@@ -1,0 +1,192 @@
+//! The copies that have no position, in a line for each name, and which of them are to be decided next.
+//!
+//! Each start, greeting and order has the waiting copies decided. A lead can have hundreds of orders for each of hundreds
+//! of members who have not joined, and none of those occasions changes anything for them. So they are *parked*, and only
+//! their expiry or news of their name has them decided again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use postern_names::name_key;
+use postern_wire::Time;
+
+use crate::Result;
+use crate::records::{self, InLine, Key, SentBundle};
+use crate::transaction::Transaction;
+
+#[derive(Default)]
+pub(super) struct Lines {
+    /// By [`name_key`], so that what waits under two spellings stays in order.
+    all: BTreeMap<String, Line>,
+    /// Those that lack a grant or a date. Only a newer checkpoint can tell whether the directory merely lags.
+    awaiting_checkpoint: BTreeSet<String>,
+    due: BTreeMap<String, Pass>,
+    is_routine_due: bool,
+    next_expiry: Option<Time>,
+    /// The numbers of the waiting bundles that this process has queued, and so no backup can have held.
+    own: BTreeSet<u64>,
+    /// The numbers of those that wait for a directory which is newer than they are.
+    unaddressed: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+struct Line {
+    first_unparked: Option<u64>,
+    next_expiry: Option<Time>,
+}
+
+/// The numbers of the bundles to decide in one line. The pass goes further for as long as no copy stays.
+#[derive(Clone, Copy)]
+pub(super) struct Pass {
+    pub from: u64,
+    pub through: u64,
+    pub skips_parked: bool,
+}
+
+const WHOLE: Pass = Pass { from: 0, through: u64::MAX, skips_parked: false };
+
+fn least<T: Ord>(known: Option<T>, new: Option<T>) -> Option<T> {
+    known.into_iter().chain(new).min()
+}
+
+impl Lines {
+    pub(super) fn reload(&mut self, waiting: Vec<InLine>, unaddressed: BTreeSet<u64>) {
+        (self.all, self.awaiting_checkpoint, self.next_expiry) = Default::default();
+        waiting
+            .iter()
+            .for_each(|it| self.keep(&it.name, it.number, it.parked_until.is_some(), it.parked_until));
+        (self.unaddressed, self.is_routine_due) = (unaddressed, true);
+    }
+
+    pub(super) fn add(&mut self, tx: &mut Transaction, row: &InLine, expires_at: Time) -> Result<()> {
+        self.keep(&row.name, row.number, row.parked_until.is_some(), Some(expires_at));
+        tx.records.put(&key(tx, &row.name, row.number).number(row.copy.index), row)
+    }
+
+    /// For a copy that stays in line.
+    pub(super) fn keep(&mut self, name: &str, number: u64, is_parked: bool, expiry: Option<Time>) {
+        let line = self.all.entry(name_key(name).into_owned()).or_default();
+        line.first_unparked = least(line.first_unparked, (!is_parked).then_some(number));
+        (line.next_expiry, self.next_expiry) =
+            (least(line.next_expiry, expiry), least(self.next_expiry, expiry));
+    }
+
+    pub(super) fn note_empty(&mut self, name: &str) {
+        self.all.remove(name);
+        self.awaiting_checkpoint.remove(name);
+        if self.all.is_empty() {
+            (self.own, self.next_expiry) = Default::default();
+        }
+    }
+
+    /// What a pass covers is forgotten, unless it is [kept](Self::keep).
+    pub(super) fn take_due(&mut self, passed: Time) -> BTreeMap<String, Pass> {
+        let has_passed = |at: Option<Time>| at.is_some_and(|at| at <= passed);
+        if std::mem::take(&mut self.is_routine_due) || has_passed(self.next_expiry) {
+            let start =
+                |line: &Line| if has_passed(line.next_expiry) { Some(0) } else { line.first_unparked };
+            let starts = self.all.iter().filter_map(|(name, line)| Some((name.clone(), start(line)?)));
+            for (name, from) in Vec::from_iter(starts) {
+                self.look(&name, Pass { from, through: u64::MAX, skips_parked: true });
+            }
+            self.next_expiry =
+                self.all.values().filter_map(|it| it.next_expiry).filter(|at| *at > passed).min();
+        }
+        for (name, pass) in self.due.iter().filter(|(_, pass)| pass.through == u64::MAX) {
+            let line = self.all.entry(name.clone()).or_default();
+            *line = Line { first_unparked: None, next_expiry: line.next_expiry.filter(|_| pass.from > 0) };
+            self.awaiting_checkpoint.remove(name);
+        }
+        std::mem::take(&mut self.due)
+    }
+
+    fn look(&mut self, name: &str, new: Pass) {
+        let name = name_key(name);
+        if self.all.contains_key(&*name) {
+            let pass = self.due.entry(name.into_owned()).or_insert(new);
+            (pass.from, pass.through) = (pass.from.min(new.from), pass.through.max(new.through));
+            pass.skips_parked &= new.skips_parked;
+        }
+    }
+
+    pub(super) fn look_at(&mut self, name: &str) {
+        self.look(name, WHOLE);
+    }
+
+    pub(super) fn look_at_copy(&mut self, name: &str, number: u64) {
+        self.look(name, Pass { from: number, through: number, ..WHOLE });
+    }
+
+    pub(super) fn look_at_all(&mut self) {
+        self.due.extend(self.all.keys().map(|name| (name.clone(), WHOLE)));
+    }
+
+    pub(super) fn look_at_those_awaiting_checkpoint(&mut self) {
+        self.due.extend(self.awaiting_checkpoint.iter().map(|name| (name.clone(), WHOLE)));
+    }
+
+    pub(super) fn look_at_the_unparked(&mut self) {
+        self.is_routine_due = true;
+    }
+
+    pub(super) fn await_checkpoint(&mut self, name: &str) {
+        self.awaiting_checkpoint.insert(name_key(name).into_owned());
+    }
+
+    pub(super) fn needs_checkpoint(&self) -> bool {
+        !self.awaiting_checkpoint.is_empty() || !self.unaddressed.is_empty()
+    }
+
+    pub(super) fn has(&self, name: &str) -> bool {
+        self.all.contains_key(&*name_key(name))
+    }
+
+    pub(super) fn next_expiry(&self) -> Option<Time> {
+        self.next_expiry
+    }
+
+    pub(super) fn note_own(&mut self, number: u64) {
+        self.own.insert(number);
+    }
+
+    pub(super) fn is_own(&self, number: u64) -> bool {
+        self.own.contains(&number)
+    }
+
+    /// Neither this bundle nor a later one is decided before a relay has answered a greeting from after now.
+    pub(super) fn await_directory(&mut self, tx: &mut Transaction, sent: &SentBundle) -> Result<()> {
+        self.unaddressed.insert(sent.number);
+        tx.records.put(&records::unaddressed().number(sent.number), &(sent.number, sent.id()))
+    }
+
+    pub(super) fn stop_addressing(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        let has_waited = self.unaddressed.remove(&number);
+        self.is_routine_due |= has_waited;
+        if has_waited { tx.records.delete(&records::unaddressed().number(number)) } else { Ok(()) }
+    }
+
+    pub(super) fn is_unaddressed(&self, number: u64) -> bool {
+        self.unaddressed.contains(&number)
+    }
+
+    pub(super) fn latest_unaddressed(&self) -> Option<u64> {
+        self.unaddressed.last().copied()
+    }
+
+    /// Whether the bundle with this number is unaddressed, or was queued after one that is.
+    pub(super) fn awaits_members(&self, number: u64) -> bool {
+        self.unaddressed.first().is_some_and(|first| *first <= number)
+    }
+}
+
+fn key(tx: &Transaction, name: &str, number: u64) -> Key<InLine> {
+    records::lines().id(&tx.me.blind(&name_key(name)).first_half()).number(number)
+}
+
+pub(super) fn remove(tx: &mut Transaction, row: &InLine) -> Result<()> {
+    tx.records.delete(&key(tx, &row.name, row.number).number(row.copy.index))
+}
+
+/// A name's copies, from the bundle with this number on.
+pub(super) fn read(tx: &mut Transaction, name: &str, from: u64, count: usize) -> Result<Vec<InLine>> {
+    tx.records.between(&key(tx, name, from), &key(tx, name, u64::MAX), count)
+}

@@ -1,0 +1,73 @@
+//! Tells a repeated send from another bundle under the same idempotency key.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use postern_names::name_key;
+use postern_wire::limits::CHUNK_TAG_BYTES;
+use postern_wire::{Hash, chunk_count};
+
+use crate::outbox::bundles::{copies_of, sent_bundle};
+use crate::records::{self, Intent};
+use crate::transaction::Transaction;
+use crate::{Error, Recipients, Result, Sent};
+
+/// A retry may count its validity down to the same deadline.
+const DEADLINE_SLACK: Duration = Duration::from_secs(2);
+
+const KEY_TAKEN: Error = Error::BadInput(
+    "that idempotency key belongs to another bundle, with other content, recipients or validity",
+);
+
+/// The hashes to list the bundle under, and what it asks for. An order is known by its key with its mission, and takes
+/// the key alone too. Whoever lacks the key cannot test a guess at the payload.
+pub(super) fn describe(
+    tx: &Transaction,
+    key: &str,
+    to: Recipients,
+    payload: &[u8],
+    valid_for: Duration,
+) -> (Vec<Hash>, Intent) {
+    let keys = match to {
+        Recipients::Names(_) => vec![key.to_owned()],
+        Recipients::Mission(name) => vec![format!("mission\0{}\0{key}", name_key(name)), key.to_owned()],
+    };
+    let salt = Hash::of(&[b"postern/1/intent\0", keys[0].as_bytes()]);
+    let intent = Intent { payload: Hash::of(&[&salt.0, payload]), valid_for };
+    (keys.iter().map(|key| tx.me.blind(key)).collect(), intent)
+}
+
+/// An order's repeat is for those of the first, whoever has joined or left since.
+pub(super) fn find_first(
+    tx: &mut Transaction,
+    keys: &[Hash],
+    intent: &Intent,
+    to: Recipients,
+    payload: &[u8],
+) -> Result<Option<Sent>> {
+    let mut listed =
+        keys.iter().filter_map(|hash| tx.records.find(&records::idempotency().id(&hash.0)).transpose());
+    let Some(first) = listed.next().transpose()? else { return Ok(None) };
+    let (sent, copies) = (sent_bundle(tx, first)?, copies_of(tx, first)?);
+    let (deadline, expires_at) = (tx.clock.counted(tx.now) + intent.valid_for, sent.dates.expires_at);
+    let has_same_deadline = (deadline - expires_at).max(expires_at - deadline) <= DEADLINE_SLACK;
+    let has_same_intent = match &sent.intent {
+        Some(first) => {
+            first.payload == intent.payload && (first.valid_for == intent.valid_for || has_same_deadline)
+        }
+        // Format 1 kept none, which leaves the recipients and the size to go by.
+        None => {
+            sent.body_bytes as usize
+                == payload.len() + chunk_count(sent.body_bytes) as usize * CHUNK_TAG_BYTES
+        }
+    };
+    let has_same_names = match to {
+        Recipients::Names(names) => {
+            BTreeSet::from_iter(names.iter().map(|it| name_key(it)))
+                == copies.iter().map(|it| name_key(&it.name)).collect()
+        }
+        Recipients::Mission(_) => true,
+    };
+    let is_same = sent.keys.first() == keys.first() && has_same_intent && has_same_names;
+    if is_same { Ok(Some(sent.summary())) } else { Err(KEY_TAKEN) }
+}

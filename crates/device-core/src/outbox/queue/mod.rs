@@ -1,0 +1,151 @@
+//! Seals a new bundle and stores it.
+
+mod dating;
+mod keys;
+mod orders;
+mod tickets;
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub(super) use dating::{dated, may_come_unmarked, sign_in_turn};
+pub(crate) use dating::{follow_correction, time_left};
+pub(crate) use orders::address_orders;
+pub(super) use orders::has_lapsed;
+use postern_names::name_key;
+use postern_seal::PayloadKey;
+use postern_wire::limits::{CHUNK_BYTES, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
+use postern_wire::{Hash, MissionTag};
+pub use tickets::Ticket;
+pub(crate) use tickets::{prepare, queue_prepared};
+
+use super::Sender;
+use super::bundles::save;
+use super::placing::place_or_wait;
+use crate::records::{self, Basis, CopyId, Dates, Intent, Joiners, SentBundle};
+use crate::{Error, Reason, Recipients, Result, Sent};
+
+/// The records that each recipient's copy takes.
+const COPY_BYTES: usize = 1_024;
+
+/// Refusing on the primary too shows the mistake on an ordinary day, and not in the middle of a takeover.
+const NEEDS_TICKET: Error = Error::BadInput(
+    "with failover on, a standby could not know an idempotency key: get a ticket from `prepare`, record it, and send \
+     from that",
+);
+
+/// With [`Basis::Deadline`], the validity is the [time left](time_left).
+pub(crate) fn queue(
+    s: &mut Sender,
+    to: Recipients,
+    payload: &[u8],
+    (valid_for, basis): (Duration, Basis),
+    key: Option<&str>,
+) -> Result<Sent> {
+    check(s, to, payload, valid_for)?;
+    let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, payload, valid_for)).unzip();
+    if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref()) {
+        match keys::find_first(s.tx, keys, intent, to, payload)? {
+            Some(first) => return Ok(first),
+            None if s.tx.settings.failover => return Err(NEEDS_TICKET),
+            None => {}
+        }
+    }
+    let (mission, names) = recipients(s, to)?;
+    let (key, body) = PayloadKey::seal(payload, &mut s.tx.entropy);
+    let dates = dating::date(s.tx, valid_for, basis)?;
+    let sent = store(s, (&key, &body), dates, (mission, names.len()), keys.zip(intent))?;
+    if mission.is_some() {
+        s.lines.await_directory(s.tx, &sent)?;
+    }
+    for (index, name) in (0..).zip(names) {
+        place_or_wait(s, &sent, CopyId { bundle: sent.id(), index }, &name)?;
+    }
+    Ok(sent.summary())
+}
+
+fn check(s: &Sender, to: Recipients, payload: &[u8], valid_for: Duration) -> Result<()> {
+    let has_no_name = |names: &[String]| names.is_empty() || names.iter().any(String::is_empty);
+    Err(if payload.len() > PAYLOAD_BYTES_MAX {
+        Error::Limit(Reason::PayloadTooLarge)
+    } else if valid_for > VALIDITY_MAX {
+        Error::Limit(Reason::ValidityTooLong)
+    } else if valid_for.as_millis() == 0 {
+        Error::BadInput("a bundle must be valid for at least a millisecond")
+    } else if matches!(to, Recipients::Names(names) if has_no_name(names)) {
+        Error::BadInput("a bundle needs a recipient's name")
+    } else if !s.directory.has_joined() {
+        Error::NotJoined
+    } else if s.directory.is_revoked() {
+        Error::Revoked
+    } else {
+        return Ok(());
+    })
+}
+
+/// In the order given, and each device once, however it is spelled.
+fn recipients<'a>(s: &mut Sender, to: Recipients<'a>) -> Result<(Option<MissionTag>, Vec<Cow<'a, str>>)> {
+    let mut seen = BTreeSet::new();
+    let (mission, names) = match to {
+        Recipients::Mission(name) => {
+            let (mission, members) = orders::audience_of(s, name)?;
+            (Some(mission), Vec::from_iter(members.into_iter().map(Cow::from)))
+        }
+        Recipients::Names(names) => {
+            let is_first = |name: &&'a String| {
+                seen.insert(s.directory.grants_to(name).first().ok_or_else(|| name_key(name)))
+            };
+            (None, names.iter().filter(is_first).map(Cow::from).collect())
+        }
+    };
+    if names.len() > RECIPIENTS_MAX {
+        Err(Error::Limit(Reason::TooManyRecipients))
+    } else {
+        Ok((mission, names))
+    }
+}
+
+/// All but its copies.
+fn store(
+    s: &mut Sender,
+    (key, body): (&PayloadKey, &Bytes),
+    dates: Dates,
+    (mission, recipients): (Option<MissionTag>, usize),
+    keyed: Option<(Vec<Hash>, Intent)>,
+) -> Result<SentBundle> {
+    if s.tx.records.0.room()? < (body.len() + recipients * COPY_BYTES) as u64 {
+        return Err(Error::DiskFull);
+    }
+    s.tx.counters.sent += 1;
+    let ((keys, intent), recipients) = (keyed.unzip(), recipients as u16);
+    let sent = SentBundle {
+        number: s.tx.counters.sent,
+        joiners: if mission.is_some() && dates.basis != Basis::Ticket {
+            Joiners::Welcome
+        } else {
+            Joiners::None
+        },
+        dates,
+        body_bytes: body.len() as u32,
+        body_hash: Hash::of(&[body]),
+        key: Some(*key.as_bytes()),
+        commits_to_key: true,
+        recipients,
+        queued: recipients,
+        unsettled: recipients,
+        mission,
+        keys: keys.unwrap_or_default(),
+        intent,
+    };
+    s.tx.records.file_under(sent.id(), sent.number)?;
+    save(s.tx, &sent)?;
+    for (index, chunk) in (0u32..).zip(body.chunks(CHUNK_BYTES)) {
+        s.tx.records.put(&records::bodies().id(&sent.id().0).number(index), &body.slice_ref(chunk))?;
+    }
+    sent.keys
+        .iter()
+        .try_for_each(|hash| s.tx.records.put(&records::idempotency().id(&hash.0), &sent.id()))?;
+    Ok(sent)
+}

@@ -1,0 +1,162 @@
+//! Lets a standby send the very bundle that its primary may have sent.
+//!
+//! Every guard against a restored sender goes by when a bundle was queued, and for which grants: whether it is late,
+//! whether it came before a revocation, whether it may have been given up. A standby has no record of that, and no copy
+//! of a store knows whether it is the standby. So the application keeps the record, as a [`Ticket`], and every copy sends
+//! from it. The bundle is then like one that a backup held without a position.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bytes::Bytes;
+use postern_seal::{PayloadKey, RepeatId};
+use postern_wire::limits::PAYLOAD_BYTES_MAX;
+use postern_wire::{BundleId, GrantId, Hash, MissionTag, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{check, dating, recipients, store, time_left};
+use crate::outbox::{Sender, copies, place_waiting, sent};
+use crate::records::{self, Basis, CopyId, Dates, SentCopy, Stage, Waiting};
+use crate::transaction::Transaction;
+use crate::{Error, Reason, Recipients, Result, Sent, State};
+
+const PREFIX: &str = "ticket1";
+
+/// All that makes a bundle the one it is, but for its payload. Its text is what the application records.
+///
+/// It names the recipients. Only the device that made it, or a copy, can send from it, and only that payload.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    id: BundleId,
+    terms: Terms,
+}
+
+/// The payload's key depends on these, so the id proves that none has changed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Terms {
+    salt: [u8; 16],
+    queued_after: Time,
+    queued_by: Time,
+    /// The time of queueing that its headers sign.
+    signed_at: Time,
+    ends_at: Time,
+    /// The same in UTC.
+    expires_at: Time,
+    mission: Option<MissionTag>,
+    copies: Vec<Address>,
+}
+
+/// As in [`Waiting`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Address {
+    name: String,
+    meant_for: Option<GrantId>,
+    known_dead: Option<GrantId>,
+}
+
+impl Ticket {
+    pub fn id(&self) -> BundleId {
+        self.id
+    }
+
+    pub fn expires_at(&self) -> Time {
+        self.terms.expires_at
+    }
+
+    pub fn recipients(&self) -> impl Iterator<Item = &str> {
+        self.terms.copies.iter().map(|copy| copy.name.as_str())
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(records::encode(self)))
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let bytes = text.trim().strip_prefix(PREFIX).and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
+        let ticket = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        ticket.ok_or(Error::BadInput("this is not a whole ticket"))
+    }
+}
+
+impl Terms {
+    /// The repeat id tells a recipient that the bundle may come out of its turn.
+    fn seal(&self, tx: &Transaction, payload: &[u8]) -> Result<(BundleId, PayloadKey, Bytes)> {
+        if !tx.settings.failover {
+            return Err(Error::BadInput("tickets are for a device that has failover on"));
+        } else if payload.len() + size_of::<RepeatId>() > PAYLOAD_BYTES_MAX {
+            return Err(Error::Limit(Reason::PayloadTooLarge));
+        }
+        let secret = tx.me.order_secret(&records::encode(self));
+        let id = Hash::of(&[b"postern/1/repeat-id\0", &secret.0, payload]).first_half();
+        let (key, body) = PayloadKey::seal_with_id(id, payload, &secret.0);
+        Ok((BundleId(Hash::of(&[&body]).first_half()), key, body))
+    }
+}
+
+pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: Time) -> Result<Ticket> {
+    let valid_for = time_left(s.tx, deadline)?;
+    check(s, to, payload, valid_for)?;
+    let (mission, names) = recipients(s, to)?;
+    let Dates { queued_after, queued_by, signed_at, expires_at: ends_at, .. } =
+        dating::date(s.tx, valid_for, Basis::Ticket)?;
+    s.tx.records.put(&records::last_prepared(), &signed_at)?;
+    let copies = names.into_iter().map(|name| {
+        let Waiting { meant_for, known_dead, .. } = s.edges.address(s.directory, &name);
+        Address { name: name.into(), meant_for, known_dead }
+    });
+    let (copies, salt) = (copies.collect(), s.tx.entropy.bytes());
+    let terms =
+        Terms { salt, queued_after, queued_by, signed_at, ends_at, expires_at: deadline, mission, copies };
+    Ok(Ticket { id: terms.seal(s.tx, payload)?.0, terms })
+}
+
+pub(crate) fn queue_prepared(s: &mut Sender, Ticket { id, terms }: &Ticket, payload: &[u8]) -> Result<Sent> {
+    let (sealed_as, key, body) = terms.seal(s.tx, payload)?;
+    if sealed_as != *id {
+        return Err(Error::BadInput("the ticket was made for another payload, or by another device"));
+    } else if s.directory.is_revoked() {
+        return Err(Error::Revoked);
+    } else if let Some(earlier) = sent(s.tx, *id)? {
+        return Ok(earlier);
+    }
+    let Terms { queued_after, queued_by, signed_at, ends_at: expires_at, mission, .. } = *terms;
+    time_left(s.tx, expires_at.before(s.tx.clock.utc_offset()))?;
+    let is_repeat = s.tx.records.find(&records::last_prepared())? < Some(signed_at);
+    if s.tx.records.find(&records::last_signed_time())? < Some(signed_at) {
+        s.tx.records.put(&records::last_signed_time(), &signed_at)?;
+    }
+    let dates = Dates {
+        queued_after,
+        queued_by,
+        signed_at,
+        expires_at,
+        other_expiry: None,
+        basis: Basis::Ticket,
+        is_repeat,
+    };
+    let sent = store(s, (&key, &body), dates, (mission, terms.copies.len()), None)?;
+    // This directory may be older than the ticket's, and take a member for one who has left.
+    let is_known = |grant: &GrantId| s.directory.find_edge(*grant).is_some();
+    if mission.is_some() || !terms.copies.iter().flat_map(|it| &it.meant_for).all(is_known) {
+        s.lines.await_directory(s.tx, &sent)?;
+    }
+    for (index, &Address { ref name, meant_for, known_dead }) in (0..).zip(&terms.copies) {
+        let waiting = Waiting { meant_for, known_dead: known_dead.filter(is_known), ..Waiting::default() };
+        copies::add(
+            s,
+            &sent,
+            CopyId { bundle: *id, index },
+            &SentCopy::new(name, State::Queued, Stage::Waiting(waiting)),
+        )?;
+        s.lines.look_at_copy(name, sent.number);
+    }
+    place_waiting(s).map(|()| sent.summary())
+}
