@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness.command import wait_for
+from harness.command import CURRENT, released, wait_for
 from harness.deployment import ZONES
 
 bug = pytest.mark.bug
@@ -28,6 +28,13 @@ def mount(net, *names):
         net.mounts.append(data)
 
 
+def unmount(net, *names):
+    net.nodes.kill(*names)
+    for name in names:
+        net.mounts.remove(net.nodes[name].data)
+        subprocess.run(["umount", "--lazy", net.nodes[name].data], check=True)
+
+
 def cut_power(net, disks, *names):
     """`noted`: the nodes have run on mounted disks before. Otherwise they cannot know that any will come."""
     set_disks_aside(net, *names)
@@ -35,10 +42,7 @@ def cut_power(net, disks, *names):
         mount(net, *names)
         net.nodes.start(*names)
         net.settle()
-        net.nodes.kill(*names)
-        for name in names:
-            net.mounts.remove(net.nodes[name].data)
-            subprocess.run(["umount", "--lazy", net.nodes[name].data], check=True)
+        unmount(net, *names)
 
 
 def await_start(net, disks, *names):
@@ -103,12 +107,43 @@ def test_a_relay_refills_on_a_new_disk_but_not_on_a_mount_point_that_a_sandbox_h
     net = deploy(partitions=8, disks={"north-0": 200})
     net.pair("hq", "ana")
     net.send("hq", "ana", "order")
-    net.nodes.kill("north-0")
+    unmount(net, "north-0")
     data = net.nodes["north-0"].data
-    subprocess.run(["umount", "--lazy", data], check=True)
     subprocess.run(["mount", "--bind", data, data], check=True)
+    net.mounts.append(data)
     net.nodes.start("north-0")
     await_start(net, "noted", "north-0")
     net.mount(data, 200)
     net.settle()
     assert net.relay("north-0")["bundles"] == 1
+
+
+@bug("restore-150")
+def test_a_revocation_that_is_made_before_the_nodes_disks_come_outlasts_them(deploy):
+    net = deploy(partitions=8)
+    net.pair("hq", "ben")
+    net.send("hq", "ben", "last night's orders")
+    set_disks_aside(net, *net.nodes.authorities)
+    net.nodes.start(*net.nodes.authorities)
+    net.settle()
+    net.op("revoke", "--device", "ben", "--yes")
+    mount(net, *net.nodes.authorities)
+    for name in net.nodes.authorities:
+        assert net.nodes[name].process.wait(30) != 0
+    net.nodes.start(*net.nodes.authorities)
+    net.settle()
+    assert not net.recv("ben").texts
+
+
+@bug("custody-90")
+def test_upgraded_nodes_note_their_mounts_by_themselves(deploy):
+    net = deploy(released("0.4.0"), partitions=8, disks=dict.fromkeys(RELAYS, 200))
+    set_disks_aside(net, *net.nodes.authorities)
+    mount(net, *net.nodes.authorities)
+    net.nodes.stop(*RELAYS)
+    net.nodes.program = CURRENT
+    net.nodes.start(*net.nodes)
+    net.settle()
+    unmount(net, *net.nodes)
+    net.nodes.start(*net.nodes)
+    await_start(net, "noted", *net.nodes)
