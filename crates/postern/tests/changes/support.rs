@@ -35,7 +35,10 @@ pub(crate) fn postern(cluster: &Cluster, words: &str) -> Vec<serde_json::Value> 
 /// Runs in the cluster's folder.
 pub(crate) fn command(cluster: &Cluster, words: &str) -> Command {
     let mut command = Command::new(POSTERN);
-    command.current_dir(cluster.dir()).env("POSTERN_ADMIN", cluster.admin_file());
+    command
+        .current_dir(cluster.dir())
+        .env("POSTERN_ADMIN", cluster.admin_file())
+        .env("POSTERN_CONFIRM", "printed");
     command.args(words.split(' ')).args(["--json", "--timeout", &format!("{}s", PATIENCE.as_secs())]);
     command
 }
