@@ -25,6 +25,9 @@ pub(super) fn keep_watch(world: &mut World) {
             } else if is_advised("resume") && !world.trouble.is_resuming {
                 resume(world, status.signer);
             }
+            if status.problems.iter().any(|problem| problem.code == "restriction_held_up") {
+                give_up_what_is_done(world);
+            }
             for host in 0..world.hosts.len() {
                 let Role::Relay(relay) = &world.hosts[host].role else { continue };
                 let listed = status.relays.iter().find(|it| it.id.0[..] == relay.invite.subject);
@@ -44,6 +47,19 @@ pub(super) fn keep_watch(world: &mut World) {
             }
             keep_watch(world);
         });
+    });
+}
+
+/// A backup can hold deliveries up for a restriction that has been committed since. The relays bring that one back.
+fn give_up_what_is_done(world: &mut World) {
+    world.ask(Request::ResumeDeliveries { agreed: Vec::new() }, |world, answer| {
+        let Ok(Response::HeldUp(held_up)) = answer else { return };
+        let mut agreed = Vec::from_iter(held_up.iter().map(|it| it.id));
+        agreed.retain(|id| world.open_requests().all(|it| it.id() != Some(*id)));
+        if !agreed.is_empty() {
+            trace::count("restore brought back a held-up restriction that was done");
+            world.ask(Request::ResumeDeliveries { agreed }, |_, _| {});
+        }
     });
 }
 
