@@ -98,6 +98,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Tests
 
 - [The simulator, and what it found](simulator.md)
+- [Budgets, keys and standbys in the simulator](applications-in-the-simulator.md)
 - [The model of operators' commands gains overlaps, repeats and time](model-of-overlaps.md)
 - [Recording what really happened, from a busy driver](fleet-driver.md)
 - [Running real clusters for tests, the demo and the load driver](local-cluster.md)
