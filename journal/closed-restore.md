@@ -66,6 +66,8 @@ So two losses at once, of the authority's disks and of the only relay that saw a
 
 ## Not built: checkpoints that need two nodes' keys
 
+It was [built later](countersigned-leases.md).
+
 A relay that hears of no retirement still believes the old key. The proposed cure was a checkpoint that also needs two of the three nodes' own keys, to be built if it costs under a millisecond and lets other code go.
 This was decided from the code, and nothing was built or timed.
 

@@ -1,4 +1,6 @@
-# restore-17: whoever has not heard of a retirement believes the key (open)
+# restore-17: whoever has not heard of a retirement believes the key
+
+**The relay's case is ended** by [leases that most nodes sign](../countersigned-leases.md). The phone's and the restored log's are stated limits.
 
 **Found by** reviews of [retired keys](../retired-keys.md), and shown on the logic.
 

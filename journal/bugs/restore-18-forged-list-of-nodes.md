@@ -1,4 +1,6 @@
-# restore-18: a seized relay and a key in force can name the nodes to one that has just started (open)
+# restore-18: a seized relay and a key in force can name the nodes to one that has just started
+
+**Ended** by [leases that most nodes sign](../countersigned-leases.md).
 
 **Found by** reading the fix for [restore-2](restore-2-replacement-forgotten.md), and shown on the logic.
 

@@ -1,4 +1,6 @@
-# restore-21: the key for names outlasts a retirement (open)
+# restore-21: the key for names outlasts a retirement
+
+A stated limit, in [the promises](../../docs/promises.md#a-stolen-signing-key).
 
 **Found by** reading the manual's limits, and shown on the logic.
 

@@ -93,11 +93,23 @@ pub struct NewSigner {
 }
 
 impl NewSigner {
-    /// Epochs count from 1, without gaps.
-    pub fn certify(root: &SigningKey, epoch: u32, key: &SigningKey, retires_older: bool) -> Self {
+    /// Epochs count from 1, without gaps. `nodes` is the digest of the present ones, for which the root key then vouches.
+    pub fn certify(
+        root: &SigningKey,
+        epoch: u32,
+        key: &SigningKey,
+        retires_older: bool,
+        nodes: Option<Hash>,
+    ) -> Self {
+        let nodes = nodes.map(Hash::to_bytes).unwrap_or_default();
         let retires_before = if retires_older { epoch } else { 0 };
-        let card = pb::SignerCard { epoch, key: key.public().to_bytes(), retires_before };
+        let card = pb::SignerCard { epoch, key: key.public().to_bytes(), retires_before, nodes };
         Self { seed: *key.seed(), card: card.sign(root.public().network(), 0, root).encode_to_vec() }
+    }
+
+    pub fn names_nodes(&self) -> bool {
+        let signed = pb::Signed::decode(&self.card[..]).unwrap_or_default();
+        pb::SignerCard::unverified(&signed).is_ok_and(|card| !card.nodes.is_empty())
     }
 
     /// Checks it, adds it to the ring, and returns its epoch and its key.
@@ -119,7 +131,7 @@ pub struct SkippedSigner(#[serde(with = "hex")] Vec<u8>);
 
 impl SkippedSigner {
     pub fn certify(root: &SigningKey, epoch: u32, entropy: &mut Entropy) -> Self {
-        Self(NewSigner::certify(root, epoch, &SigningKey::generate(entropy), false).card)
+        Self(NewSigner::certify(root, epoch, &SigningKey::generate(entropy), false, None).card)
     }
 
     /// Checks it, adds it to the ring, and returns the card if the ring lacked its epoch.

@@ -1,4 +1,4 @@
-use postern_wire::{DeviceId, RequestId, SigningKey, Time};
+use postern_wire::{DeviceId, Hash, RequestId, SigningKey, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::*;
@@ -220,9 +220,15 @@ impl Request {
         Self::ShowDevice { name, replacement: Some(Replacement { is_broken }) }
     }
 
-    pub fn rotate_signer(root: &SigningKey, epoch: u32, key: &SigningKey, retire_older: bool) -> Self {
+    pub fn rotate_signer(
+        root: &SigningKey,
+        epoch: u32,
+        key: &SigningKey,
+        retire_older: bool,
+        nodes: Option<Hash>,
+    ) -> Self {
         let (signer, invite_keys) =
-            (NewSigner::certify(root, epoch, key, retire_older), InviteKeys::derive(root, epoch));
+            (NewSigner::certify(root, epoch, key, retire_older, nodes), InviteKeys::derive(root, epoch));
         Self::RotateSigner { signer, retire_older, invite_keys, skipped: Vec::new() }
     }
 
@@ -232,9 +238,10 @@ impl Request {
         epoch: u32,
         key: &SigningKey,
         skipped: Vec<SkippedSigner>,
+        nodes: Option<Hash>,
     ) -> Self {
         let (signer, invite_keys) =
-            (NewSigner::certify(root, epoch, key, true), InviteKeys::derive(root, epoch));
+            (NewSigner::certify(root, epoch, key, true, nodes), InviteKeys::derive(root, epoch));
         Self::RotateSigner { signer, retire_older: false, invite_keys, skipped }
     }
 

@@ -1,4 +1,4 @@
-use postern_wire::{DeviceId, GrantId, NetworkId, TimeBounds};
+use postern_wire::{DeviceId, GrantId, Hash, NetworkId, TimeBounds};
 use serde::{Deserialize, Serialize};
 
 use crate::RelayInfo;
@@ -47,6 +47,9 @@ pub struct Status {
     pub diagnosis: Diagnosis,
     #[serde(default)]
     pub authority: Vec<AuthorityNode>,
+    /// Their digest, for the next signing key's card. Absent before release 0.5.0, whose nodes sign no lease.
+    #[serde(default)]
+    pub nodes_digest: Option<Hash>,
 }
 
 /// What the state of the network means for its users.

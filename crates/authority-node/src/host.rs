@@ -12,6 +12,7 @@ use postern_wire::{BootTime, LinkId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::audience::Audience;
+use crate::countersigning::{Countersigner, Countersigning};
 use crate::inquiry::Inquiry;
 use crate::raft_links::{Caller, Links};
 use crate::roster::Roster;
@@ -27,6 +28,7 @@ pub(crate) struct Host {
     pub links: Links,
     pub audience: Audience,
     pub inquiry: Inquiry,
+    countersigning: Countersigning,
     /// Operators' links with a node request under way, and how to tell its task that they have closed.
     pub watched: BTreeMap<LinkId, oneshot::Sender<()>>,
     tasks: std_mpsc::Receiver<Task>,
@@ -51,7 +53,12 @@ pub(crate) struct Handle {
 }
 
 impl Host {
-    pub(crate) fn new(reactor: Reactor, logic: Authority, roster: Roster) -> (Self, Handle, Outputs) {
+    pub(crate) fn new(
+        reactor: Reactor,
+        logic: Authority,
+        roster: Roster,
+        own: Countersigner,
+    ) -> (Self, Handle, Outputs) {
         let (task_sender, tasks) = std_mpsc::channel();
         let (proposal_sender, proposals) = mpsc::unbounded_channel();
         let (request_sender, requests) = mpsc::unbounded_channel();
@@ -64,6 +71,7 @@ impl Host {
             links: Links::new(caller_sender),
             audience: Audience::default(),
             inquiry: Inquiry::new(roster, list_sender),
+            countersigning: Countersigning::new(own),
             watched: BTreeMap::new(),
             tasks,
             proposals: proposal_sender,
@@ -100,6 +108,7 @@ impl Host {
             }
             // Raft's frames leave before the logic's poll, which may be long.
             self.reactor.flush();
+            self.countersigning.hear(&mut self.logic);
             due = self.reactor.settle(&mut self.logic);
             self.inquiry.check_log(&self.logic);
             if !self.inquiry.is_halted {
@@ -110,6 +119,7 @@ impl Host {
 
     /// A closed channel means that the process is ending, and loses nothing that was promised.
     fn pass_on(&mut self) {
+        self.countersigning.ask(&mut self.reactor, &mut self.links, &mut self.logic, &self.inquiry.roster);
         let proposals = self.logic.take_proposals();
         if !proposals.is_empty() {
             let _ = self.proposals.send(proposals);

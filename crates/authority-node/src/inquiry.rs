@@ -3,7 +3,7 @@
 //! A node whose folder is old does not know that another has been replaced. It may never hear a leader that does, or
 //! even elect one. But relays dial the nodes that their placement names, and can show that placement.
 //!
-//! Only a node in doubt asks. Otherwise a replaced node's signing key could name new nodes until it is retired.
+//! Only a node in doubt asks, and it takes a list only if the nodes that it knows have signed the way there.
 
 use std::collections::BTreeMap;
 
@@ -71,7 +71,7 @@ impl Inquiry {
                             self.answered.clear();
                         }
                         self.answered.insert(relay, asked);
-                        self.consider(logic.node_list_in(relay, &recalled));
+                        self.consider(logic.node_list_in(relay, &recalled, self.roster.number));
                         // The relay dials again, and the logic then hears its Hello.
                         end(reactor, logic, *link);
                     }
@@ -87,7 +87,7 @@ impl Inquiry {
     /// A closed log may have taken a placement from relays that only the root key has vouched for.
     pub(crate) fn check_log(&mut self, logic: &Authority) {
         if logic.is_closed() {
-            self.consider(logic.node_list());
+            self.consider(logic.proven_node_list(self.roster.number));
         }
     }
 

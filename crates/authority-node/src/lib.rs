@@ -5,6 +5,7 @@
 
 mod admission;
 mod audience;
+mod countersigning;
 mod error;
 mod folder;
 mod health;

@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use openraft::ChangeMembers;
 use postern_admin::{Error, ErrorKind, Member, NodeRequest, Reply, Response};
 use postern_authority::Contact;
@@ -91,6 +92,10 @@ async fn replace(node: &Node, raft: &Raft, new: Contact) -> Result<Response, Err
         return Err(unavailable(format!("no node with that key answers at {}; start it first", new.address)));
     }
 
+    if !present.voter_ids().any(|voter| present.get_node(&voter).is_some_and(|known| known.0 == new)) {
+        check_succession(node, &new).await?;
+    }
+
     tracing::info!(zone = new.zone, address = new.address, "replacing an authority node");
     let peer = Peer(new.clone());
     if present.get_node(&id).is_some_and(|known| *known != peer) {
@@ -112,6 +117,34 @@ async fn replace(node: &Node, raft: &Raft, new: Contact) -> Result<Response, Err
         |_| unavailable("the node is replaced, but that is pending until most relays have saved it");
     timeout(SAVE_TIME_MAX, await_relays(node, new)).await.map_err(pending)??;
     Ok(members(raft))
+}
+
+/// Relays take the new list only from most nodes of the one that they hold, and give no mail out meanwhile.
+async fn check_succession(node: &Node, new: &Contact) -> Result<(), Error> {
+    let voters = node.roster().voters;
+    let placed = node.host.ask(|host| host.logic.node_list()).await.map_err(unavailable)?;
+    if Contact::are_settled(&voters)
+        && placed.is_some_and(|placed| !Contact::are_same(&placed.nodes, &voters))
+    {
+        return Err(unavailable(
+            "the last change of nodes has yet to reach the relays; see `postern status`",
+        ));
+    }
+    let answers = async |peer: &Contact| {
+        peer.key == node.key
+            || matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.host, peer)).await, Ok(Ok(_)))
+    };
+    let others = Vec::from_iter(voters.iter().filter(|voter| voter.zone != new.zone));
+    let answering =
+        join_all(others.iter().map(|peer| answers(peer))).await.into_iter().filter(|it| *it).count();
+    // A node that only moves signs too.
+    let signers = answering + usize::from(voters.iter().any(|voter| voter.key == new.key));
+    if signers <= voters.len() / 2 {
+        return Err(unavailable(
+            "too few of the other authority nodes answer to sign for the new one; start them first",
+        ));
+    }
+    Ok(())
 }
 
 /// Until then a restore could bring the old node back.

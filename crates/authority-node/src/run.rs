@@ -14,6 +14,7 @@ use postern_wire::{Entropy, Service};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::countersigning::Countersigner;
 use crate::error::{Error, about};
 use crate::folder::Folder;
 use crate::host::{Host, Outputs};
@@ -58,7 +59,8 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let monitor = health::open(config.metrics)?;
     tracing::info!(%address, %key, "authority node started");
 
-    let (host, handle, outputs) = Host::new(reactor, logic, folder.roster.clone());
+    let (host, handle, outputs) =
+        Host::new(reactor, logic, folder.roster.clone(), Countersigner::of(&folder));
     let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage, backup, reach));
     let (host_ended, host_outcome) = oneshot::channel();
     thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;

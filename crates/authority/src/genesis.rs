@@ -64,7 +64,13 @@ impl Genesis {
             operator_name: operator_name.to_owned(),
             operator_key,
             partitions: PARTITIONS_DEFAULT,
-            signer: NewSigner::certify(root, 1, &SigningKey::generate(entropy), false),
+            signer: NewSigner::certify(
+                root,
+                1,
+                &SigningKey::generate(entropy),
+                false,
+                Some(Contact::digest(&authorities)),
+            ),
             authorities,
         }
     }

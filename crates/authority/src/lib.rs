@@ -2,6 +2,7 @@
 //!
 //! A shell drives [`Authority`] as a [`Node`] and puts a replicated log under it:
 //! - after each `poll` it appends [`Authority::take_proposals`] to the log, in order;
+//! - ahead of those it has the nodes sign [`Authority::take_statements`], and passes their answers on;
 //! - on every node it hands each committed entry to [`Authority::apply`], and then polls;
 //! - it calls [`Authority::leading`] once all earlier entries are applied, and
 //!   [`Authority::following`] when the node no longer leads.
@@ -29,7 +30,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_admin::{NodeRequest, Reply};
-use postern_wire::{BootTime, Entropy, LinkId, Network, Node, PublicKey, Service, Signable, Time, pb};
+use postern_wire::{
+    BootTime, Entropy, KeyRing, KnownNodes, LinkId, Network, Node, PublicKey, Service, Signable, Statement,
+    Time, pb,
+};
 
 pub use clock::KeptTime;
 use clock::Readings;
@@ -56,6 +60,9 @@ pub struct Authority {
     clocks: Readings,
     nodes: Nodes,
     members: Option<Vec<Contact>>,
+    first_nodes: Vec<Contact>,
+    /// The first signing key's card names those.
+    is_founded_on_chain: bool,
     past: Past,
     oldest_signer: u32,
     /// With its epoch.
@@ -78,6 +85,8 @@ impl Authority {
             clocks: Readings::default(),
             nodes: Nodes::default(),
             members: None,
+            first_nodes: genesis.authorities.clone(),
+            is_founded_on_chain: genesis.signer.names_nodes(),
             past: Past::Unknown,
             oldest_signer: 0,
             noted_placement: Default::default(),
@@ -96,6 +105,15 @@ impl Authority {
 
     pub fn take_proposals(&mut self) -> Vec<Command> {
         self.leader.as_mut().map(|leader| leader.take_proposals()).unwrap_or_default()
+    }
+
+    /// For every voting node to sign, this one too. A checkpoint that is applied before most have answered gives no lease.
+    pub fn take_statements(&mut self) -> Vec<Statement> {
+        self.leader.as_mut().map(|leader| leader.take_statements()).unwrap_or_default()
+    }
+
+    pub fn hear_countersignature(&mut self, statement: Statement, by: &pb::Countersignature) {
+        self.leader.iter_mut().for_each(|leader| leader.hear_countersignature(&self.state, statement, by));
     }
 
     /// After an error the node must stop: its state would differ from its peers'.
@@ -228,9 +246,38 @@ impl Authority {
         )
     }
 
-    /// The nodes that a relay's placement names, if a key in force has signed it and the relay is to be believed.
+    /// The same for a closed log, whose placement may be a relay's, if the list follows from this node's own.
+    pub fn proven_node_list(&self, own: ListNumber) -> Option<NodeList> {
+        let (list, placement) = (self.node_list()?, self.state.roster.placement()?);
+        (list.number > own
+            && self.follows_own_list(own, self.state.keys.ring(), list.number.signer, placement))
+        .then_some(list)
+    }
+
+    /// `own` is the number of this node's list. A folder from before release 0.5.0 may lie before the chain's beginning.
+    fn follows_own_list(
+        &self,
+        own: ListNumber,
+        ring: &KeyRing,
+        signer: u32,
+        placement: &pb::Placement,
+    ) -> bool {
+        let noted = pb::Placement::unverified(&self.noted_placement.1).unwrap_or_default();
+        let is_on_chain = noted.is_countersigned || self.is_founded_on_chain;
+        let digest = Contact::digest(self.members.as_deref().unwrap_or(&self.first_nodes));
+        let known = is_on_chain.then_some(KnownNodes { signer: own.signer.max(1), digest });
+        KnownNodes::after(known, ring, signer, placement).is_ok()
+    }
+
+    /// The nodes that a relay's placement names, if a key in force has signed it, the list follows from this node's own,
+    /// and the relay is to be believed.
     /// A stranger is, about a placement that names it, if this node knows no relay at all.
-    pub fn node_list_in(&self, relay: PublicKey, recalled: &pb::Recalled) -> Option<NodeList> {
+    pub fn node_list_in(
+        &self,
+        relay: PublicKey,
+        recalled: &pb::Recalled,
+        own: ListNumber,
+    ) -> Option<NodeList> {
         let (mut ring, signed) = (self.state.keys.ring().clone(), recalled.placement.as_ref()?);
         ring.retire_before(self.oldest_signer());
         // Stopping at the first bad one bounds the signature checks that a stranger can cause.
@@ -243,7 +290,8 @@ impl Authority {
             None if roster.placed.is_none() && *noted_epoch == 0 => names_relay(&placement),
             None => pb::Placement::unverified(noted).is_ok_and(|noted| names_relay(&noted)),
         };
-        NodeList::of(signed.signer, &placement).filter(|_| is_believed)
+        NodeList::of(signed.signer, &placement)
+            .filter(|_| is_believed && self.follows_own_list(own, &ring, signed.signer, &placement))
     }
 
     pub fn reach(&self) -> Reach {
@@ -338,6 +386,7 @@ impl Authority {
             nodes: &self.nodes,
             own_key: self.own_key,
             members: self.members.as_deref(),
+            first_nodes: &self.first_nodes,
             past: self.past,
             oldest_signer: self.oldest_signer,
             noted_placement: &self.noted_placement,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use postern_wire::{PublicKey, Signable, pb};
+use postern_wire::{Hash, PublicKey, Signable, digest_of_nodes, pb};
 use serde::{Deserialize, Serialize};
 
 use crate::Contact;
@@ -44,6 +44,10 @@ impl Contact {
     /// Whether each zone has one node. For a moment of a replacement, the old node and the new one both vote.
     pub fn are_settled(nodes: &[Self]) -> bool {
         !nodes.is_empty() && BTreeSet::from_iter(nodes.iter().map(|node| &node.zone)).len() == nodes.len()
+    }
+
+    pub fn digest(nodes: &[Self]) -> Hash {
+        digest_of_nodes(&Vec::from_iter(nodes.iter().map(Into::into)))
     }
 
     /// In any order.

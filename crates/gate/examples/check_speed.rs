@@ -46,7 +46,7 @@ fn random_terms(devices: &[DeviceId], entropy: &mut Entropy) -> Terms {
 fn gate_for(devices: &[DeviceId], edges: &[Terms], entropy: &mut Entropy) -> Result<Gate, Box<dyn Error>> {
     let key = SigningKey::generate(entropy);
     let mut keys = KeyRing::new(key.public());
-    keys.add_signer(&pb::SignerCard { epoch: 1, key: key.public().to_bytes(), retires_before: 0 }.sign(
+    keys.add_signer(&pb::SignerCard { epoch: 1, key: key.public().to_bytes(), ..Default::default() }.sign(
         keys.network(),
         0,
         &key,

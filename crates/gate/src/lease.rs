@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use postern_wire::limits::{CLOCK_DRIFT_PERCENT, EXIT_TIME_MAX, LEASE_AGE_MAX, LEASE_FENCE_AGE};
 use postern_wire::{
-    BootId, BootTime, Entropy, Hash, KeyRing, Nonce, PublicKey, Reading, Time, TimeBounds, WireError, merkle,
-    pb,
+    BootId, BootTime, Entropy, Hash, KeyRing, NetworkId, Nonce, PublicKey, Reading, Statement, Time,
+    TimeBounds, WireError, merkle, pb,
 };
 
 use crate::EXPIRY_MARGIN;
@@ -21,6 +21,8 @@ pub enum LeaseError {
     Unproven(#[from] WireError),
     #[error("it answers another nonce")]
     OtherNonce,
+    #[error("most of the authority's nodes have not signed it")]
+    TooFewNodes,
     #[error("it is older than what this relay has seen")]
     GoesBack,
     #[error("its revocations are not this relay's")]
@@ -55,7 +57,7 @@ impl Renewal {
     /// The only way to a [`Lease`].
     pub fn answer(
         &self,
-        proof: pb::Lease,
+        mut proof: pb::Lease,
         (relay_key, boot): (PublicKey, BootId),
         keys: &KeyRing,
         now: BootTime,
@@ -66,6 +68,7 @@ impl Renewal {
         let checkpoint = merkle::open_lease(&proof, relay_key, keys)?;
         let reading = Reading { bounds: checkpoint.time(), asked: self.drawn_at, answered: now };
         Ok(Lease {
+            countersignatures: std::mem::take(&mut proof.countersignatures),
             proof,
             checkpoint,
             reading,
@@ -78,7 +81,9 @@ impl Renewal {
 
 #[derive(Debug)]
 pub struct Lease {
+    /// As devices get it.
     proof: pb::Lease,
+    countersignatures: Vec<pb::Countersignature>,
     checkpoint: pb::Checkpoint,
     /// What it and the leases before it say of the time.
     reading: Reading,
@@ -97,6 +102,12 @@ impl Lease {
         &self.checkpoint
     }
 
+    pub fn is_signed_by_most(&self, nodes: &[pb::Contact], network: NetworkId) -> bool {
+        Hash::parse(&self.checkpoint.nonce_root).is_ok_and(|root| {
+            Statement::Nonces(root).is_signed_by_most(nodes, &self.countersignatures, network)
+        })
+    }
+
     pub fn age(&self, now: BootTime) -> Duration {
         now - self.drawn_at
     }
@@ -112,7 +123,13 @@ impl Lease {
 
     /// The same lease, stale from its start: for one whose signing key turns out to be retired.
     pub fn voided(&self) -> Self {
-        Self { proof: self.proof.clone(), checkpoint: self.checkpoint.clone(), is_void: true, ..*self }
+        Self {
+            proof: self.proof.clone(),
+            countersignatures: Vec::new(),
+            checkpoint: self.checkpoint.clone(),
+            is_void: true,
+            ..*self
+        }
     }
 
     /// The deadline for the dead-man timer, with bytes on their way out that expire at `exposed_until`.

@@ -36,11 +36,13 @@ impl Authority {
     fn new() -> Self {
         let (root, key) = (SigningKey::from_seed([6; 32]), SigningKey::from_seed([7; 32]));
         let mut keys = KeyRing::new(root.public());
-        keys.add_signer(&pb::SignerCard { epoch: 1, key: key.public().to_bytes(), retires_before: 0 }.sign(
-            keys.network(),
-            0,
-            &root,
-        ))
+        keys.add_signer(
+            &pb::SignerCard { epoch: 1, key: key.public().to_bytes(), ..Default::default() }.sign(
+                keys.network(),
+                0,
+                &root,
+            ),
+        )
         .unwrap();
         Self { key, keys }
     }
@@ -61,6 +63,7 @@ impl Authority {
             ..Default::default()
         };
         pb::Lease {
+            countersignatures: Vec::new(),
             checkpoint: Some(checkpoint.sign(self.keys.network(), 1, &self.key)),
             boot: RELAY.1.to_bytes(),
             nonce: renewal.nonce().to_bytes(),

@@ -1,5 +1,5 @@
-//! Keeps the [`DiskNote`] in the relay's folder, and ends the worker if a disk is mounted over its data. Both can block
-//! on a stuck disk, so they have a thread.
+//! Keeps the [`DiskNote`] and the [`KnownNodes`] in the relay's folder, and ends the worker if a disk is mounted over its
+//! data. All that can block on a stuck disk, so it has a thread.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -12,7 +12,10 @@ use postern_mounts::Mount;
 use postern_net::write_secret;
 use postern_relay::DiskNote;
 use postern_store::Mark;
+use postern_wire::KnownNodes;
 use serde::{Deserialize, Serialize};
+
+use crate::known_nodes;
 
 const NOTE_FILE: &str = "disk.toml";
 const NOTE_HEADING: &str = "# Shows the relay that its data is empty or old. Remove this only if every relay's data is lost for good.";
@@ -47,9 +50,15 @@ fn write_note(dir: &Path, DiskNote { was_whole, mark }: DiskNote) -> io::Result<
     write_secret(&dir.join(NOTE_FILE), format!("{NOTE_HEADING}\n{text}").as_bytes())
 }
 
+enum Note {
+    Disk(DiskNote),
+    Nodes(KnownNodes),
+}
+
 pub(crate) struct DiskWatch {
-    notes: mpsc::Sender<DiskNote>,
+    notes: mpsc::Sender<Note>,
     last: Option<DiskNote>,
+    last_nodes: Option<KnownNodes>,
 }
 
 impl DiskWatch {
@@ -65,31 +74,40 @@ impl DiskWatch {
             }
         })?;
         _ = started.recv();
-        Ok(Self { notes, last: None })
+        Ok(Self { notes, last: None, last_nodes: None })
     }
 
     pub(crate) fn keep(&mut self, note: DiskNote) {
         if self.last.replace(note) != Some(note) {
-            _ = self.notes.send(note);
+            _ = self.notes.send(Note::Disk(note));
+        }
+    }
+
+    pub(crate) fn keep_nodes(&mut self, nodes: KnownNodes) {
+        if self.last_nodes.replace(nodes) != Some(nodes) {
+            _ = self.notes.send(Note::Nodes(nodes));
         }
     }
 }
 
-fn watch(dir: &Path, data: &Path, mount: Mount, notes: &mpsc::Receiver<DiskNote>) -> io::Result<()> {
-    let (mut unwritten, mut has_warned) = (None, false);
+fn watch(dir: &Path, data: &Path, mount: Mount, notes: &mpsc::Receiver<Note>) -> io::Result<()> {
+    let (mut disk, mut nodes, mut has_warned) = (None, None, false);
     loop {
         match notes.recv_timeout(CHECK_INTERVAL) {
-            Ok(note) => unwritten = Some(note),
+            Ok(Note::Disk(note)) => disk = Some(note),
+            Ok(Note::Nodes(note)) => nodes = Some(note),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
         mount.check(data)?;
-        match unwritten.map(|note| write_note(dir, note)) {
-            Some(Err(error)) if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!(%error, "cannot note which disk this is, so an empty or old one may go unnoticed")
+        let mut is_written = |outcome: io::Result<()>| match outcome {
+            Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                tracing::warn!(%error, "cannot write to the folder, so an empty or old disk may go unnoticed");
+                false
             }
-            Some(Ok(())) => unwritten = None,
-            _ => {}
-        }
+            outcome => outcome.is_ok(),
+        };
+        disk.take_if(|note| is_written(write_note(dir, *note)));
+        nodes.take_if(|note| is_written(known_nodes::write(dir, *note)));
     }
 }

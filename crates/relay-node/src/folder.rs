@@ -66,7 +66,8 @@ impl Folder {
         let mut config = RelayConfig::read(dir)?;
         config.data = dir.join(config.data);
         let key = read_key(&dir.join(KEY_FILE))?;
-        let identity = Identity::from_invite(&read_invite(dir)?, key.public())?;
+        let mut identity = Identity::from_invite(&read_invite(dir)?, key.public())?;
+        identity.known_nodes = crate::known_nodes::read(dir)?;
         Ok(Self { config, key, identity })
     }
 }

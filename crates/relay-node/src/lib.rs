@@ -5,6 +5,7 @@ mod dead_man;
 mod disk_watch;
 mod folder;
 mod keeper;
+mod known_nodes;
 mod log_pipe;
 mod metrics;
 mod supervisor;

@@ -124,6 +124,7 @@ fn serve(
         due = reactor.turn(relay, due.min(metrics_due))?;
         check(relay)?;
         relay.disk_note().into_iter().for_each(|note| disk_watch.keep(note));
+        relay.known_nodes().into_iter().for_each(|nodes| disk_watch.keep_nodes(nodes));
         let now = BootTime::now();
         webhook.iter_mut().for_each(|webhook| webhook.serve(relay, now));
         if now >= metrics_due {

@@ -1,4 +1,4 @@
-use postern_wire::{PublicKey, RelayId, Signable, WireError, pb};
+use postern_wire::{KnownNodes, PublicKey, RelayId, Signable, WireError, pb};
 
 /// Who a relay is, and whom it trusts. It outlives the relay's disk.
 #[derive(Debug, Clone)]
@@ -9,6 +9,8 @@ pub struct Identity {
     pub root: PublicKey,
     /// The authority's nodes when the relay was invited. The placement names the present ones.
     pub authorities: Vec<pb::Contact>,
+    /// What [`crate::Relay::known_nodes`] last said.
+    pub known_nodes: Option<KnownNodes>,
     pub enrolment: pb::Signed,
     /// The port that it listens on, or 0. It is only reported, to explain why peers cannot reach it.
     pub port: u16,
@@ -30,6 +32,7 @@ impl Identity {
             key,
             root,
             authorities: invite.authorities.clone(),
+            known_nodes: None,
             enrolment: enrolment.sign(root.network(), 0, &invite.key()?),
             port: 0,
         })

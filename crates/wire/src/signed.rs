@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message;
 
-use crate::{NetworkId, Partition, PublicKey, SigningKey, WireError, pb};
+use crate::{Hash, NetworkId, Partition, PublicKey, SigningKey, WireError, pb};
 
 /// What is signed. The kind and the network keep a signature from serving another purpose.
 pub(crate) fn signing_input(kind: &str, network: NetworkId, parts: &[&[u8]]) -> Vec<u8> {
@@ -120,6 +120,16 @@ impl KeyRing {
         said.map(|card| card.retires_before).fold(self.oldest_signer, u32::max)
     }
 
+    /// The lists of nodes on the latest cards that name any, between those epochs.
+    pub(crate) fn nodes_named_last(&self, first: u32, last: u32) -> Vec<Hash> {
+        let named = |(_, card): &(PublicKey, pb::Signed)| {
+            Hash::parse(&pb::SignerCard::unverified(card).ok()?.nodes).ok()
+        };
+        let epochs = self.signers.range(..=last).rev().take_while(|(epoch, _)| **epoch >= first);
+        let mut lists = epochs.map(|(_, keys)| Vec::from_iter(keys.iter().filter_map(named)));
+        lists.find(|lists| !lists.is_empty()).unwrap_or_default()
+    }
+
     /// The epoch up to which someone needs no card, who has one for each up to `complete_through`. For any
     /// other than the first and the retired ones, theirs may be of another key.
     pub fn needless_through(&self, complete_through: u32) -> u32 {
@@ -194,7 +204,7 @@ mod tests {
         for epoch in [1, 2] {
             ring.add_signer(&signed(
                 0,
-                &pb::SignerCard { epoch, key: key(epoch).public().to_bytes(), retires_before: 0 },
+                &pb::SignerCard { epoch, key: key(epoch).public().to_bytes(), ..Default::default() },
             ))
             .unwrap();
         }
@@ -222,7 +232,7 @@ mod tests {
         assert_eq!(ring.open::<pb::Grant>(&by_twin), Err(WireError::BadSignature("grant")));
         ring.add_signer(&signed(
             0,
-            &pb::SignerCard { epoch: 2, key: key(7).public().to_bytes(), retires_before: 0 },
+            &pb::SignerCard { epoch: 2, key: key(7).public().to_bytes(), ..Default::default() },
         ))
         .unwrap();
         assert!(

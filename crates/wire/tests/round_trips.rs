@@ -119,7 +119,7 @@ fn a_lease_opens_for_its_own_relay_in_a_tree_of_any_size() {
     let dice = &mut Entropy::from_seed(1);
     let (root, signer) = (SigningKey::generate(dice), SigningKey::generate(dice));
     let mut ring = KeyRing::new(root.public());
-    let card = pb::SignerCard { epoch: 1, key: signer.public().to_bytes(), retires_before: 0 };
+    let card = pb::SignerCard { epoch: 1, key: signer.public().to_bytes(), ..Default::default() };
     assert!(ring.add_signer(&card.sign(ring.network(), 0, &signer)).is_err(), "only the root certifies");
     assert_eq!(ring.add_signer(&card.sign(ring.network(), 0, &root)), Ok(true));
     for size in 1..=33 {
@@ -131,6 +131,7 @@ fn a_lease_opens_for_its_own_relay_in_a_tree_of_any_size() {
         let checkpoint = pb::Checkpoint { nonce_root: tree.root().to_bytes(), ..Default::default() };
         for (leaf, &(key, boot, nonce)) in waiting.iter().enumerate() {
             let lease = pb::Lease {
+                countersignatures: Vec::new(),
                 checkpoint: Some(checkpoint.sign(ring.network(), 1, &signer)),
                 boot: boot.to_bytes(),
                 nonce: nonce.to_bytes(),

@@ -195,7 +195,7 @@ pub(crate) mod lease {
 
     static ISSUED: LazyLock<(KeyRing, pb::Lease)> = LazyLock::new(|| {
         let mut ring = KeyRing::new(KEY.public());
-        let card = pb::SignerCard { epoch: 1, key: KEY.public().to_bytes(), retires_before: 0 };
+        let card = pb::SignerCard { epoch: 1, key: KEY.public().to_bytes(), ..Default::default() };
         ring.add_signer(&card.sign(ring.network(), 0, &KEY)).expect("the root signed it");
         let (boot, nonce) = (BootId([7; 16]), Nonce([8; 16]));
         let tree =
@@ -206,6 +206,7 @@ pub(crate) mod lease {
         (
             ring,
             pb::Lease {
+                countersignatures: Vec::new(),
                 checkpoint,
                 boot: boot.to_bytes(),
                 nonce: nonce.to_bytes(),

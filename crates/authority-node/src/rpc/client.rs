@@ -15,7 +15,7 @@ use openraft::raft::{
 };
 use openraft::vote::RaftTerm;
 use postern_authority::Contact;
-use postern_wire::PublicKey;
+use postern_wire::{PublicKey, Statement, pb};
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 
@@ -37,6 +37,15 @@ pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnsw
         }
         _ => Err(unexpected()),
     }
+}
+
+pub(crate) fn countersigning_request(statement: Statement) -> Vec<u8> {
+    encode(&Request::Countersign(statement))
+}
+
+pub(crate) fn countersignature_in(frame: &[u8], peer: PublicKey) -> Option<pb::Countersignature> {
+    let Ok(Response::Countersigned(signature)) = postcard::from_bytes(frame) else { return None };
+    Some(pb::Countersignature { key: peer.to_bytes(), signature })
 }
 
 /// Sends the request now, whenever the future is first polled.

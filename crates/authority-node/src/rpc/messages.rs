@@ -7,7 +7,7 @@ use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use postern_authority::{KeptTime, ListNumber};
-use postern_wire::{PublicKey, Time};
+use postern_wire::{PublicKey, Statement, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::histories::Holding;
@@ -32,6 +32,7 @@ pub(super) enum Request {
         meta: SnapshotMeta,
         records: u64,
     },
+    Countersign(Statement),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +46,7 @@ pub(super) enum Response {
     Received,
     Installed(Vote),
     Unavailable(String),
+    Countersigned(Bytes),
 }
 
 /// What a node says of itself and of the caller.

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use openraft::raft::{AppendEntriesRequest, AppendError};
-use postern_wire::{BootTime, Network, Time};
+use postern_wire::{BootTime, Network, Statement, Time, pb};
 use tokio::task::block_in_place;
 
 use super::messages::{ProbeAnswer, Request, Response, encode};
@@ -49,6 +49,9 @@ impl Session<'_> {
                 // Only a node that could vote for itself may stand.
                 let raft = self.voter_for(self.node.log.position().last)?;
                 Response::TakingOver(raft.handle_transfer_leader(request).await.map_err(io::Error::other)?)
+            }
+            Request::Countersign(statement) => {
+                Response::Countersigned(self.countersign(statement)?.signature)
             }
             Request::Append(request) => self.append(request).await?,
             Request::SnapshotRecord { number, body } => {
@@ -95,6 +98,14 @@ impl Session<'_> {
             is_new,
             misses: self.node.misses.borrow().clone(),
         })
+    }
+
+    fn countersign(&self, statement: Statement) -> io::Result<pb::Countersignature> {
+        if self.node.log.position().vote.is_none_or(|vote| vote.leader_id.node_id != self.caller) {
+            return Err(io::Error::other("the node follows another leader"));
+        }
+        let signed = self.node.countersigner.sign(statement, &self.node.roster());
+        signed.ok_or_else(|| io::Error::other("the node knows other nodes than those"))
     }
 
     fn take_arriving(&mut self, records: u64) -> io::Result<File> {

@@ -7,9 +7,10 @@ use postern_wire::limits::CHECKPOINT_INTERVAL;
 use postern_wire::merkle::{self, Tree};
 use postern_wire::pb::lease_reply::Kind;
 use postern_wire::{
-    BootId, BootTime, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, TimeBounds, pb,
+    BootId, BootTime, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, Statement, TimeBounds, pb,
 };
 
+use super::countersignatures::Countersignatures;
 use super::holders::{Holders, Versions};
 use super::placements::{Held, Placements};
 use super::proposer::Proposer;
@@ -143,6 +144,7 @@ struct Round {
     proposed_at: BootTime,
     tree: Tree,
     waiting: Vec<(LinkId, Nonce, BootTime)>,
+    countersignatures: Countersignatures,
 }
 
 #[derive(Default)]
@@ -239,6 +241,16 @@ impl Leases {
         Some(served.relay)
     }
 
+    pub(super) fn hear_countersignature(
+        &mut self,
+        state: &State,
+        statement: Statement,
+        by: &pb::Countersignature,
+    ) {
+        let rounds = self.proposed.iter_mut().chain(self.logged.iter_mut().map(|(round, _)| round));
+        rounds.for_each(|round| round.countersignatures.hear(state, statement, by));
+    }
+
     /// Called straight after this leader's next checkpoint was applied, while the state is still its own.
     pub(super) fn note_logged(&mut self, state: &State) {
         let Some(round) = self.proposed.pop_front() else { return };
@@ -307,7 +319,11 @@ impl Leases {
             if is_regular || !waiting.is_empty() {
                 let (tree, has_holders) = (Tree::new(leaves), !waiting.is_empty());
                 log.propose(now, vec![Change::Checkpoint { time, nonce_root: tree.root(), has_holders }]);
-                self.proposed.push_back(Round { proposed_at: now, tree, waiting });
+                let countersignatures = Countersignatures::new(Statement::Nonces(tree.root()));
+                if has_holders {
+                    log.ask_nodes(countersignatures.statement());
+                }
+                self.proposed.push_back(Round { proposed_at: now, tree, waiting, countersignatures });
             }
             if is_regular {
                 self.next_regular = now + CHECKPOINT_INTERVAL;
@@ -324,8 +340,17 @@ impl Leases {
         let versions = Versions { revocation: checkpoint.revocation, epoch: checkpoint.placement_epoch };
         let news = News { versions, effective_epoch: checkpoint.effective_epoch, rank: checkpoint.rank };
         holders.rank.note_signed(checkpoint);
+        let roster = &turn.state.roster;
+        let unplaced = || Vec::from_iter(roster.authorities.iter().map(Into::into));
+        let nodes = roster.placement().map_or_else(unplaced, |placed| placed.authorities.clone());
+        let countersignatures = round.countersignatures.of_most(&nodes);
         for (leaf, (link, nonce, came)) in round.waiting.into_iter().enumerate() {
             let Some(served) = self.links.get_mut(&link) else { continue };
+            // An answer was lost, or the placement has yet to name a new node. The nonce waits for the next checkpoint.
+            let Some(countersignatures) = countersignatures.clone() else {
+                served.nonce.get_or_insert((nonce, came));
+                continue;
+            };
             served.update(
                 turn.net,
                 link,
@@ -340,6 +365,7 @@ impl Leases {
                 nonce: nonce.to_bytes(),
                 leaf: leaf as u32,
                 path: round.tree.path(leaf),
+                countersignatures,
             };
             send(turn.net, link, Kind::Lease(lease));
             // Each time, since a late Hello from an earlier boot may have unsaid it.

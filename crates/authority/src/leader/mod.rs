@@ -6,6 +6,7 @@
 mod admin;
 mod chores;
 mod clearances;
+mod countersignatures;
 mod diagnosis;
 mod enrolments;
 mod feeds;
@@ -22,6 +23,7 @@ mod relays;
 mod rotation;
 mod runs;
 mod signatures;
+mod succession;
 mod tending;
 mod testimonies;
 mod timekeeping;
@@ -31,7 +33,7 @@ mod wording;
 
 use bytes::Bytes;
 use postern_admin::NodeRequest;
-use postern_wire::{BootTime, Entropy, LinkId, PublicKey, Service};
+use postern_wire::{BootTime, Entropy, LinkId, PublicKey, Service, Statement, pb};
 
 use crate::clock::Clock;
 use crate::format::Command;
@@ -80,6 +82,19 @@ impl Leader {
 
     pub(crate) fn take_proposals(&mut self) -> Vec<Command> {
         self.reign.log.take()
+    }
+
+    pub(crate) fn take_statements(&mut self) -> Vec<Statement> {
+        self.reign.log.take_statements()
+    }
+
+    pub(crate) fn hear_countersignature(
+        &mut self,
+        state: &State,
+        statement: Statement,
+        by: &pb::Countersignature,
+    ) {
+        self.reign.hear_countersignature(state, statement, by);
     }
 
     pub(crate) fn take_node_requests(&mut self) -> Vec<(LinkId, NodeRequest)> {

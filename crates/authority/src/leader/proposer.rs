@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use postern_wire::{BootTime, Entropy};
+use postern_wire::{BootTime, Entropy, Statement};
 
 use crate::format::Command;
 use crate::state::{Change, Entry};
@@ -23,12 +23,19 @@ pub(super) struct Proposer {
     /// When each unapplied proposal was made.
     in_flight: VecDeque<BootTime>,
     outbox: Vec<Command>,
+    statements: Vec<Statement>,
 }
 
 impl Proposer {
     pub(super) fn begin(now: BootTime, entropy: &mut Entropy, is_from_backup: bool) -> Self {
         let reign = entropy.number().max(1);
-        let mut proposer = Self { reign, applied: 0, in_flight: VecDeque::new(), outbox: Vec::new() };
+        let mut proposer = Self {
+            reign,
+            applied: 0,
+            in_flight: VecDeque::new(),
+            outbox: Vec::new(),
+            statements: Vec::new(),
+        };
         proposer.propose(
             now,
             [Change::Upgrade, Change::WitnessCommits]
@@ -53,6 +60,15 @@ impl Proposer {
 
     pub(super) fn take(&mut self) -> Vec<Command> {
         std::mem::take(&mut self.outbox)
+    }
+
+    /// Has the nodes sign it, ahead of the next proposal.
+    pub(super) fn ask_nodes(&mut self, statement: Statement) {
+        self.statements.push(statement);
+    }
+
+    pub(super) fn take_statements(&mut self) -> Vec<Statement> {
+        std::mem::take(&mut self.statements)
     }
 
     pub(super) fn is_applied(&self, ticket: Ticket) -> bool {

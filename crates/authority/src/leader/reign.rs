@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use postern_names::Looks;
-use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, Time, TimeBounds, pb};
+use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, Statement, Time, TimeBounds, pb};
 
 use super::chores::Chores;
 use super::lanes::Lanes;
@@ -159,6 +159,16 @@ impl Reign {
             self.relays.leases.note_logged(state);
         }
         self.log.note_applied(entry, counted) && !self.opening.must_start_afresh(&self.log)
+    }
+
+    pub(super) fn hear_countersignature(
+        &mut self,
+        state: &State,
+        statement: Statement,
+        by: &pb::Countersignature,
+    ) {
+        self.relays.leases.hear_countersignature(state, statement, by);
+        self.relays.tracker.succession.hear(state, statement, by);
     }
 
     pub(super) fn lease_frame(&mut self, turn: &mut Turn, link: LinkId, key: PublicKey, frame: Bytes) {

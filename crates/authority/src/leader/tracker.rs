@@ -10,6 +10,7 @@ use postern_wire::{BootTime, RelayId, Time, pb};
 use super::leases::Leases;
 use super::proposer::{Proposer, Ticket};
 use super::runs::Runs;
+use super::succession::Succession;
 use super::turn::{Turn, audit};
 use crate::proto::Proto;
 use crate::state::{Change, Duty, Relay, State, relay_id};
@@ -39,6 +40,7 @@ pub(super) struct RelayTracker {
     placeable: (usize, BootTime),
     /// As of the last plan.
     unplaced: BTreeMap<RelayId, Unplaced>,
+    pub succession: Succession,
 }
 
 impl RelayTracker {
@@ -56,6 +58,7 @@ impl RelayTracker {
             epoch: (0, now),
             placeable: (0, now),
             unplaced: BTreeMap::new(),
+            succession: Succession::default(),
         }
     }
 
@@ -121,6 +124,7 @@ impl RelayTracker {
         } else if log.is_applied(self.proposed)
             && turn.unlogged_members().is_none()
             && let Some(mut next) = self.plan(state, leases, now, time)
+            && self.succession.prove(turn, log, &mut next)
         {
             number_by_time(&mut next, time);
             state.roster.hand_down_witnesses(&mut next);
@@ -168,7 +172,15 @@ impl RelayTracker {
             invited_for: roster.relays.iter().any(is_expected).then(|| now - self.placeable.1),
         });
         self.unplaced = planned.unplaced;
-        planned.next
+        // The first leader after an upgrade has relays ask for the nodes' signatures from now on.
+        let of_earlier_release = roster.placement().filter(|placed| !placed.is_countersigned);
+        let next = planned
+            .next
+            .or_else(|| of_earlier_release.map(|it| pb::Placement { epoch: it.epoch + 1, ..it.clone() }));
+        if next.is_none() {
+            self.succession.forget();
+        }
+        next
     }
 }
 

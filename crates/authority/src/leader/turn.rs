@@ -22,6 +22,8 @@ pub(crate) struct Turn<'a> {
     pub nodes: &'a Nodes,
     pub own_key: PublicKey,
     pub members: Option<&'a [Contact]>,
+    /// The genesis's.
+    pub first_nodes: &'a [Contact],
     pub past: Past,
     /// This and the next: as this node has noted them outside the log.
     pub oldest_signer: u32,

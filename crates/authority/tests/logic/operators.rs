@@ -226,7 +226,7 @@ fn a_revoked_relay_is_refused_waited_out_and_replaced() {
 fn only_a_certified_next_key_is_rotated_in() {
     let mut rig = network();
     let key = SigningKey::generate(&mut rig.entropy);
-    let rotate = |root: &SigningKey, epoch| Request::rotate_signer(root, epoch, &key, true);
+    let rotate = |root: &SigningKey, epoch| Request::rotate_signer(root, epoch, &key, true, None);
     assert_eq!(rig.ask(rotate(&key, 2)).unwrap_err().kind, ErrorKind::Forbidden);
     let (root, old_invite) = (rig.root.clone(), rig.add_devices("m", &["a"]).remove(0).invite);
     assert_eq!(rig.ask(rotate(&root, 3)).unwrap_err().kind, ErrorKind::Refused);

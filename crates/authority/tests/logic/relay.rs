@@ -225,6 +225,10 @@ impl Relay {
         self.confirmed = None;
     }
 
+    pub(crate) fn ring(&self) -> &KeyRing {
+        &self.ring
+    }
+
     fn tell_time(&mut self, now: BootTime) {
         let time = self.leased_at.map_or_else(TimeBounds::default, |answered| {
             let pb::Checkpoint { time_early, time_late, .. } = *self.checkpoint();
@@ -309,6 +313,11 @@ impl Relay {
                     "the checkpoint forks from the relay's list"
                 );
                 assert!(checkpoint.placement_epoch <= self.epoch());
+                if let Some((_, placement)) = &self.placement {
+                    let statement = Statement::Nonces(Hash::parse(&checkpoint.nonce_root).unwrap());
+                    let (nodes, network) = (&placement.authorities, self.ring.network());
+                    assert!(statement.is_signed_by_most(nodes, &lease.countersignatures, network));
+                }
                 assert!(checkpoint.time_late - checkpoint.time_early <= 2_000, "the time is too wide");
                 if self.booted_by == 0 {
                     self.booted_by = checkpoint.time_late;

@@ -29,7 +29,7 @@ fn network() -> Rig {
 /// Rotates to a key of epoch 2, with which a test can sign what release 0.1.0 would have.
 fn known_signer(rig: &mut Rig) -> SigningKey {
     let key = SigningKey::generate(&mut rig.entropy);
-    rig.ask(Request::rotate_signer(&rig.root, 2, &key, false)).unwrap();
+    rig.ask(Request::rotate_signer(&rig.root, 2, &key, false, None)).unwrap();
     key
 }
 

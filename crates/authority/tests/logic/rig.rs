@@ -78,6 +78,9 @@ pub(crate) struct Rig {
     pub stuck: bool,
     pub applied: Vec<Command>,
     pub effort: Effort,
+    pub nodes: Vec<Contact>,
+    /// Of the nodes that answer the leader.
+    pub node_keys: Vec<SigningKey>,
     genesis: Genesis,
     links: u64,
     due: BootTime,
@@ -95,10 +98,11 @@ impl Rig {
     pub(crate) fn without_relays(partitions: u32) -> Self {
         let mut entropy = Entropy::from_seed(7);
         let [root, operator] = [(); 2].map(|()| SigningKey::generate(&mut entropy));
-        let nodes = ZONES.map(|zone| Contact {
-            zone: zone.into(),
-            address: format!("{zone}:1"),
-            key: PublicKey(entropy.bytes()),
+        let node_keys = ZONES.map(|_| SigningKey::generate(&mut entropy));
+        let nodes = [0, 1, 2].map(|at| Contact {
+            zone: ZONES[at].into(),
+            address: format!("{}:1", ZONES[at]),
+            key: node_keys[at].public(),
         });
         let genesis = Genesis {
             partitions,
@@ -117,6 +121,8 @@ impl Rig {
             stuck: false,
             applied: Vec::new(),
             effort: Effort::default(),
+            nodes: genesis.authorities.clone(),
+            node_keys: node_keys.into(),
             genesis,
             links: 0,
             due: BootTime::default(),
@@ -149,6 +155,15 @@ impl Rig {
 
     pub(crate) fn true_time(&self) -> Time {
         EPOCH + self.now.0
+    }
+
+    /// The one that the samples were written under: its card names no nodes, and theirs are keys with no secret.
+    pub(crate) fn use_earlier_genesis(&mut self) {
+        for (node, key) in self.genesis.authorities.iter_mut().zip(&self.node_keys) {
+            node.key = PublicKey(*key.seed());
+        }
+        let (_, key) = self.genesis.signer.open(&mut KeyRing::new(self.root.public())).unwrap();
+        self.genesis.signer = NewSigner::certify(&self.root, 1, &key, false, None);
     }
 
     pub(crate) fn blank_node(&mut self) -> Authority {
@@ -244,6 +259,29 @@ impl Rig {
         }
         self.effort.total += started.elapsed();
         self.effort.longest_turn = self.effort.longest_turn.max(started.elapsed());
+        self.countersign();
+    }
+
+    fn countersign(&mut self) {
+        for statement in self.authority.take_statements() {
+            let (network, nodes) = (self.root.public().network(), Contact::digest(&self.nodes));
+            for by in self.node_keys.iter().filter_map(|key| statement.countersign(key, network, nodes)) {
+                self.authority.hear_countersignature(statement, &by);
+            }
+        }
+    }
+
+    /// For a new signing key's card.
+    pub(crate) fn nodes_digest(&self) -> Option<Hash> {
+        Some(Contact::digest(&self.nodes))
+    }
+
+    /// Gives the zone a new node, which the leader has yet to hear of. Returns the old one's key.
+    pub(crate) fn new_node(&mut self, zone: usize) -> SigningKey {
+        let key = SigningKey::generate(&mut self.entropy);
+        self.nodes[zone] =
+            Contact { zone: ZONES[zone].into(), address: format!("new-{zone}:1"), key: key.public() };
+        std::mem::replace(&mut self.node_keys[zone], key)
     }
 
     fn step_relay(&mut self, at: usize) {

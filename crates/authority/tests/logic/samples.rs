@@ -49,6 +49,7 @@ fn a_version_1_log_replays() {
 
 /// Returns the state that both give.
 fn replay(rig: &mut Rig, log: &str, snapshot: &[u8]) -> Vec<u8> {
+    rig.use_earlier_genesis();
     rig.authority = rig.blank_node();
     for line in log.lines() {
         rig.authority.apply(rig.now, &Command(hex::decode(line).unwrap().into())).unwrap();

@@ -17,7 +17,10 @@ struct Leak {
 fn rotate(rig: &mut Rig, retire_older: bool) -> SigningKey {
     let key = SigningKey::generate(&mut rig.entropy);
     let epoch = rig.status().signer + 1;
-    assert_eq!(rig.ask(Request::rotate_signer(&rig.root, epoch, &key, retire_older)), Ok(Response::Done));
+    assert_eq!(
+        rig.ask(Request::rotate_signer(&rig.root, epoch, &key, retire_older, rig.nodes_digest())),
+        Ok(Response::Done)
+    );
     key
 }
 
@@ -258,7 +261,7 @@ fn lose_a_rotation() -> Rig {
     rig.add_devices("m", &["a", "b"]);
     let backup = rig.backup();
     rig.relays[..2].iter_mut().for_each(|relay| relay.silent = true);
-    let signer = NewSigner::certify(&rig.root, 2, &SigningKey::generate(&mut rig.entropy), false);
+    let signer = NewSigner::certify(&rig.root, 2, &SigningKey::generate(&mut rig.entropy), false, None);
     let pending = rig.ask(Request::RotateSigner {
         signer,
         retire_older: false,
@@ -543,18 +546,19 @@ fn a_log_that_first_hears_relays_which_missed_a_retirement_needs_no_second_resto
     assert!(problems.iter().all(|it| !it.message.contains("once more")), "it asks for another restore");
 }
 
-/// Expected to fail: see `journal/bugs/restore-18-forged-list-of-nodes.md`.
 #[test]
-#[should_panic(expected = "the forged list is believed")]
 fn a_seized_relay_and_a_key_in_force_cannot_name_the_nodes() {
     let mut leak = Leak::new();
     let seized = leak.rig.relays[0].clone();
     let mut placement = seized.placement.unwrap().1;
     placement.epoch += 1;
+    let list = |leak: &Leak, placement: &pb::Placement| {
+        let shown = pb::Recalled { placement: Some(leak.forge(placement)), ..Default::default() };
+        leak.rig.authority.node_list_in(seized.key.public(), &shown, Default::default())
+    };
+    assert!(list(&leak, &placement).is_some());
     placement.authorities.iter_mut().for_each(|node| node.key = leak.rig.new_key().to_bytes());
-    let shown = pb::Recalled { placement: Some(leak.forge(&placement)), ..Default::default() };
-    let list = leak.rig.authority.node_list_in(seized.key.public(), &shown);
-    assert!(list.is_none(), "the forged list is believed");
+    assert!(list(&leak, &placement).is_none(), "the forged list is believed");
 }
 
 #[test]
@@ -562,7 +566,7 @@ fn one_request_retires_the_key_of_a_lost_rotation_too() {
     let mut rig = lose_a_rotation();
     let (key, skipped) =
         (SigningKey::generate(&mut rig.entropy), SkippedSigner::certify(&rig.root, 2, &mut rig.entropy));
-    let request = Request::begin_retirement(&rig.root, 3, &key, vec![skipped]);
+    let request = Request::begin_retirement(&rig.root, 3, &key, vec![skipped], None);
     (0..2).for_each(|_| assert_eq!(rig.ask(request.clone()), Ok(Response::Done)));
     rig.relays[2].revocations.clear();
     rig.relays[2].silent = false;

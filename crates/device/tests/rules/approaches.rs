@@ -167,7 +167,12 @@ fn a_relay_that_has_missed_a_retirement_is_told_over_tls() {
     bob.set_mode(Mode::Collect);
     give_pass(&mut bob, &authority, 0);
     let network = key("root").public().network();
-    let card = pb::SignerCard { epoch: 2, key: key("next").public().to_bytes(), retires_before: 2 };
+    let card = pb::SignerCard {
+        epoch: 2,
+        key: key("next").public().to_bytes(),
+        retires_before: 2,
+        ..Default::default()
+    };
     let bulletin = pb::Bulletin { number: 9, oldest_signer: 2, ..Default::default() };
     let (signers, bulletin) =
         (vec![card.sign(network, 0, &key("root"))], Some(bulletin.sign(network, 2, &key("next"))));

@@ -372,7 +372,8 @@ fn nothing_new_is_taken_under_a_retired_key_and_old_grants_stay() {
     let network = root.public().network();
     let mut welcome = authority.welcome("north", EPOCH);
     welcome.signers.push(
-        pb::SignerCard { epoch: 2, key: next.public().to_bytes(), retires_before: 0 }.sign(network, 0, &root),
+        pb::SignerCard { epoch: 2, key: next.public().to_bytes(), ..Default::default() }
+            .sign(network, 0, &root),
     );
     welcome.bulletin =
         Some(pb::Bulletin { number: 1, oldest_signer: 2, ..Default::default() }.sign(network, 2, &next));
@@ -536,7 +537,7 @@ mod distrust {
         let Up::Hello(hello) = phone.said().remove(0) else { panic!("no Hello") };
         let mut welcome = authority.welcome(&phone.wires.dialled[phone.link.0 as usize], phone.time());
         let card =
-            pb::SignerCard { epoch: 2, key: key("next signer").public().to_bytes(), retires_before: 0 };
+            pb::SignerCard { epoch: 2, key: key("next signer").public().to_bytes(), ..Default::default() };
         welcome.signers.push(card.sign(key("root").public().network(), 0, &key("root")));
         welcome.bulletin = Some(again::<pb::Bulletin>(&sign(bulletin)));
         let checkpoint = &mut welcome.lease.as_mut().unwrap().checkpoint;
@@ -594,7 +595,7 @@ mod distrust {
         let (network, third) = (key("root").public().network(), key("third signer"));
         let mut later = authority.welcome(&alice.wires.dialled[alice.link.0 as usize], alice.time());
         later.signers.push(
-            pb::SignerCard { epoch: 3, key: third.public().to_bytes(), retires_before: 0 }.sign(
+            pb::SignerCard { epoch: 3, key: third.public().to_bytes(), ..Default::default() }.sign(
                 network,
                 0,
                 &key("root"),

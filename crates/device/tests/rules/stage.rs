@@ -189,7 +189,8 @@ impl Authority {
             nonce_root: merkle::leaf(relay_key(address), boot, nonce).to_bytes(),
             ..Default::default()
         };
-        let signer = pb::SignerCard { epoch: 1, key: key("signer").public().to_bytes(), retires_before: 0 };
+        let signer =
+            pb::SignerCard { epoch: 1, key: key("signer").public().to_bytes(), ..Default::default() };
         let lease = pb::Lease {
             checkpoint: Some(sign(&checkpoint)),
             boot: boot.to_bytes(),

@@ -71,8 +71,10 @@ impl<'a> Certifier<'a> {
         // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
         admin.ask::<OperatorInfo>(Request::WhoAmI)?;
         let status = admin.status()?;
-        let plain =
-            |root: &SigningKey, epoch, key: &SigningKey| Request::rotate_signer(root, epoch, key, false);
+        let nodes = status.nodes_digest;
+        let plain = |root: &SigningKey, epoch, key: &SigningKey| {
+            Request::rotate_signer(root, epoch, key, false, nodes)
+        };
         let mut epoch = status.signer;
         // Epochs have no gaps, and the nodes' folders may remember a retirement whose cards no relay has any more.
         while Some(epoch + 1) < status.oldest_signer {
@@ -89,10 +91,10 @@ impl<'a> Certifier<'a> {
         let skipped =
             Vec::from_iter(lost.map(|epoch| SkippedSigner::certify(self.root, epoch, &mut entropy)));
         epoch = self.add_key(admin, epoch.max(certified), |root, epoch, key| {
-            Request::begin_retirement(root, epoch, key, skipped.clone())
+            Request::begin_retirement(root, epoch, key, skipped.clone(), nodes)
         })?;
         // A rotation that a restore lost, and that the note lacks, may have left another key of that epoch.
-        self.add_key(admin, epoch, |root, epoch, key| Request::rotate_signer(root, epoch, key, true))
+        self.add_key(admin, epoch, |root, epoch, key| Request::rotate_signer(root, epoch, key, true, nodes))
     }
 
     /// Returns the epoch of the new key, which is later than `epoch`.

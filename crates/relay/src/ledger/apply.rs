@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use postern_gate::{Lease, LeaseError, subjects};
 use postern_wire::pb::{self, MeasureKind};
-use postern_wire::{BootTime, DeviceId, GrantId, Hash, Signable, Time, WireError};
+use postern_wire::{BootTime, DeviceId, GrantId, Hash, KnownNodes, Signable, Time, WireError};
 
 use super::Ledger;
 use crate::custody::{Custody, SignedKind, SignedRecords};
@@ -51,6 +51,7 @@ impl Applying<'_> {
         let vetted = answered
             .and_then(|lease| match is_outgoing(&lease) {
                 true => Err(WireError::RetiredSigner(signer_of(&lease)).into()),
+                false if !self.ledger.is_backed_by_nodes(&lease) => Err(LeaseError::TooFewNodes),
                 false => Ok(lease),
             })
             .and_then(|lease| self.ledger.gate.vet(&lease, newest, self.ledger.layout.epoch).map(|()| lease));
@@ -117,7 +118,15 @@ impl Applying<'_> {
             self.ledger.checkpoint = Some((pb::Checkpoint::unverified(&signed)?.number, signed));
         }
         if let Some(signed) = self.custody.signed_records().newest(SignedKind::Placement) {
-            self.ledger.layout = Layout::parse(pb::Placement::unverified(&signed)?)?;
+            let placement = pb::Placement::unverified(&signed)?;
+            self.ledger.known_nodes = match self.ledger.known_nodes {
+                None => KnownNodes::of(signed.signer, &placement),
+                // Either may be the older one.
+                noted => {
+                    KnownNodes::after(noted, &self.ledger.keys, signed.signer, &placement).unwrap_or(noted)
+                }
+            };
+            self.ledger.layout = Layout::parse(placement)?;
         }
         self.ledger.saved = self.ledger.applied();
         let edges = self.custody.directory().edges();
@@ -210,6 +219,7 @@ impl Applying<'_> {
     /// A placement of the same epoch replaces this one only if it comes `from_authority`.
     pub(crate) fn take_placement(
         &mut self,
+        net: &mut Sockets,
         signed: &pb::Signed,
         from_authority: bool,
     ) -> Result<(), WireError> {
@@ -226,8 +236,18 @@ impl Applying<'_> {
         if !held.map_or(is_later, |held| voids(signed, &held) || (is_later && !voids(&held, signed))) {
             return Ok(());
         }
+        let known_nodes =
+            KnownNodes::after(self.ledger.known_nodes, &self.ledger.keys, signed.signer, &placement)
+                .inspect_err(|error| tracing::warn!(%error, "refusing a placement"))
+                .map_err(|_| WireError::BadSignature("list of nodes"))?;
         tracing::info!(epoch = placement.epoch, "new placement");
         let old = std::mem::replace(&mut self.ledger.layout, Layout::parse(placement)?);
+        let was_lease_checked =
+            std::mem::replace(&mut self.ledger.known_nodes, known_nodes).is_some() && old.epoch > 0;
+        let is_unbacked = |lease: &Lease| !lease.is_void() && !self.ledger.is_backed_by_nodes(lease);
+        if !was_lease_checked && self.ledger.gate.lease().is_some_and(is_unbacked) {
+            self.void_lease(net);
+        }
         self.custody.save_signed(SignedKind::Placement, 0, signed);
         self.note_saving();
         self.effects.push_back(Effect::PlacementChanged { old: Box::new(old) });

@@ -4,9 +4,11 @@ mod apply;
 mod loss;
 mod recall;
 
-use postern_gate::Gate;
+use postern_gate::{Gate, Lease};
 use postern_store::SyncPoint;
-use postern_wire::{BootId, BootTime, GrantId, KeyRing, PassKey, RelayId, Time, pb};
+use postern_wire::{
+    BootId, BootTime, GrantId, KeyRing, KnownNodes, PassKey, RelayId, Time, digest_of_nodes, pb,
+};
 
 use crate::identity::Identity;
 use crate::layout::Layout;
@@ -23,6 +25,8 @@ pub(crate) struct Ledger {
     keys: KeyRing,
     gate: Gate,
     layout: Layout,
+    /// Later than the layout's after a start on an old disk. Absent while the authority is of release 0.4.0.
+    known_nodes: Option<KnownNodes>,
     bulletin: pb::Bulletin,
     /// It is not saved: a boot serves nobody before its first lease, and this comes first.
     pass_key: Option<PassKey>,
@@ -73,6 +77,7 @@ impl Ledger {
             keys: KeyRing::new(identity.root),
             gate: Gate::default(),
             layout: Layout::default(),
+            known_nodes: identity.known_nodes,
             bulletin: pb::Bulletin::default(),
             pass_key: None,
             checkpoint: None,
@@ -111,6 +116,18 @@ impl Ledger {
 
     pub(crate) fn checkpoint(&self) -> Option<&pb::Signed> {
         self.checkpoint.as_ref().map(|(_, signed)| signed)
+    }
+
+    pub(crate) fn known_nodes(&self) -> Option<KnownNodes> {
+        self.known_nodes
+    }
+
+    /// A relay without a placement has nothing to release, and its lease is looked at again with the first.
+    fn is_backed_by_nodes(&self, lease: &Lease) -> bool {
+        let nodes = &self.layout.authorities;
+        self.known_nodes.filter(|_| self.layout.epoch > 0).is_none_or(|known| {
+            known.digest == digest_of_nodes(nodes) && lease.is_signed_by_most(nodes, self.keys.network())
+        })
     }
 
     pub(crate) fn booted_by(&self) -> Option<Time> {

@@ -131,7 +131,7 @@ impl Relay {
             PeerRequest::Notes(part) => self.record().take_notes(&part.notes)?,
             PeerRequest::Woken(device) => self.wake().woken(DeviceId::parse(&device)?),
             PeerRequest::Placement(signed) => {
-                if let Err(error) = self.apply().take_placement(&signed, false) {
+                if let Err(error) = self.apply().take_placement(net, &signed, false) {
                     tracing::debug!(%error, "a peer's placement cannot be verified yet");
                 }
             }
@@ -211,10 +211,10 @@ impl Relay {
             LeaseReply::Signer(signed) => self.apply().take_signer(&signed)?,
             LeaseReply::Revocation(signed) => self.apply().take_revocation(net, signed)?,
             LeaseReply::Bulletin(signed) => self.apply().take_bulletin(net, &signed)?,
-            LeaseReply::Placement(signed) => self.leaders_placement(signed)?,
+            LeaseReply::Placement(signed) => self.leaders_placement(net, signed)?,
             LeaseReply::PlacementPatch(patch) => {
                 if let Some(signed) = self.uplink.leaders_placement().map(|base| patch.apply(base)) {
-                    self.leaders_placement(signed?)?;
+                    self.leaders_placement(net, signed?)?;
                 }
             }
             LeaseReply::AskTime(_) => self.follow().tell_time(net),
@@ -228,8 +228,8 @@ impl Relay {
         Ok(())
     }
 
-    fn leaders_placement(&mut self, signed: pb::Signed) -> Result<(), WireError> {
-        self.apply().take_placement(&signed, true)?;
+    fn leaders_placement(&mut self, net: &mut Sockets, signed: pb::Signed) -> Result<(), WireError> {
+        self.apply().take_placement(net, &signed, true)?;
         if let Some(base) = self.uplink.leaders_placement() {
             *base = signed;
         }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use postern_store::{Config, Disk, Event, OpenError, SyncPoint};
 use postern_wire::pb::Reason;
 use postern_wire::{
-    Admission, BootId, BootTime, Call, DeviceId, Entropy, Knock, LinkId, Network, Node, Precedence,
-    PublicKey, Service, Time,
+    Admission, BootId, BootTime, Call, DeviceId, Entropy, Knock, KnownNodes, LinkId, Network, Node,
+    Precedence, PublicKey, Service, Time,
 };
 
 use self::report::SyncWait;
@@ -139,6 +139,11 @@ impl Relay {
     /// Set once the relay can do nothing more. The process must exit and start again.
     pub fn failure(&self) -> Option<&str> {
         self.failure.as_deref()
+    }
+
+    /// The authority nodes that it believes. A shell keeps this apart from the disk, for the next boot's [`Identity`].
+    pub fn known_nodes(&self) -> Option<KnownNodes> {
+        self.ledger.known_nodes()
     }
 
     /// Closes the gate for good, fences, and then hands the lease back, so that no commit waits it out.

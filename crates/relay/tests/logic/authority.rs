@@ -2,7 +2,8 @@
 
 use postern_wire::pb::lease_reply::Kind as Reply;
 use postern_wire::{
-    BootId, DeviceId, GrantId, Hash, MissionTag, Nonce, RelayId, Signable, SigningKey, merkle, pb,
+    BootId, DeviceId, GrantId, Hash, MissionTag, Nonce, RelayId, Signable, SigningKey, Statement,
+    digest_of_nodes, merkle, pb,
 };
 
 pub(crate) const SENDER: u8 = 10;
@@ -16,6 +17,7 @@ pub(crate) const RELAYS: u8 = 3;
 const ROOT: u8 = 20;
 const SIGNER: u8 = 21;
 const NEXT_SIGNER: u8 = 22;
+const NODES: [u8; 3] = [30, 31, 32];
 
 pub(crate) fn key(of: u8) -> SigningKey {
     SigningKey::from_seed([of; 32])
@@ -76,7 +78,7 @@ pub(crate) fn directory() -> pb::Directory {
 pub(crate) struct Authority {
     /// How many of its revocations are not committed.
     pub pending: u64,
-    revocations: Vec<pb::Signed>,
+    pub revocations: Vec<pb::Signed>,
     /// Signs with its second key, and has retired the first.
     pub has_retired: bool,
     /// Signs with its second key, and has yet to retire the first.
@@ -97,6 +99,12 @@ pub(crate) struct Authority {
     pub written_off: Vec<u32>,
     /// Like the first.
     pub further_partitions: usize,
+    /// How many of the three nodes do not sign its leases.
+    pub missing_nodes: usize,
+    /// Its placement names these nodes in place of the true ones, and they sign.
+    pub own_nodes: Option<[u8; 3]>,
+    /// No node signs, and its placement does not ask for that.
+    pub is_of_0_4_0: bool,
 }
 
 /// The same paper under the second key.
@@ -105,7 +113,12 @@ pub(crate) fn signed_again<T: Signable>(signed: &pb::Signed) -> pb::Signed {
 }
 
 fn second_keys_card(retires_before: u32) -> pb::Signed {
-    let next = pb::SignerCard { epoch: 2, key: key(NEXT_SIGNER).public().to_bytes(), retires_before };
+    let next = pb::SignerCard {
+        epoch: 2,
+        key: key(NEXT_SIGNER).public().to_bytes(),
+        retires_before,
+        ..Default::default()
+    };
     next.sign(root().public().network(), 0, &root())
 }
 
@@ -166,7 +179,7 @@ impl Authority {
     /// A lease, after everything that it names. The time is also the checkpoint's number.
     pub(crate) fn renew(&self, relay: u8, boot: BootId, nonce: Nonce, time: u64) -> Vec<Reply> {
         let time = time - self.delay;
-        let signer = pb::SignerCard { epoch: 1, key: key(SIGNER).public().to_bytes(), retires_before: 0 };
+        let signer = pb::SignerCard { epoch: 1, key: key(SIGNER).public().to_bytes(), ..Default::default() };
         let member = |relay: u8| pb::RelayCard {
             relay: RelayId([relay; 16]).to_bytes(),
             zone: relay.to_string(),
@@ -176,7 +189,18 @@ impl Authority {
         let epoch =
             self.vacancy.map_or(1, |vacancy| vacancy.until.unwrap_or(vacancy.from.max(vacancy.paired)));
         let epoch = epoch + self.elsewhere.unwrap_or(0) + self.written_off.len() as u64;
+        let nodes = self.own_nodes.unwrap_or(NODES);
+        let contact = |node| pb::Contact { key: key(node).public().to_bytes(), ..Default::default() };
+        let authorities = Vec::from(nodes.map(contact));
+        let (nonce_root, list) =
+            (merkle::leaf(key(relay).public(), boot, nonce), digest_of_nodes(&authorities));
+        let countersign = |node: &u8| {
+            Statement::Nonces(nonce_root).countersign(&key(*node), root().public().network(), list)
+        };
+        let signing = nodes[self.missing_nodes..].iter().filter(|_| !self.is_of_0_4_0);
         let mut placement = pb::Placement {
+            authorities,
+            is_countersigned: !self.is_of_0_4_0,
             epoch: epoch + self.outbids_by,
             relays: (0..RELAYS).map(member).collect(),
             written_off: self.written_off.clone(),
@@ -201,13 +225,14 @@ impl Authority {
             placement_epoch: epoch,
             effective_epoch: epoch,
             directory: 14,
-            nonce_root: merkle::leaf(key(relay).public(), boot, nonce).to_bytes(),
+            nonce_root: nonce_root.to_bytes(),
             ..Default::default()
         };
         let lease = pb::Lease {
             checkpoint: Some(sign(checkpoint)),
             boot: boot.to_bytes(),
             nonce: nonce.to_bytes(),
+            countersignatures: signing.filter_map(countersign).collect(),
             ..Default::default()
         };
         let papers = [

@@ -1,5 +1,6 @@
 //! A relay takes nothing under a retired key, whoever tells it of the retirement.
 
+use postern_store::{Config, MemoryDisk};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{GrantId, pb};
@@ -69,17 +70,64 @@ fn a_relay_that_only_an_impostor_answers_learns_of_the_retirement_from_its_peers
     assert!(has_parcel(&collected(&mut rig, 0)));
 }
 
-/// Expected to fail: see `journal/bugs/restore-17-retirement-heard-from-nobody.md`.
+/// Longer than a lease.
+const STALE_STEPS: u64 = 1_200;
+
+/// Whether the first relay releases, once only that thief has answered any relay for longer than a lease lasts.
+fn releases_under(rig: &mut Rig, thief: impl Fn() -> Authority) -> bool {
+    rig.members.iter_mut().for_each(|member| member.impostor = Some(thief()));
+    rig.run(STALE_STEPS);
+    has_parcel(&collected(rig, 0))
+}
+
+/// All that a thief can try with the signing key and one node's key.
+const THIEVES: [fn() -> Authority; 3] = [
+    || Authority { missing_nodes: 2, ..Default::default() },
+    || Authority { own_nodes: Some([32, 40, 41]), outbids_by: 1 << 40, ..Default::default() },
+    || Authority { is_of_0_4_0: true, outbids_by: 1 << 40, ..Default::default() },
+];
+
 #[test]
-#[should_panic(expected = "released under the retired key")]
 fn custodians_that_hear_of_a_retirement_from_nobody_release_nothing() {
-    let mut rig = with_a_bundle();
-    for relay in 0..3 {
-        rig.members[relay].impostor = Some(Authority::default());
+    for thief in THIEVES {
+        let mut rig = with_a_bundle();
+        rig.authority.has_retired = true;
+        assert!(!releases_under(&mut rig, thief), "released under the retired key");
+        rig.restart(0);
+        assert!(!releases_under(&mut rig, thief), "released after a restart");
+        assert!(releases_under(&mut rig, || Authority { missing_nodes: 1, ..Default::default() }));
     }
-    rig.authority.has_retired = true;
-    rig.run(300);
-    assert!(!has_parcel(&collected(&mut rig, 0)), "released under the retired key");
+}
+
+#[test]
+fn an_empty_disk_does_not_take_a_relay_back_to_the_signing_key_alone() {
+    for thief in THIEVES {
+        let mut rig = with_a_bundle();
+        rig.has_folders = true;
+        rig.members[0].disk = MemoryDisk::new(9);
+        rig.restart(0);
+        rig.members[0].impostor = Some(thief());
+        rig.run(300);
+        assert!(!has_parcel(&collected(&mut rig, 0)), "released under the signing key alone");
+        rig.members[0].impostor = None;
+        rig.run(600);
+        assert!(has_parcel(&collected(&mut rig, 0)));
+    }
+}
+
+#[test]
+fn a_relay_follows_an_authority_of_0_4_0_only_until_that_is_upgraded() {
+    let earlier = || Authority { is_of_0_4_0: true, ..Default::default() };
+    for is_upgraded in [false, true] {
+        let mut rig = Rig::cold(MemoryDisk::new(0), Config::tiny());
+        rig.authority = earlier();
+        rig.run(300);
+        let sender = rig.connect(0, SENDER);
+        rig.submit(sender, &[envelope(EDGE, place(1), b"orders", NEXT_DAY)], b"orders");
+        rig.authority.is_of_0_4_0 = !is_upgraded;
+        rig.run(100);
+        assert_eq!(releases_under(&mut rig, earlier), !is_upgraded);
+    }
 }
 
 /// Whether a relay that has followed `lost` releases again, under a log that signs with the second key and has retired nothing yet.
@@ -107,19 +155,13 @@ fn a_revocation_under_an_outgoing_key_does_not_keep_its_successor_out() {
 
 #[test]
 fn a_checkpoint_under_an_outgoing_key_does_not_keep_its_successor_out() {
-    let lost = || {
-        let mut lost = Authority::default();
-        lost.outbids_by = 1 << 50;
-        lost
-    };
+    let lost = || Authority { outbids_by: 1 << 50, ..Default::default() };
     assert!(follows_the_second_key_after(lost(), 2));
     assert!(!follows_the_second_key_after(lost(), 0), "a key that stays in force still binds the relay");
 }
 
 fn outbidding() -> Authority {
-    let mut lost = Authority::default();
-    lost.outbids_by = 1 << 50;
-    lost
+    Authority { outbids_by: 1 << 50, ..Default::default() }
 }
 
 /// The leader sends its placement once, and the retirement is completed only later.
@@ -166,8 +208,7 @@ fn a_phone_with_an_old_card_gets_its_bundle_and_papers_under_the_new_key() {
 fn what_a_leaked_key_had_outbid_stays_out_after_a_restart() {
     let mut rig = with_a_bundle();
     let impostor = || {
-        let mut impostor = Authority::default();
-        impostor.outbids_by = 1 << 50;
+        let mut impostor = outbidding();
         (97..100).for_each(|edge| impostor.revoke_edge(edge));
         Some(impostor)
     };

@@ -114,7 +114,7 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    fn boot(relay: u8, disk: MemoryDisk, store: Config, steps: u64) -> Self {
+    fn boot(relay: u8, disk: MemoryDisk, store: Config, steps: u64, known_nodes: Option<KnownNodes>) -> Self {
         let authority = pb::Contact { key: root().public().to_bytes(), ..Default::default() };
         let identity = Identity {
             port: 0,
@@ -122,6 +122,7 @@ impl Member {
             key: key(relay).public(),
             root: root().public(),
             authorities: vec![authority],
+            known_nodes,
             enrolment: pb::Signed::default(),
         };
         // Both ends know a link by one id, so each boot of each relay has a range of its own.
@@ -161,6 +162,8 @@ pub(crate) struct Device(usize, LinkId);
 pub(crate) struct Rig {
     pub members: Vec<Member>,
     pub authority: Authority,
+    /// Relays keep the nodes that they know apart from their disks.
+    pub has_folders: bool,
     /// What the feed brings.
     pub directory: pb::Directory,
     /// What the authority's log has, for any device.
@@ -205,9 +208,10 @@ impl Rig {
         Self {
             members: (0..RELAYS)
                 .zip(disks)
-                .map(|(relay, disk)| Member::boot(relay, disk, store.clone(), 0))
+                .map(|(relay, disk)| Member::boot(relay, disk, store.clone(), 0, None))
                 .collect(),
             authority: Authority::default(),
+            has_folders: false,
             directory: directory(),
             logged_clearances: Vec::new(),
             grants_clearances: false,
@@ -315,7 +319,8 @@ impl Rig {
         }
         let disk = self.members[relay].disk.clone();
         disk.kill();
-        self.members[relay] = Member::boot(relay as u8, disk, store, self.steps);
+        let known_nodes = self.members[relay].relay.known_nodes().filter(|_| self.has_folders);
+        self.members[relay] = Member::boot(relay as u8, disk, store, self.steps, known_nodes);
     }
 
     /// Brings one relay the present directory unasked.

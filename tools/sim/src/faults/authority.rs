@@ -237,6 +237,8 @@ fn is_rotating(world: &mut World) -> bool {
 /// `then` hears whether it was done.
 fn rotate(world: &mut World, epoch: u32, retire_older: bool, then: impl FnOnce(&mut World, bool) + 'static) {
     let key = SigningKey::from_seed(world.dice.bytes());
-    let request = Request::rotate_signer(&world.roster.root, epoch, &key, retire_older);
+    let nodes =
+        world.consensus.genesis.as_ref().map(|it| postern_authority::Contact::digest(&it.authorities));
+    let request = Request::rotate_signer(&world.roster.root, epoch, &key, retire_older, nodes);
     world.ask(request, |world, answer| then(world, answer.is_ok()));
 }

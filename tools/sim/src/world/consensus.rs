@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use postern_authority::{Authority, Command, Genesis, Snapshot};
+use postern_authority::{Authority, Command, Contact, Genesis, Snapshot};
 
 use crate::clock::{MS, Micros, SECOND};
 use crate::net::Presence;
@@ -100,6 +100,7 @@ impl World {
     }
 
     pub(crate) fn take_proposals(&mut self, host: HostId) {
+        self.countersign(host);
         let proposals = self.authority(host).map(Authority::take_proposals).unwrap_or_default();
         if proposals.is_empty() {
             return;
@@ -114,6 +115,23 @@ impl World {
         let at = self.now() + round_trip;
         self.consensus.replicating.extend(proposals.into_iter().map(|command| (at, command)));
         self.after(round_trip, Self::commit);
+    }
+
+    /// Those that it reaches now sign, so an entry that commits only later may find too few signatures.
+    fn countersign(&mut self, host: HostId) {
+        for statement in self.authority(host).map(Authority::take_statements).unwrap_or_default() {
+            let (network, nodes) =
+                (self.genesis().root.network(), Contact::digest(&self.genesis().authorities));
+            let signers =
+                self.partners(host).filter(|_| self.consensus.leader == Some(host)).take(1).chain([host]);
+            for by in Vec::from_iter(
+                signers.filter_map(|it| statement.countersign(&self.hosts[it].key, network, nodes)),
+            ) {
+                self.authority(host)
+                    .into_iter()
+                    .for_each(|logic| logic.hear_countersignature(statement, &by));
+            }
+        }
     }
 
     /// Elections, followers and wall clocks, four times a second.

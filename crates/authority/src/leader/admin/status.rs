@@ -8,6 +8,7 @@ use postern_wire::RelayId;
 
 use super::relays::disks::{largest_queues, largest_senders};
 use super::session::call::Call;
+use crate::Contact;
 use crate::leader::diagnosis::survey::is_fresh;
 use crate::leader::diagnosis::{Findings, diagnose};
 use crate::state::{Duty, Relay};
@@ -54,6 +55,7 @@ pub(super) fn status(call: &Call) -> Status {
         notes,
         diagnosis,
         authority,
+        nodes_digest: Some(Contact::digest(call.turn.members.unwrap_or(&roster.authorities))),
     }
 }
 

@@ -23,6 +23,12 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
     }
     problems.extend(super::restoring::blackout(view));
     problems.extend(super::restoring::held_up(view));
+    if view.reign.relays().tracker.succession.is_overdue(view.now) {
+        let message = "too few of the earlier authority nodes have signed the present list of nodes, so relays do not \
+                       believe it; start those nodes, or have the root key vouch for the list";
+        let mend = "postern authority rotate-key --root-key FILE".to_owned();
+        problems.push(problem("nodes_unproven", message, mend));
+    }
     if view.past == Past::Unknown && roster.placed.is_none() {
         // No command is offered: only the operator knows which of the two cases this is.
         problems.push(problem("unfounded", UNFOUNDED, None));

@@ -343,8 +343,16 @@ impl Network {
 
     fn rotate_key(&mut self, operator: PublicKey, retire_older: bool) -> Result<(), Error> {
         let key = SigningKey::generate(&mut self.rig.entropy);
-        self.rig
-            .ask_as(operator, Request::rotate_signer(&self.rig.root, self.signer + 1, &key, retire_older))?;
+        self.rig.ask_as(
+            operator,
+            Request::rotate_signer(
+                &self.rig.root,
+                self.signer + 1,
+                &key,
+                retire_older,
+                self.rig.nodes_digest(),
+            ),
+        )?;
         self.signer += 1;
         self.invites.retain(|_| !retire_older);
         Ok(())

@@ -1,0 +1,72 @@
+//! Gets the nodes' own signatures for the leader.
+//!
+//! A request goes out on the log's link, ahead of the entry that needs it, and answers keep their order. So whoever has
+//! confirmed a checkpoint's entry has signed its nonces already, and a lease waits for nothing more.
+
+use bytes::Bytes;
+use postern_authority::{Authority, Contact};
+use postern_net::Reactor;
+use postern_wire::{NetworkId, PublicKey, SigningKey, Statement, pb};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use crate::folder::Folder;
+use crate::raft_links::{Lane, Links};
+use crate::roster::Roster;
+use crate::rpc::{countersignature_in, countersigning_request};
+
+pub(crate) struct Countersigner {
+    pub key: SigningKey,
+    pub network: NetworkId,
+}
+
+impl Countersigner {
+    pub(crate) fn of(folder: &Folder) -> Self {
+        Self { key: folder.key.clone(), network: folder.genesis.root.network() }
+    }
+
+    pub(crate) fn sign(&self, statement: Statement, roster: &Roster) -> Option<pb::Countersignature> {
+        statement.countersign(&self.key, self.network, Contact::digest(&roster.voters))
+    }
+}
+
+pub(crate) struct Countersigning {
+    own: Countersigner,
+    asked: Vec<(Statement, PublicKey, oneshot::Receiver<Bytes>)>,
+}
+
+impl Countersigning {
+    pub(crate) fn new(own: Countersigner) -> Self {
+        Self { own, asked: Vec::new() }
+    }
+
+    /// Call it before the logic's proposals are passed on.
+    pub(crate) fn ask(
+        &mut self,
+        reactor: &mut Reactor,
+        links: &mut Links,
+        logic: &mut Authority,
+        roster: &Roster,
+    ) {
+        for statement in logic.take_statements() {
+            let request = countersigning_request(statement);
+            for peer in roster.voters.iter().filter(|peer| peer.key != self.own.key.public()) {
+                let (reply, answer) = oneshot::channel();
+                links.call(reactor, peer.clone(), Lane::Log, &request, reply);
+                self.asked.push((statement, peer.key, answer));
+            }
+            reactor.flush();
+            self.own.sign(statement, roster).inspect(|by| logic.hear_countersignature(statement, by));
+        }
+    }
+
+    /// Call it before the logic is polled.
+    pub(crate) fn hear(&mut self, logic: &mut Authority) {
+        self.asked.retain_mut(|(statement, peer, answer)| match answer.try_recv() {
+            Ok(frame) => {
+                countersignature_in(&frame, *peer).inspect(|by| logic.hear_countersignature(*statement, by));
+                false
+            }
+            Err(error) => error == TryRecvError::Empty,
+        });
+    }
+}

@@ -1,0 +1,138 @@
+//! What takes the own keys of most authority nodes: a lease, and a new list of nodes.
+//!
+//! Every node and every backup has the signing key, so that alone must not make a relay fresh. A node's own key is
+//! nowhere else, and the others stop signing for a node once it is replaced.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, KeyRing, NetworkId, PublicKey, SigningKey, pb};
+
+const KIND: &str = "countersignature";
+
+/// Stands for a list of nodes, with their zones and addresses, in any order.
+pub fn digest_of_nodes(nodes: &[pb::Contact]) -> Hash {
+    let encoded = BTreeSet::from_iter(nodes.iter().map(Message::encode_length_delimited_to_vec));
+    Hash::of(&[b"postern/1/nodes", &Vec::from_iter(encoded).concat()])
+}
+
+/// What a leader asks the nodes to sign.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Statement {
+    /// The nonces under this root have reached the node that the signer follows.
+    Nonces(Hash),
+    /// One list of nodes has followed another.
+    Succession { from: Hash, to: Hash },
+}
+
+impl Statement {
+    /// Only for the node that this one follows. `own_list` is the digest of the nodes as the signer knows them.
+    pub fn countersign(
+        self,
+        key: &SigningKey,
+        network: NetworkId,
+        own_list: Hash,
+    ) -> Option<pb::Countersignature> {
+        if matches!(self, Self::Succession { to, .. } if to != own_list) {
+            return None;
+        }
+        let signature = Bytes::copy_from_slice(&key.sign_as(KIND, network, &[&self.content()]));
+        Some(pb::Countersignature { key: key.public().to_bytes(), signature })
+    }
+
+    pub fn is_signed(self, by: &pb::Countersignature, network: NetworkId) -> bool {
+        PublicKey::parse(&by.key)
+            .is_ok_and(|key| key.verifies_as(KIND, network, &[&self.content()], &by.signature))
+    }
+
+    pub fn is_signed_by_most(
+        self,
+        nodes: &[pb::Contact],
+        signatures: &[pb::Countersignature],
+        network: NetworkId,
+    ) -> bool {
+        are_most(nodes, |key| {
+            signatures.iter().find(|by| by.key == key).is_some_and(|by| self.is_signed(by, network))
+        })
+    }
+
+    fn content(self) -> Vec<u8> {
+        match self {
+            Self::Nonces(root) => [&[0][..], &root.0].concat(),
+            Self::Succession { from, to } => [&[1][..], &from.0, &to.0].concat(),
+        }
+    }
+}
+
+/// Whether the keys that count are a majority of the nodes. It asks about no more keys than it must.
+pub fn are_most(nodes: &[pb::Contact], counts: impl Fn(&Bytes) -> bool) -> bool {
+    let keys = BTreeSet::from_iter(nodes.iter().map(|node| &node.key));
+    keys.into_iter().filter(|key| counts(key)).nth(nodes.len() / 2).is_some()
+}
+
+impl pb::Succession {
+    pub fn is_signed(&self, network: NetworkId) -> bool {
+        Hash::parse(&self.to).is_ok_and(|to| {
+            let statement = Statement::Succession { from: digest_of_nodes(&self.from), to };
+            statement.is_signed_by_most(&self.from, &self.signatures, network)
+        })
+    }
+}
+
+/// The list of nodes that someone believes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownNodes {
+    /// The cards up to this epoch have had their say.
+    pub signer: u32,
+    pub digest: Hash,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "neither most of the authority nodes that are known here nor the root key have signed the placement's list of \
+     nodes; if those are yours, run `postern authority rotate-key --root-key FILE`"
+)]
+pub struct UnprovenNodes;
+
+impl KnownNodes {
+    /// For a placement that was believed before it was stored. Release 0.4.0's say nothing.
+    pub fn of(signer: u32, placement: &pb::Placement) -> Option<Self> {
+        placement.is_countersigned.then(|| Self { signer, digest: digest_of_nodes(&placement.authorities) })
+    }
+
+    /// What is known after a placement under that signing key. Its list must follow from the known one, or from
+    /// the one that the root key has put on a later card.
+    ///
+    /// A network that began before release 0.5.0 has no such beginning. Whoever knows no list takes the first on the
+    /// signing key's word, as that release took everything, and never goes back.
+    pub fn after(
+        known: Option<Self>,
+        keys: &KeyRing,
+        signer: u32,
+        placement: &pb::Placement,
+    ) -> Result<Option<Self>, UnprovenNodes> {
+        let mut reached = match known {
+            Some(known) => keys.nodes_named_last(known.signer.saturating_add(1), signer),
+            None => keys.nodes_named_last(1, u32::MAX),
+        };
+        if reached.is_empty() {
+            let Some(known) = known else { return Ok(Self::of(signer, placement)) };
+            reached.push(known.digest);
+        }
+        let new = Self::of(signer.max(known.map_or(0, |it| it.signer)), placement).ok_or(UnprovenNodes)?;
+        let ends =
+            |step: &pb::Succession| (digest_of_nodes(&step.from), Hash::parse(&step.to).unwrap_or_default());
+        let steps = Vec::from_iter(placement.successions.iter().map(|step| (ends(step), step)));
+        while !reached.contains(&new.digest) {
+            let next = steps.iter().find(|((from, to), _)| reached.contains(from) && !reached.contains(to));
+            // Stopping at the first bad one bounds the signature checks that a forger can cause.
+            let ((_, to), _) =
+                next.filter(|(_, step)| step.is_signed(keys.network())).ok_or(UnprovenNodes)?;
+            reached.push(*to);
+        }
+        Ok(Some(new))
+    }
+}
