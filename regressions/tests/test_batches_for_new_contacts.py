@@ -8,7 +8,7 @@ import pytest
 from harness.library import HOUR, load, seconds
 
 
-@pytest.mark.open_bug("phone-140")
+@pytest.mark.bug("phone-140")
 @pytest.mark.heavy
 def test_a_batch_for_new_contacts_leaves_in_one_sync(net, control):
     net.add("hq")

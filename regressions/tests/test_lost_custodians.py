@@ -65,7 +65,7 @@ def test_a_cancellation_ends_beside_a_revoked_relay_with_no_successor(net, contr
     assert not net.recv("ana").bundles
 
 
-@pytest.mark.open_bug("truth-127")
+@pytest.mark.bug("truth-127")
 def test_and_at_once_if_that_relay_is_the_senders_nearest_and_runs_on(net, control):
     net.pair("hq", "ana", zone="north" if control else "west")
     sent = net.send("hq", "ana", "first").last["id"]
