@@ -129,7 +129,7 @@ pub(crate) fn follow_edges(s: &mut Sender, grants: &BTreeSet<GrantId>) -> Result
             s.readings.begin_ending(grant);
         }
         if is_owed {
-            fate::forget_reading(s.tx, grant)?;
+            s.tx.records.delete(&records::last_receipts().id(&grant.0))?;
         }
     }
     s.questions.wake();

@@ -143,7 +143,7 @@ impl Outbox {
 
     /// Whether a copy's word waits for its edge's last receipts, or for the custodians to vouch.
     pub(crate) fn awaits_custodians(&self) -> bool {
-        self.readings.has_endings() || self.questions.has(Topic::Vouch)
+        !self.readings.endings().is_empty() || self.questions.has(Topic::Vouch)
     }
 
     /// What is left on an ended edge once the custodians have been asked is *unknown*, and may never get a receipt.
@@ -151,6 +151,6 @@ impl Outbox {
         let mut owed = self.edges.all().filter(|(_, sending)| sending.settled < sending.accepted);
         self.is_cancelling()
             || self.questions.has(Topic::Vouch)
-            || owed.any(|(grant, _)| !directory.has_ended(grant) || self.readings.is_ending(grant))
+            || owed.any(|(grant, _)| !directory.has_ended(grant) || self.readings.endings().contains(&grant))
     }
 }

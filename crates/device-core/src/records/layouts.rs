@@ -293,6 +293,18 @@ pub(crate) struct LastReceipts {
     pub after: Option<u64>,
 }
 
+/// How far budgets have read the receipts of all edges, which they go through in a ring.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lap {
+    /// An edge, and the `seq` from which its receipts go on.
+    pub next: (GrantId, u64),
+    /// `None` if it takes the whole ring, and then the first edge from its start.
+    pub last: Option<GrantId>,
+    /// The digest of a survey from before the lap.
+    pub survey: Option<u64>,
+    pub at: Time,
+}
+
 /// What one link hands on to the next, so that nothing in the outbox waits for ever.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Turns {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{
-    Changes, Counters, Edge, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label,
+    Changes, Counters, Edge, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label, Lap,
     LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
     Sending, SentBundle, SentCopy, Subject, Turns,
 };
@@ -147,11 +147,7 @@ tables! {
     spent_in_vain_at = b"$": Vec<PublicKey>;
     /// Collecting has used up the last budget, and the outbox still had questions.
     asks_first = b"!": ();
-    /// The edge whose receipts were next to be asked for when a budget ended, and when that was, unless the lap is stale.
-    /// Then the digest of a survey from before the lap.
-    next_watched = b"+": (GrantId, Option<Time>, Option<u64>);
-    /// The edges of that lap which have had only some of their receipts, each with the `seq` that those reach.
-    watched_in_part = b">": BTreeMap<GrantId, u64>;
+    lap = b"2": Lap;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
     last_receipts = b"<": LastReceipts;
     /// By the number of the inbox that must be confirmed first, grant and run.

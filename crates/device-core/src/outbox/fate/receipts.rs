@@ -1,196 +1,68 @@
 //! Asks for the receipts of sent bundles on one link, and takes them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{BootTime, GrantId, Lane, Receipt, Time, pb};
+use postern_wire::{BootTime, GrantId, Lane, Receipt, pb};
 
-use super::inquiries::{Inquiries, RATION, finish_read_endings, watch};
 use super::judge::take_receipt;
-use crate::Result;
+use super::readings::{Round, last_receipts};
 use crate::outbox::Sender;
-use crate::records::{self, Sending};
+use crate::outbox::custody::finish_ending;
+use crate::records::LastReceipts;
 use crate::timing::{backoff, earliest};
-use crate::transaction::Transaction;
 use crate::uplink::{RECEIPT_BYTES, Uplink};
+use crate::{Result, records};
 
-/// Edges watched in the first flight, so that a reconnect with nothing new stays small.
+/// Edges in one Watch, and in that of the first flight, so that a reconnect with nothing new stays small.
+const RATION: usize = 512;
 const FIRST_RATION: usize = 16;
+const REQUESTS_MAX: usize = 8;
+/// Each of them sends its own copy of an ended edge's receipts.
+const CUSTODIANS: u64 = 3;
+/// An answer can be lost between relays without a Resubmit, and a slow link can take long over many receipts.
+const PATIENCE: Duration = Duration::from_secs(20);
 /// The next Watch brings any others again.
 const EARLY_RUNS_MAX: usize = 8;
-/// The rest follow if the link lasts this long, or as soon as a receipt brings news.
+/// The rest follow the first flight if the link lasts this long, or as soon as a receipt brings news.
 const REST_AFTER: Duration = Duration::from_secs(1);
 /// A Watch can be lost between relays, so it is repeated while receipts are owed.
 const REPEAT_MIN: Duration = Duration::from_secs(4);
 const REPEAT_MAX: Duration = Duration::from_secs(60);
-/// Budgets that are further apart do not speak for each other.
-const LAP_PAUSE_MAX: Duration = Duration::from_secs(60);
-
-/// Which receipts are wanted, beyond those that come by themselves.
-#[derive(Default)]
-pub(crate) struct Readings {
-    /// Edges that have ended or are held, and whose last receipts are still to be asked for.
-    pub(super) endings: BTreeSet<GrantId>,
-    fetches: Fetches,
-}
-
-#[derive(Default, Clone, Copy)]
-struct Fetches {
-    wanted: u64,
-    done: u64,
-    budgeted: u64,
-}
-
-impl Readings {
-    pub(crate) fn reload(&mut self, all: bool, endings: impl Iterator<Item = GrantId>) {
-        self.endings.retain(|_| !all);
-        self.endings.extend(endings);
-    }
-
-    pub(crate) fn begin_ending(&mut self, grant: GrantId) {
-        self.endings.insert(grant);
-    }
-
-    pub(crate) fn end_ending(&mut self, grant: GrantId) {
-        self.endings.remove(&grant);
-    }
-
-    pub(crate) fn is_ending(&self, grant: GrantId) -> bool {
-        self.endings.contains(&grant)
-    }
-
-    pub(crate) fn has_endings(&self) -> bool {
-        !self.endings.is_empty()
-    }
-
-    pub(crate) fn fetch(&mut self) {
-        self.fetches.wanted += 1;
-    }
-
-    pub(crate) fn is_fetching(&self) -> bool {
-        self.fetches.done < self.fetches.wanted
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct ReceiptWatcher {
+    round: Round,
     rounds: u32,
-    /// What is left of this round.
-    unwatched: Vec<GrantId>,
     due: Option<BootTime>,
     /// The application's request for outcomes that this round is to meet, if any.
     fetching: Option<u64>,
-    /// How far budgets have got, if one has begun that round.
-    lap: Option<Lap>,
-    inquiries: Inquiries,
-    /// How many receipts the last request of that round can bring.
-    asked: usize,
+    /// By number: the Watches whose end matters. Relays say when they have sent all.
+    requests: BTreeMap<u32, Request>,
+    last_request: u32,
+    heard_at: BootTime,
+    /// The digest of all the device's edges, once this round's survey is answered.
+    survey: Option<u64>,
     /// Receipts that came ahead of the answers that accept their positions.
     early: BTreeMap<GrantId, Vec<(Receipt, Bytes)>>,
 }
 
-/// One pass over the edges that are owed receipts. It can take several budgets, as none may pay for a whole round.
-struct Lap {
-    /// How many edges earlier budgets have asked about. They come last in this round, if it gets that far.
-    passed: usize,
-    /// How many edges were left of the round at the last look.
-    left: usize,
-    /// Receipts may have come for the edges that it has passed. Another lap follows.
-    is_stale: bool,
-    /// Earlier budgets have left a lap unfinished.
-    follows_others: bool,
-    /// The survey that they went by, until this one's has been compared with it.
-    earlier_survey: Option<u64>,
-    /// Those of the `cuts` that earlier budgets have made.
-    begun: BTreeSet<GrantId>,
-    /// For each edge that has more receipts than one request could pay for, the `seq` from which the next goes on.
-    /// What is settled would not do, since the receipts of another branch settle nothing.
+struct Request {
+    purpose: Purpose,
+    /// What its answers can take of a budget, if that has limited it.
+    bytes: Option<u64>,
+    answers: u32,
+    digest: u64,
+    /// The lowest `seq` at which a custodian has cut each list.
     cuts: BTreeMap<GrantId, u64>,
-    /// The edges of the last request, and those of them that its answers have cut short.
-    asked: Vec<GrantId>,
-    new_cuts: BTreeMap<GrantId, u64>,
 }
 
-impl Lap {
-    /// Puts the edges, which are taken from the end, in the order that goes on where the last budget ended.
-    fn resume(tx: &mut Transaction, unwatched: &mut [GrantId]) -> Result<Self> {
-        let (stored, left) = (tx.records.find(&records::next_watched())?, unwatched.len());
-        // One call that expected to do all had no survey. To start over costs less than a second lap.
-        let next = stored.filter(|(.., survey)| survey.is_some());
-        if next != stored {
-            tx.records.delete(&records::watched_in_part())?;
-        }
-        unwatched.sort();
-        let ahead = next.map_or(0, |(next, ..)| unwatched.partition_point(|grant| *grant <= next));
-        unwatched.rotate_left(ahead);
-        let is_stale = next.is_some_and(|(_, at, _)| !is_in_a_row(tx, at));
-        let passed = if ahead == 0 { 0 } else { left - ahead };
-        let cuts = tx.records.find(&records::watched_in_part())?.unwrap_or_default();
-        Ok(Self {
-            passed,
-            left,
-            is_stale,
-            follows_others: stored.is_some(),
-            earlier_survey: next.and_then(|(.., survey)| survey),
-            begun: cuts.keys().copied().collect(),
-            cuts,
-            asked: Vec::new(),
-            new_cuts: BTreeMap::new(),
-        })
-    }
-
-    /// Has the answer keep to what the budget has left.
-    fn limit(&mut self, watch: &mut pb::Watch, grants: Vec<GrantId>, uplink: &Uplink) {
-        watch.receipts_max = receipts_max(grants.len(), uplink);
-        for (after, grant) in watch.after.iter_mut().zip(&grants) {
-            *after = self.cuts.get(grant).map_or(*after, |cut| *cut.max(after));
-        }
-        self.asked = grants;
-    }
-
-    /// For when the last request is answered. The edges that it has left unfinished come next.
-    fn take_cuts(&mut self, tx: &mut Transaction, unwatched: &mut Vec<GrantId>) -> Result<()> {
-        let mut is_changed = false;
-        for grant in std::mem::take(&mut self.asked) {
-            let earlier = self.cuts.remove(&grant);
-            if let Some(cut) = self.new_cuts.remove(&grant).filter(|cut| Some(*cut) > earlier) {
-                self.cuts.insert(grant, cut);
-                unwatched.push(grant);
-                // So that the next budget begins here, though as many edges may be left as before.
-                self.left = usize::MAX;
-            } else if self.begun.remove(&grant) && self.is_stale {
-                // A new receipt may lie below those of another branch.
-                unwatched.insert(0, grant);
-                (self.passed, self.left) = (self.passed + 1, usize::MAX);
-            }
-            is_changed |= earlier.is_some() || self.cuts.contains_key(&grant);
-        }
-        if is_changed { tx.records.put(&records::watched_in_part(), &self.cuts) } else { Ok(()) }
-    }
-
-    /// For when all but these have been answered for. Returns whether the lap has ended.
-    fn advance(
-        &mut self,
-        tx: &mut Transaction,
-        unwatched: &mut Vec<GrantId>,
-        survey: Option<u64>,
-    ) -> Result<bool> {
-        self.is_stale |= self.earlier_survey.take().is_some_and(|earlier| Some(earlier) != survey);
-        self.take_cuts(tx, unwatched)?;
-        if unwatched.len() <= self.passed && std::mem::take(&mut self.is_stale) {
-            self.passed = 0;
-        }
-        let next = unwatched.last().filter(|_| unwatched.len() > self.passed);
-        if std::mem::replace(&mut self.left, unwatched.len()) != unwatched.len()
-            && let Some(next) = next
-        {
-            let at = (!self.is_stale).then(|| tx.clock.counted(tx.now));
-            tx.records.put(&records::next_watched(), &(*next, at, survey))?;
-        }
-        Ok(next.is_none())
-    }
+enum Purpose {
+    Survey,
+    Round(Vec<(GrantId, u64)>),
+    Endings(Vec<(GrantId, LastReceipts)>),
 }
 
 impl ReceiptWatcher {
@@ -201,164 +73,185 @@ impl ReceiptWatcher {
         uplink: &mut Uplink,
         is_serving: bool,
     ) -> Result<Option<BootTime>> {
-        if self.inquiries.lost_at().is_some_and(|at| at <= s.tx.now) {
+        if self.lost_at().is_some_and(|at| at <= s.tx.now) {
             self.start_over(s.tx.now);
         }
-        let due = self.fetch(s, uplink, is_serving)?.then(|| self.repeat(s, uplink, is_serving)).flatten();
-        if is_serving {
-            if uplink.has_budget() {
-                finish_read_endings(s)?;
-            }
-            self.asked = self.inquiries.ask_about_endings(s, uplink)?.unwrap_or(self.asked);
+        // They go first, since they end, and a round that is begun again and again may not.
+        let may_ask = !uplink.is_over_budget();
+        if is_serving && !self.asks(|it| matches!(it, Purpose::Endings(_))) {
+            self.ask_about_endings(s, uplink)?;
         }
-        Ok(earliest(due, self.inquiries.lost_at()))
+        if let Some(wanted) = s.readings.fetching() {
+            self.fetch(s, uplink, wanted, is_serving, may_ask)?;
+        }
+        let due = if s.readings.fetching().is_none() { self.repeat(s, uplink, is_serving)? } else { None };
+        Ok(earliest(due, self.lost_at()))
     }
 
-    /// Goes through a round without pauses, if the application waits for its outcomes. Returns whether it waits no more.
-    fn fetch(&mut self, s: &mut Sender, uplink: &mut Uplink, is_serving: bool) -> Result<bool> {
-        let Fetches { wanted, done, budgeted } = s.readings.fetches;
-        if wanted == done {
-            return Ok(true);
-        }
-        // From before the survey, which must not take the turn of the first request.
-        let (is_first, is_over_budget) = (self.rounds == 0, uplink.is_over_budget());
-        if self.fetching.replace(wanted) != Some(wanted) {
-            self.start_round(s);
-            self.lap = uplink.has_budget().then(|| Lap::resume(s.tx, &mut self.unwatched)).transpose()?;
-            if self.lap.is_some() {
-                s.readings.fetches.budgeted = wanted;
-            }
-            self.inquiries.forget_survey();
-            // A call that can look at everything itself needs none.
-            if self.lap.as_ref().is_some_and(|lap| {
-                lap.follows_others
-                    || self.unwatched.len() as u64 > (uplink.budget_left() / RECEIPT_BYTES).max(1)
-                    || !s.edges.unaccepted().is_empty()
-            }) {
-                self.inquiries.ask_for_survey(s.tx.now, uplink);
-                self.asked = 1;
-            }
-        }
-        let has_lapped = match &mut self.lap {
-            Some(lap) if self.inquiries.is_idle() => {
-                lap.advance(s.tx, &mut self.unwatched, self.inquiries.survey)?
-            }
-            _ => false,
-        };
-        let mut ration = if is_serving {
-            RATION
-        } else if is_first {
-            FIRST_RATION
-        } else {
-            0
-        };
-        while ration > 0
-            && !self.unwatched.is_empty()
-            && self.inquiries.has_room()
-            && !is_over_budget
-            && (!uplink.has_budget() || self.may_ask_within_budget())
+    fn ask_about_endings(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<()> {
+        let (affordable, mut endings) = (affordable(uplink, CUSTODIANS), Vec::new());
+        while endings.len() < affordable
+            && let last = endings.last().map(|(grant, _)| *grant)
+            && let Some(&grant) =
+                s.readings.endings().range(last.unwrap_or_default()..).find(|it| Some(**it) != last)
         {
-            let (request, grants) = (self.inquiries.begin(s.tx.now), self.take_ration(ration, uplink));
-            let (mut watch, count) = (pb::Watch { request, ..watch(s, &grants) }, grants.len());
-            if let Some(lap) = self.lap.as_mut().filter(|_| uplink.has_budget()) {
-                lap.limit(&mut watch, grants, uplink);
-            }
-            self.asked = count * watch.receipts_max.max(1) as usize;
-            uplink.send(Kind::Watch(watch));
-            ration *= usize::from(is_serving);
-        }
-        let is_done =
-            (self.unwatched.is_empty() || has_lapped && uplink.is_over_budget()) && self.inquiries.is_idle();
-        if is_done {
-            (s.readings.fetches.done, self.due) = (wanted, None);
-            // A device that stays connected ends the round after the call has run out. The next call goes on with the lap.
-            if self.lap.is_none() && budgeted == wanted {
-                return Ok(true);
-            }
-            if s.tx.records.find(&records::next_watched())?.is_some() {
-                s.tx.records.delete(&records::next_watched())?;
-            }
-            if s.tx.records.find(&records::watched_in_part())?.is_some() {
-                s.tx.records.delete(&records::watched_in_part())?;
+            match last_receipts(s, grant)? {
+                read if !uplink.has_budget() => {
+                    endings.push((grant, LastReceipts { after: Some(0), ..read }))
+                }
+                LastReceipts { after: None, .. } => finish_ending(s, grant)?,
+                read => endings.push((grant, read)),
             }
         }
-        Ok(is_done)
+        // Any budget pays for a link's first request, or other work could starve these.
+        if !endings.is_empty() && (!uplink.is_over_budget() || self.last_request == 0) {
+            let edges = Vec::from_iter(endings.iter().map(|(grant, read)| (*grant, read.after.unwrap_or(0))));
+            let watch = pb::Watch { everywhere: true, ..watch(s, &edges, uplink, CUSTODIANS) };
+            self.send(s, uplink, watch, Purpose::Endings(endings));
+        }
+        Ok(())
     }
 
-    /// One request at a time. Only the first goes beside the survey, whose answer the lap needs in order to advance.
-    fn may_ask_within_budget(&self) -> bool {
-        self.inquiries.is_idle()
-            || !self.inquiries.awaits_receipts() && self.lap.as_ref().is_some_and(|lap| lap.asked.is_empty())
+    /// Goes through a round without pauses, since the application waits for its outcomes.
+    fn fetch(
+        &mut self,
+        s: &mut Sender,
+        uplink: &mut Uplink,
+        wanted: u64,
+        is_serving: bool,
+        may_ask: bool,
+    ) -> Result<()> {
+        let mut ration = if is_serving { RATION } else { FIRST_RATION * usize::from(self.rounds == 0) };
+        if self.fetching.replace(wanted) != Some(wanted) {
+            (self.round, self.rounds, self.survey) =
+                (Round::begin(s, uplink.has_budget())?, self.rounds + 1, None);
+            self.requests.retain(|_, it| matches!(it.purpose, Purpose::Endings(_)));
+            // A call that can look at everything itself needs none.
+            let needs_survey = self.round.is_resumed || self.round.unread.len() > affordable(uplink, 1);
+            if uplink.has_budget() && (needs_survey || !s.edges.unaccepted().is_empty()) {
+                self.send(s, uplink, pb::Watch { is_survey: true, ..Default::default() }, Purpose::Survey);
+            }
+        } else if uplink.has_budget() && self.is_in_round() {
+            return Ok(());
+        }
+        while ration > 0
+            && may_ask
+            && self.requests.len() < REQUESTS_MAX
+            && let Some(&(_, after)) = self.round.unread.front()
+        {
+            // An edge that was cut short has the whole request, or the others' receipts would come again with each part.
+            let edges = self.take_edges(if after > 0 { 1 } else { ration.min(affordable(uplink, 1)) });
+            self.send(s, uplink, watch(s, &edges, uplink, 1), Purpose::Round(edges));
+            ration *= usize::from(is_serving && !uplink.has_budget());
+        }
+        if self.round.unread.is_empty() && !self.is_in_round() {
+            s.readings.end_fetch();
+            self.due = None;
+        }
+        Ok(())
     }
 
-    pub(crate) fn survey(&self) -> Option<u64> {
-        self.inquiries.survey
-    }
-
-    /// What the answers that are on their way can take of a budget.
-    pub(crate) fn awaited_bytes(&self) -> u64 {
-        if self.inquiries.is_idle() { 0 } else { self.asked.max(1) as u64 * RECEIPT_BYTES }
-    }
-
-    fn take_ration(&mut self, count: usize, uplink: &Uplink) -> Vec<GrantId> {
-        let count = (uplink.budget_left() / RECEIPT_BYTES).clamp(1, count as u64) as usize;
-        self.unwatched.split_off(self.unwatched.len().saturating_sub(count))
-    }
-
-    fn repeat(&mut self, s: &mut Sender, uplink: &mut Uplink, is_serving: bool) -> Option<BootTime> {
+    fn repeat(&mut self, s: &mut Sender, uplink: &mut Uplink, is_serving: bool) -> Result<Option<BootTime>> {
         let is_first = self.rounds == 0;
         if !s.tx.config.track_delivery || !(is_first || is_serving) {
-            return None;
+            return Ok(None);
         }
-        let mut wait = || {
-            if self.unwatched.is_empty() {
-                backoff(&mut s.tx.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds - 1)
-            } else {
-                REST_AFTER
+        if is_first || self.due.take_if(|at| *at <= s.tx.now).is_some() {
+            if self.round.unread.is_empty() {
+                (self.round, self.rounds) = (Round::begin(s, false)?, self.rounds + 1);
             }
+            let edges =
+                self.take_edges(affordable(uplink, 1).min(if is_first { FIRST_RATION } else { RATION }));
+            let watch = watch(s, &edges, uplink, 1);
+            // What a limit leaves out is for the next request of the application, if it makes any.
+            let receipts_max = if self.fetching.is_some() { watch.receipts_max } else { 0 };
+            if !edges.is_empty() {
+                uplink.send(Kind::Watch(pb::Watch { receipts_max, ..watch }));
+            }
+        }
+        let mut wait = || match self.round.unread.is_empty() {
+            true => backoff(&mut s.tx.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds - 1),
+            false => REST_AFTER,
         };
-        if !is_first && *self.due.get_or_insert_with(|| s.tx.now + wait()) > s.tx.now {
-            return self.due;
-        }
-        if self.unwatched.is_empty() {
-            self.start_round(s);
-        }
-        let grants = self.take_ration(if is_first { FIRST_RATION } else { RATION }, uplink);
-        if !grants.is_empty() {
-            // The rest are for the next request of the application, which goes through them all.
-            let is_limited = uplink.has_budget() && self.fetching.is_some();
-            let receipts_max = if is_limited { receipts_max(grants.len(), uplink) } else { 0 };
-            uplink.send(Kind::Watch(pb::Watch { receipts_max, ..watch(s, &grants) }));
-        }
-        self.due = None;
-        self.repeat(s, uplink, is_serving)
+        Ok(is_serving.then(|| *self.due.get_or_insert_with(|| s.tx.now + wait())))
     }
 
-    fn start_round(&mut self, s: &mut Sender) {
-        self.rounds += 1;
-        let is_owed = |sending: &Sending| {
-            s.tx.config.track_delivery && sending.settled < sending.submitted.min(sending.tip.seq)
-        };
-        self.unwatched =
-            s.edges.all().filter(|(_, sending)| is_owed(sending)).map(|(grant, _)| grant).collect();
-        // From a random start, so that many short connections cover them all.
-        let start = s.tx.entropy.below(self.unwatched.len() as u64);
-        self.unwatched.rotate_left(start as usize);
+    fn take_edges(&mut self, count: usize) -> Vec<(GrantId, u64)> {
+        self.round.unread.drain(..count.min(self.round.unread.len())).collect()
+    }
+
+    fn send(&mut self, s: &Sender, uplink: &mut Uplink, watch: pb::Watch, purpose: Purpose) {
+        let receipts = watch.grants.len() as u64 * u64::from(watch.receipts_max);
+        let copies = if watch.everywhere { CUSTODIANS } else { 1 };
+        let bytes = uplink.has_budget().then_some(receipts * copies * RECEIPT_BYTES);
+        (self.last_request, self.heard_at) = (self.last_request + 1, s.tx.now);
+        self.requests.insert(
+            self.last_request,
+            Request { purpose, bytes, answers: 0, digest: 0, cuts: BTreeMap::new() },
+        );
+        uplink.send(Kind::Watch(pb::Watch { request: self.last_request, ..watch }));
+        uplink.set_aside(bytes.filter(|_| copies > 1).unwrap_or(0));
+    }
+
+    pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Result<()> {
+        let Some(mut request) = self.requests.remove(&answer.request) else { return Ok(()) };
+        (self.heard_at, request.answers, request.digest) =
+            (s.tx.now, request.answers + 1, request.digest ^ answer.digest);
+        for (grant, after) in
+            answer.cuts.iter().filter_map(|cut| Some((GrantId::parse(&cut.grant).ok()?, cut.after)))
+        {
+            request.cuts.entry(grant).and_modify(|lowest| *lowest = after.min(*lowest)).or_insert(after);
+        }
+        if request.answers < answer.answers {
+            self.requests.insert(answer.request, request);
+            return Ok(());
+        }
+        match request.purpose {
+            Purpose::Survey => self.survey = Some(request.digest),
+            Purpose::Round(edges) => {
+                let cut = |(grant, from): &(GrantId, u64)| {
+                    request.cuts.get(grant).copied().filter(|cut| cut > from)
+                };
+                let unfinished =
+                    &edges[edges.iter().position(|it| cut(it).is_some()).unwrap_or(edges.len())..];
+                for (index, edge) in unfinished.iter().enumerate().rev() {
+                    self.round.unread.push_front((edge.0, cut(edge).filter(|_| index == 0).unwrap_or(0)));
+                }
+            }
+            Purpose::Endings(endings) => {
+                for (grant, LastReceipts { occasion, .. }) in endings {
+                    let after = request.cuts.get(&grant).copied();
+                    if request.bytes.is_some() {
+                        s.tx.records
+                            .put(&records::last_receipts().id(&grant.0), &LastReceipts { occasion, after })?;
+                    }
+                    if occasion.0 == s.directory.has_ended(grant) && after.is_none() {
+                        finish_ending(s, grant)?;
+                    }
+                }
+                return Ok(());
+            }
+        }
+        if self.round.is_budgeted && !self.is_in_round() {
+            self.round.save(s.tx, self.survey)
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn take_receipts(&mut self, s: &mut Sender, receipts: &[Bytes]) -> Result<()> {
-        self.inquiries.note_progress(s.tx.now);
+        self.heard_at = s.tx.now;
         let parsed = receipts.iter().filter_map(|signed| Some((Receipt::parse(signed).ok()?, signed)));
-        let receipts = Vec::from_iter(parsed.filter(|(receipt, _)| receipt.lane == Lane::Main));
-        for (receipt, signed) in receipts {
-            if take_receipt(s, &receipt, signed)? && !self.unwatched.is_empty() {
+        for (receipt @ Receipt { grant, place, .. }, signed) in parsed.filter(|it| it.0.lane == Lane::Main) {
+            if take_receipt(s, &receipt, signed)? && !self.round.unread.is_empty() {
                 self.due = Some(s.tx.now);
             }
-            if is_early(s, &receipt) {
-                let early = self.early.entry(receipt.grant).or_default();
-                early.retain(|(kept, _)| {
-                    kept.place.run != receipt.place.run || kept.place.seq > receipt.place.seq
-                });
+            if s.tx.config.track_delivery
+                && s.edges.unaccepted().contains(&grant)
+                && s.edges.get(grant).accepted < place.seq
+            {
+                let early = self.early.entry(grant).or_default();
+                early.retain(|(kept, _)| kept.place.run != place.run || kept.place.seq > place.seq);
                 early.truncate(EARLY_RUNS_MAX - 1);
                 early.insert(0, (receipt, Bytes::copy_from_slice(signed)));
             }
@@ -366,40 +259,50 @@ impl ReceiptWatcher {
         Ok(())
     }
 
-    pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Result<()> {
-        if let Some(lap) = self.lap.as_mut().filter(|_| self.inquiries.is_open(answer.request)) {
-            let cuts =
-                answer.cuts.iter().filter_map(|cut| Some((GrantId::parse(&cut.grant).ok()?, cut.after)));
-            lap.new_cuts.extend(cuts.filter(|(grant, _)| lap.asked.contains(grant)));
-        }
-        self.inquiries.take_answer(s, answer)
-    }
-
     /// More positions have been accepted.
     pub(crate) fn retry_early(&mut self, s: &mut Sender) -> Result<()> {
-        let early = std::mem::take(&mut self.early);
-        self.take_receipts(s, &early.into_values().flatten().map(|(_, signed)| signed).collect::<Vec<_>>())
+        let early = std::mem::take(&mut self.early).into_values().flatten();
+        self.take_receipts(s, &Vec::from_iter(early.map(|(_, signed)| signed)))
     }
 
     pub(crate) fn start_over(&mut self, now: BootTime) {
-        (self.rounds, self.unwatched, self.due, self.fetching) = (1, Vec::new(), Some(now), None);
-        self.inquiries.start_over();
+        (self.rounds, self.round, self.due, self.fetching) = (1, Round::default(), Some(now), None);
+        self.requests.clear();
+    }
+
+    pub(crate) fn survey(&self) -> Option<u64> {
+        self.survey
+    }
+
+    /// What the answers that are on their way can take of a budget.
+    pub(crate) fn awaited_bytes(&self) -> u64 {
+        self.requests.values().map(|it| it.bytes.unwrap_or(0).max(1)).sum()
+    }
+
+    fn asks(&self, is_wanted: fn(&Purpose) -> bool) -> bool {
+        self.requests.values().any(|it| is_wanted(&it.purpose))
+    }
+
+    fn is_in_round(&self) -> bool {
+        self.asks(|it| !matches!(it, Purpose::Endings(_)))
+    }
+
+    fn lost_at(&self) -> Option<BootTime> {
+        (!self.requests.is_empty()).then(|| self.heard_at + PATIENCE)
     }
 }
 
-/// For each of that many edges.
-fn receipts_max(edges: usize, uplink: &Uplink) -> u32 {
-    (uplink.budget_left() / RECEIPT_BYTES / edges as u64).clamp(1, RATION as u64) as u32
+/// How many receipts the budget pays for, if each comes that often. Any pays for one.
+fn affordable(uplink: &Uplink, copies: u64) -> usize {
+    (uplink.budget_left() / RECEIPT_BYTES / copies).clamp(1, RATION as u64) as usize
 }
 
-/// Whether a budget that ended then speaks for this one.
-pub(crate) fn is_in_a_row(tx: &Transaction, at: Option<Time>) -> bool {
-    let now = tx.clock.counted(tx.now);
-    at.is_some_and(|at| (now - at).max(at - now) <= LAP_PAUSE_MAX)
-}
-
-fn is_early(s: &Sender, receipt: &Receipt) -> bool {
-    s.tx.config.track_delivery
-        && s.edges.unaccepted().contains(&receipt.grant)
-        && s.edges.get(receipt.grant).accepted < receipt.place.seq
+fn watch(s: &Sender, edges: &[(GrantId, u64)], uplink: &Uplink, copies: u64) -> pb::Watch {
+    let receipts_max = (affordable(uplink, copies) / edges.len().max(1)).max(1) as u32;
+    pb::Watch {
+        grants: edges.iter().map(|(grant, _)| grant.to_bytes()).collect(),
+        after: edges.iter().map(|(grant, after)| s.edges.get(*grant).settled.max(*after)).collect(),
+        receipts_max: if uplink.has_budget() { receipts_max } else { 0 },
+        ..Default::default()
+    }
 }

@@ -85,7 +85,7 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { copy: id, topic, .. }: Su
         }
         _ => return Ok(Wording::Moot),
     };
-    if topic == Topic::Vouch && s.readings.is_ending(grant) {
+    if topic == Topic::Vouch && s.readings.endings().contains(&grant) {
         return Ok(Wording::Postpone);
     }
     let mut asked = pb::Cancel { take_back, ..question(s, &sent, &copy, grant, seq)? };
@@ -178,7 +178,7 @@ fn decide_edge(
     decided: &mut BTreeSet<GrantId>,
 ) -> Result<()> {
     let grant = GrantId::parse(&first.grant).unwrap_or_default();
-    if !s.directory.has_ended(grant) || s.readings.is_ending(grant) || !decided.insert(grant) {
+    if !s.directory.has_ended(grant) || s.readings.endings().contains(&grant) || !decided.insert(grant) {
         return Ok(());
     }
     let placed = entries(s.tx, grant, 0..=u64::MAX)?.into_iter().map(|it| (it.copy, true));
