@@ -273,6 +273,7 @@ impl Request {
             self,
             Self::SyncRoster(SyncRoster { dry_run: false, .. })
                 | Self::ChangeMembers(ChangeMembers { dry_run: false, .. })
+        ) || matches!(self, Self::Restrict(it) if it.selection.issued_by.is_some() && !it.preview
         )
     }
 

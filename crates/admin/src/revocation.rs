@@ -81,17 +81,14 @@ pub struct Restricted {
     /// The first [`crate::limits::LISTED_MAX`] of each.
     pub device_names: Vec<String>,
     pub edge_names: Vec<(String, String)>,
-    /// The memberships, rules, resumptions and releases that a revocation by `issued_by` takes back, and the first of them in words.
+    /// The memberships, rules, ids, resumptions and releases that `issued_by` selects, and the first of them in words.
     #[serde(default)]
     pub undone: usize,
     #[serde(default)]
     pub undone_names: Vec<String>,
-    /// The further edges that a revocation by `issued_by` only suspends, since the key has not issued them alone, and
-    /// the first of them.
+    /// Those of the edges whose explicit grants a revocation by `issued_by` withdraws. Their mail is kept.
     #[serde(default)]
-    pub suspended: usize,
-    #[serde(default)]
-    pub suspended_names: Vec<(String, String)>,
+    pub withdrawn: usize,
     /// The further edges that are held, since only those permitted them.
     #[serde(default)]
     pub held: usize,
@@ -108,6 +105,9 @@ pub struct Restricted {
     pub skipped_count: usize,
     /// Absent in a preview. If all was revoked before, this is the earlier revocation.
     pub revocation: Option<RevocationStatus>,
+    /// The revocations that it has made before that one. Each has its own report.
+    #[serde(default)]
+    pub earlier_parts: Vec<u64>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ function describe(hit, fate) {
       el("p.error", `This also hits ${count(hit.other_mission_count, "other mission")}:`),
       el("p.missions", hit.other_missions.map(otherMission)),
     ],
-    hit.suspended > 0 && el("p.error", `Only suspended, since the key has not issued them alone: ${count(hit.suspended, "edge")}.`),
+    hit.withdrawn > 0 && el("p", `Withdrawn, with their mail kept: ${count(hit.withdrawn, "edge")}.`),
     hit.moved_back_ms > 0 &&
       el("p.error", `Your time counts as ${span(hit.moved_back_ms)} earlier, since the network's clocks may have been off by that much then. The command's --clocks-were-right takes it as it stands.`),
     hit.skipped_count > 0 && [el("p.error", `Skipped ${count(hit.skipped_count, "name")}:`), faults(hit.skipped)],

@@ -18,6 +18,12 @@ pub(crate) fn needed_for(request: &Request) -> Option<Release> {
         }
         // It would confirm a rule that is suspended or has just been narrowed, and tell relays of no end in time.
         Request::SetMissions(set) if set.talk.is_none() || set.until.is_some() => return Some([0, 4, 0]),
+        // It would destroy the mail of edges that this one only withdraws, and suspend others unsaid.
+        Request::Restrict(Restrict { action: Action::Revoke, selection, .. })
+            if selection.issued_by.is_some() =>
+        {
+            return Some([0, 5, 0]);
+        }
         // It would lift the suspensions that have other causes too.
         Request::Restrict(Restrict { action: Action::Resume, selection, .. })
             if selection.issued_by.is_some()

@@ -55,6 +55,8 @@ pub(super) struct Lanes {
     /// The first index of the devices that the last request in [`Lane::Roster`] may have added.
     first_joiner: DeviceIndex,
     jobs: Vec<(Weak<()>, Standing)>,
+    /// How many revocations and suspensions by `--issued-by` have begun.
+    pub keys_cut_off: u64,
 }
 
 impl Lane {

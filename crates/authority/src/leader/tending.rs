@@ -80,9 +80,13 @@ impl Tending {
         self.changing.push(Arc::downgrade(lines));
     }
 
-    fn passes_over(&mut self, state: &State, device: DeviceIndex) -> bool {
+    pub(super) fn is_changing(&self, state: &State, device: DeviceIndex) -> bool {
         let line = state.directory.devices()[device].line;
-        let is_changing = self.changing.iter().filter_map(Weak::upgrade).any(|lines| lines.contains(&line));
+        self.changing.iter().filter_map(Weak::upgrade).any(|lines| lines.contains(&line))
+    }
+
+    fn passes_over(&mut self, state: &State, device: DeviceIndex) -> bool {
+        let is_changing = self.is_changing(state, device);
         self.passed_over.extend(is_changing.then_some(device));
         is_changing
     }

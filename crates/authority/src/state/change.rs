@@ -246,8 +246,8 @@ pub(crate) enum Change {
     /// This and the next: only in logs of release 0.4.0, whose time could go back.
     SetBack(Setback),
     NoteTimeSet(Time),
-    /// Follows the changes that put old values back, and leaves the records as they were before those were replaced.
-    SetOverwritten(Vec<Proto<pb::OverwrittenDossier>>),
+    /// Only in released logs.
+    SetAuthors(Vec<Proto<pb::AuthorDossier>>),
     /// Only in released logs.
     SetRuleInPart {
         part: RulePart,

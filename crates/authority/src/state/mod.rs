@@ -5,6 +5,7 @@
 //! `restrict` and `keyless_cards`.
 
 mod audit;
+mod authors;
 mod brake;
 mod change;
 mod clearances;
@@ -13,7 +14,6 @@ mod keyless_cards;
 mod keys;
 mod measures;
 mod operators;
-mod overwritten;
 mod people;
 pub(crate) mod released;
 mod restore;
@@ -447,7 +447,7 @@ impl State {
                 self.witness_setback(*step);
                 self.end_lags_by(step.to);
             }
-            Change::SetOverwritten(all) => all.iter().for_each(|it| self.set_overwritten(it.0.clone())),
+            Change::SetAuthors(all) => all.iter().for_each(|it| self.set_author(it.0.clone())),
             Change::NoteLag(lag) => self.note_lag(lag.dossier(false)),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
             Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),

@@ -86,7 +86,7 @@ impl State {
         let measures = Difference::of(&self.directory, change, now).measures(&self.directory);
         order.measures.extend(measures.into_iter().map(Proto));
         for (mission, rule) in &change.rules {
-            self.note_new_end(mission, rule, order.issue);
+            self.note_new_end(mission, rule.until, order.issue);
             self.set_rule(mission, *rule, change.keeps_talk_issue);
         }
         let kept_out = self.directory.kept_out(&change.moves);
@@ -113,7 +113,8 @@ impl State {
     }
 
     pub(super) fn sync_grants(&mut self, cuts: &[Cut], order: &Order, now: Time) {
-        let measures: Vec<_> = self.directory.cut_measures(cuts, now).into_iter().map(Proto).collect();
+        let cuts = self.directory.cut_measures(cuts, now).into_iter().map(Proto);
+        let measures = Vec::from_iter(order.measures.iter().cloned().chain(cuts));
         if !measures.is_empty() {
             self.restrict_and_reissue(&Order { measures, ..order.clone() });
         }

@@ -107,6 +107,23 @@ fn acts_keep_their_order_across_a_time_that_a_release_has_set_back() {
     assert_eq!((found.renewed, found.parted), (0, 3));
 }
 
+/// Release 0.4.0 put back an end, an id and a mover's term, which then lapsed. Another key changed the first two again.
+#[test]
+fn a_version_4_log_replays_and_still_tells_what_a_key_has_touched() {
+    let mut rig = Rig::without_relays(4);
+    rig.add_relays(1);
+    rig.await_ready();
+    rig.run(seconds(120));
+    let (log, snapshot) =
+        (include_str!("../samples/log-v4-undone"), include_bytes!("../samples/snapshot-v4-undone"));
+    let replayed = replay(&mut rig, log, snapshot);
+    rig.take_over(Some(&replayed));
+    let mut restrict = Restrict { preview: true, ..rig.restriction(Action::Revoke, Vec::new()) };
+    restrict.selection.issued_by = Some("lee".into());
+    let hit = ask!(rig, Request::Restrict(restrict) => Restricted);
+    assert_eq!(hit.undone_names, ["dam: talk none, and it ends now", "ben has no id"]);
+}
+
 #[test]
 #[ignore = "writes samples of the present version into the temporary folder"]
 fn write_samples() {

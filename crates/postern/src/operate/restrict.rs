@@ -52,7 +52,7 @@ struct Selectors {
     /// A list of NAME and FROM:TO, or a spreadsheet with a column device, or from and to
     #[arg(long)]
     file: Option<PathBuf>,
-    /// Every device that this operator invited, every edge that they granted or renewed, and their changes to missions and releases
+    /// Every device that this operator invited, every edge that they granted or renewed, and all else that they opened
     #[arg(long, value_name = "OPERATOR")]
     issued_by: Option<String>,
 }
@@ -136,11 +136,15 @@ pub(super) fn carry_out(
         do_as_shown(|shown| request(&mut admin, shown.is_none(), shown), |hit| hit.fingerprint, ask, out)?
     };
     let logged = hit.revocation.context("nothing that is selected needs this, so nothing was changed")?;
+    if !hit.earlier_parts.is_empty() {
+        let numbers = Vec::from_iter(hit.earlier_parts.iter().map(u64::to_string)).join(", ");
+        out.note(format!("It is logged in parts, with a report each: {numbers} and {}.", logged.number));
+    }
     let status = revocation::follow(&mut admin, logged, context)?;
     let outcome = json!({
         "number": status.number, "state": status.state, "devices": hit.devices, "edges": hit.edges,
         "already": hit.already, "revoked": hit.revoked, "skipped": hit.skipped_count, "undone": hit.undone,
-        "suspended": hit.suspended, "held": hit.held, "still_closed": hit.still_closed,
+        "withdrawn": hit.withdrawn, "earlier_parts": hit.earlier_parts, "held": hit.held, "still_closed": hit.still_closed,
         "waiting_for": status.waiting_for
     });
     out.result(&outcome, revocation::verdict(&status))?;
@@ -185,13 +189,11 @@ fn describe(hit: &Restricted) -> String {
             human::span_ms(hit.moved_back_ms)
         );
     }
-    if hit.suspended > 0 {
-        let edges: Vec<_> = hit.suspended_names.iter().map(|(from, to)| format!("{from}:{to}")).collect();
-        let (total, names) = (count(hit.suspended, "edge"), human::some_of(&edges, hit.suspended));
+    if hit.withdrawn > 0 {
         text += &format!(
-            "\nIt only suspends {total} that the key has not issued alone, and whose mail may be good. \
-             What the key has added to their explicit grants ends, so some may lapse. \
-             Revoke or withdraw the bad ones, and then `postern resume --issued-by` the rest:\n  {names}"
+            "\nThe key has touched the explicit grants of {}. Those are withdrawn, and their mail is kept: \
+             `postern grant sync` or `postern grant add --regrant` brings the good ones back.",
+            count(hit.withdrawn, "edge")
         );
     }
     if hit.undone > 0 {

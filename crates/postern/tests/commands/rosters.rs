@@ -325,10 +325,10 @@ fn undoing_a_keys_rule_shows_every_edge_that_it_stops() {
     let desk = ridge();
     desk.json("operator add laptop --role admin --out laptop.toml");
     desk.json("--admin laptop.toml mission set ridge --talk all");
-    // The key has granted the six edges between members. The six of the lead rest on its rule too.
+    // The six edges of the lead rest on the key's rule too.
     let preview = desk.json("suspend --issued-by laptop --dry-run");
-    assert_eq!([&preview["edges"], &preview["held"]], [6, 6]);
-    desk.run("suspend --issued-by laptop --yes").exits(0).says("suspend 6 edges, hold 6 edges");
+    assert_eq!([&preview["edges"], &preview["held"]], [0, 12]);
+    desk.run("suspend --issued-by laptop --yes").exits(0).says("hold 12 edges");
 }
 
 #[test]

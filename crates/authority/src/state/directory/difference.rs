@@ -105,6 +105,11 @@ impl Rearrangement {
         Self { rules: rules.to_vec(), keeps_talk: true, ..Self::default() }
     }
 
+    /// For a part of a change of rules.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.rules.is_empty() && self.suspensions.is_empty() && self.only.as_ref().is_some_and(Vec::is_empty)
+    }
+
     fn is_only_review(&self) -> bool {
         self.rules.is_empty()
             && self.only.is_none()

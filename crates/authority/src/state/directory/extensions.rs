@@ -1,4 +1,5 @@
-//! Where an explicit term ended before operators made it longer, so that what a stolen key has added can be taken back.
+//! Where an explicit term ended before operators made it longer. An extension that a sync has cut back whole no longer
+//! counts as granting the edge, so it overrules no leaving. Which edges an entry holds depends on that, also in old logs.
 //!
 //! A grant keeps each operator's last two extensions. The older stands for all of that operator's before it, so one who
 //! extends a term again and again gains nothing, and nobody's extensions hide or enlarge another's.

@@ -29,6 +29,11 @@ impl Imports {
         })
     }
 
+    /// How many batches will have been issued once the last of those is that `matters`.
+    pub(crate) fn through_last(&self, matters: impl Fn(&Batch) -> bool) -> u64 {
+        self.issued + self.activated.iter().rposition(|it| matters(it)).map_or(0, |at| at as u64 + 1)
+    }
+
     pub(in crate::state) fn stage(&mut self, import: u64, batch: Arc<Batch>) {
         self.staged.entry(import).or_default().push(batch);
     }

@@ -1,5 +1,4 @@
-//! Who has granted or renewed an edge before its last issuer did. A renewal must neither hide what a stolen key has
-//! granted, nor make a good edge that key's own.
+//! Who has granted or renewed an edge before its last issuer did. A renewal must not hide what a stolen key has granted.
 
 use std::sync::Arc;
 

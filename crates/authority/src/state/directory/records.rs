@@ -266,8 +266,8 @@ impl KeylessCard {
         match &self.dossier.0.kind {
             Some(pb::dossier::Kind::Audit(entry)) if !entry.by_operator => own,
             Some(pb::dossier::Kind::Person(_)) => own,
-            Some(pb::dossier::Kind::Overwritten(it))
-                if matches!(it.of, Some(pb::overwritten_dossier::Of::Device(_))) =>
+            Some(pb::dossier::Kind::Author(it))
+                if matches!(it.of, Some(pb::author_dossier::Of::Device(_))) =>
             {
                 own
             }

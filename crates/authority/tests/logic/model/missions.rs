@@ -19,8 +19,8 @@ pub(super) struct Missions {
     rules: BTreeMap<Name, (Talk, u64, Issue)>,
     /// By mission: who last said who may talk.
     talk_issues: BTreeMap<Name, Issue>,
-    /// By mission: who has changed its end, and what that was.
-    earlier_ends: BTreeMap<Name, Vec<(Issue, u64)>>,
+    /// By mission: who last changed its end.
+    end_issues: BTreeMap<Name, Issue>,
     /// By name and mission, until it returns.
     left: BTreeMap<(Name, Name), Step>,
     /// Of those, the ones that it led.
@@ -47,22 +47,22 @@ impl Missions {
     }
 
     fn note_end(&mut self, mission: Name, until_day: u64, issue: Issue) {
-        if let Some(rule) = self.rules.get(mission).filter(|it| it.1 != until_day) {
-            self.earlier_ends.entry(mission).or_default().push((issue, rule.1));
+        if self.rules.get(mission).is_some_and(|it| it.1 != until_day) {
+            self.end_issues.insert(mission, issue);
         }
     }
 
-    /// Returns whether any end comes forward.
-    pub(super) fn put_ends_back(&mut self, is_hit: impl Fn(Issue) -> bool) -> bool {
-        let before = self.rules.clone();
-        for (mission, ends) in &mut self.earlier_ends {
-            let kept = ends.iter().rposition(|it| !is_hit(it.0)).map_or(0, |at| at + 1);
-            let rule = self.rules.get_mut(mission).unwrap();
-            if ends.get(kept).is_some_and(|it| it.1 < rule.1) {
-                rule.1 = ends.split_off(kept)[0].1;
-            }
-        }
-        self.rules != before
+    /// The missions in which the key still says who may talk, or until when.
+    pub(super) fn left_in_force(
+        &self,
+        is_hit: impl Fn(Issue) -> bool,
+        today: u64,
+    ) -> impl Iterator<Item = Name> {
+        let rules = self.rules.iter().filter(move |&(mission, &(talk, until_day, _))| {
+            (talk != Talk::None && is_hit(self.talk_issues[mission]))
+                || (today < until_day && self.end_issues.get(mission).is_some_and(|it| is_hit(*it)))
+        });
+        rules.map(|(mission, _)| *mission)
     }
 
     /// Returns whether that changes anything.
@@ -215,7 +215,7 @@ impl Missions {
         only.led.retain(|it| it.1 == mission);
         only.suspended.retain(|it| it.1 == mission);
         only.resumed.retain(|it, _| it.1 == mission);
-        only.earlier_ends.retain(|it, _| *it == mission);
+        only.end_issues.retain(|it, _| *it == mission);
         only.talk_issues.retain(|it, _| *it == mission);
         only.rules.retain(|it, _| *it == mission);
         only
@@ -228,14 +228,16 @@ impl Missions {
         is_hit: impl Fn(Issue) -> bool,
         is_invited: impl Fn(Name) -> bool,
         issue @ Issue { step, .. }: Issue,
+        today: u64,
     ) -> bool {
         let made = |it: (Name, Name)| match it {
             (RULE, mission) => self.rules.get(mission).filter(|it| it.0 != Talk::None).map(|it| it.2),
             _ => self.members.get(&it).map(|it| it.1),
         };
-        let is_rule_hit = |mission: Name| {
-            let (talk, _, issue) = self.rules[mission];
-            talk != Talk::None && (is_hit(issue) || is_hit(self.talk_issues[mission]))
+        let retimed = BTreeSet::from_iter(self.end_issues.iter().filter(|it| is_hit(*it.1)).map(|it| *it.0));
+        let is_rule_hit = |mission: Name| match self.rules[mission] {
+            (Talk::None, ..) => action == Action::Revoke && retimed.contains(mission),
+            (.., issue) => retimed.contains(mission) || is_hit(issue) || is_hit(self.talk_issues[mission]),
         };
         let resumed = self.resumed.iter().filter(|&(&it, &by)| {
             action != Action::Resume
@@ -259,9 +261,12 @@ impl Missions {
         let hit = Vec::from_iter(hit.into_iter().map(|it| (it, action)).chain(resumed));
         for &(it @ (name, mission), action) in &hit {
             match action {
-                Action::Revoke if name == RULE => {
-                    self.set_rule(mission, Talk::None, self.rules[mission].1, self.rules[mission].2)
-                }
+                Action::Revoke if name == RULE => self.set_rule(
+                    mission,
+                    Talk::None,
+                    if retimed.contains(mission) { today } else { self.rules[mission].1 },
+                    issue,
+                ),
                 Action::Revoke => _ = self.leave(name, mission, step),
                 Action::Suspend if self.suspended.insert(it) => {
                     self.note_part(name, mission);

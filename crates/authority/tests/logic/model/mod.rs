@@ -60,7 +60,11 @@ impl History {
             && let Selector::IssuedBy { operator, since } = selectors[0]
         {
             agree(model.left_in_force(operator, since), Vec::new(), || "the key is not undone".into())?;
-            agree(model.cut_too_far(&before, operator, since), Vec::new(), || "good terms are cut".into())?;
+            if selectors.len() == 1 {
+                agree(model.taken_too_much(&before, operator, since), Vec::new(), || {
+                    "too much is taken".into()
+                })?;
+            }
         }
         if let Some(preview) = preview.filter(|_| answer.is_ok()) {
             let (before, after) = (before.held_edges(), model.held_edges());

@@ -94,8 +94,6 @@ struct Edge {
 struct Term {
     issue: Issue,
     until_day: u64,
-    /// The end that it replaced.
-    earlier_day: u64,
     /// The day of a renewal that found the term running. With `--skip-lapsed`, it owes all to those before it.
     carried_on: Option<u64>,
 }
@@ -222,7 +220,7 @@ impl Edge {
             issues: vec![issue],
             explicit_origin: issue,
             extensions: Vec::new(),
-            terms: vec![Term { issue, until_day: explicit_day, earlier_day: 0, carried_on: None }],
+            terms: vec![Term { issue, until_day: explicit_day, carried_on: None }],
             issue,
         }
     }
@@ -231,7 +229,7 @@ impl Edge {
         let earlier = std::mem::replace(&mut self.explicit_day, until_day);
         (self.until_day, self.issue) = (self.until_day.max(until_day), issue);
         let carried_on = renewed_on.filter(|day| *day < earlier);
-        self.terms.push(Term { issue, until_day, earlier_day: earlier, carried_on });
+        self.terms.push(Term { issue, until_day, carried_on });
         self.extensions.retain(|(_, day)| *day < earlier);
         self.extensions.push((issue, earlier));
         let own = (0..self.extensions.len()).filter(|at| self.extensions[*at].0.by == issue.by);
@@ -298,15 +296,6 @@ impl Edge {
         } else if !self.is_withdrawn {
             self.was_explicit |= std::mem::take(&mut self.explicit_day) > self.held_on;
         }
-    }
-
-    /// If that day has passed, the edge has only lapsed.
-    fn shorten(&mut self, day: u64, ends: Ends, missions: &Missions) {
-        let end = missions.permit(ends).map_or(day, |(ruled, _)| ruled.max(day));
-        if day < self.explicit_day && !self.is_closed() && end < self.until_day {
-            self.limit_to(end);
-        }
-        self.explicit_day = self.explicit_day.min(day);
     }
 
     fn limit_to(&mut self, end: u64) {
@@ -470,18 +459,25 @@ impl Model {
         });
         let bundles = bundles.map(|(_, it)| format!("the release of {:?}", (it.from, it.to, it.sent)));
         let edges = edges.map(|(ends, _)| format!("the term of {ends:?}"));
-        phones.map(|(id, _)| format!("{id:?}")).chain(edges).chain(bundles).collect()
+        let rules = self.missions.left_in_force(is_hit, self.today).map(|it| format!("the rule of {it}"));
+        phones.map(|(id, _)| format!("{id:?}")).chain(edges).chain(bundles).chain(rules).collect()
     }
 
-    /// The terms that the key had extended once, and that `revoke --issued-by` has cut by more than that.
-    pub(super) fn cut_too_far(&self, before: &Self, operator: Name, since: Option<Step>) -> Vec<Ends> {
-        let is_short = |(ends, edge): &(&Ends, &Edge)| {
-            let hits = Vec::from_iter(edge.terms.iter().filter(|it| it.issue.is_by(operator, since)));
-            let ([only], Some(was)) = (&hits[..], before.edges.get(*ends)) else { return false };
-            !before.owes_explicit_term(**ends, |it| it.is_by(operator, since))
-                && edge.explicit_day < only.earlier_day.min(was.explicit_day)
-        };
-        self.edges.iter().filter(is_short).map(|(ends, _)| *ends).collect()
+    /// What `revoke --issued-by` has taken that the key had no hand in: other edges' terms, and any mail but its phones'.
+    pub(super) fn taken_too_much(&self, before: &Self, operator: Name, since: Option<Step>) -> Vec<String> {
+        let is_hit = |issue: Issue| issue.is_by(operator, since);
+        let edges = before.edges.iter().filter(|&(ends, was)| {
+            let edge = &self.edges[ends];
+            !before.is_touched(*ends, is_hit)
+                && (edge.explicit_day, edge.is_withdrawn) != (was.explicit_day, was.is_withdrawn)
+        });
+        let bundles = self.bundles.iter().enumerate().filter(|&(number, it)| {
+            self.fate(number) == Fate::Destroyed
+                && before.fate(number) != Fate::Destroyed
+                && !is_hit(self.people[it.to.0].phones[it.to.1].issue)
+        });
+        let bundles = bundles.map(|(_, it)| format!("the bundle {:?}", (it.from, it.to, it.sent)));
+        edges.map(|(ends, _)| format!("the term of {ends:?}")).chain(bundles).collect()
     }
 
     /// The edges on which what is sent now must arrive, each with its last day.
@@ -829,7 +825,7 @@ impl Model {
         let mut resumed = Vec::new();
         let (mut phones, mut edges, mut has_undone) = (BTreeSet::new(), BTreeSet::new(), false);
         let (mut phone_causes, mut edge_causes) = (BTreeMap::new(), BTreeMap::new());
-        let (mut missions, mut shared, mut cuts) = (self.missions.clone(), Vec::new(), Vec::new());
+        let (mut missions, mut withdrawn) = (self.missions.clone(), Vec::new());
         for selector in selectors {
             match *selector {
                 Selector::Device(name) => {
@@ -865,26 +861,19 @@ impl Model {
                     let is_hit = |issue: Issue| issue.is_by(operator, since);
                     phones.extend(self.phones().filter(|(_, phone)| is_hit(phone.issue)).map(|(id, _)| id));
                     let is_selected = |(ends, edge): &(&Ends, &Edge)| {
-                        edge.issues.iter().copied().chain(self.reopenings_of(**ends)).any(is_hit)
+                        let matters = edge.has_explicit_term(self.today)
+                            || (action == Action::Resume && edge.status.causes() != 0);
+                        matters && !edge.status.is_revoked() && self.is_touched(**ends, is_hit)
                     };
-                    for (ends, edge) in self.edges.iter().filter(is_selected) {
-                        if action != Action::Revoke || edge.issues.iter().copied().all(is_hit) {
-                            edges.insert(*ends);
-                        } else if !edge.status.is_revoked() {
-                            shared.push((*ends, cause(*selector)));
-                            let extended =
-                                edge.extensions.iter().filter(|it| is_hit(it.0)).map(|it| Some(it.1)).min();
-                            let cut =
-                                if self.owes_explicit_term(*ends, is_hit) { Some(None) } else { extended };
-                            cuts.extend(
-                                cut.filter(|_| edge.has_explicit_term(self.today)).map(|it| (*ends, it)),
-                            );
-                        }
+                    let touched = self.edges.iter().filter(is_selected).map(|(ends, _)| *ends);
+                    if action == Action::Revoke {
+                        withdrawn.extend(touched)
+                    } else {
+                        edges.extend(touched)
                     }
                     let is_invited =
                         |name| self.people[name].phones.last().is_some_and(|it| is_hit(it.issue));
-                    has_undone |= action == Action::Revoke && missions.put_ends_back(is_hit);
-                    has_undone |= missions.undo(action, is_hit, is_invited, issue);
+                    has_undone |= missions.undo(action, is_hit, is_invited, issue, self.today);
                     resumed.extend(self.resumed_only_by(is_hit).filter(|_| action != Action::Resume));
                     has_undone |= action != Action::Resume && self.take_back_releases(is_hit);
                 }
@@ -901,34 +890,25 @@ impl Model {
         require(
             has_undone
                 || !resumed.is_empty()
-                || !shared.is_empty()
+                || !withdrawn.is_empty()
                 || statuses.any(|status| action == Action::Revoke || !status.is_revoked()),
         )?;
-        for (ends, earlier_day) in cuts {
-            let edge = self.edges.get_mut(&ends).unwrap();
-            match earlier_day {
-                Some(day) => edge.shorten(day, ends, &self.missions),
-                None => edge.leave_out(ends, &self.missions, self.today),
-            }
+        for ends in withdrawn {
+            self.edges.get_mut(&ends).unwrap().leave_out(ends, &self.missions, self.today);
         }
         self.missions = missions;
-        let suspended = shared.into_iter().map(|(ends, causes)| (Party::Edge(ends), causes)).chain(resumed);
-        suspended.for_each(|(party, causes)| self.restrict_party(party, Action::Suspend, causes, issue));
+        resumed
+            .into_iter()
+            .for_each(|(party, causes)| self.restrict_party(party, Action::Suspend, causes, issue));
         let phones = phone_causes.into_iter().map(|(phone, causes)| (Party::Phone(phone), causes));
         let edges = edge_causes.into_iter().map(|(ends, causes)| (Party::Edge(ends), causes));
         phones.chain(edges).for_each(|(party, causes)| self.restrict_party(party, action, causes, issue));
         Ok(())
     }
 
-    fn reopenings_of(&self, ends: Ends) -> impl Iterator<Item = Issue> {
-        self.reopenings.iter().filter(move |it| it.0 == ends).map(|it| it.1)
-    }
-
-    /// Whether the key has begun the edge's explicit term, or was the last to bring it back.
-    fn owes_explicit_term(&self, ends: Ends, is_hit: impl Fn(Issue) -> bool) -> bool {
-        let origin = self.edges[&ends].explicit_origin;
-        is_hit(origin)
-            || self.reopenings_of(ends).last().is_some_and(|it| is_hit(it) && origin.step <= it.step)
+    fn is_touched(&self, ends: Ends, is_hit: impl Fn(Issue) -> bool) -> bool {
+        let reopenings = self.reopenings.iter().filter(|it| it.0 == ends).map(|it| it.1);
+        self.edges[&ends].issues.iter().copied().chain(reopenings).any(is_hit)
     }
 
     fn status_of(&self, party: Party) -> Status {

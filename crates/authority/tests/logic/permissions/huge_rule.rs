@@ -26,7 +26,7 @@ fn begin_ending(rig: &mut Rig) -> LinkId {
     link
 }
 
-fn count(rig: &Rig, kind: MeasureKind) -> usize {
+pub(super) fn count(rig: &Rig, kind: MeasureKind) -> usize {
     let numbers = 1..=rig.authority.metrics(rig.now).revocation_committed as usize;
     let all = numbers.flat_map(|it| rig.relays[0].revocation(it).measures);
     all.filter(|it| it.kind() == kind).map(|it| it.subjects.len() / 16).sum()

@@ -1,8 +1,9 @@
 //! No restriction waits for a long job, and no job undoes a restriction that has overtaken it.
 
 use postern_wire::LinkId;
+use postern_wire::pb::MeasureKind;
 
-use super::huge_rule::{MEMBERS, huge_mission};
+use super::huge_rule::{MEMBERS, count, huge_mission};
 use super::*;
 
 /// Returns once the first part is applied.
@@ -106,4 +107,105 @@ fn a_lead_of_many_missions_has_its_edges_looked_at_once() {
     let parts = finish(&mut rig, link) - before;
     assert!(parts < MISSIONS as u64 / 10, "{parts} parts");
     assert!(!rig.is_open("hq", "d16999"));
+}
+
+/// The lost key has added `eve`, and opened all edges of a huge mission: by its rule, by memberships, or explicitly.
+fn opened_by_key(way: &str) -> Rig {
+    let mut rig = ridge();
+    let key = rig.lose_key();
+    rig.add_devices(
+        if way == "members" { "dam" } else { "huge" },
+        &Vec::from_iter((0..MEMBERS).map(|at| format!("d{at}"))),
+    );
+    rig.obey_thief(key, Request::AddDevices(device_rows("cave", &["eve"])));
+    let mission = Some(MissionGrant { mission: "huge".into(), validity: Validity::ForMs(DAY_MS) });
+    let opening = match way {
+        "rule" => Request::SetMissions(rule("huge", Talk::All)),
+        "members" => {
+            rig.set(rule("huge", Talk::All));
+            everyone(None, Some(("huge", false)))
+        }
+        _ => Request::AddGrants(AddGrants { mission, ..Default::default() }),
+    };
+    rig.obey_thief(key, opening);
+    rig
+}
+
+fn by_key(rig: &mut Rig, action: Action) -> Request {
+    let mut restrict = rig.restriction(action, Vec::new());
+    restrict.selection.issued_by = Some("kim".into());
+    Request::Restrict(restrict)
+}
+
+fn count_closed(rig: &Rig) -> usize {
+    count(rig, MeasureKind::HoldGrant) + count(rig, MeasureKind::SuspendGrant)
+}
+
+const WAYS: [&str; 3] = ["rule", "members", "grants"];
+
+#[test]
+fn what_a_key_has_opened_closes_in_parts_with_its_devices_first() {
+    for (way, action) in WAYS.into_iter().flat_map(|it| [(it, Action::Revoke), (it, Action::Suspend)]) {
+        let mut rig = opened_by_key(way);
+        let request = by_key(&mut rig, action);
+        let long = begin(&mut rig, request);
+        let first_entry = rig.authority.metrics(rig.now).revocation as usize;
+        finish(&mut rig, long);
+        let kinds = rig.relays[0].revocation(first_entry).measures.into_iter().map(|it| it.kind());
+        assert!(
+            { kinds }.any(|it| matches!(it, MeasureKind::RevokeDevice | MeasureKind::SuspendDevice)),
+            "{way}"
+        );
+        assert_eq!(count_closed(&rig), MEMBERS * (MEMBERS - 1), "{way}, {action:?}");
+        let sizes = (1..=rig.status().revocation as usize).map(|it| rig.relays[0].revocation(it).measures);
+        let largest =
+            sizes.map(|all| all.iter().map(|it| it.subjects.len() / 16).sum::<usize>()).max().unwrap();
+        assert!(largest < 34_000, "{way}, {action:?}: one part names {largest}");
+        if action == Action::Suspend {
+            let request = by_key(&mut rig, Action::Resume);
+            let link = rig.send(rig.operator, request);
+            finish(&mut rig, link);
+            assert!(rig.is_open("d0", "d1") && rig.is_open("d228", "d229"), "{way}");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_closes_what_a_lost_leader_has_left_open_before_it_answers() {
+    for way in WAYS {
+        let mut rig = opened_by_key(way);
+        let request = by_key(&mut rig, Action::Revoke);
+        begin(&mut rig, request.clone());
+        rig.elect();
+        let done = ask!(rig, request => Restricted).revocation.unwrap().number;
+        rig.await_commit(done);
+        assert_eq!(count_closed(&rig), MEMBERS * (MEMBERS - 1), "{way}");
+    }
+}
+
+#[test]
+fn a_leaving_that_overtakes_a_suspension_by_issuer_outlasts_the_resumption() {
+    let mut rig = opened_by_key("members");
+    let request = by_key(&mut rig, Action::Suspend);
+    let long = begin(&mut rig, request);
+    let short = rig.send(rig.operator, regroup("d229", Some("huge"), None));
+    assert!(finish(&mut rig, short) < finish(&mut rig, long));
+    let returns = |rig: &Rig| count(rig, MeasureKind::ReturnToMission);
+    let (before, request) = (returns(&rig), by_key(&mut rig, Action::Resume));
+    rig.obey(request);
+    assert_eq!(returns(&rig) - before, MEMBERS - 1);
+    assert!(rig.is_open("d0", "d228") && !rig.is_open("d0", "d229"));
+}
+
+#[test]
+fn a_resumption_by_issuer_stops_when_a_suspension_overtakes_it() {
+    let mut rig = opened_by_key("members");
+    let [first, resumption, second] =
+        [Action::Suspend, Action::Resume, Action::Suspend].map(|it| by_key(&mut rig, it));
+    rig.obey(first);
+    let long = begin(&mut rig, resumption);
+    rig.obey(second);
+    assert!(matches!(rig.answer(long, seconds(60)), Some(Step::Finished(_))));
+    rig.run(seconds(5));
+    assert!(!rig.is_open("d0", "d1") && !rig.is_open("d228", "d229"));
 }

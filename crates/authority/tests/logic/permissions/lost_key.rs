@@ -23,9 +23,10 @@ impl Rig {
         answer
     }
 
+    /// No resumption may open anything afterwards.
     fn undo_key(&mut self) {
         self.select_key(Action::Revoke).unwrap();
-        self.select_key(Action::Resume).unwrap();
+        _ = self.select_key(Action::Resume);
     }
 
     fn end_of(&mut self, from: &str, to: &str) -> Time {
@@ -45,12 +46,12 @@ fn renewal_of_running(days: u64) -> Request {
 }
 
 #[test]
-fn what_a_key_has_added_to_a_good_term_is_taken_back() {
+fn a_good_edge_that_a_key_has_extended_is_closed_and_keeps_its_mail_for_the_next_grant() {
     for (times, mishap) in (1..5).flat_map(|times| ["none", "restore", "new phone"].map(|it| (times, it))) {
         let mut rig = ridge();
         let (key, backup) = (rig.lose_key(), rig.backup());
         rig.obey(grant_for(DAY_MS));
-        let (end, mail) = (rig.end_of("hq", "ana"), rig.mail("hq", "ana"));
+        let mail = rig.mail("hq", "ana");
         (0..times).for_each(|turn| rig.obey_thief(key, grant_for((90 + turn) * DAY_MS)));
         if mishap == "restore" {
             rig.take_over(Some(&backup));
@@ -62,13 +63,15 @@ fn what_a_key_has_added_to_a_good_term_is_taken_back() {
             rig.obey(replacement);
         }
         rig.undo_key();
-        assert_eq!(rig.end_of("hq", "ana"), end, "{times} times, {mishap}");
-        assert!(rig.hands_over(mail));
+        assert!(!rig.hands_over(mail), "{times} times, {mishap}");
+        rig.sync_grants(rows_for(&[("hq", "ana")], DAY_MS));
+        assert!(rig.hands_over(mail), "{times} times, {mishap}");
+        assert!(rig.end_of("hq", "ana") <= rig.true_time() + seconds(86_400), "{times} times, {mishap}");
     }
 }
 
 #[test]
-fn an_edge_that_a_key_has_revived_lapses_again_until_a_good_renewal() {
+fn no_renewal_brings_back_an_edge_that_a_key_had_revived() {
     let mut rig = ridge();
     let key = rig.lose_key();
     rig.obey(grant_for(1_000));
@@ -76,8 +79,7 @@ fn an_edge_that_a_key_has_revived_lapses_again_until_a_good_renewal() {
     rig.undo_key();
     assert!(!rig.is_open("hq", "ana"));
     rig.obey(renewal());
-    rig.undo_key();
-    assert!(rig.is_open("hq", "ana"));
+    assert!(!rig.is_open("hq", "ana"));
 }
 
 #[test]
@@ -194,15 +196,14 @@ fn routine_renewals_do_not_hide_an_edge_that_a_key_has_revived() {
 }
 
 #[test]
-fn a_term_ends_as_before_the_key_extended_it_whatever_others_did_before_and_after() {
+fn the_extensions_of_others_do_not_hide_the_keys() {
     let mut rig = ridge();
     let key = rig.lose_key();
     (1..5).for_each(|days| _ = rig.obey(grant_for(days * DAY_MS)));
-    let end = rig.end_of("hq", "ana");
     rig.obey_thief(key, grant_for(5 * DAY_MS));
     (6..9).for_each(|days| _ = rig.obey(grant_for(days * DAY_MS)));
     rig.undo_key();
-    assert_eq!(rig.end_of("hq", "ana"), end);
+    assert!(!rig.is_open("hq", "ana"));
 }
 
 #[test]
@@ -256,13 +257,12 @@ fn an_edge_that_a_key_has_reopened_closes_again_and_keeps_its_mail() {
         assert!(!rig.hands_over(mail), "she is a leaver: {is_leaver}");
         rig.obey(roster(&all));
         rig.sync_grants(file);
-        rig.undo_key();
         assert!(rig.hands_over(mail), "she is a leaver: {is_leaver}");
     }
 }
 
 #[test]
-fn a_movers_edge_is_left_to_lapse_again_unless_a_good_key_has_granted_it_since_the_move() {
+fn no_file_or_renewal_brings_back_a_movers_edge_that_a_key_had_granted_again() {
     for (is_granted_since, is_renewed_meanwhile) in [(false, false), (false, true), (true, true)] {
         let mut rig = ridge();
         let key = rig.lose_key();
@@ -274,7 +274,6 @@ fn a_movers_edge_is_left_to_lapse_again_unless_a_good_key_has_granted_it_since_t
         if is_granted_since {
             rig.obey(by_hand(2));
         }
-        let end = rig.end_of("hq", "ana");
         rig.obey_thief(key, by_hand(3));
         if is_renewed_meanwhile {
             rig.obey(renewal());
@@ -282,12 +281,12 @@ fn a_movers_edge_is_left_to_lapse_again_unless_a_good_key_has_granted_it_since_t
         rig.undo_key();
         rig.obey(renewal());
         rig.sync_grants(rows_for(&[("hq", "ana")], 40 * DAY_MS));
-        assert_eq!(rig.end_of("hq", "ana") > end, is_granted_since);
+        assert!(!rig.is_open("hq", "ana"));
     }
 }
 
 #[test]
-fn a_missions_end_comes_back_unless_a_good_key_has_given_another() {
+fn a_mission_to_which_a_key_gave_its_end_is_over_until_a_good_key_gives_another() {
     for meanwhile in ["nothing", "talk", "restore", "end"] {
         let mut rig = ridge();
         let (key, start) = (rig.lose_key(), rig.true_time());
@@ -307,11 +306,9 @@ fn a_missions_end_comes_back_unless_a_good_key_has_given_another() {
         }
         rig.undo_key();
         rig.set(rule("ridge", Talk::All));
-        assert_eq!(
-            Some(rig.end_of("hq", "ana")),
-            until(if meanwhile == "end" { 2 } else { 1 }).until,
-            "{meanwhile}"
-        );
+        assert_eq!(rig.is_open("hq", "ana"), meanwhile == "end", "{meanwhile}");
+        rig.set(until(2));
+        assert_eq!(Some(rig.end_of("hq", "ana")), until(2).until, "{meanwhile}");
         assert!(rig.is_open("hq", "ana"), "{meanwhile}");
     }
 }
@@ -336,15 +333,19 @@ fn a_good_keys_later_end_does_not_adopt_the_keys_rule() {
 }
 
 #[test]
-#[should_panic(expected = "permit-74")]
-fn a_huge_missions_rule_is_taken_back_in_parts() {
+fn the_ids_that_a_key_has_given_are_taken_away() {
     let mut rig = ridge();
     let key = rig.lose_key();
-    rig.add_devices("huge", &Vec::from_iter((0..230).map(|at| format!("d{at}"))));
-    rig.obey_thief(key, Request::SetMissions(rule("huge", Talk::All)));
-    let before = rig.status().revocation;
-    rig.select_key(Action::Revoke).unwrap();
-    assert!(rig.status().revocation > before + 1, "permit-74");
+    let identify = |name: &str, id: &str| Request::IdentifyDevice { name: name.into(), id: id.into() };
+    let backup = rig.backup();
+    [("ana", "X1"), ("ben", "X2")].into_iter().for_each(|(name, id)| rig.obey_thief(key, identify(name, id)));
+    rig.obey(identify("ben", "E2"));
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    let Ok(Response::Restricted(hit)) = rig.select_key(Action::Revoke) else { panic!() };
+    assert_eq!(hit.undone_names, ["ana has no id"]);
+    let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
+    assert_eq!(Vec::from_iter(devices.into_iter().filter_map(|it| it.person)), ["E2"]);
 }
 
 #[test]
@@ -381,7 +382,8 @@ fn a_second_lost_key_does_not_hide_the_first_ones_acts() {
             }
         }
         rig.set(rule("ridge", Talk::All));
-        let found = (mail.map(|it| rig.hands_over(it)), Some(rig.end_of("hq", "ben")));
-        assert_eq!(found, ([false, true], until(2).until), "{order:?}");
+        assert_eq!(mail.map(|it| rig.hands_over(it)), [false; 2], "{order:?}");
+        rig.set(until(2));
+        assert_eq!(mail.map(|it| rig.hands_over(it)), [false, true], "{order:?}");
     }
 }

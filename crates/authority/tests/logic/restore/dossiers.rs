@@ -76,8 +76,8 @@ fn an_operator_keeps_what_they_issued_and_when() {
         lose(rig);
         let hit = preview(rig, issued_by("olga", Some(since))).unwrap();
         assert_eq!(
-            (hit.device_names, hit.edges, hit.suspended_names),
-            (vec!["planted".into()], 0, vec![("a".into(), "b".into())])
+            (hit.device_names, hit.withdrawn, hit.edge_names),
+            (vec!["planted".into()], 1, vec![("a".into(), "b".into())])
         );
     });
 }

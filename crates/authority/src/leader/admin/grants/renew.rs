@@ -90,7 +90,11 @@ struct Chosen {
 fn term_of_edge(state: &State, index: GrantIndex) -> Time {
     let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
     let latest = directory.edges().latest_grant(grant.sender, grant.recipient);
-    directory.grants().explicit_until(latest.unwrap_or(index))
+    let latest = latest.unwrap_or(index);
+    match directory.holds().is_withdrawn(directory.grants()[latest].id) {
+        true => Time(0),
+        false => directory.grants().explicit_until(latest),
+    }
 }
 
 struct Renewal {

@@ -1,6 +1,198 @@
-//! What `--issued-by` selects: all that an operator's key has touched.
+//! `--issued-by` closes all that an operator's key has touched, and puts nothing back. It cannot tell what was right
+//! before, and the operator's roster, rules and grants can.
 
-pub(super) mod releases;
-pub(super) mod resumptions;
-pub(super) mod reverts;
-pub(super) mod undo;
+pub(super) mod edges;
+mod releases;
+mod resumptions;
+mod undo;
+
+use postern_admin::{Action, Error, Restrict, Selection};
+use postern_wire::pb::PersonDossier;
+use postern_wire::pb::author_dossier::Of;
+use postern_wire::{RequestId, pb};
+
+use super::missions::parts::COST_A_PART;
+use super::missions::rearrange;
+use super::missions::rule_parts::RuleParts;
+use super::restrict::selection::{Selected, Subject, was_issued};
+use super::session::call::Call;
+use super::session::check;
+use super::session::job::Job;
+use crate::proto::Proto;
+use crate::state::{Change, DeviceIndex, GrantIndex, Rearrangement};
+use edges::TouchedEdges;
+use releases::Releases;
+use resumptions::Resumptions;
+use undo::Undoing;
+
+/// All of it but the devices. It is empty unless the selection names a key.
+pub(super) struct Touched {
+    pub edges: TouchedEdges,
+    undoing: Undoing,
+    releases: Releases,
+    resumptions: Resumptions,
+    /// The devices whose ids the key has given. A leaver's phone with a member's id would come in with the next roster.
+    ids: Vec<String>,
+}
+
+impl Touched {
+    /// `selected` are the devices and the grants that the request names besides.
+    pub(super) fn of(
+        call: &Call,
+        selection: &Selection,
+        action: Action,
+        edges: TouchedEdges,
+        selected: [&[Subject]; 2],
+    ) -> Self {
+        let (state, is_hit) = (call.state(), was_issued(call.state(), selection));
+        let authors = (action == Action::Revoke && selection.issued_by.is_some()).then(|| state.authors());
+        let ids = authors.into_iter().flatten().filter_map(|(of, issue)| match of {
+            Of::Device(name) if is_hit(&issue) => Some(state.people.of(name)?.device.clone()),
+            _ => None,
+        });
+        Self {
+            edges,
+            undoing: Undoing::of(state, selection, action),
+            releases: Releases::of(state, selection, action),
+            resumptions: Resumptions::of(state, selection, action, selected),
+            ids: ids.collect(),
+        }
+    }
+
+    /// One line for each act, other than on edges.
+    pub(super) fn describe(&self, call: &Call) -> Vec<String> {
+        let mut lines = self.undoing.describe(call.state());
+        lines.extend(self.ids.iter().map(|name| format!("{name} has no id")));
+        lines.extend(self.resumptions.describe(call.state()).chain(self.releases.describe(call.state())));
+        lines
+    }
+
+    pub(super) fn changes_missions(&self) -> bool {
+        !self.undoing.is_empty()
+    }
+}
+
+/// Logs a restriction. The first part has all that is not an edge or a membership, so that no device waits for those.
+pub(super) struct Restricting {
+    /// Only the last part bears it, so a repeat is taken for done only if all is.
+    request: RequestId,
+    action: Action,
+    selection: Selection,
+    /// For the audit trail.
+    subject: String,
+    reason: String,
+    measures: Vec<pb::Measure>,
+    ids: Vec<String>,
+    edges: Vec<GrantIndex>,
+    missions: RuleParts,
+    keys_cut_off: u64,
+    /// Those that a resumption gives grants to.
+    pub regranted: Vec<DeviceIndex>,
+}
+
+impl Restricting {
+    pub(super) fn new(
+        call: &mut Call,
+        Restrict { request, action, selection, reason, .. }: Restrict,
+        subject: String,
+        mut measures: Vec<pb::Measure>,
+        Touched { edges, undoing, releases, resumptions, ids }: Touched,
+    ) -> Self {
+        let state = call.state();
+        measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));
+        let change =
+            Rearrangement { reviewed: edges.unfinished.into_iter().collect(), ..undoing.rearrangement(call) };
+        let regranted =
+            change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume).collect();
+        call.reign.lanes.keys_cut_off += u64::from(action != Action::Resume && selection.issued_by.is_some());
+        let (missions, keys_cut_off) = (RuleParts::new(call, change), call.reign.lanes.keys_cut_off);
+        Self {
+            request,
+            action,
+            selection,
+            subject,
+            reason,
+            measures,
+            ids,
+            edges: edges.all,
+            missions,
+            keys_cut_off,
+            regranted,
+        }
+    }
+}
+
+impl Job for Restricting {
+    fn action(&self) -> &'static str {
+        match self.action {
+            Action::Revoke => "revoke",
+            Action::Suspend => "suspend",
+            Action::Resume => "resume",
+        }
+    }
+
+    fn left(&self) -> usize {
+        self.edges.len() + self.missions.left()
+    }
+
+    fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {
+        let (state, now, mut changes) = (call.state(), call.time().early, Vec::new());
+        if self.action == Action::Resume && self.keys_cut_off != call.reign.lanes.keys_cut_off {
+            return Err(check::refused(
+                "another `--issued-by` has overtaken this, so only a part is resumed",
+            ));
+        }
+        let (edges, missions) = (
+            self.edges.split_off(self.edges.len().saturating_sub(COST_A_PART)),
+            self.missions.next_part(call),
+        );
+        let [own, other] = [(); 2].map(|()| RequestId(call.turn.entropy.bytes()));
+        let (request, reason) = (if self.left() == 0 { self.request } else { own }, &self.reason);
+        let (mut measures, has_missions) = (std::mem::take(&mut self.measures), !missions.is_empty());
+        if !self.ids.is_empty() {
+            changes.push(call.audit_with_reason(
+                "device identify",
+                check::count(self.ids.len(), "id"),
+                reason,
+            ));
+            let people =
+                self.ids.drain(..).map(|device| Proto(PersonDossier { device, ..Default::default() }));
+            changes.push(Change::Identify { people: people.collect(), overrules: true, issue: call.issue() });
+        }
+        if self.action != Action::Revoke {
+            let edges = Selected::of_grants(edges.into_iter().collect());
+            self.regranted.extend(edges.senders(state).into_iter().filter(|_| self.action == Action::Resume));
+            measures.push(edges::by_key(state, &self.selection, self.action, &edges));
+        } else if !edges.is_empty() {
+            let (subject, cuts) =
+                (check::count(edges.len(), "edge"), edges.into_iter().map(edges::withdrawal).collect());
+            // The missions' revocation must find these terms gone, so it cannot be the same.
+            if has_missions {
+                changes.push(Change::SyncGrants {
+                    cuts,
+                    order: call.bare_order(other, Vec::new(), reason),
+                    now,
+                });
+                changes.push(call.audit_of_revocation(other, "withdraw", subject, reason));
+            } else {
+                changes.push(Change::SyncGrants {
+                    cuts,
+                    order: call.bare_order(request, std::mem::take(&mut measures), reason),
+                    now,
+                });
+            }
+        }
+        if has_missions {
+            changes.push(rearrange::with_order(
+                call,
+                missions,
+                request,
+                std::mem::take(&mut measures),
+                reason,
+            ));
+        }
+        // After either of those, this only gives the request a number if relays had nothing to be told.
+        changes.extend(call.order(request, measures, self.action(), self.subject.clone(), reason.clone()));
+        Ok(changes)
+    }
+}

@@ -72,10 +72,6 @@ impl Releases {
         Self(trusted)
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub(crate) fn describe(&self, state: &State) -> impl Iterator<Item = String> {
         let (grants, devices) = (state.directory.grants(), state.directory.devices());
         self.0.keys().filter_map(|(_, id)| grants.by_id(*id)).map(move |grant| {

@@ -6,35 +6,41 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Selection, Talk};
 use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
-use postern_wire::{DeviceId, MissionTag, Partition};
+use postern_wire::pb::author_dossier::Of;
+use postern_wire::{DeviceId, MissionTag};
 
-use super::reverts::Reverts;
-use crate::leader::admin::restrict::selection::{Subject, was_issued};
+use crate::leader::admin::restrict::selection::was_issued;
 use crate::leader::admin::session::call::Call;
-use crate::state::{
-    DeviceIndex, Difference, Footing, Issue, Mission, Move, Part, RULE, Rearrangement, Rule, State, subjects,
-};
+use crate::state::{Footing, Issue, MissionIndex, Move, Part, RULE, Rearrangement, Rule, State, subjects};
 
 pub(crate) struct Undoing {
     action: Action,
     footings: Vec<Footing>,
     resumed: Vec<Footing>,
+    /// The key gave these their ends, which the next good rule would keep. So a revocation ends them now.
+    retimed: BTreeSet<MissionIndex>,
 }
 
 impl Undoing {
     pub(crate) fn of(state: &State, selection: &Selection, action: Action) -> Self {
         let (directory, missions, mut footings) = (&state.directory, state.directory.missions(), Vec::new());
         if selection.issued_by.is_none() {
-            return Self { action, footings, resumed: Vec::new() };
+            return Self { action, footings, resumed: Vec::new(), retimed: BTreeSet::new() };
         }
         let is_hit = was_issued(state, selection);
-        let is_rule_hit = |mission: &Mission| {
-            let rule = mission.rule.filter(|it| it.talk != Talk::None);
-            rule.is_some_and(|it| {
-                is_hit(&it.issue) || state.talk_issue(&mission.name).as_ref().is_some_and(&is_hit)
-            })
+        let retimed = BTreeSet::from_iter(state.authors().filter_map(|(of, issue)| match of {
+            Of::Mission(name) if is_hit(&issue) => missions.by_name(name),
+            _ => None,
+        }));
+        let is_rule_hit = |mission: &MissionIndex| {
+            let Some(rule) = missions[*mission].rule else { return false };
+            let mut issues = [rule.issue].into_iter().chain(state.talk_issue(&missions[*mission].name));
+            match rule.talk {
+                Talk::None => action == Action::Revoke && retimed.contains(mission),
+                _ => retimed.contains(mission) || issues.any(|it| is_hit(&it)),
+            }
         };
-        footings.extend(missions.in_use().filter(|it| is_rule_hit(&missions[*it])).map(Footing::Rule));
+        footings.extend(missions.in_use().filter(is_rule_hit).map(Footing::Rule));
         for (device, phone) in directory.devices().indexed().filter(|(_, phone)| phone.holds_name) {
             let memberships = missions.memberships(device);
             // A name that has all from this key is cut off whole, and keeps its missions for its next phone.
@@ -50,7 +56,7 @@ impl Undoing {
         footings.retain(|it| action != Action::Resume || directory.leavings().is_suspended(*it));
         let mut resumed = if action == Action::Resume { Vec::new() } else { resumed_by(state, is_hit) };
         resumed.retain(|it| !footings.contains(it));
-        Self { action, footings, resumed }
+        Self { action, footings, resumed, retimed }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -61,6 +67,9 @@ impl Undoing {
     pub(crate) fn describe(&self, state: &State) -> Vec<String> {
         let (devices, missions) = (state.directory.devices(), state.directory.missions());
         let describe = |footing: &Footing, action| match (*footing, action) {
+            (Footing::Rule(mission), Action::Revoke) if self.retimed.contains(&mission) => {
+                format!("{}: talk none, and it ends now", missions[mission].name)
+            }
             (Footing::Rule(mission), Action::Revoke) => format!("{}: talk none", missions[mission].name),
             (Footing::Rule(mission), _) => format!("the rule of {}", missions[mission].name),
             (Footing::Membership(device, mission), action) => {
@@ -73,31 +82,9 @@ impl Undoing {
         self.footings.iter().map(|it| describe(it, self.action)).chain(resumed).collect()
     }
 
-    /// Those whose cards or grants change.
-    pub(crate) fn partitions(&self, state: &State) -> Vec<Partition> {
-        let partition = |device: DeviceIndex| state.directory.devices()[device].partition;
-        let members = self.footings.iter().chain(&self.resumed).filter_map(|footing| match footing {
-            Footing::Membership(device, _) => Some(*device),
-            Footing::Rule(_) => None,
-        });
-        members.map(partition).collect()
-    }
-
-    /// The edges that close by it, besides those that are `selected` anyway.
-    pub(crate) fn count_held(&self, call: &Call, reverts: &Reverts, selected: &[Subject]) -> usize {
-        if self.is_empty() {
-            return 0;
-        }
-        let (directory, change) =
-            (&call.state().directory, self.rearrangement(call.state(), reverts, call.issue()));
-        let selected = BTreeSet::from_iter(selected.iter().map(|(id, _)| *id));
-        let held = Difference::of(directory, &change, call.time().early).held;
-        held.into_iter().filter(|edge| !selected.contains(&directory.grants()[*edge].id.0)).count()
-    }
-
-    /// Who could talk before the key set a rule is not kept, so a revocation leaves the mission with none.
-    pub(crate) fn rearrangement(&self, state: &State, reverts: &Reverts, issue: Issue) -> Rearrangement {
-        let (missions, mut change) = (state.directory.missions(), Rearrangement::default());
+    pub(crate) fn rearrangement(&self, call: &Call) -> Rearrangement {
+        let (missions, mut change) = (call.state().directory.missions(), Rearrangement::default());
+        let (issue, now) = (call.issue(), call.time().early);
         for &footing in &self.footings {
             match footing {
                 _ if self.action != Action::Revoke => {
@@ -106,7 +93,7 @@ impl Undoing {
                 Footing::Rule(mission) => {
                     let silenced = missions[mission].rule.map(|rule| Rule {
                         talk: Talk::None,
-                        until: reverts.end_of(mission).or(rule.until),
+                        until: if self.retimed.contains(&mission) { Some(now) } else { rule.until },
                         issue,
                         ..rule
                     });

@@ -10,22 +10,18 @@ use postern_admin::{Action, Response, Restrict, Restricted, Target, Waiting};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, RequestId, pb};
 
-use super::issued_by::releases::Releases;
-use super::issued_by::resumptions::Resumptions;
-use super::issued_by::reverts::Reverts;
-use super::issued_by::undo::Undoing;
+use super::issued_by::edges::TouchedEdges;
+use super::issued_by::{Restricting, Touched};
 use super::missions::movers::Movers;
-use super::missions::rearrange;
 use super::missions::rules;
 use super::roster::open_end;
 use super::session::call::{Call, Outcome, done, when};
 use super::session::check;
 use super::session::custodians::count_waiting;
-use crate::state::{Change, GrantIndex, State, measure};
+use super::session::job::Job;
+use crate::state::{Batch, GrantIndex, Rows, State, measure};
 use revocations::{describe, describe_request};
-use selection::{
-    Selected, Subject, cause_of_operator, check_as_shown, check_none_revoked, check_subject_count,
-};
+use selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count, was_issued};
 
 /// Counting more could hold the preview of a revocation up for over a second.
 const COUNTED_EDGES_MAX: usize = 75_000;
@@ -40,10 +36,6 @@ pub(super) fn subject(summary: &Restricted) -> String {
         _ => {
             format!("{} and {}", check::count(summary.devices, "device"), check::count(summary.edges, "edge"))
         }
-    };
-    let hit = match summary.suspended {
-        0 => hit,
-        edges => format!("{hit}, suspending {}", check::count(edges, "edge")),
     };
     match summary.undone {
         0 => hit,
@@ -60,43 +52,52 @@ pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
         Err(check::bad_input("--since narrows --issued-by, which is missing"))
     } else if selection.issued_by.is_some() || by_mission {
         // An import that is activated but not fully issued may add to what these select.
-        let (_, last) = call.state().directory.imports.progress();
-        // So may the key's grants that are under way. This holds a lane, so no later ones keep it waiting.
-        let awaits_grants = selection.issued_by.is_some() && !restrict.preview;
-        when(
-            move |call| {
-                call.state().directory.imports.progress().0 >= last
-                    && (!awaits_grants || call.reign.lanes.are_grants_settled(&call.reign.log))
-            },
-            |call| select_and_log(call, restrict),
-        )
+        let (state, is_hit) = (call.state(), was_issued(call.state(), selection));
+        let matters =
+            |it: &Batch| is_hit(&it.issue) || (by_mission && matches!(it.rows, Rows::Devices { .. }));
+        let last = state.directory.imports.through_last(matters);
+        // So may grants that are under way, unless the key is revoked. This holds a lane, so no later ones keep it waiting.
+        let keys = selection.issued_by.iter().flat_map(|name| state.operators.named(name));
+        let awaits_grants = !restrict.preview && { keys }.any(|it| state.operators.all[it].revoked.is_none());
+        drop(is_hit);
+        let is_settled = move |call: &mut Call| {
+            let is_settled = call.state().directory.imports.progress().0 >= last
+                && (!awaits_grants || call.reign.lanes.are_grants_settled(&call.reign.log));
+            if !is_settled {
+                call.wait_aside();
+            }
+            is_settled && call.try_to_go_on()
+        };
+        when(is_settled, |call| match restrict.selection.issued_by {
+            Some(_) => {
+                TouchedEdges::find(call, (restrict.selection.clone(), restrict.action), |call, edges| {
+                    select_and_log(call, restrict, edges)
+                })
+            }
+            None => select_and_log(call, restrict, TouchedEdges::default()),
+        })
     } else if selection.targets.is_empty() {
         Err(check::bad_input("nothing is selected"))
     } else {
-        select_and_log(call, restrict)
+        select_and_log(call, restrict, TouchedEdges::default())
     }
 }
 
-fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
-    let Restrict { request, action, mut selection, reason, skip_unknown, preview, shown } = restrict;
+fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdges) -> Outcome {
+    let Restrict { action, skip_unknown, preview, shown, .. } = restrict;
     let state = call.state();
-    let movers = Movers::take(call, &mut selection, action);
-    let (mut selected, unknown) = Selected::by(state, &selection)?;
+    let movers = Movers::take(call, &mut restrict.selection, action);
+    let selection = &restrict.selection;
+    let (mut selected, unknown) = Selected::by(state, selection)?;
     if action != Action::Revoke {
-        selected.include_shared();
+        selected.include_misdated();
     }
     selected.include_devices(movers.devices());
-    let shared = selected.take_shared(state);
-    let ([_, suspended], Restricted { edges: shared_count, edge_names: shared_names, .. }) =
-        (shared.subjects(state), shared.summary(state));
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
-    let undoing = Undoing::of(state, &selection, action);
-    let releases = Releases::of(state, &selection, action);
-    let resumptions = Resumptions::of(state, &selection, action, [&devices, &grants]);
-    let reverts = Reverts::of(state, &selection, action);
-    let mut undone = [undoing.describe(state), reverts.describe(state)].concat();
-    undone.extend(resumptions.describe(state).chain(releases.describe(state)));
+    let of_key = std::mem::take(&mut edges.summary);
+    let touched = Touched::of(call, selection, action, edges, [&devices, &grants]);
+    let mut undone = touched.describe(call);
     let misdated =
         Vec::from_iter(selected.misdated(state).into_iter().map(|it| &state.directory.devices()[it]));
     undone.extend(misdated.iter().map(|it| {
@@ -105,65 +106,65 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
             it.name
         )
     }));
-    let (name, kinds) = match action {
-        Action::Revoke => ("revoke", [MeasureKind::RevokeDevice, MeasureKind::RevokeGrant]),
-        Action::Suspend => ("suspend", [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant]),
-        Action::Resume => ("resume", [MeasureKind::ResumeDevice, MeasureKind::ResumeGrant]),
+    let kinds = match action {
+        Action::Revoke => [MeasureKind::RevokeDevice, MeasureKind::RevokeGrant],
+        Action::Suspend => [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant],
+        Action::Resume => [MeasureKind::ResumeDevice, MeasureKind::ResumeGrant],
     };
     let mut measures = match action {
         Action::Revoke => measures_for(kinds, Bytes::new(), [&devices, &grants]).into(),
         Action::Suspend | Action::Resume => Vec::from_iter(
-            Selected::by_cause(state, &selection)?
+            Selected::by_cause(state, selection)?
                 .into_iter()
                 .flat_map(|(cause, [devices, grants])| measures_for(kinds, cause, [&devices, &grants])),
         ),
     };
-    if let Some(name) = &selection.issued_by {
-        let suspension = measure(MeasureKind::SuspendGrant, suspended.iter().map(|(id, _)| *id));
-        measures.push(pb::Measure { cause: cause_of_operator(state, name), ..suspension });
-        measures.push(measure(MeasureKind::SuspendDevice, misdated.iter().map(|it| it.id.0)));
-        measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));
-    }
+    measures.push(measure(MeasureKind::SuspendDevice, misdated.iter().map(|it| it.id.0)));
     measures.extend(movers.resumptions(state));
     let mut still_closed =
         if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
     still_closed.extend(movers.still_suspended(state));
-    if action == Action::Resume && undoing.is_empty() {
+    let only_resumes = action == Action::Resume && !touched.changes_missions();
+    if only_resumes {
         still_closed.extend(selected.on_suspended_footing(state));
     }
+    let named = selected.summary(state);
     let mut summary = Restricted {
-        still_closed: still_closed.len(),
-        still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
+        edges: named.edges + of_key.edges,
+        edge_names: named.edge_names.iter().cloned().chain(of_key.edge_names).take(LISTED_MAX).collect(),
+        still_closed: still_closed.len() + of_key.still_closed,
+        still_closed_names: still_closed
+            .into_iter()
+            .chain(of_key.still_closed_names)
+            .take(LISTED_MAX)
+            .collect(),
         undone: undone.len(),
         moved_back_ms: selection.since.map_or(0, |it| state.steps.doubt_ms(it, selection.clocks_were_right)),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
-        suspended: shared_count,
-        suspended_names: shared_names,
-        held: undoing.count_held(call, &reverts, &[&grants[..], &suspended].concat()),
-        already: selected.count_as_wanted(state, action),
-        ended: if action == Action::Resume && undoing.is_empty() { selected.count_ended(state) } else { 0 },
+        withdrawn: of_key.withdrawn,
+        held: of_key.held,
+        already: selected.count_as_wanted(state, action) + of_key.already,
+        ended: if only_resumes { selected.count_ended(state) + of_key.ended } else { 0 },
         revoked,
         fingerprint: fingerprint(action, devices.iter().chain(&grants), &undone),
-        ..selected.summary(state)
+        ..named
     };
     // A mission that one of the devices joins after the preview must not be hit unseen.
     let others: Vec<_> = summary.other_missions.iter().map(ToString::to_string).collect();
-    summary.fingerprint = Hash::of(&[
-        &summary.fingerprint.0,
-        &Vec::from_iter(suspended.iter().flat_map(|it| it.0)),
-        others.join("\n").as_bytes(),
-    ]);
+    summary.fingerprint =
+        Hash::of(&[&summary.fingerprint.0, &touched.edges.fingerprint.0, others.join("\n").as_bytes()]);
     if skip_unknown {
         (summary.skipped, summary.skipped_count) = (unknown.listed, unknown.count);
     } else {
         unknown.into_result()?;
     }
-    let request = if action == Action::Resume { effective_request(state, request) } else { request };
+    let request =
+        if action == Action::Resume { effective_request(state, restrict.request) } else { restrict.request };
     if !preview && state.revocations.number_of(request).is_some() {
         return answer(call, request, summary);
     }
 
-    let is_empty = devices.is_empty() && grants.is_empty() && suspended.is_empty() && undone.is_empty();
+    let is_empty = devices.is_empty() && grants.is_empty() && of_key.edges == 0 && undone.is_empty();
     // A suspension goes on without the revoked: they get nothing anyway, and the others must not wait.
     if action == Action::Resume || is_empty {
         check_none_revoked(state, &selection.targets)?;
@@ -171,7 +172,7 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     if is_empty && revoked > 0 {
         return Err(check::refused("all that the selection matches is revoked for good"));
     }
-    check_subject_count(devices.len() + grants.len() + suspended.len())?;
+    check_subject_count(devices.len() + grants.len())?;
     if preview {
         return if action == Action::Revoke {
             with_count(call, selected.dropped_queues(state), summary)
@@ -181,23 +182,22 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     }
     check_as_shown(shown, summary.fingerprint)?;
     let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
-    if undoing.is_empty()
-        && releases.is_empty()
-        && resumptions.is_empty()
-        && reverts.is_empty()
-        && misdated.is_empty()
-        && suspended.is_empty()
+    let has_edges = if action == Action::Revoke { of_key.withdrawn } else { of_key.edges } > 0;
+    if undone.is_empty()
+        && !has_edges
+        && touched.edges.unfinished.is_empty()
         && restrictions().all(|restriction| restriction.is_revoked())
     {
         // Commits go in order, so the last of them speaks for all.
         let last_revoked = restrictions().map(|restriction| restriction.revoked).max();
+        let last_revoked = last_revoked.or(touched.edges.last_withdrawal);
         let say_so = move |call: &mut Call| {
             let number =
                 last_revoked.ok_or_else(|| check::refused("the selection matches no device and no edge"))?;
             done(Response::Restricted(Restricted { revocation: Some(describe(call, number)?), ..summary }))
         };
         // An earlier attempt may have undone what the key did to missions, which leaves no trace to select.
-        let undoing = selection.issued_by.map(|_| state.revocations.latest());
+        let undoing = selection.issued_by.as_ref().map(|_| state.revocations.latest());
         let Some(undoing) = undoing.filter(|number| Some(*number) > last_revoked) else {
             return say_so(call);
         };
@@ -207,41 +207,28 @@ fn select_and_log(call: &mut Call, restrict: Restrict) -> Outcome {
     }
 
     check::request_id(request)?;
-    let mut partitions = undoing.partitions(state);
-    partitions.extend(reverts.partitions(state));
-    let mut regranted = Vec::new();
-    if action == Action::Resume {
-        partitions.extend(selected.held_partitions(state));
-        regranted = selected.senders(state);
+    let is_resumption = action == Action::Resume;
+    let (mut partitions, mut regranted) = (Vec::new(), Vec::new());
+    if is_resumption {
+        (partitions, regranted) = (selected.held_partitions(state), selected.senders(state));
     }
-    let (mut changes, now) = (Vec::new(), call.time().early);
-    let cuts = shared.cuts(state, &selection, now);
-    if !cuts.is_empty() {
-        // It comes first, so that the undoing finds these terms gone, and its commit speaks for both.
-        let (request, reason) = (RequestId(call.turn.entropy.bytes()), "granted by a key that is undone");
-        let audit = call.audit_of_revocation(request, "shorten", check::count(cuts.len(), "edge"), reason);
-        changes.extend([
-            Change::SyncGrants { cuts, order: call.bare_order(request, Vec::new(), reason), now },
-            audit,
-        ]);
+    if summary.undone > 0 || (is_resumption && has_edges) {
+        partitions = (0..state.directory.partitions()).collect();
     }
-    changes.extend(reverts.changes(call));
-    let state = call.state();
-    if !undoing.is_empty() {
-        let change = undoing.rearrangement(state, &reverts, call.issue());
-        regranted.extend(change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume));
-        // In the same revocation, so that one commit and one report cover all.
-        changes.push(rearrange::with_order(call, change, request, std::mem::take(&mut measures), &reason));
-    }
-    // After an undoing, this only gives the request a number if relays had nothing to be told.
-    changes.extend(call.order(request, measures, name, subject(&summary), reason));
-    let (rows, changes_cards) =
-        (summary.edges + summary.undone, !partitions.is_empty() || summary.undone > 0);
-    let then = move |call: &mut Call| {
-        rules::await_grants(call, regranted, move |call| answer(call, request, summary))
-    };
-    call.log(changes, move |call| {
-        if changes_cards { call.spread(partitions, rows, |call| call.confirm(then)) } else { then(call) }
+    let job = Restricting::new(call, Restrict { request, ..restrict }, subject(&summary), measures, touched);
+    job.log(call, move |call, job, mut logged| {
+        regranted.extend(job.regranted);
+        logged.numbers.pop();
+        let (rows, summary) =
+            (summary.edges + summary.undone, Restricted { earlier_parts: logged.numbers, ..summary });
+        let then = move |call: &mut Call| {
+            rules::await_grants(call, regranted, move |call| answer(call, request, summary))
+        };
+        if partitions.is_empty() {
+            then(call)
+        } else {
+            call.spread(partitions, rows, |call| call.confirm(then))
+        }
     })
 }
 

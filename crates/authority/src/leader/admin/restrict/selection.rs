@@ -5,15 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
 use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
-use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
-use postern_wire::pb::MeasureKind;
-use postern_wire::{GrantId, Partition, Time, pb};
+use postern_wire::{Partition, Time, pb};
 
 use crate::leader::admin::devices::lost;
 use crate::leader::admin::session::check::{self, Faults};
 use crate::state::{
-    Cut, Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, UNKNOWN_OPERATOR,
-    subjects,
+    Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, UNKNOWN_OPERATOR,
 };
 
 /// A device's or a grant's id, and what holds for it now.
@@ -41,8 +38,6 @@ pub(crate) struct Selected {
     devices: BTreeSet<DeviceIndex>,
     /// One grant for each edge.
     edges: BTreeSet<GrantIndex>,
-    /// The further edges that the key has issued, but not alone: others have too, or it has before `since`.
-    shared: BTreeSet<GrantIndex>,
     /// The further devices that only a date from before the time was set back puts after `since`.
     misdated: BTreeSet<DeviceIndex>,
     /// Those that were named.
@@ -60,7 +55,7 @@ impl Selected {
             selected.add_issued(state, name, selection)?;
         }
         lost::name_the_doubtful(state, selection, &selected.devices, &mut unknown);
-        check_subject_count(selected.devices.len() + selected.edges.len() + selected.shared.len())?;
+        check_subject_count(selected.devices.len() + selected.edges.len())?;
         Ok((selected, unknown))
     }
 
@@ -68,8 +63,7 @@ impl Selected {
         self.devices.extend(devices);
     }
 
-    pub(crate) fn include_shared(&mut self) {
-        self.edges.append(&mut self.shared);
+    pub(crate) fn include_misdated(&mut self) {
         self.devices.append(&mut self.misdated);
     }
 
@@ -78,37 +72,6 @@ impl Selected {
     pub(crate) fn misdated(&self, state: &State) -> Vec<DeviceIndex> {
         let further = self.misdated.difference(&self.devices).copied();
         further.filter(|it| !state.directory.devices()[*it].restriction.is_revoked()).collect()
-    }
-
-    /// A revocation would destroy mail that may be good, so it only suspends these.
-    pub(crate) fn take_shared(&mut self, state: &State) -> Self {
-        let mut shared = Self::of_grants(&std::mem::take(&mut self.shared) - &self.edges);
-        shared.leave_out_revoked(state);
-        shared
-    }
-
-    /// Takes from these edges' explicit terms what the key has given: all of one that it has begun or brought back, as a
-    /// sync would that left the edge out, and else what it has added.
-    pub(crate) fn cuts(&self, state: &State, selection: &Selection, now: Time) -> Vec<Cut> {
-        let (directory, is_hit) = (&state.directory, was_issued(state, selection));
-        let reopened = if self.edges.is_empty() { BTreeMap::new() } else { reopened_by(state, &is_hit) };
-        let cut = |grant: GrantIndex| {
-            let (reopening, moment) =
-                (reopened.get(&grant).copied().flatten(), |at| directory.dates().moment(at));
-            let is_own = |origin: Issue| {
-                is_hit(&origin) || reopening.is_some_and(|at| moment(origin.at) <= moment(at))
-            };
-            let until = match directory.explicit_origin(grant).is_some_and(is_own) {
-                true => None,
-                false => {
-                    let added = directory.extensions(grant).iter().filter(|it| is_hit(&it.issue));
-                    Some(added.map(|it| it.earlier_end).min()?)
-                }
-            };
-            Some(Cut { grant, until, only_if_withdrawn: false })
-        };
-        let explicit = self.edges.iter().copied().filter(|it| directory.grants().has_explicit_term(*it, now));
-        explicit.filter_map(cut).filter(|cut| directory.loss(*cut, now).is_some()).collect()
     }
 
     /// The devices and grants that each part of the selection means, with the cause that it gives their suspension.
@@ -132,7 +95,7 @@ impl Selected {
             parts.entry(cause_of_operator(state, name)).or_default().add_issued(state, name, selection)?;
         }
         let subjects = |(cause, mut part): (Bytes, Self)| {
-            part.include_shared();
+            part.include_misdated();
             part.leave_out_revoked(state);
             (cause, part.subjects(state))
         };
@@ -301,6 +264,7 @@ impl Selected {
         Ok(())
     }
 
+    /// Only the devices.
     fn add_issued(&mut self, state: &State, name: &str, selection: &Selection) -> Result<(), Error> {
         let (directory, keys) = (&state.directory, state.operators.named(name));
         if keys.is_empty() {
@@ -314,8 +278,10 @@ impl Selected {
                 |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
             selection.open_invites && keys.contains(&device.issue.by) && since.is_some_and(was_open)
         };
-        let (devices, grants) = (directory.devices().indexed(), directory.grants().indexed());
-        let devices = devices.filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
+        let devices = directory
+            .devices()
+            .indexed()
+            .filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
         let surely_since = selection
             .since
             .map(|since| state.audit.earliest_date_since(state.steps.earliest_stamp(since, true)));
@@ -324,56 +290,10 @@ impl Selected {
         let (misdated, devices): (Vec<_>, Vec<_>) = devices
             .partition(|(_, it)| is_misdated(it.issue) && (it.joined_at.is_some() || !had_open_invite(it)));
         self.misdated.extend(misdated.into_iter().map(|(index, _)| index));
-        let hits = |index: GrantIndex| directory.issues(index).map(|it| is_hit(&it));
-        let edges = grants
-            .map(|(index, _)| index)
-            .filter(|it| hits(*it).any(|hit| hit) && directory.edges().is_latest(*it));
-        let (own, shared): (Vec<_>, Vec<_>) = edges.partition(|it| {
-            directory.issues(*it).all(|it| is_hit(&it) && !is_misdated(it))
-                && !has_forgotten_issue(state, *it)
-        });
         // Building a set from sorted rows is many times faster than inserting each.
         self.devices.append(&mut devices.into_iter().map(|(index, _)| index).collect());
-        self.edges.append(&mut own.into_iter().collect());
-        self.shared.append(&mut shared.into_iter().collect());
-        // To reopen an edge is to grant it, though the grant keeps its issuers. One that is all the key's is in `edges` too.
-        self.shared.extend(reopened_by(state, is_hit).into_keys());
         Ok(())
     }
-}
-
-/// The edges that the key has reopened, each with the date of that, unless another has reopened it since.
-fn reopened_by(state: &State, is_hit: impl Fn(&Issue) -> bool) -> BTreeMap<GrantIndex, Option<Time>> {
-    let (directory, mut edges) = (&state.directory, BTreeMap::new());
-    let all = (1..).map_while(|number| state.revocations.get(number));
-    for revocation in all.skip_while(|it| !is_hit(&it.issue)) {
-        for reopening in revocation.measures().iter().filter(|it| it.kind() == MeasureKind::ReopenGrant) {
-            let grants = subjects(reopening)
-                .filter_map(|id| Some(&directory.grants()[directory.grants().by_id(GrantId(id))?]));
-            for edge in grants.filter_map(|it| directory.edges().latest_grant(it.sender, it.recipient)) {
-                match is_hit(&revocation.issue) {
-                    true => _ = edges.insert(edge, Some(revocation.issue.at)),
-                    false => _ = edges.entry(edge).and_modify(|at| *at = None),
-                }
-            }
-        }
-    }
-    edges
-}
-
-/// Whether the grant was there before its first known issue. Releases before 0.4.0 kept only the last one.
-///
-/// A grant begins at the early bound of the time, and its issue bears the late bound. A new phone's grant begins later
-/// and inherits the issue, so earlier phones' grants tell too.
-fn has_forgotten_issue(state: &State, index: GrantIndex) -> bool {
-    let (directory, grant) = (&state.directory, &state.directory.grants()[index]);
-    let first = |index| directory.issues(index).next();
-    let Some(known) = first(index) else { return false };
-    let known_at = directory.dates().moment(known.at).at;
-    let mut grants = directory.edges().grants_between(grant.sender, grant.recipient);
-    grants.any(|it| {
-        first(it) == Some(known) && directory.grants()[it].not_before + CHECKPOINT_WIDTH_MAX < known_at
-    })
 }
 
 pub(crate) fn cause_of_mission(state: &State, mission: MissionIndex) -> Bytes {

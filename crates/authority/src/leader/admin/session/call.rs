@@ -294,6 +294,12 @@ impl<'t> Call<'_, 't> {
         self.go_on();
     }
 
+    /// The same, for as long as another request's work takes.
+    pub(crate) fn wait_aside(&mut self) {
+        self.so_far.lane.iter_mut().for_each(|place| self.reign.lanes.give_way(place));
+        self.so_far.reassurance.give(self.turn, self.link);
+    }
+
     pub(crate) fn try_to_go_on(&mut self) -> bool {
         self.so_far.lane.as_mut().is_none_or(|place| self.reign.lanes.go_on(place, &self.reign.log))
     }
