@@ -1,5 +1,7 @@
 # permit-101: a stolen key's `grant add` erased a mover's leaving
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** `ana` moves to another mission, so her explicit edge is left to lapse. The stolen key grants it again. `revoke --issued-by` put its end back, but the next `grant sync` or `grant renew` extended it, and she went on collecting.

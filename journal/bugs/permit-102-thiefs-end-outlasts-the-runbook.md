@@ -1,5 +1,7 @@
 # permit-102: a stolen key's removal of a mission's end outlasted the runbook
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** The key runs `mission set ridge --open-ended`. `revoke --issued-by` sets `--talk none`, and the operator gives the good `--talk` again. Mail was then delivered after the mission's true end, for good.

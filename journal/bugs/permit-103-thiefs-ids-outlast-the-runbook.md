@@ -1,5 +1,7 @@
 # permit-103: a stolen key's ids let the good roster bring a leaver in
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** The key gives a member's id and listed name to a leaver's phone. After `revoke --issued-by`, the organization's own roster put that phone into the mission, and it collected orders.

@@ -1,5 +1,7 @@
 # permit-120: a second stolen key hid the first one's resumptions, ends and ids from `--issued-by`
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** an independent reviewer of the fix of permit-73.
 
 **How it showed.** `ana` is suspended. The lost key adds an operator, and both resume her. The runbook undoes the lost key, and then revokes and undoes the other. She went on collecting. A mission's later end stayed in the same way.

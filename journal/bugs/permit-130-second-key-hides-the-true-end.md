@@ -1,5 +1,7 @@
 # permit-130: `--issued-by` left a thief's later end, if another revoked key had set the true one
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** a reviewer of the fix for permit-120, which caused it.
 
 **How it showed.** After `--since`, a good key gave a mission its end, and the lost key moved that 20 days later. Both keys were revoked. `revoke --issued-by` left the later end.

@@ -1,5 +1,7 @@
 # permit-57: a stolen key's renewal of a lapsed edge outlived the runbook
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** an independent tester of the fix for permit-50.
 
 **How it showed.** The key ran `grant renew --expiring`, which revives lapsed edges. `revoke --issued-by` only suspended them, and after `resume --issued-by` mail flowed. So it did for years if the key had extended a term that had a day left.

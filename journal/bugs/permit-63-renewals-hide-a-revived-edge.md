@@ -1,5 +1,7 @@
 # permit-63: two routine renewals hid an edge that a stolen key had revived
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** an independent tester of the fixes to `--issued-by`.
 
 **How it showed.** The key revived a lapsed edge, and an admin's `grant renew --skip-lapsed` extended it twice. After `revoke` and `resume --issued-by`, mail flowed.

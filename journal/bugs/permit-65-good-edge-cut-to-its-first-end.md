@@ -1,5 +1,7 @@
 # permit-65: `revoke --issued-by` cut a good edge back to its very first end
 
+The fix below has given way to [closing all that the key touched](../issued-by.md).
+
 **Found by** an independent tester of the fixes to `--issued-by`. The fix for permit-57 had caused it.
 
 **How it showed.** An admin granted 10 seconds and then 10 days, the key 11 days, and the admin 12. After the command, the edge had lapsed. Its mail was kept.

@@ -1,4 +1,6 @@
-# permit-74 (open): `--issued-by` takes a huge mission's rule back in one entry
+# permit-74: `--issued-by` takes a huge mission's rule back in one entry
+
+Ended by [closing all that the key touched, in parts](../issued-by.md).
 
 **Found by** reading, and then shown on the real programs.
 

@@ -1,0 +1,44 @@
+# Long jobs, and what waits for them
+
+## The problem
+
+An adopter's trial set 1,200 missions that one device led, with 40,000 members in three missions each. That took 165 s. Meanwhile `mission leave` gave up after 30 s and blamed a silent leader,
+and `status` said that all was well (new-8). There were three causes:
+
+- Rules went mission by mission, and each part looked at all its members' edges. The lead has 80,000, so they were looked at 1,200 times.
+- A request kept its lane until its last part. Four kinds of request had four loops for their parts, and only the renewal's let others in.
+- A request that waited for a lane heard nothing.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Restrictions take no lane, like `revoke` by name | No. A release or a `--until` that is planned just before one would undo it |
+| Keep jobs in the log, for any leader to finish | No. It needs a stored format for each plan. A repeat finds what is left anyway, and tending makes edges fit meanwhile |
+| Each part sets its rules again, with the lane left in between | No. A later part would put back a rule that a restriction has just narrowed |
+| **One `Job`, which gives way between its parts** | Chosen |
+
+A change of rules now sets them all in its first part, and later parts only name members, each once. Those have no plan to go stale, so anything may pass them, as it may a renewal.
+A change of members, an import and `--issued-by` let only restrictions pass, and check each part for them: a leaving that has overtaken a roster wins, and a resumption stops for a later suspension.
+A job tries for its lane no sooner than the next poll, so waiting requests go round in turn.
+
+## Results
+
+`test_a_leaving_commits_while_1200_overlapping_missions_are_set` repeats leavings while `--talk leads` and then `--talk none` are set. One run each, on a loaded machine, and the new code in the dev profile:
+
+| | the leavings |
+| --- | --- |
+| 0.4.0 | The first exits with 3 after 30 s |
+| Now | 0.1, 2.0, 0.1, 0.2 and 2.6 s. The whole scene takes 14 s |
+
+We take the slow two to have waited for the entry with the lead's 80,000 edges, since one device's edges are never split. We did not measure apart what looking once and giving way each gain.
+
+## Wrong turns
+
+- `mission set` first planned with no lane at all. The model's overlaps found a refusal that neither order of the two commands gives. It now leaves the lane only if its forecast takes more than one step, and plans again.
+- An import's first part took four batches, so an import of 14,000 rows told of no progress while the log was stuck.
+
+## What is left
+
+- `mission move`, a roster and a sync of grants can take away too, but wait for a whole job that changes members. Their plans cannot be mended part by part.
+- After a restore, a later `--until` for a huge mission that had ended reopens held edges because the mission *was* over. If the job dies half way, its repeat cannot see that, and needs `--talk` too. The one mechanism does not end this.
