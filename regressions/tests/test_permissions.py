@@ -779,6 +779,7 @@ def test_undoing_a_stolen_keys_renewal_destroys_no_good_mail(net, control):
     net.send("hq", "ana", "orders")
     for action in ("revoke", "resume"):
         net.op(action, "--issued-by", "kim", "--yes", must=False)
+    net.op("grant", "add", "hq", "ana", "--regrant")
     assert net.recv("ana").texts == ["orders"]
 
 

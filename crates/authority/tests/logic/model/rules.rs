@@ -861,8 +861,7 @@ impl Model {
                     let is_hit = |issue: Issue| issue.is_by(operator, since);
                     phones.extend(self.phones().filter(|(_, phone)| is_hit(phone.issue)).map(|(id, _)| id));
                     let is_selected = |(ends, edge): &(&Ends, &Edge)| {
-                        let matters = edge.has_explicit_term(self.today)
-                            || (action == Action::Resume && edge.status.causes() != 0);
+                        let matters = action == Action::Resume || edge.has_explicit_term(self.today);
                         matters && !edge.status.is_revoked() && self.is_touched(**ends, is_hit)
                     };
                     let touched = self.edges.iter().filter(is_selected).map(|(ends, _)| *ends);

@@ -23,10 +23,9 @@ impl Rig {
         answer
     }
 
-    /// No resumption may open anything afterwards.
     fn undo_key(&mut self) {
         self.select_key(Action::Revoke).unwrap();
-        _ = self.select_key(Action::Resume);
+        self.select_key(Action::Resume).unwrap();
     }
 
     fn end_of(&mut self, from: &str, to: &str) -> Time {

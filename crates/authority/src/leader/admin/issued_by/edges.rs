@@ -85,8 +85,7 @@ impl TouchedEdges {
                 self.unfinished.insert(grant.sender);
             }
             // Release 0.4.0 suspended the edges of rules too.
-            let matters = grants.has_explicit_term(index, now)
-                || (action == Action::Resume && grant.restriction.is_suspended());
+            let matters = action == Action::Resume || grants.has_explicit_term(index, now);
             let mut own = directory.edges().grants_between(grant.sender, grant.recipient);
             if matters
                 && (directory.issues(index).any(|it| is_hit(&it))
