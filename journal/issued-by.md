@@ -24,7 +24,7 @@ and revoked the edges that were the key's alone. Each of those needed a history,
 Closing has a meaning for each fact. An explicit grant is withdrawn, as by a sync that leaves it out. A mission whose end the key gave ends now, since `--talk none` alone would
 let the next good rule inherit that end (permit-102). An id is taken away. An edge that only rules permit needs nothing of its own, so a mission of 1,000 costs one hold for each edge and no second measure.
 
-It is a [job](long-jobs.md). The first part revokes the devices, and only the last bears the request's id. A silenced rule leaves no trace of the key,
+It is a [job](long-jobs.md). The first part revokes the devices, and only the last bears the request's id. The others' ids follow from that: with random ones, the client's own repeat after a slow save named no earlier part. A silenced rule leaves no trace of the key,
 so a repeat also takes up every edge that is due to be held: otherwise it would say *committed* while tending still had those to do.
 
 **Cost.** Good edges that the key has touched wait for `grant sync`, also where it only set a rule that renewed them. A repeat after that sync closes them again.

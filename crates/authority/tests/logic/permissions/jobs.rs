@@ -176,9 +176,11 @@ fn a_repeat_closes_what_a_lost_leader_has_left_open_before_it_answers() {
         let mut rig = opened_by_key(way);
         let request = by_key(&mut rig, Action::Revoke);
         begin(&mut rig, request.clone());
+        let first = rig.authority.metrics(rig.now).revocation;
         rig.elect();
-        let done = ask!(rig, request => Restricted).revocation.unwrap().number;
-        rig.await_commit(done);
+        let done = ask!(rig, request => Restricted);
+        assert!(done.earlier_parts.contains(&first), "{way}: the report of its devices is not named");
+        rig.await_commit(done.revocation.unwrap().number);
         assert_eq!(count_closed(&rig), MEMBERS * (MEMBERS - 1), "{way}");
     }
 }

@@ -9,7 +9,7 @@ mod undo;
 use postern_admin::{Action, Error, Restrict, Selection};
 use postern_wire::pb::PersonDossier;
 use postern_wire::pb::author_dossier::Of;
-use postern_wire::{RequestId, pb};
+use postern_wire::{Hash, RequestId, pb};
 
 use super::missions::parts::COST_A_PART;
 use super::missions::rearrange;
@@ -19,7 +19,7 @@ use super::session::call::Call;
 use super::session::check;
 use super::session::job::Job;
 use crate::proto::Proto;
-use crate::state::{Change, DeviceIndex, GrantIndex, Rearrangement};
+use crate::state::{Change, DeviceIndex, GrantIndex, Rearrangement, State};
 use edges::TouchedEdges;
 use releases::Releases;
 use resumptions::Resumptions;
@@ -122,6 +122,21 @@ impl Restricting {
     }
 }
 
+/// The revocations that a request has made before its last, in all its attempts.
+pub(super) fn earlier_parts(state: &State, request: RequestId) -> Vec<u64> {
+    let ids = (0..=count_parts(state, request)).flat_map(|part| ids_of_part(request, part));
+    ids.filter_map(|it| state.revocations.number_of(it)).collect()
+}
+
+/// For its withdrawals, and for the rest. They follow from the request's, so that a repeat can tell their numbers.
+fn ids_of_part(request: RequestId, part: usize) -> [RequestId; 2] {
+    [0, 1].map(|half| RequestId(Hash::of(&[&request.0, &(part as u64).to_be_bytes(), &[half]]).first_half()))
+}
+
+fn count_parts(state: &State, request: RequestId) -> usize {
+    (0..).take_while(|part| state.revocations.number_of(ids_of_part(request, *part)[1]).is_some()).count()
+}
+
 impl Job for Restricting {
     fn action(&self) -> &'static str {
         match self.action {
@@ -146,7 +161,7 @@ impl Job for Restricting {
             self.edges.split_off(self.edges.len().saturating_sub(COST_A_PART)),
             self.missions.next_part(call),
         );
-        let [own, other] = [(); 2].map(|()| RequestId(call.turn.entropy.bytes()));
+        let [other, own] = ids_of_part(self.request, count_parts(state, self.request));
         let (request, reason) = (if self.left() == 0 { self.request } else { own }, &self.reason);
         let (mut measures, has_missions) = (std::mem::take(&mut self.measures), !missions.is_empty());
         if !self.ids.is_empty() {

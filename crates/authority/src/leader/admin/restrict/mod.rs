@@ -11,7 +11,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, RequestId, pb};
 
 use super::issued_by::edges::TouchedEdges;
-use super::issued_by::{Restricting, Touched};
+use super::issued_by::{Restricting, Touched, earlier_parts};
 use super::missions::movers::Movers;
 use super::missions::rules;
 use super::roster::open_end;
@@ -216,11 +216,9 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         partitions = (0..state.directory.partitions()).collect();
     }
     let job = Restricting::new(call, Restrict { request, ..restrict }, subject(&summary), measures, touched);
-    job.log(call, move |call, job, mut logged| {
+    job.log(call, move |call, job, _| {
         regranted.extend(job.regranted);
-        logged.numbers.pop();
-        let (rows, summary) =
-            (summary.edges + summary.undone, Restricted { earlier_parts: logged.numbers, ..summary });
+        let rows = summary.edges + summary.held + summary.undone;
         let then = move |call: &mut Call| {
             rules::await_grants(call, regranted, move |call| answer(call, request, summary))
         };
@@ -271,5 +269,7 @@ fn effective_request(state: &State, mut request: RequestId) -> RequestId {
 
 /// For a request that has been through the log.
 pub(super) fn answer(call: &mut Call, request: RequestId, summary: Restricted) -> Outcome {
-    done(Response::Restricted(Restricted { revocation: Some(describe_request(call, request)?), ..summary }))
+    let (revocation, earlier_parts) =
+        (Some(describe_request(call, request)?), earlier_parts(call.state(), request));
+    done(Response::Restricted(Restricted { revocation, earlier_parts, ..summary }))
 }

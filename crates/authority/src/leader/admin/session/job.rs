@@ -37,18 +37,17 @@ pub(crate) trait Job: Send + Sized + 'static {
     }
 }
 
-/// The revocations that a job's parts have made.
+/// The last revocation that a job's parts have made.
 #[derive(Default)]
 pub(crate) struct Logged {
-    pub numbers: Vec<u64>,
+    last: Option<u64>,
     ends_with_own: bool,
 }
 
 impl Logged {
     /// The one that commits last. An earlier attempt, or what has overtaken this one, may have logged what it found done.
     pub(crate) fn awaited(&self, state: &State) -> Option<u64> {
-        let own = self.numbers.last().copied();
-        if self.ends_with_own { own } else { own.max(state.revocations.pending_rearrangement()) }
+        if self.ends_with_own { self.last } else { self.last.max(state.revocations.pending_rearrangement()) }
     }
 }
 
@@ -102,16 +101,13 @@ impl<J: Job, F: FnOnce(&mut Call, J, Logged) -> Outcome + Send + 'static> Runnin
         if self.job.left() > 0 {
             self.progress.report(call, left);
         }
-        let mut requests = Vec::from_iter(changes.iter().filter_map(|change| match change {
+        let request = changes.iter().rev().find_map(|change| match change {
             Change::Audit(_, request) => *request,
             _ => None,
-        }));
-        requests.dedup();
+        });
         call.log(changes, move |call| {
-            let numbers =
-                Vec::from_iter(requests.into_iter().filter_map(|it| call.state().revocations.number_of(it)));
-            self.logged.ends_with_own = !numbers.is_empty();
-            self.logged.numbers.extend(numbers);
+            let own = request.and_then(|it| call.state().revocations.number_of(it));
+            self.logged = Logged { last: own.or(self.logged.last), ends_with_own: own.is_some() };
             if self.job.left() == 0 {
                 return (self.then)(call, self.job, self.logged);
             }
