@@ -105,3 +105,42 @@ def test_a_node_is_not_replaced_while_too_few_others_can_sign_for_it(deploy):
     net.op(*replace, "--timeout", "60s")
     net.nodes.kill("authority-north")
     assert wait_for(lambda: net.status().get("ready"), 30) and delivers(net)
+
+
+@bug("restore-120")
+def test_a_folder_of_a_lost_history_rejoins_in_the_midst_of_a_replacement(deploy, control):
+    """Its list has by then the number of the others', but the earlier nodes and a higher term."""
+    net = deploy(partitions=16)
+    net.pair("ana", "ben")
+    members = net.nodes["authority-west"].folder / "members.toml"
+    earlier = members.read_text().partition("[placement]")[0]
+    net.replace_node("north")
+    need(wait_for(lambda: str(net.status()["placement_epoch"]) in members.read_text(), 10), "the list has no number")
+    net.nodes.kill("authority-west")
+    need(wait_for(lambda: net.status().get("ready"), 30), "the other two do not go on")
+    if not control:
+        number = "".join(members.read_text().partition("[placement]")[1:])
+        members.write_text(re.sub(r"since = \[\d+", f"since = [{99 << 32}", earlier) + number)
+    net.nodes.start("authority-west")
+    assert net.becomes_well(30)
+    assert net.nodes["new-north"].address in members.read_text()
+    assert net.nodes.log("authority-west").read_text().count("starting again") <= 1
+
+
+def test_the_root_key_vouches_for_nodes_whose_chain_is_lost(deploy):
+    net = deploy(partitions=16)
+    net.pair("ana", "ben")
+    backup = net.backup()
+    net.replace_node("north")
+    net.replace_node("south")
+    net.nodes.stop(*net.nodes.authorities)
+    net.nodes.wipe(*net.nodes.relays)
+    net.nodes.give_up_data(*net.nodes.relays)
+    for name in net.nodes.authorities:
+        (net.nodes[name].folder / "relays.toml").unlink()
+    net.load_backup(backup)
+    net.nodes.start(*net.nodes)
+    assert wait_for(lambda: "nodes_unproven" in net.problems(), 60)
+    net.op("authority", "rotate-key", "--root-key", net.root_key, "--timeout", "60s")
+    net.settle()
+    assert delivers(net)

@@ -243,6 +243,9 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
         } else if answer.is_new {
             node.host.run(|host| host.logic.note_new());
         }
+        if answer.is_sure {
+            membership::vindicate_log(node, &answer.roster)?;
+        }
         membership::take_from_peer(node, answer.roster.clone(), answer.durable.is_some()).await?;
     }
     // By the newest roster, which may name nodes that this round did not ask.

@@ -103,6 +103,16 @@ pub(crate) async fn take_from_peer(node: &Node, mut theirs: Roster, is_member: b
     take(node, theirs).await
 }
 
+/// A roster's term may be of a lost history, and then makes a log that has the next replacement look the older. A peer
+/// that has no doubt tells them apart. The next placement would too, but that needs this node's signature.
+pub(crate) fn vindicate_log(node: &Node, theirs: &Roster) -> Result<(), Error> {
+    let is_logs = |logged: Roster| Contact::are_same(&logged.voters, &theirs.voters);
+    if node.is_log_outdated() && node.logged_roster().is_some_and(is_logs) {
+        node.change_roster(|own| if theirs.number >= own.number { theirs.clone() } else { own })?;
+    }
+    Ok(())
+}
+
 pub(crate) async fn take_from_relays(
     node: Arc<Node>,
     mut lists: UnboundedReceiver<NodeList>,

@@ -151,10 +151,13 @@ impl Node {
 
     /// Whether the log names other nodes than the roster, and is the older of the two.
     pub(crate) fn is_log_outdated(&self) -> bool {
-        let roster = self.roster();
-        let membership = self.log.last_membership().or_else(|| self.snapshots.membership());
-        let logged = membership.and_then(|membership| Roster::of(&membership, roster.number));
+        let (roster, logged) = (self.roster(), self.logged_roster());
         logged.is_some_and(|logged| roster.outdates(&logged, self.reach.borrow().placement_epoch))
+    }
+
+    pub(crate) fn logged_roster(&self) -> Option<Roster> {
+        let membership = self.log.last_membership().or_else(|| self.snapshots.membership());
+        Roster::of(&membership?, self.roster().number)
     }
 
     pub(crate) fn standing(&self) -> Standing {

@@ -81,6 +81,9 @@ pub(crate) struct ProbeAnswer {
     /// The voters that did not answer its last probes.
     #[serde(deserialize_with = "or_default")]
     pub misses: Vec<PublicKey>,
+    /// It has caught up, and follows a leader that has heard the relays.
+    #[serde(deserialize_with = "or_default")]
+    pub is_sure: bool,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {

@@ -96,6 +96,7 @@ impl Session<'_> {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime: BootTime::now() - self.node.started,
             is_new,
+            is_sure: self.node.stage() == Stage::Member && !self.node.is_in_doubt(),
             misses: self.node.misses.borrow().clone(),
         })
     }

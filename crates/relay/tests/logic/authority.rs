@@ -105,6 +105,8 @@ pub(crate) struct Authority {
     pub own_nodes: Option<[u8; 3]>,
     /// No node signs, and its placement does not ask for that.
     pub is_of_0_4_0: bool,
+    /// It sends no placement, and its checkpoints name none.
+    pub hides_placement: bool,
 }
 
 /// The same paper under the second key.
@@ -222,7 +224,7 @@ impl Authority {
             time_late: time + self.doubt,
             revocation: self.revocations.len() as u64,
             revocation_hash: self.revocation_hash().to_bytes(),
-            placement_epoch: epoch,
+            placement_epoch: if self.hides_placement { 0 } else { epoch },
             effective_epoch: epoch,
             directory: 14,
             nonce_root: nonce_root.to_bytes(),
@@ -243,6 +245,7 @@ impl Authority {
         let revocations = self.revocations.iter().cloned().map(Reply::Revocation);
         let replies = papers.into_iter().chain(revocations).chain([Reply::Lease(lease)]);
         let under_its_key = |reply| match reply {
+            Reply::Placement(_) if self.hides_placement => Vec::new(),
             Reply::Bulletin(_) if !self.has_retired => vec![reply],
             _ if self.has_retired || self.has_rotated => under_the_second_key(reply, self.retires_before),
             _ => vec![reply],

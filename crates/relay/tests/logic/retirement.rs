@@ -115,6 +115,19 @@ fn an_empty_disk_does_not_take_a_relay_back_to_the_signing_key_alone() {
     }
 }
 
+/// A relay cannot check a lease until it has a placement.
+#[test]
+fn a_lease_from_before_the_first_placement_does_not_outlast_it() {
+    let mut rig = with_a_bundle();
+    rig.members[0].disk = MemoryDisk::new(9);
+    rig.restart(0);
+    for hides_placement in [true, false] {
+        rig.members[0].impostor = Some(Authority { hides_placement, missing_nodes: 3, ..Default::default() });
+        rig.run(200);
+    }
+    assert!(!has_parcel(&collected(&mut rig, 0)), "released under a lease that no node has signed");
+}
+
 #[test]
 fn a_relay_follows_an_authority_of_0_4_0_only_until_that_is_upgraded() {
     let earlier = || Authority { is_of_0_4_0: true, ..Default::default() };
