@@ -49,7 +49,7 @@ pub struct Dial<'a> {
     pub approach: Approach,
     /// `SO_RCVBUF`, for playing a device on a poor link.
     pub receive_buffer_bytes: Option<usize>,
-    /// Dates frames by their arrival, so that a busy reader does not make them look late. Called after the handshake.
+    /// Dates frames by their arrival, so that a busy reader does not make them look late. Called before the first write.
     pub arrivals: Option<BeginArrivals>,
     /// Lowers what is read in one turn, for a thread on which one link's frames hold up many others.
     pub read_bytes_max: usize,

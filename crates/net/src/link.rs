@@ -93,7 +93,7 @@ pub(crate) struct Link {
     pub(crate) held: bool,
     begin_arrivals: Option<BeginArrivals>,
     read_bytes_max: usize,
-    /// With `begin_arrivals`, present from the end of the handshake.
+    /// With `begin_arrivals`, present once the socket is.
     arrivals: Option<Box<dyn Arrivals>>,
     pub(crate) paused: bool,
     /// Why the link is over. Frames that came before are still handed up.
@@ -172,6 +172,13 @@ impl Link {
             scheduled: false,
             dirty: false,
         }
+    }
+
+    /// Dating begins here, since frames can come with the handshake's answer.
+    pub(crate) fn connect(&mut self, socket: TcpStream) -> io::Result<()> {
+        self.arrivals = self.begin_arrivals.map(|begin| begin(socket.as_fd())).transpose()?;
+        (self.socket, self.attempts, self.writable) = (Some(socket), None, true);
+        Ok(())
     }
 
     fn frame_bytes_max(&self) -> usize {
@@ -303,9 +310,6 @@ impl Link {
             if self.serves_device() {
                 socket.set_tcp_notsent_lowat(64 << 10)?;
             }
-        }
-        if let (Some(socket), Some(begin)) = (&self.socket, self.begin_arrivals) {
-            self.arrivals = Some(begin(socket.as_fd())?);
         }
         self.open = true;
         Ok((service, peer))

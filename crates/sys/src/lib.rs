@@ -29,7 +29,8 @@ pub use kill_timer::KillTimer;
 pub use lock_file::{Lock, LockFile, Process};
 #[cfg(target_os = "linux")]
 pub use raw::{
-    exit_at_once, require_hops_left, sendable_bytes, unacknowledged_bytes, unread_bytes, unshare_descriptors,
+    Received, exit_at_once, received, require_hops_left, sendable_bytes, unacknowledged_bytes, unread_bytes,
+    unshare_descriptors,
 };
 #[cfg(target_os = "linux")]
 pub use shutter::Shutter;

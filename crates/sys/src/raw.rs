@@ -27,7 +27,6 @@ fn queue_length(socket: RawFd, request: libc::Ioctl) -> io::Result<usize> {
 
 /// How many more bytes a TCP socket would send at once, without waiting for its peer. It takes Linux 5.4.
 pub fn sendable_bytes(socket: BorrowedFd<'_>) -> io::Result<usize> {
-    // Indexes into `struct tcp_info` as words, since the C libraries' copies of it end too early.
     const SEGMENT_BYTES: usize = 4;
     const SEGMENTS_IN_FLIGHT: usize = 6;
     const CONGESTION_WINDOW: usize = 20;
@@ -38,19 +37,44 @@ pub fn sendable_bytes(socket: BorrowedFd<'_>) -> io::Result<usize> {
 
     // First, because an acknowledgement that comes between the two calls then only makes the answer smaller.
     let unacknowledged = unacknowledged_bytes(socket)?;
-    let mut info = [0_u32; PEERS_WINDOW + 1];
+    let info = tcp_info(socket.as_raw_fd())?.map(|word| word as usize);
+    let segments = info[CONGESTION_WINDOW].min(RESTART_WINDOW).saturating_sub(info[SEGMENTS_IN_FLIGHT]);
+    let room = info[PEERS_WINDOW].saturating_sub(unacknowledged).min(segments * info[SEGMENT_BYTES]);
+    Ok(if info[UNSENT_BYTES] > 0 { 0 } else { room })
+}
+
+/// What a TCP socket has received since it connected.
+#[derive(Debug, Clone, Copy)]
+pub struct Received {
+    /// Those with no gap before them, read or not. The end of the stream counts as one.
+    pub bytes: u64,
+    /// Whether every packet has come in its turn.
+    pub is_in_order: bool,
+}
+
+/// Another thread may own the socket, as for [`unread_bytes`]. It takes Linux 5.4.
+pub fn received(socket: RawFd) -> io::Result<Received> {
+    const BYTES_RECEIVED: usize = 32;
+    const PACKETS_OUT_OF_ORDER: usize = 56;
+
+    let info = tcp_info(socket)?;
+    let halves = [info[BYTES_RECEIVED], info[BYTES_RECEIVED + 1]].map(u32::to_ne_bytes);
+    let bytes = u64::from_ne_bytes(halves.as_flattened().try_into().expect("two words have eight bytes"));
+    Ok(Received { bytes, is_in_order: info[PACKETS_OUT_OF_ORDER] == 0 })
+}
+
+/// `struct tcp_info` as words, since the C libraries' copies of it end too early.
+fn tcp_info(socket: RawFd) -> io::Result<[u32; 58]> {
+    let mut info = [0; _];
     let mut length = size_of_val(&info) as libc::socklen_t;
-    let (socket, buffer) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
+    let buffer = info.as_mut_ptr().cast();
     // SAFETY: the call writes at most `length` bytes into the buffer, which is that long, and then sets `length`.
     if unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &raw mut length) } != 0 {
         return Err(io::Error::last_os_error());
     } else if (length as usize) < size_of_val(&info) {
         return Err(io::ErrorKind::Unsupported.into());
     }
-    let info = info.map(|word| word as usize);
-    let segments = info[CONGESTION_WINDOW].min(RESTART_WINDOW).saturating_sub(info[SEGMENTS_IN_FLIGHT]);
-    let room = info[PEERS_WINDOW].saturating_sub(unacknowledged).min(segments * info[SEGMENT_BYTES]);
-    Ok(if info[UNSENT_BYTES] > 0 { 0 } else { room })
+    Ok(info)
 }
 
 /// Has a TCP socket drop each packet whose time to live is below `hops`. Unlike a filter, that needs no privilege.

@@ -5,6 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 pub(crate) use postern_history::Micros;
 use postern_wire::BootTime;
 
+pub(crate) const BOOT_ERROR: Micros = 20;
+
 pub(crate) fn now() -> Micros {
     micros(UNIX_EPOCH.elapsed().unwrap_or_default())
 }
@@ -22,7 +24,13 @@ pub(crate) fn sleep_until(time: Micros) {
     std::thread::sleep(until(time));
 }
 
-/// Reads the wall clock first, so that being preempted here never makes an arrival look later.
-pub(crate) fn of_past(moment: BootTime) -> Micros {
-    now() - micros(BootTime::now() - moment)
+/// The zero of [`BootTime`]: never early, and late by at most [`BOOT_ERROR`], however this thread is preempted.
+pub(crate) fn boot() -> Micros {
+    loop {
+        let (before, wall) = (BootTime::now(), now());
+        // Each clock's reading is cut to whole microseconds.
+        if micros(BootTime::now() - before) + 2 <= BOOT_ERROR {
+            return wall + 1 - micros(before.0);
+        }
+    }
 }

@@ -82,7 +82,9 @@ impl Reactor {
                 self.attempts_due.extend(next_attempt.map(|at| (at, id)))
             }
             Ok(Progress::Connected(socket)) => {
-                (link.socket, link.attempts, link.writable) = (Some(socket), None, true);
+                if let Err(error) = link.connect(socket) {
+                    return self.fail(id, error);
+                }
                 self.connected.extend(link.held.then_some(id));
                 self.enqueue(id);
             }

@@ -24,6 +24,7 @@ use self::observer::Observer;
 use self::phone::Phone;
 use self::tap::Tap;
 use self::tasks::{Job, Task};
+use crate::clock::{self, Micros};
 use crate::order::{Brief, Goal, Note, Order, Slot};
 
 /// Beyond this many waiting tasks the shard takes no more orders.
@@ -50,6 +51,8 @@ struct World {
     tap: Tap,
     observer: Observer,
     entropy: Entropy,
+    /// [`clock::boot`], as of this turn.
+    boot: Micros,
 }
 
 struct Awaited {
@@ -70,6 +73,7 @@ impl Shard {
             tap: Tap::default(),
             observer: Observer::create(&brief.history_file)?,
             entropy: Entropy::from_os(),
+            boot: clock::boot(),
         };
         let phone = |(slot, (name, invite)): (Slot, (String, String))| {
             let home = brief.homes.as_ref().map(|homes| homes.join(slot.to_string()));
@@ -113,6 +117,7 @@ impl Shard {
 
     /// Polls each phone as soon as its link has been read, so that the reactor's time slice counts that work.
     fn read_sockets(&mut self) -> Result<()> {
+        self.world.boot = clock::boot();
         let mut visited = None;
         while let Some(event) = self.world.links.reactor.next_event() {
             if visited.replace(event.link()).is_some_and(|link| link != event.link()) {
