@@ -1,12 +1,15 @@
 //! The `postern-fleet` command against real nodes.
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, UNIX_EPOCH};
 
 use postern_cluster::{Cluster, Plan, reserve_address};
 use postern_faults::Freezer;
 use postern_history::Event;
 use postern_workload::{Builder, FaultAction, HostileMode, Layout};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const FLEET: &str = env!("CARGO_BIN_EXE_postern-fleet");
@@ -90,6 +93,43 @@ fn so_does_smoke_on_the_store_of_real_phones() {
     let files = postern_cluster::files_under(&dir.join("out/devices")).unwrap();
     // Ten devices, and one's backup.
     assert_eq!(files.iter().filter(|file| file.ends_with("device.db")).count(), 11);
+}
+
+#[test]
+fn a_driver_that_stood_still_says_so_and_a_late_date_is_not_excused() {
+    let (dir, _) = (tempfile::tempdir().unwrap(), postern());
+    let dir = dir.path();
+    let mut work = Builder::create(&dir.join("work"), Layout::new("starved", 1, 1)).unwrap();
+    work.mission("m", &["a", "b"]).phase("main").online(&["a", "b"]).send("a", &["b"], 100, 1).settle(60);
+    work.fault(FaultAction::Heal, "relay:north:0").at(5_000).settle(60);
+    work.finish().unwrap();
+    let mut command = Command::new(FLEET);
+    command.current_dir(dir).args(["--json", "run", "work", "--out", "out"]);
+    let mut driver = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(driver.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("heal")));
+    let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", driver.id())).unwrap();
+    let program = Path::new(FLEET).canonicalize().unwrap();
+    let is_worker = |pid: &&str| std::fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it == program);
+    let worker =
+        Pid::from_raw(children.split_whitespace().find(is_worker).unwrap().parse().unwrap()).unwrap();
+    kill_process(worker, Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    let paused_at = UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    std::thread::sleep(Duration::from_millis(500));
+    kill_process(worker, Signal::CONT).unwrap();
+    answer(driver, 0);
+
+    let history = history(&dir.join("out/history"));
+    let is_pause =
+        |event: &Event| matches!(event, Event::Unwatched { at, since } if (*since..*at).contains(&paused_at));
+    assert!(history.iter().any(is_pause));
+    let planted = serde_json::json!({
+        "ev": "handed", "at": paused_at, "device": "b", "from": "nobody", "relay": "relay:north:0", "asked_at": 0,
+    });
+    std::fs::write(dir.join("out/history/planted.jsonl"), format!("{planted}\n")).unwrap();
+    let findings = answer(start(dir, "check out/history"), 1)["findings"].to_string();
+    assert!(findings.contains("a driver was not watching"), "{findings}");
 }
 
 #[test]

@@ -158,6 +158,19 @@ impl<'a> Edge<'a> {
         at.saturating_sub(self.context.clock_error + self.context.transit + self.recipient.transit(at))
     }
 
+    /// A handover's time for a finding's evidence, with what the history knows against it. That excuses nothing.
+    pub(crate) fn arrival(&self, at: Micros) -> String {
+        let (context, time) = (self.context, self.context.time(at));
+        let gaps = context.timeline.unwatched.iter().filter(|gap| gap.contains(&at));
+        match gaps.map(|gap| gap.start).min() {
+            _ if self.recipient.transit(at) > 0 => format!("{time} (or earlier, to the slow link's proxy)"),
+            Some(since) => {
+                format!("{time} (or as early as {}: a driver was not watching)", context.time(since))
+            }
+            None => time,
+        }
+    }
+
     /// Whether a node may by then have taken something that ends at `expires_at` for over.
     pub(crate) fn may_be_over(&self, expires_at: Micros, by: Micros) -> bool {
         expires_at <= by.saturating_add(self.context.clock_error + self.context.expiry_margin)

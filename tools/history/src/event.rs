@@ -163,6 +163,11 @@ pub enum Event<S = String> {
         bytes: u64,
         found: Vec<S>,
     },
+    /// Extra: a recorder could not watch its sockets. What it dates in this span may have come as early as `since`.
+    Unwatched {
+        at: Micros,
+        since: Micros,
+    },
     /// Extra.
     SuspendAsked {
         at: Micros,
@@ -265,6 +270,7 @@ impl<S> Event<S> {
                 | Self::Told { .. }
                 | Self::CancelAsked { .. }
                 | Self::Searched { .. }
+                | Self::Unwatched { .. }
                 | Self::SuspendAsked { .. }
                 | Self::SuspendCommitted { .. }
                 | Self::ResumeAsked { .. }

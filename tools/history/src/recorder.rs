@@ -172,6 +172,9 @@ impl<'a> Recorder<'a> {
             Event::Settled { at, timed_out } => {
                 self.records.facts.push((*at, Fact::Settled { timed_out: *timed_out }));
             }
+            Event::Unwatched { at, since } => {
+                self.records.facts.push((*at, Fact::Unwatched { since: *since }))
+            }
             Event::Offline { at, device } => self.about(*at, device, Fact::Offline),
             Event::Reported { at, account } => {
                 let report = Box::new(self.report(*at, account));

@@ -146,6 +146,9 @@ pub(crate) enum Fact {
         asked_at: Option<Micros>,
     },
     Hostile(Name),
+    Unwatched {
+        since: Micros,
+    },
     Link {
         device: Name,
         transit: Micros,

@@ -1,5 +1,7 @@
 //! What operators ordered and what befell each device, in order of time.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 
 use crate::Micros;
@@ -168,6 +170,8 @@ pub(crate) struct Timeline {
     pub(crate) missions: HashMap<Id, Name>,
     pub(crate) numbered: Vec<(u64, Vec<Subject>)>,
     pub(crate) faults: Vec<NodeFault>,
+    /// When a recorder's dates of handovers may be late.
+    pub(crate) unwatched: Vec<Range<Micros>>,
     pub(crate) searches: Vec<(u64, Vec<String>)>,
     /// Whether senders followed receipts, if the recorder has said.
     pub(crate) follows_receipts: Option<bool>,
@@ -191,7 +195,9 @@ impl Timeline {
     }
 
     fn add(&mut self, at: Micros, fact: Fact) {
-        self.end = at;
+        if !matches!(fact, Fact::Unwatched { .. }) {
+            self.end = at;
+        }
         match fact {
             Fact::Online(name) => {
                 self.device(name).last_online = Some(at);
@@ -226,6 +232,7 @@ impl Timeline {
             Fact::Numbered { number, subjects } => self.numbered.push((number, subjects)),
             Fact::Release { device, before } => self.device(device).releases.push((at, before)),
             Fact::NodeFault { action, target } => self.faults.push(NodeFault { at, action, target }),
+            Fact::Unwatched { since } => self.unwatched.push(since..at),
             Fact::Searched { bytes, found } => self.searches.push((bytes, found)),
             Fact::Outcomes { receipts } => self.follows_receipts = Some(receipts),
             Fact::Settled { timed_out } => self.settled = Some((at, timed_out)),

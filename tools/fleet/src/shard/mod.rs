@@ -16,6 +16,7 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use postern_history::Event;
 use postern_net::{Reactor, Routes};
 use postern_wire::{BootTime, Entropy, SigningKey};
 
@@ -53,6 +54,12 @@ struct World {
     entropy: Entropy,
     /// [`clock::boot`], as of this turn.
     boot: Micros,
+}
+
+impl World {
+    fn time_of(&self, moment: BootTime) -> Micros {
+        self.boot + clock::micros(moment.0)
+    }
 }
 
 struct Awaited {
@@ -157,6 +164,7 @@ impl Shard {
             }
             Order::Finish => {
                 self.phones.iter_mut().for_each(|phone| phone.end_reconnect(false, &mut self.world));
+                self.record_gaps();
                 self.world.tap.finish(&mut self.world.observer);
                 let _ = self.notes.send(Note::Figures(self.world.observer.finish()?));
                 return Ok(ControlFlow::Break(()));
@@ -208,7 +216,15 @@ impl Shard {
         Ok(())
     }
 
+    fn record_gaps(&mut self) {
+        for gap in arrivals::take_gaps() {
+            let [since, at] = [gap.start, gap.end].map(|moment| self.world.time_of(moment));
+            self.world.observer.record(Event::Unwatched { at, since });
+        }
+    }
+
     fn reached(&mut self, token: u64, stragglers: Vec<String>) -> Result<()> {
+        self.record_gaps();
         self.world.observer.flush()?;
         let _ = self.notes.send(Note::Reached { token, stragglers });
         Ok(())

@@ -20,20 +20,22 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 fn judge(edge: &Edge, parcel: Option<&Parcel>, at: Micros, finding: &mut Finding) {
     finding.examined += 1;
     let (earliest, latest) = (edge.left_after(at), at.saturating_add(edge.context.clock_error));
-    let time = |at| edge.context.time(at);
+    let time = || edge.arrival(at);
     let expiry = |parcel: &Parcel| {
         *edge.context.latest_expiries.get(&parcel.sent.id).unwrap_or(&parcel.sent.expires_at)
     };
     if let Some(parcel) = parcel.filter(|parcel| earliest > expiry(parcel)) {
-        finding.violation(|| format!("{} was handed over at {}", edge.describe(parcel), time(at)));
+        finding.violation(|| format!("{} was handed over at {}", edge.describe(parcel), time()));
     }
     let grants = edge.permission.grants.iter().filter(|grant| grant.asked_at <= latest);
     match grants.map(|grant| grant.expires_at).max() {
-        None => {
-            finding.violation(|| format!("{edge}: a bundle was handed over at {} with no grant", time(at)))
-        }
+        None => finding.violation(|| format!("{edge}: a bundle was handed over at {} with no grant", time())),
         Some(end) if earliest > end => finding.violation(|| {
-            format!("{edge}: a bundle was handed over at {}; the grant had lapsed at {}", time(at), time(end))
+            format!(
+                "{edge}: a bundle was handed over at {}; the grant had lapsed at {}",
+                time(),
+                edge.context.time(end)
+            )
         }),
         Some(_) => {}
     }

@@ -22,7 +22,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
             (edge.left_after(handover.at), handover.at.saturating_add(context.clock_error));
         if let Some(span) = spans.find(|span| earliest > span.start + LEASE && latest < span.end) {
             finding.violation(|| {
-                let (relay, at) = (context.name(handover.relay), context.time(handover.at));
+                let (relay, at) = (context.name(handover.relay), edge.arrival(handover.at));
                 let since = context.time(span.start);
                 format!("{edge}: {relay} handed a bundle at {at}, with no way to a checkpoint since {since}")
             });

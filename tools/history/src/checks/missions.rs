@@ -17,8 +17,8 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
         if let Some(absence) =
             edge.absences(parcel).find(|it| earliest > it.start.committed && latest < it.end.asked)
         {
-            let [at, left] = [handover.at, absence.start.committed].map(|at| context.time(at));
             finding.violation(|| {
+                let (at, left) = (edge.arrival(handover.at), context.time(absence.start.committed));
                 format!("{} was handed over at {at}; one end had left at {left}", edge.describe(parcel))
             });
         }

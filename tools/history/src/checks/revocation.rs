@@ -24,7 +24,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
             let context = edge.context;
             finding.violation(|| {
                 let id = handover.id.map_or("a bundle".into(), |id| format!("bundle {id}"));
-                let (relay, at) = (context.name(handover.relay), context.time(handover.at));
+                let (relay, at) = (context.name(handover.relay), edge.arrival(handover.at));
                 format!(
                     "{edge}: {relay} handed {id} at {at}; {what} was committed at {}",
                     context.time(committed)

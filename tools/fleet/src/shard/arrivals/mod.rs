@@ -21,6 +21,8 @@ use postern_wire::BootTime;
 use self::watcher::Watch;
 use crate::clock::{self, Micros};
 
+pub(super) use self::watcher::take_gaps;
+
 /// A read this soon after the kernel's stamp is dated by itself, which saves asking whether the stamp holds.
 const PROMPT_READ: Micros = 500;
 

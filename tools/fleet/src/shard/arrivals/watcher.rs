@@ -3,10 +3,11 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{LazyLock, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -15,11 +16,22 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use postern_sys::Received;
 use postern_wire::BootTime;
 
+use crate::lock;
+
 /// A socket that its owner has emptied in the meantime costs nothing: the kernel does not report it.
 const PERIOD: Duration = Duration::from_millis(3);
-const EVENTS_MAX: usize = 4_096;
+const EVENTS_MAX: usize = 65_536;
+/// A date can be later than this only within a gap.
+const LATENESS_MAX: Duration = Duration::from_millis(10);
 
 static WATCHER: LazyLock<io::Result<Watcher>> = LazyLock::new(Watcher::start);
+static COVERAGE: Mutex<Option<Coverage>> = Mutex::new(None);
+
+struct Coverage {
+    /// All that had arrived by then has been seen or read.
+    seen_until: BootTime,
+    gaps: Vec<Range<BootTime>>,
+}
 
 /// What a socket had received by that time.
 type Look = (Received, BootTime);
@@ -73,6 +85,7 @@ impl Watcher {
     fn start() -> io::Result<Self> {
         let (poll, (sender, changes)) = (Poll::new()?, mpsc::channel());
         let registry = poll.registry().try_clone()?;
+        *lock(&COVERAGE) = Some(Coverage { seen_until: BootTime::now(), gaps: vec![] });
         thread::Builder::new().name("arrivals".into()).spawn(move || run(poll, &changes))?;
         Ok(Self { registry, changes: sender, tokens: AtomicUsize::new(0) })
     }
@@ -82,8 +95,9 @@ fn run(mut poll: Poll, changes: &Receiver<Change>) {
     let (mut sockets, mut events) = (HashMap::new(), Events::with_capacity(EVENTS_MAX));
     loop {
         thread::sleep(PERIOD);
-        // A missed look only leaves a frame with a later date.
-        let _ = poll.poll(&mut events, Some(Duration::ZERO));
+        let began = BootTime::now();
+        let is_whole =
+            poll.poll(&mut events, Some(Duration::ZERO)).is_ok() && events.iter().count() < EVENTS_MAX;
         for (token, watched) in changes.try_iter() {
             match watched {
                 Some(watched) => sockets.insert(token, watched),
@@ -91,6 +105,24 @@ fn run(mut poll: Poll, changes: &Receiver<Change>) {
             };
         }
         events.iter().filter_map(|event| sockets.get(&event.token())).for_each(Watched::look);
+        if let Some(coverage) = lock(&COVERAGE).as_mut().filter(|_| is_whole) {
+            coverage.gaps.extend(coverage.open_gap());
+            coverage.seen_until = began;
+        }
+    }
+}
+
+/// The spans, not taken before, in which this process's sockets went unwatched. What is dated within one may
+/// have come at any time since its start.
+pub(in crate::shard) fn take_gaps() -> Vec<Range<BootTime>> {
+    let Some(coverage) = &mut *lock(&COVERAGE) else { return vec![] };
+    coverage.gaps.extend(coverage.open_gap());
+    std::mem::take(&mut coverage.gaps)
+}
+
+impl Coverage {
+    fn open_gap(&self) -> Option<Range<BootTime>> {
+        Some(self.seen_until..BootTime::now()).filter(|gap| gap.end - gap.start > LATENESS_MAX)
     }
 }
 

@@ -207,7 +207,7 @@ impl Phone {
     /// Sees a frame before the library does, and returns whether the library is to have it.
     fn tap(&mut self, link: LinkId, frame: &Bytes, at: BootTime, world: &mut World) -> bool {
         let Ok(pb::ToDevice { kind: Some(kind) }) = pb::ToDevice::decode(frame.clone()) else { return true };
-        let at = world.boot + clock::micros(at.0);
+        let at = world.time_of(at);
         world.observer.count_setbacks(&kind, at);
         if let Some(link) = world.links.get(link) {
             world.tap.see(&kind, at, &self.name, link, &mut world.observer);
