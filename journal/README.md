@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Budgets, keys and standbys in the simulator](applications-in-the-simulator.md)
 - [The model of operators' commands gains overlaps, repeats and time](model-of-overlaps.md)
 - [Recording what really happened, from a busy driver](fleet-driver.md)
+- [A release under a stale lease that was a late date](late-dates.md)
 - [Running real clusters for tests, the demo and the load driver](local-cluster.md)
 - [Making the tests dependable](dependable-tests.md)
 - [Can the tests fail?](mutations.md)
