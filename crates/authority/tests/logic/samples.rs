@@ -100,6 +100,8 @@ fn acts_keep_their_order_across_a_time_that_a_release_has_set_back() {
     let replayed = replay(&mut rig, log, snapshot);
     rig.now = rig.now + seconds(120);
     rig.take_over(Some(&replayed));
+    // The sample's own cannot sign a lease.
+    rig.authority.set_members(rig.nodes.clone());
     rig.await_ready();
     let (expiring_within_ms, validity) = (90 * DAY_MS, Validity::ForMs(90 * DAY_MS));
     let all = RenewGrants { expiring_within_ms, validity, skip_lapsed: false, mission: None, dry_run: false };
