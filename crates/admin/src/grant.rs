@@ -188,6 +188,9 @@ pub struct CustodianView {
     /// This and the next are the highest sequence numbers. They are positions, not counts.
     pub held_through: u64,
     pub acknowledged_through: u64,
+    /// Bundles wait behind this sequence number, of which it has neither the bundle nor a receipt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing: Option<u64>,
     /// A reason's code, such as `checkpoint_stale`.
     pub blocked: Option<String>,
     pub recipient_connected: bool,

@@ -28,6 +28,9 @@ pub struct DeviceAccount {
     pub id: DeviceId,
     /// The sum over `edges`.
     pub total: Tally,
+    /// Evidence may be gone, so that it has read more bundles than `total` and `edges` count.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub at_least: bool,
     /// Of the never handed: those on edges that were only held, or stayed open. They may have been delivered since.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub kept: u64,
@@ -117,11 +120,19 @@ impl DeviceAccount {
     pub fn lacks_testimony(&self) -> bool {
         !self.vouched && !self.silent_custodians.is_empty()
     }
+
+    /// Sets `at_least` where the other fields call for it. A report of release 0.4.0 has only those.
+    pub fn mark_doubt(&mut self) {
+        self.at_least |= self.doubt_until.is_some() || self.lacks_testimony();
+    }
 }
 
 /// What a report cannot say, over all its devices.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gaps {
+    /// Devices whose counts are [`DeviceAccount::at_least`], for the reasons below or for too many branches.
+    #[serde(default)]
+    pub at_least: usize,
     /// Bundles that were or may have been read, and that its list lacks.
     pub unnamed: u64,
     /// Devices for which too few custodians have vouched.
@@ -139,6 +150,7 @@ impl Gaps {
             |device: &DeviceAccount| device.total.exposed().saturating_sub(device.bundles.len() as u64);
         let doubts = || devices.iter().filter_map(|device| device.doubt_until);
         Self {
+            at_least: devices.iter().filter(|device| device.at_least).count(),
             unnamed: devices.iter().map(unnamed).fold(0, u64::saturating_add),
             unvouched: devices.iter().filter(|device| device.lacks_testimony()).count(),
             doubted: doubts().count(),

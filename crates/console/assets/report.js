@@ -16,13 +16,18 @@ const FATES = {
 const PAUSE_MS = 5000;
 const COUNTED = "They are in the counts above, and the signed report says who sent them.";
 
-const doubts = ({ unvouched, doubted, doubt_until, kept }) => [
+const READ = ["acknowledged", "maybe_handed", "unknown"];
+
+const figure = (tally, fate, atLeast) => `${atLeast && READ.includes(fate) ? "at least " : ""}${number(tally[fate] ?? 0)}`;
+
+const doubts = ({ at_least, unvouched, doubted, doubt_until, kept }) => [
   kept > 0 &&
     el(
       "p",
       `These counts are as of the commit. ${count(kept, "bundle")} not handed over by then stayed on the relays, `,
       "and may have been delivered since or be delivered later, on an edge that is open. Only revoking destroys mail.",
     ),
+  at_least > 0 && el("p", `For ${count(at_least, "device")} evidence may be gone, so more may have been read than is counted.`),
   unvouched > 0 && el("p", `For ${count(unvouched, "device")} too few relays have vouched, so there may be more.`),
   doubted > 0 &&
     el(
@@ -39,7 +44,7 @@ export function showReport(page, section, revocation) {
     async load(_, paging) {
       const { total, gaps, devices } = await ask({ exposure: { number: revocation, paging } });
       const note = gaps.unvouched ? "bundles so far" : "bundles";
-      fill(totals, Object.entries(FATES).map(([fate, label]) => tile(label, number(total[fate] ?? 0), note)));
+      fill(totals, Object.entries(FATES).map(([fate, label]) => tile(label, figure(total, fate, gaps.at_least > 0), note)));
       fill(caveats, doubts(gaps));
       fill(unnamed, gaps.unnamed > 0 && `Relays could not name ${number(gaps.unnamed)} more. ${COUNTED}`);
       return devices;
@@ -47,7 +52,7 @@ export function showReport(page, section, revocation) {
     headings: ["Device", ...Object.values(FATES), "No word from"],
     cells: (device) => [
       device.replaced ? `${device.name} (since replaced)` : link("devices", device.name),
-      ...Object.keys(FATES).map((fate) => number(device.total[fate] ?? 0)),
+      ...Object.keys(FATES).map((fate) => figure(device.total, fate, device.at_least)),
       device.silent_custodians.join(", ") || "–",
     ],
   });

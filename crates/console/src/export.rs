@@ -52,7 +52,7 @@ pub(crate) async fn report(State(shared): State<Arc<Shared>>, Json(wanted): Json
     .await
 }
 
-const DEVICE_HEADINGS: [&str; 8] = [
+const DEVICE_HEADINGS: [&str; 9] = [
     "device",
     "collected",
     "maybe collected",
@@ -61,9 +61,12 @@ const DEVICE_HEADINGS: [&str; 8] = [
     "expired",
     "no word from",
     "never handed but kept",
+    "may have read more",
 ];
 
-fn device_row(DeviceAccount { name, total, silent_custodians, kept, .. }: &DeviceAccount) -> [String; 8] {
+fn device_row(
+    DeviceAccount { name, total, at_least, silent_custodians, kept, .. }: &DeviceAccount,
+) -> [String; 9] {
     [
         name.clone(),
         total.acknowledged.to_string(),
@@ -73,6 +76,7 @@ fn device_row(DeviceAccount { name, total, silent_custodians, kept, .. }: &Devic
         total.expired.to_string(),
         silent_custodians.join(" "),
         kept.to_string(),
+        if *at_least { "yes" } else { "no" }.into(),
     ]
 }
 

@@ -169,6 +169,19 @@ fn why_names_what_holds_an_edge() {
 }
 
 #[test]
+fn why_blames_a_gap_only_if_no_custodian_can_fill_it() {
+    let mut rig = network();
+    for (missing, expected) in [([2, 2, 2], "bundle_missing"), ([2, 0, 2], "recipient_offline")] {
+        for (relay, missing) in rig.relays.iter_mut().zip(missing) {
+            (relay.edge.bundles, relay.edge.missing) = (1, missing);
+        }
+        let why = ask!(rig, Request::Why { from: "a".into(), to: "b".into() } => Explanation);
+        let codes: Vec<_> = why.obstacles.iter().map(|obstacle| &obstacle.code[..]).collect();
+        assert_eq!(codes, ["not_joined", "not_joined", expected]);
+    }
+}
+
+#[test]
 fn lists_are_searched_and_paged() {
     let mut rig = network();
     rig.add_devices("Other", &["Émile", "emma"]);

@@ -480,3 +480,16 @@ fn long_testimonies_of_relays_that_cannot_split_them_share_no_entry() {
     rig.run(seconds(1));
     assert!(account(&mut rig).vouched && rig.applied.iter().all(|entry| entry.0.len() < 2 << 20));
 }
+
+#[test]
+fn counts_are_least_counts_wherever_evidence_may_be_gone() {
+    for (cleared, may_lack_branches, at_least) in [(1, false, false), (99, false, true), (1, true, true)] {
+        let mut rig = revoked(|_| {});
+        testify(&mut rig, 0, true, cleared, pb::EdgeEvidence { may_lack_branches, ..ten_bundles() });
+        assert!(account(&mut rig).at_least, "too few have vouched");
+        (1..3).for_each(|relay| testify(&mut rig, relay, true, cleared, ten_bundles()));
+        assert_eq!(account(&mut rig).at_least, at_least);
+        let exposure = ask!(rig, Request::Exposure { number: 1, paging: Paging::default() } => Exposure);
+        assert_eq!(exposure.gaps.at_least, usize::from(at_least));
+    }
+}

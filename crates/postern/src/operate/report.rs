@@ -73,7 +73,8 @@ pub(super) fn verify(Verify { file, root, all }: Verify, context: &Context) -> R
     let signed: Attested<RevocationReport> = serde_json::from_slice(&read_file(&file)?).map_err(|error| {
         bad_input(format!("{} is not from `postern revocation report --out`: {error}", file.display()))
     })?;
-    let report = signed.verify(root).context("the report was altered, or is another network's")?;
+    let mut report = signed.verify(root).context("the report was altered, or is another network's")?;
+    report.devices.iter_mut().for_each(DeviceAccount::mark_doubt);
     if !is_offline {
         check_retirement(&mut context.admin()?, &signed, &report)?;
     }
@@ -136,20 +137,27 @@ fn describe(report: &RevocationReport, all: bool) -> String {
     parts.into_iter().flatten().collect::<Vec<_>>().join("\n\n")
 }
 
+/// A count of bundles that were or may have been read.
+fn read(bundles: u64, at_least: bool) -> String {
+    format!("{}{}", if at_least { "at least " } else { "" }, number(bundles))
+}
+
 fn devices(report: &RevocationReport, shown: usize) -> String {
     let mut devices: Vec<_> = report.devices.iter().collect();
     devices.sort_by_key(|device| (Reverse(device.total.exposed()), &device.name));
-    let rows = devices.iter().take(shown).map(|DeviceAccount { name, total, silent_custodians, .. }| {
-        [
-            name.clone(),
-            number(total.acknowledged),
-            number(total.maybe_handed),
-            number(total.unknown),
-            number(total.never_handed),
-            number(total.expired),
-            human::or_dash(Some(silent_custodians.join(", "))),
-        ]
-    });
+    let rows = devices.iter().take(shown).map(
+        |DeviceAccount { name, total, at_least, silent_custodians, .. }| {
+            [
+                name.clone(),
+                read(total.acknowledged, *at_least),
+                read(total.maybe_handed, *at_least),
+                read(total.unknown, *at_least),
+                number(total.never_handed),
+                number(total.expired),
+                human::or_dash(Some(silent_custodians.join(", "))),
+            ]
+        },
+    );
     table(
         ["device", "collected", "maybe collected", "unknown", "never handed", "expired", "no word from"],
         rows,
@@ -177,6 +185,7 @@ fn bundles(report: &RevocationReport, shown: usize) -> Option<String> {
 fn summary(report: &RevocationReport, shown: usize) -> String {
     let devices = || report.devices.iter();
     let total = devices().map(|device| device.total).fold(Tally::default(), Tally::plus);
+    let Gaps { at_least, unnamed, unvouched, doubted, doubt_until, kept } = Gaps::of(&report.devices);
     let mut lines = vec![
         format!(
             "Revocation {} by {}, committed at {}. Reason: {}",
@@ -188,9 +197,9 @@ fn summary(report: &RevocationReport, shown: usize) -> String {
         format!(
             "Bundles for {}: {} collected, {} maybe collected, {} unknown, {} never handed over, {} expired unread.",
             count(report.devices.len(), "device"),
-            number(total.acknowledged),
-            number(total.maybe_handed),
-            number(total.unknown),
+            read(total.acknowledged, at_least > 0),
+            read(total.maybe_handed, at_least > 0),
+            read(total.unknown, at_least > 0),
             number(total.never_handed),
             number(total.expired),
         ),
@@ -199,7 +208,6 @@ fn summary(report: &RevocationReport, shown: usize) -> String {
     if report.devices.len().max(named) > shown {
         lines.push(format!("The tables stop at the {shown} most exposed devices and newest bundles. For the rest, pass --all."));
     }
-    let Gaps { unnamed, unvouched, doubted, doubt_until, kept } = Gaps::of(&report.devices);
     if kept > 0 {
         lines.push(format!(
             "That is as of the commit. Of those never handed over, {} {} not destroyed, and may have been delivered since or be \
@@ -210,6 +218,11 @@ fn summary(report: &RevocationReport, shown: usize) -> String {
     }
     if unnamed > 0 {
         lines.push(format!("Relays could not name {} more. --json counts them by sender.", number(unnamed)));
+    }
+    if at_least > 0 {
+        let devices = count(at_least, "device");
+        lines
+            .push(format!("For {devices} evidence may be gone, so more may have been read than is counted."));
     }
     if let Some(until) = doubt_until {
         lines.push(format!(

@@ -23,13 +23,17 @@ impl Accepting<'_> {
     ) -> Result<(), WireError> {
         let pb::Watch { mut grants, mut after, request, everywhere, answers, receipts_max, is_survey } =
             watch;
+        let mut digest = 0;
         if is_survey && route.via.is_none() {
-            let edges = self.custody.directory().edges_from(sender).take(SURVEYED_EDGES_MAX);
-            grants = edges.map(GrantId::to_bytes).collect();
+            let mut edges = self.custody.directory().edges_from(sender);
+            grants = edges.by_ref().take(SURVEYED_EDGES_MAX).map(GrantId::to_bytes).collect();
+            if edges.next().is_some() {
+                digest = self.unrepeated_digest();
+            }
             // A relay of an earlier release takes it for a plain Watch.
             after = vec![u64::MAX; grants.len()];
         }
-        let (mut split, mut cuts, mut digest) = (Split(Vec::new()), Vec::new(), 0);
+        let (mut split, mut cuts) = (Split(Vec::new()), Vec::new());
         for (bytes, after) in grants.into_iter().zip(after.into_iter().chain(std::iter::repeat(0))) {
             let grant = GrantId::parse(&bytes)?;
             let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
@@ -65,6 +69,12 @@ impl Accepting<'_> {
             self.answer_watch(route, pb::Watched { request, answers, cuts, digest });
         }
         Ok(())
+    }
+
+    /// For a survey that is cut short. Anything may have changed beyond its end, so it must agree with no other.
+    fn unrepeated_digest(&self) -> u64 {
+        let hash = Hash::of(&[&self.view.boot.0, &self.view.now.0.as_nanos().to_be_bytes()]);
+        u128::from_be_bytes(hash.first_half()) as u64
     }
 
     /// The same at each of the edge's custodians, once they have the same receipts.

@@ -8,7 +8,11 @@ use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
 
 use super::numbers::Numbers;
 use super::reuse::Reuse;
-use crate::custody::{Entry, Queue, RunKey, after};
+use crate::custody::{BRANCHED_KEPT_MAX, Entry, Queue, RunKey, after};
+
+/// Receipts of branches are dropped only while the limit's worth stay. Half of those overlap an earlier one, or are
+/// kept for a number that waits or was used again. The last may have lost its rival.
+const SHARED_IN_DOUBT: u64 = BRANCHED_KEPT_MAX as u64 / 2 - 1;
 
 /// What an operator is shown of a queue.
 pub(crate) struct Counts {
@@ -130,6 +134,8 @@ pub(super) struct Examined {
     reuse: Reuse,
     /// Like `gaps`, where a later branch has receipts for the same numbers. Known once all are read.
     reused: Vec<Range<u64>>,
+    /// The runs that overlap an earlier one, and the numbers in `reused`.
+    shared: u64,
 }
 
 /// Goes through an edge's waiting bundles in as many steps as that takes. No receipt may free any meanwhile, since
@@ -138,6 +144,8 @@ pub(super) struct Tally {
     next: Place,
     /// The highest sequence number that a receipt or a bundle has spoken for.
     accounted: u64,
+    /// As in [`Examined`], with the waiting bundles whose numbers a receipt has passed.
+    shared: u64,
 }
 
 impl Examined {
@@ -152,6 +160,7 @@ impl Examined {
             gaps,
             reuse,
             reused,
+            shared: 0,
         }
     }
 
@@ -161,6 +170,7 @@ impl Examined {
         let mut receipts = queue.receipts.iter_from(from).take_while(|(key, _)| *key <= last);
         let mut seen = 0;
         for (key @ (first, run), held) in receipts.by_ref().take(count) {
+            self.shared += u64::from(first <= self.settling.highest);
             let gap = self.settling.add(queue, key, held.seq);
             self.gaps.extend((!gap.is_empty()).then_some(gap));
             self.reuse.add(first..held.seq + 1, held.serial, self.runs.contains_key(&held.parent));
@@ -174,8 +184,10 @@ impl Examined {
             self.reused = self.reuse.take_found();
             // The receipts that said what became of them are gone.
             let counts = self.reused.iter().map(|numbers| numbers.end - numbers.start);
-            let forgotten = &mut self.settling.settled.forgotten;
-            *forgotten = counts.fold(*forgotten, u64::saturating_add);
+            let (reused, forgotten) =
+                (counts.fold(0, u64::saturating_add), &mut self.settling.settled.forgotten);
+            (*forgotten, self.shared) =
+                (forgotten.saturating_add(reused), self.shared.saturating_add(reused));
         }
         seen
     }
@@ -206,7 +218,9 @@ impl Examined {
         numbers: Option<&Numbers>,
     ) -> (pb::EdgeEvidence, Tally) {
         let Settling { settled, highest, .. } = self.settling;
-        let mut evidence = pb::EdgeEvidence { settled: Some(settled), highest, ..Default::default() };
+        let may_lack_branches = self.shared >= SHARED_IN_DOUBT;
+        let mut evidence =
+            pb::EdgeEvidence { settled: Some(settled), highest, may_lack_branches, ..Default::default() };
         let ranges = numbers.into_iter().flat_map(|numbers| numbers.ranges(scope.stretches_max));
         evidence.skips = Some(pb::SkipEvidence {
             handed: ranges.map(|(from, to)| stretch(0, from, to)).collect(),
@@ -220,7 +234,7 @@ impl Examined {
                 evidence.handed.push(stretch(last.run, from, last.seq));
             }
         }
-        (evidence, Tally { next: Place::default(), accounted: highest })
+        (evidence, Tally { next: Place::default(), accounted: highest, shared: self.shared })
     }
 
     fn add_receipts(&self, queue: &Queue, stretches_max: usize, evidence: &mut pb::EdgeEvidence) {
@@ -268,6 +282,8 @@ impl Tally {
             if expired && lies_in(&receipts.gaps, place.seq) || receipts.has_counted(queue, &place) {
                 continue;
             }
+            self.shared = self.shared.saturating_add((place.seq <= evidence.highest).into());
+            evidence.may_lack_branches |= self.shared >= SHARED_IN_DOUBT;
             if expired && place.seq > self.accounted + 1 && evidence.folded.len() < scope.stretches_max {
                 evidence.folded.push(stretch(0, self.accounted + 1, place.seq - 1));
             }

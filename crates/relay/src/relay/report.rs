@@ -131,6 +131,7 @@ impl Relay {
             collected: counts.collected,
             bundle_bytes: queue.bytes,
             held_through: queue.held_through(),
+            missing: queue.first_missing(time).unwrap_or(0),
             acknowledged_through: queue.receipts.highest_seq(),
             blocked: blocked.into(),
             recipient_connected: !self.sessions.links_of(edge.terms.recipient).is_empty(),

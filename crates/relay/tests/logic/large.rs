@@ -455,3 +455,21 @@ fn damage_among_many_grants_is_mended_in_many_steps() {
     assert!(grants.len() as u64 == MANY_EDGES && rig.report(0).damaged > 0);
     assert!(rig.steps_at_once < STEPS_AT_ONCE_MAX, "{}", rig.steps_at_once);
 }
+
+#[test]
+fn a_survey_that_is_cut_short_agrees_with_no_earlier_one() {
+    for (edges, is_cut) in [(19_000, false), (20_001, true)] {
+        let mut rig = with_edges(edges, 0);
+        let [first, second] = [(); 2].map(|()| {
+            let sender = rig.connect(0, SENDER);
+            rig.send(
+                sender,
+                FromDevice::Watch(pb::Watch { request: 1, is_survey: true, ..Default::default() }),
+            );
+            rig.run(200);
+            let digest = |frame| if let ToDevice::Watched(it) = frame { Some(it.digest) } else { None };
+            rig.told(sender).into_iter().find_map(digest).unwrap()
+        });
+        assert_eq!(first != second, is_cut);
+    }
+}

@@ -110,6 +110,61 @@ fn receipts_stay_for_the_report_where_a_restored_sender_has_used_a_number_twice(
 }
 
 #[test]
+fn a_report_counts_every_branch_or_says_that_it_may_lack_some() {
+    for (runs, is_whole) in [(500, true), (1_500, false)] {
+        let mut rig = Rig::new();
+        exchange(&mut rig, 1..runs + 1, START + HOUR);
+        let rival =
+            |seq| Place { run: runs + seq, parent: if seq > 1 { runs + seq - 1 } else { 0 }, ..alone(seq) };
+        for part in Vec::from_iter((1..=runs).map(rival)).chunks(20) {
+            submit(&mut rig, part.iter().map(|place| header(*place, START + HOUR)));
+            let sign = |place: &Place| {
+                let plain = Receipt::parse(&receipt(EDGE, *place)).unwrap();
+                signed_receipt(EDGE, &Receipt { expires_at: Some(START + HOUR), ..plain })
+            };
+            let recipient = rig.connect(0, EDGE);
+            rig.send(
+                recipient,
+                FromDevice::Acknowledge(pb::Receipts { receipts: part.iter().map(sign).collect() }),
+            );
+            rig.run(20);
+        }
+        for hours in [4, 6] {
+            rig.start = START + hours * HOUR;
+            rig.run(300);
+        }
+        rig.restart(2);
+        rig.run(300);
+        rig.authority.revoke_edge(EDGE);
+        rig.run(50);
+        for member in &rig.members {
+            let evidence = member.testimony.clone().unwrap().evidence.unwrap();
+            let pb::EdgeEvidence { settled, may_lack_branches, .. } = evidence.mailboxes[0].edges[0];
+            assert_eq!((settled.unwrap().collected == 2 * runs, may_lack_branches), (is_whole, !is_whole));
+        }
+    }
+}
+
+#[test]
+fn a_relay_names_the_position_that_valid_bundles_wait_behind() {
+    let mut rig = Rig::new();
+    let missing = |rig: &mut Rig| {
+        let inspect = pb::Inspect { grants: vec![GrantId([EDGE; 16]).to_bytes()], ..Default::default() };
+        rig.tell_feed(1, pb::feed_reply::Kind::Inspect(inspect));
+        rig.run(5);
+        rig.members[1].inspection.take().unwrap().edges[0].missing
+    };
+    exchange(&mut rig, 1..2, NEXT_DAY);
+    for (seq, expected) in [(3, 2), (5, 2), (2, 4), (4, 0)] {
+        submit(&mut rig, [header(alone(seq), NEXT_DAY)]);
+        assert_eq!(missing(&mut rig), expected);
+    }
+    sign_for(&mut rig, 1, 2..6, NEXT_DAY);
+    submit(&mut rig, [header(alone(9), START), header(alone(10), NEXT_DAY)]);
+    assert_eq!(missing(&mut rig), 0, "an expired header stands for its ancestors");
+}
+
+#[test]
 fn a_report_counts_numbers_that_were_used_again_after_their_receipts_had_gone() {
     // The new branch stays below the old one's last receipts, reaches them, or passes them.
     for length in [3, 15, 40] {

@@ -101,6 +101,7 @@ pub(crate) struct Member {
     /// The frames of its answers to a recall.
     pub recalled: Vec<pb::Recalled>,
     pub testimony: Option<pb::Testimony>,
+    pub inspection: Option<pb::Inspection>,
     /// The feed links that it has dialled.
     pub feeds: usize,
     /// The length of the first frame on each of them.
@@ -140,6 +141,7 @@ impl Member {
             impostor: None,
             recalled: Vec::new(),
             testimony: None,
+            inspection: None,
             feeds: 0,
             first_feed_frames: BTreeMap::new(),
             followed: 0,
@@ -591,6 +593,7 @@ impl Rig {
                 }
                 match request {
                     Some(pb::feed_request::Kind::Followed(number)) => member.followed = number,
+                    Some(pb::feed_request::Kind::Inspection(answer)) => member.inspection = Some(answer),
                     Some(pb::feed_request::Kind::Testimony(testimony)) => member.testimony = Some(testimony),
                     Some(pb::feed_request::Kind::TestimonyPart(part)) => {
                         let mut whole =

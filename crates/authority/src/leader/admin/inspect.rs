@@ -205,7 +205,9 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
             let message = format!("what a revoked phone of the sender has sent ({count}) is {fate}");
             obstacles.push(problem("quarantined", message, release.clone()));
         }
-        if custodians.iter().any(|view| view.bundles > 0 && view.blocked.is_none())
+        if let Some(gap) = gap_at(&custodians) {
+            obstacles.push(gap);
+        } else if custodians.iter().any(|view| view.bundles > 0 && view.blocked.is_none())
             && !custodians.iter().any(|view| view.recipient_connected)
         {
             obstacles.push(problem("recipient_offline", "bundles wait for the recipient to connect", None));
@@ -213,6 +215,19 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         obstacles.extend(obstacle_at(&custodians, obstacles.is_empty()));
         done(Response::Explanation(Explanation { grant: Some(info.clone()), custodians, obstacles }))
     })
+}
+
+/// Only the sender knows whether the missing bundle was ever accepted.
+fn gap_at(custodians: &[CustodianView]) -> Option<Problem> {
+    let gaps: Option<Vec<_>> =
+        custodians.iter().filter(|view| view.bundles > 0).map(|view| view.missing).collect();
+    let message = format!(
+        "bundles wait behind number {}, which no custodian that answered has. If it is still in the sender's outbox, \
+         they come after it. If it was accepted, it is lost, and they come with a notice at the recipient's next \
+         connection. Should they stay, have the sender send anything, from release 0.5.0 or later",
+        gaps?.into_iter().max()?
+    );
+    Some(problem("bundle_missing", message, None))
 }
 
 /// What only the custodians' answers show. One of them alone can be behind, and a phone then turns to another.
@@ -320,6 +335,7 @@ fn view(
         collected: reports().map(|it| it.collected).fold(0, u64::saturating_add),
         held_through: own.held_through,
         acknowledged_through: own.acknowledged_through,
+        missing: Some(first_waiting.missing).filter(|seq| *seq > 0),
         blocked: Some(first_waiting.blocked())
             .filter(|reason| *reason != Reason::Unspecified)
             .map(Reason::code),

@@ -392,6 +392,20 @@ impl Queue {
         counted(self.spans.iter()).map(|span| span.last().seq).max().unwrap_or(0)
     }
 
+    /// The sequence number before the first gap that valid bundles wait behind. May miss one beyond many branches.
+    pub(crate) fn first_missing(&self, time: Time) -> Option<u64> {
+        let starts = counted(self.spans.iter().enumerate()).filter(|&(index, span)| {
+            let before = index.checked_sub(1).map(|before| self.spans[before].last());
+            let is_stand_in = !span.entries[0].is_valid_at(time) && span.entries[0].outlives_ancestors();
+            !is_stand_in && before.map(|it| (it.run, it.seq)) != span.start.predecessor()
+        });
+        let gap = starts.map(|(_, span)| span.start).take(PARENT_SEARCH_MAX).find(|start| {
+            !self.receipts.name_predecessor(start)
+                && start.predecessor().is_some_and(|(run, seq)| self.find(run, seq).is_none())
+        })?;
+        self.iter_from(gap).any(|(_, entry)| entry.is_valid_at(time)).then_some(gap.seq - 1)
+    }
+
     /// The place must be free.
     pub(crate) fn insert(&mut self, place: Place, entry: Entry) {
         self.expiry_due =

@@ -20,8 +20,9 @@ const DROP_PERIOD: Duration = Duration::from_secs(3600);
 pub(super) const PARENT_SEARCH_MAX: usize = 64;
 /// An edge can have millions.
 const SIFTED_AT_ONCE: usize = 8_192;
-/// Of those sifted at once. Beyond it none is kept, or an edge's two ends could fill a relay with branches.
-pub(super) const BRANCHED_KEPT_MAX: usize = 2_048;
+/// Of those sifted at once. Beyond it they go, or an edge's two ends could fill a relay with branches. So many that
+/// stay tell a report that others may have gone.
+pub(crate) const BRANCHED_KEPT_MAX: usize = 2_048;
 
 /// A run's first sequence number, and its id. That puts ancestors first.
 pub(crate) type RunKey = (u64, u64);
@@ -243,7 +244,9 @@ impl Receipts {
         let (mut runs, mut branched) =
             (self.iter_from(from).take(SIFTED_AT_ONCE + 1).peekable(), BTreeSet::new());
         while let Some((key @ (first, _), held)) = runs.next() {
-            if first <= reached
+            if branched.len() == BRANCHED_KEPT_MAX {
+                break;
+            } else if first <= reached
                 || runs.peek().is_some_and(|((next, _), _)| *next <= held.seq)
                 || waiting.range(first..).next().is_some_and(|seq| *seq <= held.seq)
             {
@@ -251,7 +254,7 @@ impl Receipts {
             }
             reached = reached.max(held.seq);
         }
-        if branched.len() > BRANCHED_KEPT_MAX { BTreeSet::new() } else { branched }
+        branched
     }
 
     /// The runs that were signed for after a higher one whose parent's receipt has gone. They alone show a report that

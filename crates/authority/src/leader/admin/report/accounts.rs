@@ -74,6 +74,7 @@ impl Accounts {
             name: device.name.to_string(),
             id: device.id,
             total: Tally::default(),
+            at_least: false,
             kept: 0,
             silent_custodians: Vec::new(),
             vouched: true,
@@ -97,13 +98,14 @@ impl Accounts {
             account.vouched &= certainty.is_vouched;
             account.doubt_until = account.doubt_until.max(certainty.bounds.doubt_until());
             for grant in indexes.iter().map(|index| &grants[*index]) {
-                let Some(Findings { tally, waiting, exposed: named }) =
+                let Some(Findings { tally, waiting, is_cut_short, exposed: named }) =
                     testimony.take_tally(grant.id, &certainty)
                 else {
                     continue;
                 };
                 let from = &devices[grant.sender].name;
                 account.total = account.total.plus(tally);
+                account.at_least |= is_cut_short;
                 if destroyed_by(state, grant).is_none_or(|it| it > number) {
                     account.kept = account.kept.saturating_add(waiting);
                 }
@@ -117,6 +119,7 @@ impl Accounts {
         }
         account.silent_custodians.sort_unstable();
         account.silent_custodians.dedup();
+        account.mark_doubt();
         account.bundles.sort_by_key(|bundle| bundle.sent_at);
         account
     }

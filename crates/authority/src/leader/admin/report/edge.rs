@@ -54,6 +54,8 @@ pub(super) struct Findings {
     pub tally: Tally,
     /// Of the never handed, those that relays still had.
     pub waiting: u64,
+    /// A custodian may have dropped the receipts of further bundles.
+    pub is_cut_short: bool,
     /// The bundles that were or may have been read, as far as they are named.
     pub exposed: Vec<(NamedBundle, Exposed)>,
 }
@@ -108,7 +110,12 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> Findings {
         never_handed: never_handed.saturating_add(stopped),
         expired,
     };
-    Findings { tally, waiting: never_handed, exposed }
+    Findings {
+        tally,
+        waiting: never_handed,
+        is_cut_short: said.iter().any(|it| it.may_lack_branches),
+        exposed,
+    }
 }
 
 fn settled_count(said: &EdgeEvidence) -> u64 {

@@ -168,7 +168,7 @@ impl Testimony {
     pub(super) fn take_tally(&mut self, grant: GrantId, certainty: &Certainty) -> Option<Findings> {
         if self.is_first_release() {
             let tally = self.first_release.tally(grant, certainty.is_vouched)?;
-            return Some(Findings { tally, waiting: tally.never_handed, exposed: Vec::new() });
+            return Some(Findings { tally, waiting: tally.never_handed, ..Findings::default() });
         }
         Some(edge::tally(&self.edges.remove(&grant)?, certainty.bounds))
     }
