@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Shares of a relay's disk, and one admission check](disk-shares.md)
 - [Keeping receipts](keeping-receipts.md)
 - [A position is proven before it leaves](proven-positions.md)
+- [Doubt is part of each answer](doubt.md)
 - [No frame buys unbounded work](bounded-work.md)
 - [Overload costs time, and never progress](overload.md)
 - [Rationing a slow disk](slow-disks.md)

@@ -163,8 +163,10 @@ def gaps(history: History) -> Findings:
                 own = [copy for copy in history.copies.values() if copy.edge == edge]
                 allowed[edge] = history.numbers_used_twice(own, event["at"] + CLOCK_MARGIN) if own else 0
             yield unless(event["reason"] != "unopenable", "an honest sender's bundle did not open:", event)
+            yield unless(event["reason"] != "lost", "an accepted bundle was skipped as lost:", event)
             for named in history.named_in(event):
-                early = event["reason"] == "expired" and event["at"] + EXPIRY_MARGIN < named.sent["expires_at"]
+                is_expiry = event["reason"] in ("expired", "unknown")
+                early = is_expiry and event["at"] + EXPIRY_MARGIN < named.sent["expires_at"]
                 yield unless(not early, named, "was called expired at", event["at"])
                 earlier_deliveries = (at for at in named.deliveries if at < event["at"])
                 came = any(not history.forgot(named.to, at, event["at"]) for at in earlier_deliveries)

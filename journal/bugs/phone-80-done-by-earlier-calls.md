@@ -1,5 +1,7 @@
 # phone-80: a budgeted sync said done by what a call of seconds ago had found
 
+What was left open is ended by [making doubt part of each answer](../doubt.md).
+
 **Found by** a reviewer, as [phone-55](phone-55-done-by-an-old-lap.md), whose fix covers only pauses of over a minute. The second case was found by reading. Both were then shown on the real programs.
 
 **How it showed.**

@@ -1,4 +1,6 @@
-# Three wrong words about orders and notices (partly open)
+# Three wrong words about orders and notices
+
+What was left open is ended by [making doubt part of each answer](../doubt.md).
 
 **Found by** an independent reader of the promises, where it stood as a limit, who then showed it on the real programs.
 

@@ -1,4 +1,6 @@
-# truth-27: a report leaves out what only a lost relay had handed over (open)
+# truth-27: a report leaves out what only a lost relay had handed over
+
+Ended by [making doubt part of each answer](../doubt.md).
 
 **Found by** a reader of the journal, where it stood as a limit. We then showed it on the real programs.
 

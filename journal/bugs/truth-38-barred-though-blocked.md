@@ -1,5 +1,7 @@
 # truth-38: `cancel` said `barred` of a bundle that was blocked
 
+What was left open is ended by [making doubt part of each answer](../doubt.md).
+
 **Found by** an independent tester of the core.
 
 **How it showed.** A cancellation was `pending`, with one relay down. The sender was suspended, asked again, and heard that nothing was blocked. The bundle never came.

@@ -1,5 +1,7 @@
 # truth-81: a report misses bundles whose numbers a restored sender has used again
 
+What was left open is ended by [making doubt part of each answer](../doubt.md).
+
 **Found by** reading, as what was left of [truth-6](truth-6-report-misses-a-branch.md), and then shown on the real programs.
 
 **How it shows.** A phone reads 1,800 bundles, which their sender sent in twelve batches. Four hours later the sender is restored from before them all, and the phone reads 150 more.

@@ -1,5 +1,7 @@
 # A valid copy was dropped for another copy's earlier date
 
+What was left open is ended by [making doubt part of each answer](../doubt.md).
+
 **Found by** an independent reader of the promises, where it stood as a limit, who then showed it on the real programs.
 
 **How it showed.** A phone queued a bundle without knowing the time, and was backed up. After another reboot it dated the bundle so early that it had expired. The backup dated it

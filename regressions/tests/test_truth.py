@@ -360,7 +360,7 @@ def queue_after_a_reboot(net, silence, validity):
     return machine, net.app("hq", REPORTS, validity)
 
 
-@open_bug("truth-9")
+@bug("truth-9")
 def test_a_valid_bundle_is_not_called_expired_after_two_reboots(net, control):
     machine, bundle = queue_after_a_reboot(net, silence=20, validity=15)
     queued = time.monotonic()
@@ -503,7 +503,7 @@ def test_a_cancelled_orders_notice_does_not_say_not_member(net, control):
     assert [notice["reason"] for notice in net.recv("ana").of("skipped")] == ["cancelled"]
 
 
-@open_bug("truth-17")
+@bug("truth-17")
 def test_a_bundle_that_expires_before_its_recipient_joins_leaves_a_notice(net, control):
     net.add("hq")
     invite = net.invite("ana")
@@ -783,9 +783,11 @@ def report_on_three_read_bundles_after_a_lost_relay(net, control):
     return net.revoke_and_report("ana")
 
 
-@open_bug("truth-27")
-def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
-    assert may_have_been_read(report_on_three_read_bundles_after_a_lost_relay(net, control)) >= 3
+@bug("truth-27")
+def test_a_report_gives_no_exact_count_that_misses_what_a_lost_relay_had_handed_over(net, control):
+    report = report_on_three_read_bundles_after_a_lost_relay(net, control)
+    assert may_have_been_read(report) >= 3 or (may_have_been_read(report) == 2 and report.get("at_least"))
+    assert ("at least" in net.op("revocation", "report", 1, plain=True).text) == report.get("at_least", False)
 
 
 @bug("truth-27")
@@ -943,3 +945,31 @@ def test_a_cancelled_order_does_not_reach_a_joiner_through_a_custodian_that_miss
     net.settle()
     net.outcomes("hq", order, 4)
     assert not net.recv("cy").texts
+
+
+@bug("truth-140")
+@pytest.mark.parametrize("how", ["rolled-back", "wiped"])
+def test_a_lost_bundle_does_not_block_its_edge_in_silence(net, control, how):
+    """Control: the recipient has collected it."""
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "good morning")
+    net.recv("ana")
+    relays = net.nodes.relays
+    net.nodes.snapshot(*relays)
+    lost = net.send("hq", "ana", "the lost one").last["id"]
+    if control:
+        net.recv("ana")
+    if how == "wiped":
+        net.nodes.wipe(*relays)
+        net.nodes.give_up_data(*relays)
+    else:
+        net.nodes.kill(*relays)
+        net.nodes.put_back(*relays)
+    net.nodes.start(*relays)
+    net.settle()
+    need(net.send("hq", "ana", "leave now").last["state"] == "accepted", "it was not accepted")
+    obstacles = [it["code"] for it in net.op("why", "hq", "ana").last["obstacles"]]
+    got = net.recv("ana")
+    assert (got.texts, [it["reason"] for it in got.of("skipped")]) == (["leave now"], [] if control else ["lost"])
+    assert got.code == 0 and not net.op("why", "hq", "ana").last["obstacles"]
+    assert control or (obstacles, net.outcomes("hq", lost)[-1]) == (["bundle_missing"], "unknown")

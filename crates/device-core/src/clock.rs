@@ -192,7 +192,7 @@ impl Clock {
     /// When a moment certainly was, and from when a validity counts. Only for a clock that [can date](Self::can_date).
     pub(crate) fn date(&self, now: BootTime, moment: &Moment) -> (TimeBounds, Time) {
         let present = self.counted(now);
-        if moment.boot == self.boot && moment.since_boot <= now.0 {
+        if self.has_run_since(now, moment) {
             let age = now.0 - moment.since_boot;
             let span = TimeBounds::default().after(age, age);
             let early = self.passed(now).before(span.late - Time(0));
@@ -202,6 +202,11 @@ impl Clock {
         let floor = moment.floor.min(present);
         let counts_from = moment.counts_from.unwrap_or(floor).min(present).max(floor);
         (TimeBounds { early: floor, late: self.latest(now) }, counts_from)
+    }
+
+    /// Whether the monotonic clock connects the moment to the present.
+    pub(crate) fn has_run_since(&self, now: BootTime, moment: &Moment) -> bool {
+        moment.boot == self.boot && moment.since_boot <= now.0
     }
 
     fn wall(&self, now: BootTime) -> Time {

@@ -173,6 +173,8 @@ pub enum Cancelled {
     Barred,
     /// Nothing is blocked, since the edge is at its limit of cancelled bundles.
     OverLimit,
+    /// This device was revoked before its request had an answer. The bundle may be blocked or not.
+    Unknown,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -299,6 +301,10 @@ pub enum Skip {
     NotMember,
     /// It was collected, and this device's disk has lost or changed it since. `from` is empty if that is lost too.
     Damaged,
+    /// It was accepted, and its custodians have lost every copy.
+    Lost,
+    /// Its sender could not tell when it had queued it, and it has expired by the earliest date. It may have been valid.
+    Unknown,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

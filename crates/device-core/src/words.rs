@@ -35,6 +35,7 @@ impl Cancelled {
             Self::Pending => "pending",
             Self::Barred => "barred",
             Self::OverLimit => "over_limit",
+            Self::Unknown => "unknown",
         }
     }
 }
@@ -48,6 +49,7 @@ impl fmt::Display for Cancelled {
             Self::Pending => "pending",
             Self::Barred => "not cancelled; this device is revoked or suspended",
             Self::OverLimit => "not cancelled; the edge is at its limit of cancelled bundles",
+            Self::Unknown => "unknown; this device was revoked before relays had answered",
         })
     }
 }
@@ -64,6 +66,8 @@ impl Skip {
             Self::Revoked => "revoked",
             Self::Quarantined => "quarantined",
             Self::Damaged => "damaged",
+            Self::Lost => "lost",
+            Self::Unknown => "unknown",
             Self::NotMember => "not_member",
             Self::Cancelled => "cancelled",
         }

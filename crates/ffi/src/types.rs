@@ -38,6 +38,7 @@ pub enum Cancelled {
     Pending,
     Barred,
     OverLimit,
+    Unknown,
 }
 
 #[derive(uniffi::Record)]

@@ -29,7 +29,19 @@ const ATTACHED: u8 = 4;
 pub(crate) const MARKED: u8 = 8;
 
 /// A sender that can place the moment of queueing within this span knows it closely.
-const CLOSE_SPAN: Duration = Duration::from_secs(2);
+pub const CLOSE_SPAN: Duration = Duration::from_secs(2);
+
+/// Stands in for a flag, which release 0.4.0 would refuse. It is no round number, since deadlines are.
+const UNSURE_MILLISECONDS: u64 = 613;
+
+/// A time up to a second earlier, which shows that it is only a lower bound.
+pub fn unsure_time(time: Time) -> Time {
+    time.before(Duration::from_millis((time.0 + 1000 - UNSURE_MILLISECONDS) % 1000))
+}
+
+pub fn is_unsure_time(time: Time) -> bool {
+    time.0 % 1000 == UNSURE_MILLISECONDS
+}
 
 /// How many chunks a sealed body of this length has.
 pub fn chunk_count(body_bytes: u32) -> u32 {
@@ -70,7 +82,7 @@ pub struct Header {
     pub mission: Option<MissionTag>,
     /// For an attachment: the `(run, seq)` of its order, in the main lane.
     pub attached_to: Option<(u64, u64)>,
-    /// Its predecessor may be of release 0.1.0, and it leaves its sender only once that one is accepted.
+    /// Its sender's word that all its ancestors were accepted when it left, unless they had expired.
     pub is_marked: bool,
 }
 
@@ -129,6 +141,14 @@ impl Header {
     /// When the bundle was queued, if its sender knew that closely.
     pub fn queued_at(&self) -> Option<Time> {
         self.is_closely_timed.then_some(self.queued_after)
+    }
+
+    /// Whether its sender could not date it, and has given it the earliest expiry that it can have. Both its times then come
+    /// from [`unsure_time`].
+    pub fn may_outlast_expiry(&self) -> bool {
+        self.version >= 3
+            && !self.is_closely_timed
+            && [self.queued_after, self.expires_at].iter().all(|time| is_unsure_time(*time))
     }
 
     /// How far it is into its stretch: the positions that share an opening.

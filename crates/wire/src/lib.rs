@@ -41,7 +41,10 @@ pub use call::{Admission, Approach, CALL_PAYLOAD_BYTES, Call, CallTime, EARLY_BY
 pub use entropy::Entropy;
 pub use envelope::{Envelope, OPENING_BYTES, Proof, TAG_BYTES, WRAPPED_KEY_BYTES};
 pub use error::WireError;
-pub use header::{ENVELOPE_VERSION, Header, Lane, STRETCH_BUNDLES, SUITE, chunk_count};
+pub use header::{
+    CLOSE_SPAN, ENVELOPE_VERSION, Header, Lane, STRETCH_BUNDLES, SUITE, chunk_count, is_unsure_time,
+    unsure_time,
+};
 pub use ids::{
     BootId, BundleId, COMMON, DeviceId, GrantId, Hash, IdMap, IdSet, MissionTag, NetworkId, Nonce,
     OperatorId, Partition, RelayId, RequestId,

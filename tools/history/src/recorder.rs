@@ -88,7 +88,8 @@ impl<'a> Recorder<'a> {
             }
             Event::Skipped { at, device, from, count, reason, ids, at_least } => {
                 let kind = match reason.as_ref() {
-                    "expired" => NoticeKind::Expired,
+                    "expired" | "unknown" => NoticeKind::Expired,
+                    "lost" => NoticeKind::Lost,
                     "cancelled" => NoticeKind::Cancelled,
                     "not_member" => NoticeKind::NotMember,
                     "quarantined" | "revoked" | "branched" | "restored" => NoticeKind::Remark,

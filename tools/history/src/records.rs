@@ -73,7 +73,9 @@ pub(crate) struct Delivery {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum NoticeKind {
+    /// Or may have, by its sender's earliest date.
     Expired,
+    Lost,
     Cancelled,
     NotMember,
     /// Of a quarantine, a revocation, a branch, or what a restored recipient once had. It accounts for no gap.

@@ -126,6 +126,8 @@ fn custody() {
     Story::granted_until(50.0).sent(5.0, "x", FAR).passes();
     Story::granted_until(50.0).sent(5.0, "x", FAR).grant(60.0, FAR).breaks(&["P1"]);
     Story::new().sent(5.0, "x", 100.0).notice(20.0).breaks(&["P1"]);
+    Story::new().sent(5.0, "x", 100.0).skipped(20.0, 1, "unknown").breaks(&["P1"]);
+    Story::new().sent(5.0, "x", 10.0).skipped(20.0, 1, "lost").breaks(&["P1"]);
 }
 
 #[test]

@@ -137,7 +137,13 @@ impl Collector {
         match self.handle(tx, directory, inbox, &mut parcel)? {
             Handled::Done => self.unacknowledged.note(tx, inbox, header)?,
             Handled::Download => drop(self.downloading.insert(header.grant, parcel)),
-            Handled::Gap(cause) => self.gaps.note(tx, inbox, &parcel, cause)?,
+            Handled::Gap(cause) => {
+                self.gaps.note(tx, inbox, &parcel, cause)?;
+                let sender = directory.sender_key(header.grant).filter(|_| header.is_marked);
+                if sender.is_some_and(|sender| parcel.has_true_header(&mut tx.me, &sender)) {
+                    self.gaps.note_acceptance(header.grant, header.place);
+                }
+            }
             Handled::Ignored => {}
         }
         Ok(())
@@ -181,11 +187,12 @@ impl Collector {
             }
             return Ok(Handled::Done);
         }
+        let is_beyond_proof = self.gaps.is_beyond_proof(inbox, grant, place);
         match fit {
             // Its receipt will repeat what this header says of its ancestors and its expiry.
             Fit::Duplicate if parcel.is_authentic(&mut tx.me, &sender) => return Ok(Handled::Done),
             Fit::Duplicate => return Ok(Handled::Ignored),
-            Fit::Gap if self.gaps.is_beyond_proof(inbox, grant, place) => {}
+            Fit::Gap if is_beyond_proof || self.gaps.follows_loss(grant, place) => {}
             // Until the horizon can have passed, no relay has deleted an ancestor, so the gap is an ordinary one.
             Fit::Gap if is_shrunk && header.horizon <= tx.clock.latest(tx.now) + CHECKPOINT_WIDTH_MAX => {
                 return Ok(Handled::Gap(Cause::Time));
@@ -207,10 +214,13 @@ impl Collector {
                 && !parcel.is_cancelled
                 && !is_for_leaving
                 && header.expires_at <= tx.clock.counted(tx.now) + ABANDONED_MARGIN;
-        if fit == Fit::Gap {
-            inbox.move_past_unknown(tx, directory, grant, place)?;
-        } else if fit == Fit::AfterExpired && !has_expired {
-            inbox.skip_expired_ancestors(tx, directory, &header)?;
+        match fit {
+            Fit::Gap if is_beyond_proof => inbox.move_past_unknown(tx, directory, grant, place)?,
+            Fit::Gap => inbox.skip_ancestors(tx, directory, &header, Skip::Lost)?,
+            Fit::AfterExpired if !has_expired => {
+                inbox.skip_ancestors(tx, directory, &header, Skip::Expired)?
+            }
+            _ => {}
         }
         match opened {
             _ if has_expired => inbox.skip_expired(tx, directory, &header, fit)?,
@@ -241,7 +251,7 @@ impl Collector {
             match inbox.fit(tx, &header)? {
                 // The true one has come since.
                 Fit::Duplicate | Fit::Gap => continue,
-                Fit::AfterExpired => inbox.skip_expired_ancestors(tx, directory, &header)?,
+                Fit::AfterExpired => inbox.skip_ancestors(tx, directory, &header, Skip::Expired)?,
                 Fit::Next => {}
             }
             inbox.skip(tx, directory, &header, Skip::Unopenable)?;
@@ -311,13 +321,13 @@ impl Collector {
             return Ok(());
         }
         self.drop_closed_gaps(tx, directory, inbox)?;
-        if self.gaps.weigh_verdict(tx, directory, inbox, self.request)? {
+        if self.gaps.weigh_verdict(tx, directory, inbox, self.request, &self.held_edges().collect())? {
             (self.verdict, self.rewind_at) = (None, Some(tx.now));
         }
         Ok(())
     }
 
-    /// `None` when caught up. A missing predecessor that no relay has was never accepted, so it does not count.
+    /// `None` when caught up. A missing predecessor that no relay has does not count, unless it was accepted.
     pub(crate) fn delay(&self) -> Option<Delay> {
         let lacks = |cause| self.gaps.any(cause);
         match self.verdict {
@@ -327,6 +337,7 @@ impl Collector {
             Some(Ok(())) if lacks(Cause::Directory) => Some(Delay::Relay(Reason::DirectoryBehind)),
             Some(Ok(())) if lacks(Cause::Body) => Some(Delay::Relay(Reason::BodyMissing)),
             Some(Ok(())) if lacks(Cause::Time) => Some(Delay::Relay(Reason::TimeUncertain)),
+            Some(Ok(())) if self.gaps.has_loss() => Some(Delay::Relay(Reason::NotWhole)),
             Some(Ok(())) if lacks(Cause::OtherBranch) || lacks(Cause::Room) => Some(Delay::Collecting),
             Some(Ok(())) => None,
         }

@@ -1,8 +1,12 @@
 //! The parcels that one link had to drop, and what can be concluded when they come again.
+//!
+//! A predecessor that no relay has may still be in its sender's outbox. It is *lost* only if a marked header says that
+//! it was accepted, and a request from after that word is met without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::{GrantId, Header, Place, Time};
 
 use super::Inbox;
@@ -43,6 +47,12 @@ struct Gap {
     again: Option<Dropped>,
     /// A caught-up verdict has answered such a request, so no relay has what is missing.
     confirmed: bool,
+    /// By its sender's word, all ancestors of this sequence number were accepted.
+    accepted_before: u64,
+    /// That word covered what is missing when the edge was rewound.
+    is_owed: bool,
+    /// The verdict has come all the same.
+    is_lost: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,12 +92,17 @@ impl Dropped {
 
 impl Gap {
     fn new(first: Dropped) -> Self {
-        Self { first, last: 0, rewound: None, again: None, confirmed: false }
+        let (rewound, again, confirmed, is_owed, is_lost) = Default::default();
+        Self { first, last: 0, rewound, again, confirmed, accepted_before: 0, is_owed, is_lost }
     }
 
     /// What was concluded so far no longer holds.
     fn start_over(&mut self, first: Dropped) {
-        *self = Self { last: self.last, ..Self::new(first) };
+        *self = Self { last: self.last, accepted_before: self.accepted_before, ..Self::new(first) };
+    }
+
+    fn lacks_accepted_bundle(&self) -> bool {
+        self.first.cause == Cause::Predecessor && self.first.place.seq <= self.accepted_before
     }
 }
 
@@ -131,6 +146,29 @@ impl Gaps {
         Ok(())
     }
 
+    /// Takes the sender's word, from a parcel that was dropped, that all its ancestors were accepted.
+    pub(super) fn note_acceptance(&mut self, grant: GrantId, mut place: Place) {
+        while let Some(gap) = self.open.get_mut(&(grant, run_key(place))) {
+            gap.accepted_before = gap.accepted_before.max(place.seq);
+            let mut others = self.on_edge(grant).map(|gap| gap.first.place);
+            match others.find(|other| other.run == place.parent && other.first < place.first) {
+                Some(parent) => place = Place { seq: place.first, ..parent },
+                None => return,
+            }
+        }
+    }
+
+    /// Whether the missing ancestors of `place` are lost, and can be passed. Those behind an earlier gap go first.
+    pub(super) fn follows_loss(&self, grant: GrantId, place: Place) -> bool {
+        let gap = self.open.get(&(grant, run_key(place)));
+        gap.is_some_and(|gap| gap.is_lost && gap.first.place == place)
+            && self.on_edge(grant).all(|other| other.first.place.seq >= place.first)
+    }
+
+    pub(super) fn has_loss(&self) -> bool {
+        self.open.values().any(|gap| gap.is_lost)
+    }
+
     /// Whether a parcel of this rank must wait for one of another branch that was dropped. It need not wait for
     /// one whose predecessor no relay has, since that one was never accepted.
     pub(super) fn hold_back(
@@ -154,7 +192,8 @@ impl Gaps {
             let may_come = cause != Cause::Predecessor
                 || may_close(gap)
                 || tx.clock.has_expired(tx.now, horizon)
-                || self.is_beyond_proof(inbox, grant, place);
+                || self.is_beyond_proof(inbox, grant, place)
+                || self.follows_loss(grant, place);
             if may_come && inbox.through(tx, grant, place.run)? < place.seq {
                 return Ok(true);
             }
@@ -183,20 +222,26 @@ impl Gaps {
 
     /// Returns the edges to rewind before `request`.
     pub(super) fn rewind(&mut self, request: u64) -> BTreeSet<GrantId> {
-        self.open.values_mut().for_each(|gap| (gap.rewound, gap.again) = (Some(request), None));
+        for gap in self.open.values_mut() {
+            (gap.rewound, gap.again, gap.is_owed) = (Some(request), None, gap.lacks_accepted_bundle());
+        }
         self.open.keys().map(|(grant, _)| *grant).collect()
     }
 
-    /// Takes a caught-up verdict, and returns whether another Rewind has to come before it counts.
+    /// Takes a caught-up verdict, and returns whether another Rewind has to come before it counts. On the `held` edges,
+    /// relays may be keeping back what is missing.
     pub(super) fn weigh_verdict(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         inbox: &Inbox,
         request: u64,
+        held: &BTreeSet<GrantId>,
     ) -> Result<bool> {
+        // From here on, a relay may have let a header of another branch stand for it.
+        let may_have_expired_by = tx.clock.latest(tx.now) + CHECKPOINT_WIDTH_MAX;
         let mut try_again = false;
-        self.open.retain(|_, gap| {
+        self.open.retain(|(grant, _), gap| {
             match gap.again {
                 _ if gap.rewound != Some(request) => {}
                 // What did not come again has been acknowledged, or has expired behind another header.
@@ -205,6 +250,7 @@ impl Gaps {
                 Some(again) => {
                     try_again |= !gap.confirmed && again.cause == Cause::Body;
                     gap.confirmed = true;
+                    gap.is_lost = gap.is_owed && !held.contains(grant) && again.horizon > may_have_expired_by;
                 }
             }
             try_again |= !gap.confirmed;
@@ -214,7 +260,8 @@ impl Gaps {
             let can_close = first.cause == Cause::OtherBranch
                 || first.cause == Cause::Predecessor
                     && (tx.clock.has_expired(tx.now, first.horizon)
-                        || self.is_beyond_proof(inbox, grant, first.place));
+                        || self.is_beyond_proof(inbox, grant, first.place)
+                        || self.follows_loss(grant, first.place));
             try_again |= can_close && !self.hold_back(tx, directory, inbox, grant, first.rank())?;
         }
         Ok(try_again)
@@ -264,6 +311,7 @@ impl Gaps {
                     gap.start_over(Dropped { place, turn, cause: Cause::Predecessor, ..gap.first });
                 }
             }
+            has_eased |= gap.confirmed && !gap.is_owed && gap.lacks_accepted_bundle();
             self.open.insert((grant, run), gap);
         }
         Ok(has_eased)

@@ -54,6 +54,11 @@ impl Parcel {
         self.unwrap_key(me, sender).err() != Some(Rejected::Forged)
     }
 
+    /// Unlike one for another key, whose signature covers only its place.
+    pub(super) fn has_true_header(&mut self, me: &mut Me, sender: &PublicKey) -> bool {
+        self.unwrap_key(me, sender).is_ok()
+    }
+
     fn unwrap_key(&mut self, me: &mut Me, sender: &PublicKey) -> Result<Option<PayloadKey>, Rejected> {
         me.opener.open_with(self.verified.take().map(|verified| *verified), &self.envelope, sender)
     }

@@ -107,21 +107,27 @@ impl Inbox {
         if count.is_none() { Ok(()) } else { notice(tx, directory, header.grant, count, reason, id) }
     }
 
-    /// Passes over an expired position and any expired ancestors that are missing, with one notice for all.
+    /// Passes over an expired position and any expired ancestors that are missing, with one notice for all. A bundle
+    /// whose sender could not date it may still have been valid, and gets a notice of its own.
     pub(super) fn skip_expired(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         header: &Header,
-        fit: Fit,
+        mut fit: Fit,
     ) -> Result<()> {
         let Header { grant, place, .. } = *header;
+        let reason = if header.may_outlast_expiry() { Skip::Unknown } else { Skip::Expired };
+        if reason == Skip::Unknown && fit == Fit::AfterExpired {
+            self.skip_ancestors(tx, directory, header, Skip::Expired)?;
+            fit = Fit::Next;
+        }
         let is_told = self.is_in_expired_prefix(grant, place.seq, header.horizon.max(header.expires_at));
         if !is_told {
             self.notice_branch(tx, directory, grant, place)?;
         }
         let ancestors = if fit == Fit::AfterExpired {
-            self.pass_expired_ancestors(tx, header)?
+            self.pass_ancestors(tx, header, SkipReason::Expired)?
         } else {
             Count::exactly(0)
         };
@@ -130,21 +136,25 @@ impl Inbox {
         if count.is_none() || is_told && count.least == 0 {
             return Ok(());
         }
-        notice(tx, directory, grant, count, Skip::Expired, id)
+        notice(tx, directory, grant, count, reason, id)
     }
 
-    pub(super) fn skip_expired_ancestors(
+    /// Passes over the missing ones, which have expired or are lost.
+    pub(super) fn skip_ancestors(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         header: &Header,
+        reason: Skip,
     ) -> Result<()> {
         // At the start of a run, the position itself will bring the notice.
         if header.place.seq > header.place.first {
             self.notice_branch(tx, directory, header.grant, header.place)?;
         }
-        let count = self.pass_expired_ancestors(tx, header)?;
-        if count.is_none() { Ok(()) } else { notice(tx, directory, header.grant, count, Skip::Expired, None) }
+        // A relay may have handed one over before it lost it, and its receipt too.
+        let for_receipt = if reason == Skip::Lost { SkipReason::Unknown } else { SkipReason::Expired };
+        let count = self.pass_ancestors(tx, header, for_receipt)?;
+        if count.is_none() { Ok(()) } else { notice(tx, directory, header.grant, count, reason, None) }
     }
 
     /// Takes a position without its bundle. Returns what a notice is to count, and to name.
@@ -191,7 +201,7 @@ impl Inbox {
     }
 
     /// Returns how many of them no notice has stood for.
-    fn pass_expired_ancestors(&mut self, tx: &mut Transaction, header: &Header) -> Result<Count> {
+    fn pass_ancestors(&mut self, tx: &mut Transaction, header: &Header, reason: SkipReason) -> Result<Count> {
         let Header { grant, place, horizon, .. } = *header;
         self.note_queueing(&Header { queued_after: Time(0), ..*header });
         let last = place.seq - 1;
@@ -200,7 +210,7 @@ impl Inbox {
             through => through,
         };
         let mut count = self.count_ancestors(tx, header, last - known);
-        self.move_up_to(tx, grant, place, SkipReason::Expired)?;
+        self.move_up_to(tx, grant, place, reason)?;
         if self.is_in_expired_prefix(grant, last, horizon) {
             count.may_be_more &= count.least > 0;
         } else if known == 0 && place.first > 2 {

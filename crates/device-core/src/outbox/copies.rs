@@ -76,8 +76,9 @@ pub(super) fn change(s: &mut Sender, id: CopyId, edit: impl FnOnce(&mut SentCopy
 /// Weakens a word that the custodians cannot back, and drops what the new state makes pointless.
 fn follow_state(sent: &SentBundle, copy: &mut SentCopy) {
     use State::*;
-    // The phone that was backed up may have given it a later expiry.
-    let may_be_valid = copy.state == Expired && copy.is_inherited && sent.dates.may_differ();
+    // Its true expiry may be later, and so may the one that the phone that was backed up has given it.
+    let may_be_valid =
+        copy.state == Expired && sent.dates.may_differ() && (copy.is_inherited || sent.dates.is_unsure());
     let is_missed = matches!(copy.state, Expired | NotMember | Withheld | RecipientReplaced);
     if may_be_valid || is_missed && copy.is_unvouchable {
         copy.state = Unknown;
@@ -142,7 +143,7 @@ fn stored_topics(copy: &SentCopy) -> [Option<Topic>; 2] {
     let for_request = match copy.take_back {
         TakeBack::Asked | TakeBack::Marked => Some(Topic::TakeBack),
         TakeBack::Marking => Some(Topic::MarkCancelled),
-        TakeBack::No | TakeBack::Refused(_) => None,
+        TakeBack::No | TakeBack::Refused(_) | TakeBack::Blocked => None,
     };
     let for_stage = match copy.stage {
         Stage::GivingUp(_) => Some(Topic::MarkGivenUp),

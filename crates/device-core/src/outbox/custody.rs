@@ -12,7 +12,7 @@ use super::edges::{entries, entry_key, shrink};
 use super::placing::{has_left, place_waiting};
 use super::{Sender, fate};
 use crate::records::{self, Caveat, Entry, Recalled, Sending, Stage, Subject, Topic, Waiting};
-use crate::{Error, Result, State};
+use crate::{Result, State};
 
 /// How long past its expiry a bundle waits for a receipt, at the least.
 const RECEIPT_WAIT_MIN: Duration = Duration::from_secs(24 * 3600);
@@ -22,8 +22,8 @@ const RECEIPT_WAIT_MIN: Duration = Duration::from_secs(24 * 3600);
 ///
 /// That is for good, so a directory that lags ends no order: it may have a grant's edition from before a joining.
 pub(super) fn envelope_to_submit(s: &mut Sender, grant: GrantId, seq: u64) -> Result<Envelope> {
-    let Entry { copy: id, envelope, .. } = s.tx.records.get(&entry_key(grant, seq))?;
-    let envelope = Envelope::parse(envelope).map_err(Error::damaged)?;
+    let entry = s.tx.records.get(&entry_key(grant, seq))?;
+    let (id, envelope) = (entry.copy, s.edges.mark_late(s.tx, s.directory, entry)?);
     let has_expired = envelope.header().expires_at <= s.passed();
     if envelope.wrapped_key().is_none() {
         return Ok(envelope);

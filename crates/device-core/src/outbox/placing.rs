@@ -1,6 +1,7 @@
 //! Gives each waiting copy its position, gives it up, or says what it waits for.
 
-use postern_wire::{GrantId, Header, MissionTag};
+use postern_wire::limits::VALIDITY_MAX;
+use postern_wire::{GrantId, Header, MissionTag, Time};
 
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
@@ -17,7 +18,7 @@ const READ_AT_ONCE: usize = 64;
 enum Decision {
     Go(GrantId),
     Stay(Cause),
-    /// It ends while its edge lives on: it expires during a hold, or is an order that the edge no longer takes. Its sender
+    /// It ends while its edge lives on: it expires during a hold or before its recipient joins, or is an order that the edge no longer takes. Its sender
     /// is told at once, since a hold may last for good. But its header stays in line, or the next bundle could arrive ahead
     /// of the notice for a position that a backup's original gave it.
     End(State),
@@ -69,9 +70,33 @@ pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
         }
         if is_first {
             s.lines.note_empty(&name);
+        } else {
+            fold_expired(s, &name)?;
         }
     }
     Ok(())
+}
+
+/// Someone may never join, so one header stands for all that have expired at the head of their line, as at a relay.
+fn fold_expired(s: &mut Sender, name: &str) -> Result<()> {
+    let is_unjoined = |it: &GrantId| s.directory.peer(s.directory.edge(*it).recipient).keys.is_none();
+    let Some(grant) = s.live_grant_to(name).filter(is_unjoined) else { return Ok(()) };
+    while let [first, second] = &lines::read(s.tx, name, 0, 2)?[..]
+        && let Some(expiry) = awaits_notice(s, first)?
+        && awaits_notice(s, second)?.is_some()
+        && s.edges.pass_over(grant, expiry)
+    {
+        settle(s, first.copy, |state| state)?;
+    }
+    Ok(())
+}
+
+/// With its latest expiry, if that has passed and only its header is left to wait for its recipient to join.
+fn awaits_notice(s: &mut Sender, row: &InLine) -> Result<Option<Time>> {
+    if row.parked_until.is_none() || copies::get(s, row.copy)?.state == State::Queued {
+        return Ok(None);
+    }
+    Ok(Some(sent_bundle(s.tx, row.copy.bundle)?.dates.latest_expiry()).filter(|at| *at <= s.passed()))
 }
 
 /// Returns whether the copy has left its line.
@@ -112,7 +137,10 @@ fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_firs
         _ => Cause::Other,
     };
     let expiry = Some(sent.dates.expires_at).filter(|at| is_queued && *at > s.passed());
-    let parked_until = expiry.filter(|_| cause == Cause::Join);
+    let parked_until = (cause == Cause::Join).then(|| {
+        let earlier = waiting.parked_until.filter(|at| *at > s.passed());
+        expiry.or(earlier).unwrap_or(s.passed() + VALIDITY_MAX)
+    });
     if parked_until != waiting.parked_until {
         change(s, id, |it| it.waiting_mut().into_iter().for_each(|it| it.parked_until = parked_until))?;
     }
@@ -163,10 +191,14 @@ fn decide(
         None if directory.is_held(grant) && is_queued && has_expired => End(State::Expired),
         None if directory.is_held(grant) => Stay(Cause::Other),
         None if !has_joined && is_queued && !has_expired => Stay(Cause::Join),
+        None if !has_joined && has_expired && matches!(copy.state, State::Expired | State::Unknown) => {
+            Stay(Cause::Join)
+        }
         None if !has_joined => {
             match directory.lags() || is_queued && directory.checkpoint_time() < dates.expires_at {
                 true => Stay(Cause::Checkpoint),
-                false => GiveUp(State::Expired),
+                false if is_queued => End(State::Expired),
+                false => GiveUp(copy.state),
             }
         }
         None if !is_queued => Go(grant),

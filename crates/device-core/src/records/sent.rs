@@ -149,7 +149,7 @@ pub(crate) struct Waiting {
     pub recalled: Option<Recalled>,
     /// It is an order that custodians may have blocked, since its recipient had left.
     pub is_left_behind: bool,
-    /// Until this expiry it waits for nothing but its recipient to join.
+    /// Until then it waits for nothing but its recipient to join.
     pub parked_until: Option<Time>,
 }
 
@@ -180,6 +180,7 @@ pub(crate) enum TakeBack {
     Marking,
     Marked,
     Refused(Cancelled),
+    Blocked,
 }
 
 /// A waiting copy's row in its recipient's line.
@@ -290,6 +291,11 @@ impl Dates {
     /// Whether another copy of this device can have dated it otherwise.
     pub(crate) fn may_differ(&self) -> bool {
         self.other_expiry.is_some()
+    }
+
+    /// Whether they are only the earliest that it can have, since the device rebooted before it learnt the time.
+    pub(crate) fn is_unsure(&self) -> bool {
+        wire::is_unsure_time(self.signed_at) && wire::is_unsure_time(self.expires_at)
     }
 
     /// The time before which no later header may stand for this bundle without naming it.

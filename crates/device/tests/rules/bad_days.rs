@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_device::{Clocks, Config, Delivery, Device, Error, Event, Mode, Outgoing, Reason, State, Wait};
-use postern_wire::{BootId, BootTime, Entropy, Time, pb};
+use postern_wire::{BootId, BootTime, Entropy, Time, pb, unsure_time};
 
 use crate::stage::*;
 
@@ -48,7 +48,7 @@ fn a_validity_counts_from_the_send_whatever_the_wall_clock_says() {
 }
 
 /// The phone was off until `at`, and its monotonic clock starts again.
-fn power_on(phone: &mut Phone, at: Duration, wall: Time, boot: u8) {
+pub(crate) fn power_on(phone: &mut Phone, at: Duration, wall: Time, boot: u8) {
     phone.booted_after = at;
     phone.restart_on(
         phone.store.clone(),
@@ -71,7 +71,7 @@ fn across_two_reboots_no_wall_clock_lengthens_a_validity() {
         alice.wait(HOUR);
         alice.send_for(&["bob"], b"1", 10 * DAY);
         power_on(&mut alice, 3 * DAY + later, wall_now, 3);
-        assert_near(expiry(&alice.post(&authority)[0]), EPOCH + HOUR + 10 * DAY);
+        assert_near(expiry(&alice.post(&authority)[0]), unsure_time(EPOCH + HOUR + 10 * DAY));
     }
 }
 
@@ -85,7 +85,7 @@ fn a_bundle_that_has_had_its_notice_under_an_earlier_date_comes_marked_on_anothe
     bob.connect(&authority, Mode::Collect);
     power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
     bob.hear_all(alice.post(&authority));
-    assert_eq!(bob.story(), ["1 expired"]);
+    assert_eq!(bob.story(), ["1 unknown"]);
     alice.store = backup;
     power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
     bob.hear_all(alice.post(&authority));
@@ -99,7 +99,7 @@ fn where_the_system_names_no_boot_a_restart_shortens_no_validity() {
         reboot(&mut alice, 3 * DAY, wall);
         alice.send("1");
         reboot(&mut alice, 3 * DAY + MINUTE, wall + MINUTE);
-        assert_near(expiry(&alice.post(&authority)[0]), EPOCH + 3 * DAY + HOUR);
+        assert_near(expiry(&alice.post(&authority)[0]), unsure_time(EPOCH + 3 * DAY + HOUR));
     }
 }
 

@@ -17,7 +17,7 @@ fn send_brief_in_new_run(phone: &mut Phone) -> Sent {
 }
 
 /// Plays a relay that holds only `parcels`, for as many rounds as a gap can need.
-fn serve(phone: &mut Phone, parcels: &[Down]) -> pb::Receipts {
+pub(crate) fn serve(phone: &mut Phone, parcels: &[Down]) -> pb::Receipts {
     let mut receipts = Vec::new();
     for _ in 0..4 {
         phone.hear_all(parcels.to_vec());
@@ -533,9 +533,10 @@ fn with_a_dropped_receipt(
     alice.connect(authority, Mode::SendOnly);
     alice.send("forgotten");
     alice.send("same run");
-    let mut waiting = alice.post_on_link();
+    // None is accepted before all have left, so none is marked.
+    alice.submits();
     send_in_new_run(alice, "next run");
-    waiting.extend(alice.post(authority));
+    let mut waiting = alice.post(authority);
     alice.restore(empty);
     (0..9).for_each(|_| _ = send_in_new_run(alice, "other"));
     bob.connect(authority, Mode::Collect);
@@ -627,8 +628,9 @@ fn a_new_run_goes_on_behind_a_receipt_that_the_first_release_dropped() {
         bob.connect(&authority, Mode::Collect);
         bob.hear(Down::Reminders(reminders));
         serve(&mut bob, &parcels);
-        let story = ["1 restored", "1", "0 branched", "2", "CaughtUp"];
-        assert_eq!(bob.story(), story[if old_receipts == 0 { 4 } else { 0 }..], "{old_receipts}");
+        // Only that release dropped receipts in the ordinary way.
+        let notices = if old_receipts == 0 { &["0+ lost", "0 branched"][..] } else { &["1 restored"] };
+        assert_eq!(bob.story(), [notices, &["1", "0 branched", "2", "CaughtUp"]].concat(), "{old_receipts}");
     }
 }
 

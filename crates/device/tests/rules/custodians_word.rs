@@ -241,6 +241,24 @@ fn a_revoked_sender_is_told_that_it_cancels_nothing() {
 }
 
 #[test]
+fn a_revoked_sender_is_not_told_that_nothing_is_blocked_if_it_had_asked_before() {
+    for (is_answered, expected) in [(true, Cancelled::Maybe), (false, Cancelled::Unknown)] {
+        let (mut authority, mut alice, _, _) = pair();
+        let sent = alice.send("1");
+        alice.post(&authority);
+        alice.connect(&authority, Mode::SendOnly);
+        assert_eq!(cancel(&mut alice, sent), Cancelled::Pending);
+        if is_answered {
+            answer(&mut alice, vouched(false));
+        }
+        let card = authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Revoked));
+        alice.hear(Down::Dismissal(pb::Dismissal { card: Some(card), ..Default::default() }));
+        alice.restart();
+        assert_eq!(cancel(&mut alice, sent), expected);
+    }
+}
+
+#[test]
 fn a_cancellation_is_answered_although_the_recipient_took_its_notice_first() {
     let (authority, mut alice, mut bob, _) = pair();
     let sent = alice.send("1");

@@ -254,5 +254,6 @@ fn bundles_that_wait_for_members_to_join_cost_a_greeting_nothing_and_still_expir
     let states = Vec::from_iter(sent.iter().map(|sent| hub.phone.state(*sent)));
     assert_eq!(states, [postern_device::State::Queued, postern_device::State::Expired].repeat(25));
     hub.hear(0..1, true, pb::Standing::Good);
-    assert_eq!(hub.phone.post_on_link().len(), 25);
+    let has_body = |parcel: Down| matches!(parcel, Down::Parcel(it) if !it.body.is_empty());
+    assert_eq!(Vec::from_iter(hub.phone.post_on_link().into_iter().map(has_body)), [true, false].repeat(25));
 }

@@ -10,6 +10,7 @@ mod contacts;
 mod corrections;
 mod custodians_word;
 mod damage;
+mod doubts;
 mod failover;
 mod held_receipts;
 mod histories;

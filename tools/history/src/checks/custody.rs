@@ -19,6 +19,11 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
             finding.violation(|| format!("{} was never delivered", edge.describe(parcel)));
         }
     }
+    for notice in edge.notices.iter().filter(|notice| notice.kind == NoticeKind::Lost) {
+        finding.violation(|| {
+            format!("{edge}: a bundle was skipped as lost at {}", edge.context.time(notice.at))
+        });
+    }
     nothing_expires_early(edge, finding);
 }
 

@@ -284,7 +284,9 @@ impl World {
             |it: &&Header| (it.grant, it.place, it.bundle()) == (header.grant, header.place, header.bundle());
         let is_dated_twice = self.undated.is_dated_twice(header.bundle());
         let others = self.observer.tickets.values().map(|(header, _)| header).filter(|_| is_dated_twice);
-        let wanted = BTreeSet::from_iter(others.filter(is_same).chain([&header]).map(Header::encode));
+        // So it does if only one of the two has the mark.
+        let either = |it: &Header| [false, true].map(|is_marked| Header { is_marked, ..*it }.encode());
+        let wanted = BTreeSet::from_iter(others.filter(is_same).chain([&header]).flat_map(either));
         let has_it = |disk| wanted.iter().any(|wanted| keeps(disk, wanted));
         let zones = (0..ZONES.len()).filter(|&zone| {
             let mut hosts = self.hosts.iter().filter(|host| host.zone == zone);

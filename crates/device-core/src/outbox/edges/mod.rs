@@ -6,7 +6,7 @@ mod version1;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use postern_wire::{Envelope, GrantId, Time};
+use postern_wire::{Envelope, GrantId, Place, Time};
 use runs::Runs;
 pub(super) use runs::{Proof, first_number, names};
 
@@ -15,6 +15,9 @@ use crate::per_edge::PerEdge;
 use crate::records::{self, Entry, Key, Sending, Waiting};
 use crate::transaction::Transaction;
 use crate::{Error, Result, State};
+
+/// No envelope has it.
+const PASSED_OVER_RUN: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(crate) struct Edges {
@@ -66,6 +69,20 @@ impl Edges {
     pub(super) fn raise_horizon(&mut self, grant: GrantId, to: Time) {
         let horizon = &mut self.sending.get_mut(grant).horizon;
         *horizon = to.max(*horizon);
+    }
+
+    /// Uses up a number for an expired bundle that gets no header, so that the next header counts it among its ancestors.
+    /// Returns false if the edge has had a position.
+    pub(super) fn pass_over(&mut self, grant: GrantId, expired_by: Time) -> bool {
+        if ![0, PASSED_OVER_RUN].contains(&self.get(grant).tip.run) {
+            return false;
+        }
+        self.raise_horizon(grant, expired_by);
+        let sending = self.sending.get_mut(grant);
+        let seq = sending.tip.seq + 1;
+        sending.tip = Place { first: 1, run: PASSED_OVER_RUN, seq, parent: 0 };
+        (sending.submitted, sending.accepted, sending.settled) = (seq, seq, seq);
+        true
     }
 
     pub(super) fn note_submitted(&mut self, grant: GrantId, seq: u64) {

@@ -147,7 +147,32 @@ impl Edges {
             && (own.turns < TURNS_MAX || !own.turns_at(&header))
             && (self.runs.has_link || now - own.written_at <= BURST_GAP_MAX);
         let (place, follows) = (Place { seq: tip.seq + 1, ..tip }, own.lineage.unwrap_or_default());
-        goes_on.then_some(Header { place, follows, is_marked: false, ..header })
+        goes_on.then_some(Header { place, follows, is_marked: self.can_mark(&header, place.seq), ..header })
+    }
+
+    /// The mark lets a recipient pass an accepted bundle that relays have lost.
+    fn can_mark(&self, header: &Header, seq: u64) -> bool {
+        header.version >= 3 && seq > 1 && self.sending.get(header.grant).accepted == seq - 1
+    }
+
+    /// For a position that was sealed before its predecessor was accepted. Relays may have lost that one since, unless
+    /// the link has lasted, and sealing each bundle of a stream twice would cost an opening each.
+    pub(crate) fn mark_late(
+        &self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        entry: Entry,
+    ) -> Result<Envelope> {
+        let old = Envelope::parse(entry.envelope).map_err(Error::damaged)?;
+        let header @ Header { grant, place, .. } = *old.header();
+        if header.is_marked || !self.can_mark(&header, place.seq) || self.is_of_serving_link(grant, place.run)
+        {
+            return Ok(old);
+        }
+        let key = sent_bundle(tx, entry.copy.bundle)?.key_if(old.wrapped_key().is_some())?;
+        let marked = envelop(tx, directory, Header { is_marked: true, ..header }, key).unwrap_or(old);
+        tx.records.put(&entry_key(grant, place.seq), &Entry { envelope: marked.bytes().clone(), ..entry })?;
+        Ok(marked)
     }
 
     /// A machine that resumes a snapshot may repeat even the system's random numbers. So the run's id also depends
@@ -158,7 +183,8 @@ impl Edges {
         let hash = Hash::of(&[b"postern/1/run\0", &tx.entropy.secret(), numbers.as_flattened(), bundles]);
         let place =
             Place { first: tip.seq + 1, run: first_number(hash).max(1), seq: tip.seq + 1, parent: tip.run };
-        let is_marked = header.version >= 3 && may_be_of_first_release(tx, header.grant, tip.seq)?;
+        let is_marked = self.can_mark(&header, place.seq)
+            || header.version >= 3 && may_be_of_first_release(tx, header.grant, tip.seq)?;
         Ok(Header { place, follows: Lineage::default(), is_marked, ..header })
     }
 

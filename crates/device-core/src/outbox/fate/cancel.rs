@@ -69,6 +69,9 @@ pub(crate) fn cancellations(s: &mut Sender, bundle: BundleId, to: &[String]) -> 
         }
         _ if copy.state == State::Cancelled => Cancelled::Yes,
         _ if !may_come(s, &sent, copy) => Cancelled::Maybe,
+        TakeBack::Blocked => Cancelled::Maybe,
+        // A revoked device can ask nobody whether its request got through.
+        request if s.directory.is_revoked() && request.is_pending() => Cancelled::Unknown,
         _ if s.directory.is_revoked() => Cancelled::Barred,
         TakeBack::Asked | TakeBack::Marking | TakeBack::Marked => Cancelled::Pending,
         TakeBack::Refused(answer) => answer,
@@ -152,5 +155,5 @@ pub(super) fn take_answer(
         state => state,
     };
     s.lines.look_at_copy(&copy.name, number);
-    change(s, id, |it| (it.state, it.take_back) = (state, TakeBack::No)).map(|()| true)
+    change(s, id, |it| (it.state, it.take_back) = (state, TakeBack::Blocked)).map(|()| true)
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::{BundleId, Envelope, GrantId, Header, Time, TimeBounds};
+use postern_wire::{BundleId, CLOSE_SPAN, Envelope, GrantId, Header, Time, TimeBounds, unsure_time};
 
 use crate::clock::Correction;
 use crate::outbox::bundles::{save, sent_bundle};
@@ -55,7 +55,10 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
             let (TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
             // Another process may be a restored backup's, whose original has signed an earlier time.
             let signed_at = if tx.clock.is_from_this_process(moment) { likeliest.max(early) } else { early };
-            (dates.expires_at, dates.other_expiry) = (likeliest + *valid_for, Some(late + *valid_for));
+            let is_unsure = !tx.clock.has_run_since(tx.now, moment) && late - likeliest > CLOSE_SPAN;
+            let [early, signed_at, expires_at] = [early, signed_at, likeliest + *valid_for]
+                .map(|it| if is_unsure { unsure_time(it) } else { it });
+            (dates.expires_at, dates.other_expiry) = (expires_at, Some(late + *valid_for));
             (dates.queued_after, dates.queued_by, dates.signed_at, dates.basis) =
                 (early, late, signed_at, Basis::Validity);
         }

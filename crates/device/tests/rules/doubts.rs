@@ -1,0 +1,172 @@
+//! What both ends hear of a bundle that relays have lost, that has no sure date, or that expires before its recipient joins.
+
+use postern_device::{Mode, Reason, State};
+use postern_wire::{DeviceId, Envelope, Header, pb};
+
+use crate::bad_days::power_on;
+use crate::branches::serve;
+use crate::stage::*;
+
+/// Each is accepted before the next is queued, and has a run of its own.
+fn post_each(authority: &Authority, alice: &mut Phone, texts: &[&str]) -> Vec<Down> {
+    let post = |text: &&str| {
+        alice.send(text);
+        alice.post(authority)
+    };
+    texts.iter().flat_map(post).collect()
+}
+
+#[test]
+fn an_accepted_bundle_that_relays_have_lost_is_passed_and_both_ends_are_told() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.connect(&authority, Mode::SendOnly);
+    let (sent, parcels): (Vec<_>, Vec<_>) =
+        ["1", "2", "3"].map(|text| (alice.send(text), alice.post_on_link().remove(0))).into_iter().unzip();
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(parcels[0].clone());
+    alice.hear(Down::Receipts(serve(&mut bob, &parcels[2..])));
+    assert_eq!(bob.story(), ["1", "1 lost", "3", "CaughtUp"]);
+    let states = Vec::from_iter(sent.into_iter().map(|sent| alice.state(sent)));
+    assert_eq!(states, [State::Delivered, State::Unknown, State::Delivered]);
+}
+
+#[test]
+fn nothing_is_lost_before_a_request_from_after_the_senders_word_has_been_met() {
+    let (authority, mut alice, mut bob, grant) = pair();
+    let parcels = post_each(&authority, &mut alice, &["1", "2"]);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(parcels[1].clone());
+    bob.verdict(CAUGHT_UP);
+    for _ in 0..3 {
+        bob.hear(parcels[1].clone());
+        bob.verdict(Reason::NotWhole);
+        bob.wait(millis(100));
+    }
+    for _ in 0..3 {
+        bob.hear(parcels[1].clone());
+        bob.drain();
+        let held = vec![pb::Held { grant: grant.to_bytes(), count: 1, reason: Reason::Quarantined.into() }];
+        bob.hear(Down::Verdict(pb::Verdict { request: bob.request, delayed: 0, held }));
+    }
+    bob.story();
+    bob.hear_all(parcels);
+    assert_eq!(bob.story(), ["1", "2"]);
+}
+
+#[test]
+fn a_mark_that_a_relay_has_added_skips_nothing() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("1");
+    alice.send("2");
+    let Down::Parcel(genuine) = alice.post(&authority).remove(1) else { panic!("not a parcel") };
+    let start = Header { is_marked: true, ..Header::parse(&genuine.envelope).unwrap() }.encode();
+    let envelope = [&start, &genuine.envelope[start.len()..]].concat().into();
+    bob.connect(&authority, Mode::Collect);
+    for _ in 0..2 {
+        serve(&mut bob, &[Down::Parcel(pb::Parcel { envelope: Clone::clone(&envelope), ..genuine.clone() })]);
+        serve(&mut bob, &[Down::Parcel(genuine.clone())]);
+    }
+    assert_eq!(bob.story(), ["CaughtUp"]);
+}
+
+#[test]
+fn a_later_bundles_word_frees_those_that_left_before_the_lost_one_was_accepted() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("1");
+    alice.send("2");
+    let mut parcels = alice.post(&authority).split_off(1);
+    bob.connect(&authority, Mode::Collect);
+    serve(&mut bob, &parcels);
+    assert_eq!(bob.story(), ["CaughtUp"], "the first may be in the outbox");
+    parcels.extend(post_each(&authority, &mut alice, &["3"]));
+    serve(&mut bob, &parcels);
+    assert_eq!(bob.story(), ["1 lost", "2", "3"]);
+    assert_eq!(bob.device.status().delay, None);
+}
+
+#[test]
+fn a_bundle_that_goes_again_after_its_predecessor_was_accepted_brings_the_word() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("1");
+    alice.send("2");
+    alice.connect(&authority, Mode::SendOnly);
+    let submits = alice.submits();
+    alice.stored(&submits[..1]);
+    alice.set_mode(Mode::Offline);
+    bob.connect(&authority, Mode::Collect);
+    serve(&mut bob, &alice.post(&authority));
+    assert_eq!(bob.story(), ["1 lost", "2", "CaughtUp"]);
+}
+
+#[test]
+fn what_waits_between_two_losses_comes_in_order() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let parcels = post_each(&authority, &mut alice, &["1", "2", "3", "4"]);
+    bob.connect(&authority, Mode::Collect);
+    (0..2).for_each(|_| _ = serve(&mut bob, &[parcels[1].clone(), parcels[3].clone()]));
+    assert_eq!(bob.story(), ["1 lost", "2", "1+ lost", "4", "CaughtUp"]);
+}
+
+#[test]
+fn a_loss_behind_a_gap_that_may_yet_close_is_a_delay() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("1");
+    alice.send("2");
+    let mut parcels = alice.post(&authority);
+    parcels.extend(post_each(&authority, &mut alice, &["3", "4"]));
+    bob.connect(&authority, Mode::Collect);
+    serve(&mut bob, &[parcels[1].clone(), parcels[3].clone()]);
+    assert_eq!(bob.story(), ["not_whole"]);
+}
+
+#[test]
+fn only_a_bundle_whose_date_is_sure_is_called_expired() {
+    for (last_boot, word, state) in [(2, "1 expired", State::Expired), (3, "1 unknown", State::Unknown)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+        let sent = alice.send("1");
+        match last_boot {
+            2 => alice.wait(2 * HOUR),
+            _ => power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, last_boot),
+        }
+        bob.wait(alice.time() - EPOCH);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(alice.post(&authority));
+        alice.connect(&authority, Mode::SendOnly);
+        alice.hear(Down::Receipts(bob.receipts()));
+        alice.answer_watches();
+        assert_eq!((bob.story(), alice.state(sent)), (vec![word.to_owned()], state));
+    }
+}
+
+#[test]
+fn what_expires_before_its_recipient_joins_leaves_notices_in_its_place_and_one_header_for_a_prefix() {
+    let mut authority = Authority::default();
+    let (mut alice, invite) = (Phone::join(&mut authority, "alice"), authority.invite("bob"));
+    authority.grant(alice.device.id(), DeviceId::parse(&invite.subject).unwrap(), EPOCH);
+    alice.post(&authority);
+    let brief = |alice: &mut Phone| alice.send_for(&["bob"], b"brief", millis(5_000));
+    let mut expiring = Vec::from_iter((0..20).map(|_| brief(&mut alice)));
+    alice.send("1");
+    expiring.push(brief(&mut alice));
+    alice.send("2");
+    alice.wait(millis(10_000));
+    assert!(alice.post(&authority).is_empty());
+    assert!(expiring.iter().all(|sent| alice.state(*sent) == State::Expired));
+    alice.restart();
+
+    let mut bob = Phone::redeem(&mut authority, &invite, None);
+    bob.wait(millis(10_000));
+    let parcels = alice.post(&authority);
+    let seq = |it: &Down| match it {
+        Down::Parcel(it) => Envelope::parse(it.envelope.clone()).unwrap().header().place.seq,
+        _ => panic!("not a parcel"),
+    };
+    assert_eq!(Vec::from_iter(parcels.iter().map(seq)), [20, 21, 22, 23]);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    assert_eq!(bob.story(), ["20+ expired", "1", "1 expired", "2"]);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert!(alice.device.outbox().unwrap().is_empty());
+}
