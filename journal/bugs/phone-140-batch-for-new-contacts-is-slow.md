@@ -1,4 +1,6 @@
-# phone-140: a large batch that is queued before its grants are heard of takes minutes (open)
+# phone-140: a large batch that is queued before its grants are heard of takes minutes
+
+Ended by [one asker](../one-state-for-each-copy.md).
 
 **Found by** an independent tester of the clients.
 
@@ -9,4 +11,4 @@ The questions go in the order of the ids, and a name's copies leave only in thei
 
 **Still to try.** Asking in the order of the bundles' numbers, and deciding no copy behind the first that lacks its answer. No code was tried, for lack of time.
 
-**Test.** The heavy scene `test_a_batch_for_new_contacts_leaves_in_one_sync`, expected to fail.
+**Test.** The heavy scene `test_a_batch_for_new_contacts_leaves_in_one_sync`.

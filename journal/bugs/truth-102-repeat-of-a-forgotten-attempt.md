@@ -1,4 +1,6 @@
-# truth-102: a repeat counts as new once 4,000 later keyed bundles have pushed its note out (open)
+# truth-102: a repeat counts as new once 4,000 later keyed bundles have pushed its note out
+
+Ended by [tickets](../standby-tickets.md).
 
 **Found by** reading the fix for [truth-72](truth-72-first-attempts-past-the-limit.md), of which it is what is left.
 
@@ -11,4 +13,4 @@ Doubting every unnoted order that expires before a dropped note would mark new o
 
 **Still to try.** Keeping the notes on disk only, within the sender's share.
 
-**Test.** The scene `test_a_busy_servers_standby_does_not_revive_what_was_withheld_long_ago`, expected to fail.
+**Test.** The scene `test_a_busy_servers_standby_does_not_revive_what_was_withheld_long_ago`.

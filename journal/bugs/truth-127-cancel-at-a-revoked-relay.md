@@ -1,4 +1,6 @@
-# truth-127: a `cancel` that begins at a relay which has just been revoked stays pending (open)
+# truth-127: a `cancel` that begins at a relay which has just been revoked stays pending
+
+Ended by [one asker](../one-state-for-each-copy.md).
 
 **Found by** a reviewer of the fix for [truth-125](truth-125-cancel-beside-a-revoked-relay.md), of which it is the rest.
 
@@ -6,4 +8,4 @@
 
 **Cause,** by reading and not traced. The revoked relay drops the question, and the device asks again on the same link. No fix has been tried.
 
-**Test.** The scene `test_and_at_once_if_that_relay_is_the_senders_nearest_and_runs_on` is expected to fail.
+**Test.** The scene `test_and_at_once_if_that_relay_is_the_senders_nearest_and_runs_on`.

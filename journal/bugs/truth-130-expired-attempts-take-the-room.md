@@ -1,5 +1,7 @@
 # truth-130: first attempts that had expired pushed a valid one out
 
+The notes, and this test of them, went with [tickets](../standby-tickets.md).
+
 **Found by** an independent tester of the core.
 
 **How it showed.** A server with failover had sent 4,100 keyed bundles that had expired. It cancelled an order, and sent 4,100 more. A standby's repeat of the order reached a joiner.

@@ -1,4 +1,6 @@
-# truth-131: a standby's cancellation lists devices that were never sent the order (open)
+# truth-131: a standby's cancellation lists devices that were never sent the order
+
+Ended by [tickets](../standby-tickets.md).
 
 **Found by** reading the fix for [truth-71](truth-71-standby-cancels-only-for-todays-members.md), which caused it, and shown on the real programs.
 
@@ -13,4 +15,4 @@ That word is true, and only the cancelled order is blocked. But the list reads a
 
 **Still to try.** A sketch that gives the exact difference of two sets, with the filter for when many have changed.
 
-**Test.** The heavy scene `test_a_standbys_cancellation_lists_nobody_who_was_never_sent_the_order`, expected to fail.
+**Test.** The heavy scene `test_a_standbys_cancellation_lists_nobody_who_was_never_sent_the_order`.

@@ -129,7 +129,10 @@ def test_a_standbys_cancellation_covers_a_member_who_is_away(net, control, joine
         net.settle()
         net.outcomes(server, order, 8)
     else:
-        net.dev(server, "cancel", order, *(("--to", "ben") if cancels == "for_him" else ()))
+        answer = net.dev(server, "cancel", order, *(("--to", "ben") if cancels == "for_him" else ()), must=False)
+        # The repeat itself blocks a leaver's copy, which has then ended before the cancellation.
+        state = load(net, server).deliveries(order)[1].state.name
+        assert (answer.code, state) in ((0, "CANCELLED"), (1, "NOT_MEMBER"))
     net.op("mission", "join", "ridge", "ben")
     time.sleep(2)
     assert net.recv("ben").texts == ["hold on"]

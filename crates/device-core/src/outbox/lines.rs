@@ -50,10 +50,11 @@ fn least<T: Ord>(known: Option<T>, new: Option<T>) -> Option<T> {
 
 impl Lines {
     pub(super) fn reload(&mut self, waiting: Vec<InLine>, unaddressed: BTreeSet<u64>) {
-        (self.all, self.awaiting_checkpoint, self.next_expiry) = Default::default();
+        (self.all, self.next_expiry) = Default::default();
         waiting
             .iter()
             .for_each(|it| self.keep(&it.name, it.number, it.parked_until.is_some(), it.parked_until));
+        self.awaiting_checkpoint.retain(|name| self.all.contains_key(name));
         (self.unaddressed, self.is_routine_due) = (unaddressed, true);
     }
 

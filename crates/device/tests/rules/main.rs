@@ -1,6 +1,7 @@
 //! The device's rules, with the test playing the relays by hand.
 
 mod approaches;
+mod asking;
 #[allow(dead_code)]
 #[path = "../../../relay/tests/logic/authority.rs"]
 mod authority;

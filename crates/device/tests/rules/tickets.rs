@@ -235,3 +235,43 @@ fn an_old_ticket_is_late_behind_its_correction_and_only_those_in_their_turn_are_
     let marks = Vec::from_iter(bob.events().into_iter().filter_map(marks));
     assert_eq!(marks, [false, true, false]);
 }
+
+/// How the standby's own bundle and then a repeat come: each as its payload, and whether it is late.
+fn repeat_behind(queue_newer: impl FnOnce(&mut Phone)) -> (Vec<(Vec<u8>, bool)>, State) {
+    let (authority, mut alice, mut bob, _) = dispatch();
+    let standby = alice.store.snapshot();
+    alice.wait(millis(10_000));
+    let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
+    alice.restore(standby);
+    queue_newer(&mut alice);
+    let mut parcels = alice.post(&authority);
+    send(&mut alice, &ticket, b"go");
+    parcels.extend(alice.post(&authority));
+    bob.wait(MINUTE);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    let came =
+        |event| if let Event::Bundle(it) = event { Some((it.payload.to_vec(), it.late)) } else { None };
+    (bob.events().into_iter().filter_map(came).collect(), states(&mut alice, &ticket)[0].1)
+}
+
+#[test]
+fn a_repeat_is_late_behind_a_bundle_that_is_only_a_moment_newer() {
+    let (came, _) = repeat_behind(|alice| {
+        alice.wait(millis(100));
+        alice.send("stay");
+    });
+    assert_eq!(came, [(b"stay".to_vec(), false), (b"go".to_vec(), true)]);
+}
+
+#[test]
+fn a_repeat_does_not_follow_a_bundle_that_may_be_newer_and_cannot_show_it() {
+    let outcome = repeat_behind(|alice| {
+        let boot =
+            |id, now| postern_device::Clocks { boot: Some(postern_wire::BootId([id; 16])), ..clocks(now) };
+        alice.restart_on(alice.store.clone(), boot(2, alice.now));
+        alice.send("stay");
+        alice.restart_on(alice.store.clone(), boot(3, alice.now + millis(1_000)));
+    });
+    assert_eq!(outcome, (vec![(b"stay".to_vec(), false)], State::Unknown));
+}

@@ -1,0 +1,46 @@
+# A repeat says what it repeats
+
+## The problem
+
+A standby repeated an order under its idempotency key. No copy of a store could know that it was repeating, so relays kept a note of each attempt: its time, and a
+sketch of its recipients. Every limit of those notes was a bug:
+
+| limit | what it did |
+| --- | --- |
+| 8,000 notes a device | An older repeat counted as new, and went though it was withheld (truth-102). An adopter's ordinary load was 8,400 |
+| A Bloom filter of 256 bytes | A cancellation listed 8 of 20 strangers (truth-131) |
+| Only the first attempt's recipients | After a second takeover, a cancellation missed someone who had only the first repeat |
+| Two whole custodians to rule a note out | A keyed order waited for a dead relay (phone-141) |
+
+Three more rules guessed at attempts under another id, from rivals' receipts and earlier phones.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Notes on the relays' disks, and an exact difference of sets | Mends two of the four, and keeps the round trip. On paper |
+| A ticket that binds each copy to one grant for good | Needs a second set of rules for placing, and refuses a name whose grant the server has not heard of. On paper |
+| **A ticket that holds what a backup would** | Chosen. It has the id, the dates, and for each name the grant in force or the last dead one. The rules for restored senders then apply unchanged |
+
+The payload's key comes from the device's secret and the ticket's terms. Sealing again and comparing the id therefore checks the terms, the payload and the device at once, with no MAC.
+
+## What was easy to miss
+
+- **A stale directory.** A standby that had not heard of a member took him for a leaver, and would have blocked the primary's copy. So a ticket's order waits for a greeting, like any order.
+- **Close times.** Relays hand branches over by their close times, and repeats then came in turns with the originals, with a `branched` notice each. Another copy's ticket claims none.
+- **A repeat behind something newer.** The simulator, once it drew standbys, found it unmarked in 20 of 4,275 seeds. Where the newer bundle is under 2 s newer, the repeat now signs an earlier
+  time, by up to 2.003 s, and every question about a ticket reaches back by that much. Signing still earlier, for a newer bundle that was queued without the time, would let another copy's
+  question miss a clearance. That repeat ends as *unknown* instead.
+- **A wrong first try** sent that repeat's header alone. The recipient called it cancelled, and dropped the whole copy from a later standby: 6 of 4,000 seeds.
+- **A table's letter.** The first version used the key `\x01`, which the SQLite store keeps for its batches. Only a test with a file showed it.
+
+## Servers on 0.4.0
+
+They still ask for notes. Any answer would mean "this is new", and silence would show as `no_second_zone`. So the relay dismisses such a link with `update_needed`. That also holds up the
+server's reports, which relays keep. What 0.4.0 stored of keyed bundles stays in doubt: custodians must vouch for all time, and one that had no answer yet is dated 30 days before its expiry.
+
+## Takeovers and clones
+
+Two takeovers looked like a clone, since each standby says `forgot`, and the authority counted those. Exempting devices with failover would have hidden a real copy. A store now numbers
+its takeovers. A copy of the last standby gives the next number, and a copy that does not descend from it repeats one. Only a process's first lapse is a takeover, so a running server that is
+overtaken twice still raises the alarm. A server of one-shot commands whose thief never says `forgot` does not.
