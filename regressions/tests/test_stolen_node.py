@@ -122,8 +122,10 @@ def test_a_folder_of_a_lost_history_rejoins_in_the_midst_of_a_replacement(deploy
         number = "".join(members.read_text().partition("[placement]")[1:])
         members.write_text(re.sub(r"since = \[\d+", f"since = [{99 << 32}", earlier) + number)
     net.nodes.start("authority-west")
-    assert net.becomes_well(30)
+    # The leader may not have missed it yet, so `status` alone would say nothing.
+    assert wait_for(lambda: net.nodes["authority-west"].probe("/readyz/voting") == 200, 30)
     assert net.nodes["new-north"].address in members.read_text()
+    assert net.becomes_well(30)
     assert net.nodes.log("authority-west").read_text().count("starting again") <= 1
 
 
