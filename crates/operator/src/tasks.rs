@@ -91,7 +91,7 @@ impl Client {
                 _ => {
                     let number = revocation.number;
                     let message = format!(
-                        "the authority was restored, and has lost pending revocation {number}: ask for it again"
+                        "the authority was restored, and has lost or renumbered pending revocation {number}: ask for it again"
                     );
                     return Err(Error::new(ErrorKind::NotFound, message));
                 }

@@ -4,7 +4,8 @@
 //! 1. It learns the keys and the newest placement. Half of the relays that the log knew must have had their say.
 //!    If the log is empty, one of them must have kept its disk.
 //! 2. It asks each relay for everything. With half of the answers it has every committed revocation, in its
-//!    order, and knows the operators. From then on it can revoke by name.
+//!    order, and knows the operators. From then on it can revoke by name. Relays that have restarted may be on old
+//!    disks, so unless half have kept running, each later answer can still change the order.
 //! 3. It takes the rest as it comes.
 //! 4. It opens once every relay has answered, and the log has the newest key's secret. If the root key says to go on
 //!    without some relays, it opens under a key that retires the older ones, so that what they hold is void.
@@ -26,7 +27,7 @@ use crate::UNCOMMITTED_CHECKPOINTS_MAX;
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::turn::{Turn, audit};
 use crate::proto::Proto;
-use crate::state::{Change, State, closes, commit_card_id, describe, relay_id};
+use crate::state::{Change, Revocation, State, closes, commit_card_id, describe, relay_id};
 
 /// A log that knows no relay waits this long before it believes one, since others may know that its key is retired.
 const PLACEMENT_DOUBT: Duration = Duration::from_secs(2);
@@ -47,6 +48,15 @@ struct List {
     revocations: Vec<pb::Signed>,
 }
 
+/// What is proven of a list.
+struct Proven {
+    checkpoint: Lateness,
+    /// The early bound of that checkpoint's time.
+    time: u64,
+    by: String,
+    revocations: Vec<(RequestId, pb::Signed)>,
+}
+
 pub(super) struct Restoring {
     /// When the leader began to wait for the present placement's relays.
     waits_since: BootTime,
@@ -65,7 +75,10 @@ pub(super) struct Restoring {
     committed: BTreeSet<RequestId>,
     has_lists: bool,
     /// Whether those lists were vouched for.
+    is_vouched: bool,
+    /// Whether they also had every committed revocation for certain. Until then the vouched ones are kept.
     is_order_settled: bool,
+    adopted_lists: Vec<Proven>,
     papers: Papers,
     /// The relays that have had the directory under a key in force, and those that have run since the log's end.
     fed: BTreeSet<RelayId>,
@@ -87,7 +100,9 @@ impl Restoring {
             voucher_due: None,
             committed: BTreeSet::new(),
             has_lists: false,
+            is_vouched: false,
             is_order_settled: false,
+            adopted_lists: Vec::new(),
             papers: Papers::default(),
             fed: BTreeSet::new(),
             unbroken: BTreeSet::new(),
@@ -226,7 +241,7 @@ impl Restoring {
     /// leader waits a moment for the third list. If that does not come, the leader takes from the two lists what closes,
     /// since a forged revocation costs less than a lost one. The third list can still settle the order until the log opens.
     fn lacks_voucher(&self, state: &State, hearing: &Hearing) -> bool {
-        !self.is_order_settled
+        !self.is_vouched
             && hearing.believed(state).oldest_signer() > state.keys.outgoing_before().max(1)
             && !self.has_voucher(state, hearing)
     }
@@ -284,7 +299,7 @@ impl Restoring {
     ///
     /// That keeps the number of every committed revocation, as `rank.rs` explains. Say that A was number 2 on one relay
     /// only, a restore lost it, and B was then committed as 2: B's relays have the higher rank, and A becomes 3.
-    /// The log's own list takes its place by the same rule.
+    /// The log's own list takes its place by the same rule, but what it has got since its last checkpoint goes last.
     ///
     /// A relay on an old disk has forgotten what it saved, and ranks can then mislead. So what the log has committed
     /// stays in place, and a list with more of what cards prove committed goes first, whatever its checkpoint.
@@ -302,12 +317,9 @@ impl Restoring {
             doubted.push((list.by.clone(), leavings));
             let checkpoint = checkpoint_in(&list.hello, &ring).unwrap_or_default();
             let revocations = evidence::proven_revocations(&ring, &[&checkpoint, &newest], list.revocations);
-            (list.checkpoint, checkpoint.time_early, list.by, revocations)
+            Proven { checkpoint: list.checkpoint, time: checkpoint.time_early, by: list.by, revocations }
         };
         let own: Vec<_> = (1..).map_while(|number| state.revocations.get(number)).collect();
-        let own_list = Vec::from_iter(own.iter().map(|it| (it.request, it.signed.0.clone())));
-        let committed = own_list[..state.revocations.committed() as usize].to_vec();
-        // The first half of the relays has settled the order.
         let (own_rank, own_time) = match is_in_order {
             true => (Lateness { signer: u32::MAX, rank: 0, number: 0 }, u64::MAX),
             false => (
@@ -315,19 +327,27 @@ impl Restoring {
                 state.lead.time.early.0,
             ),
         };
-        let mut lists = vec![(own_rank, own_time, "authority".to_owned(), own_list)];
-        lists.extend(self.lists.drain(..).map(proven));
-        lists.sort_by_cached_key(|(checkpoint, .., list)| {
-            Reverse((
-                list.iter().filter(|(request, _)| self.committed.contains(request)).count(),
-                *checkpoint,
-            ))
+        let own_part = |part: &[&Revocation]| Proven {
+            checkpoint: own_rank,
+            time: own_time,
+            by: "authority".to_owned(),
+            revocations: part.iter().map(|it| (it.request, it.signed.0.clone())).collect(),
+        };
+        let ranked = own.iter().take_while(|it| is_in_order || it.issue.at < state.lead.time.late).count();
+        let committed = own_part(&own[..state.revocations.committed() as usize]);
+        let (ranked, unranked) = (own_part(&own[..ranked]), own_part(&own[ranked..]));
+        let mut heard = std::mem::take(&mut self.adopted_lists);
+        heard.extend(self.lists.drain(..).map(proven));
+        let mut lists = Vec::from_iter([&ranked].into_iter().chain(&heard));
+        lists.sort_by_cached_key(|list| {
+            let committed = list.revocations.iter().filter(|(request, _)| self.committed.contains(request));
+            Reverse((committed.count(), list.checkpoint))
         });
 
-        let (mut seen, mut all, (latest, latest_time, ..)) = (BTreeSet::new(), Vec::new(), &lists[0]);
-        let (latest, latest_time) = (*latest, *latest_time);
-        lists.insert(0, (own_rank, own_time, "authority".to_owned(), committed));
-        for (place, (checkpoint, _, by, list)) in lists.iter().enumerate() {
+        let (mut seen, mut all) = (BTreeSet::new(), Vec::new());
+        let (latest, latest_time) = (lists[0].checkpoint, lists[0].time);
+        let lists = [&committed].into_iter().chain(lists).chain([&unranked]);
+        for (place, Proven { checkpoint, by, revocations: list, .. }) in lists.enumerate() {
             let passed_before = match place {
                 1.. if is_unvouched => u64::MAX,
                 0 | 1 => 0,
@@ -365,8 +385,13 @@ impl Restoring {
             .take(1)
             .for_each(|first| first.push(evidence::believe(turn, ring.oldest_signer())));
         entries.into_iter().for_each(|changes| self.adopted = log.propose(turn.now, changes));
-        (self.has_lists, self.is_order_settled) = (true, !is_unvouched);
-        self.committed.clear();
+        (self.has_lists, self.is_vouched) = (true, !is_unvouched);
+        self.is_order_settled |= self.is_vouched && hearing.stragglers(state).is_empty();
+        if self.is_vouched && !self.is_order_settled {
+            self.adopted_lists = heard;
+        } else {
+            self.committed.clear();
+        }
     }
 
     /// The relays that the present step waits for.

@@ -9,7 +9,7 @@ use crate::rig::{Rig, seconds};
 /// The leader has yet to hear anyone, and `r2` is silent.
 fn rolled_back() -> Rig {
     let mut rig = Rig::new(1);
-    rig.add_devices("m", &["a"]);
+    rig.add_devices("m", &["a", "b"]);
     silence(&mut rig, &[0]);
     let (log, old_relay) = (rig.backup(), rig.relays[1].clone());
     let number = rig.revoke(device("a"));
@@ -49,6 +49,26 @@ fn a_checkpoint_that_a_peer_has_shown_proves_the_log_old() {
 #[test]
 fn relays_that_have_restarted_do_not_outrun_one_that_is_away() {
     assert_no_lease_until_the_last_relay_is_heard(rolled_back(), 120);
+}
+
+#[test]
+fn a_closed_log_gives_a_committed_number_back_when_its_last_saver_is_heard() {
+    for elects in [false, true] {
+        let mut rig = rolled_back();
+        rig.relays[0].peers_checkpoint = rig.relays[2].checkpoint.clone().map(|(signed, _)| signed);
+        let committed = rig.relays[2].revocation(1).request;
+        rig.run(seconds(5));
+        rig.revoke(device("b"));
+        if elects {
+            rig.elect();
+            rig.run(seconds(5));
+        }
+        silence(&mut rig, &[]);
+        rig.await_ready();
+        rig.await_commit(2);
+        assert_eq!(rig.relays[0].revocation(1).request, committed, "{elects}");
+        assert_eq!(["a", "b"].map(|name| rig.show(name).device.state), [DeviceState::Revoked; 2]);
+    }
 }
 
 /// The nodes and the first `restarted` relays have restarted, and the last relay is gone.
