@@ -147,3 +147,23 @@ def test_upgraded_nodes_note_their_mounts_by_themselves(deploy):
     unmount(net, *net.nodes)
     net.nodes.start(*net.nodes)
     await_start(net, "noted", *net.nodes)
+
+
+@bug("custody-90")
+def test_a_new_relay_does_not_vouch_for_disks_that_are_not_mounted(deploy, control):
+    """The first relay is gone for good. Control: the others have their disks."""
+    net = deploy(partitions=8)
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "before")
+    net.invite_relay("north-1")
+    cut_power(net, "unnoted", *RELAYS)
+    if control:
+        mount(net, *RELAYS[1:])
+    net.nodes.start("north-1", *RELAYS[1:])
+    write_off = ("relay", "write-off", RELAYS[0], "--root-key", net.root_key, "--yes")
+    assert wait_for(lambda: net.op(*write_off, must=False).code == 0, 60)
+    if not control:
+        assert wait_for(lambda: "data_missing" in net.problems() or net.recv("ana", "3s").code == 0, 60)
+        assert net.recv("ana", "10s").code != 0, "she is told that she is caught up"
+        mount(net, *RELAYS[1:])
+    assert wait_for(lambda: net.recv("ana", "5s").texts == ["before"], 90)

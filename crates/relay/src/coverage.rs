@@ -103,8 +103,15 @@ impl Heard<'_> {
     }
 
     /// Disks that are not mounted yet are a likelier cause than the loss of all, and only an operator can tell.
+    /// Beside enough blank disks to hold an accepted bundle, a relay that never had the mail, such as a newcomer, counts as one.
     pub(crate) fn are_all_blank(&self) -> bool {
-        self.all().all(|(_, coverage)| coverage.is_blank)
+        let others = || self.all().map(|(_, coverage)| coverage).filter(|it| !it.is_blank);
+        let has_been_whole = |it: &Coverage| it.whole || it.left_whole.is_some() || it.whole_at > Time(0);
+        let is_any_left_with_mail = match self.all().count() - others().count() {
+            ZONES_NEEDED.. => others().any(has_been_whole),
+            _ => others().next().is_some(),
+        };
+        !is_any_left_with_mail
     }
 
     pub(crate) fn makes_whole(&self) -> bool {

@@ -73,6 +73,19 @@ fn two_empty_disks_accept_nothing_until_the_third_relay_has_refilled_them() {
 }
 
 #[test]
+fn a_custodian_that_has_never_had_the_mail_does_not_vouch_for_two_empty_disks() {
+    let mut rig = in_use();
+    rig.apart = vec![(0, 1), (0, 2), (1, 2)];
+    start_on_empty_disks(&mut rig, &[0, 1]);
+    // Like a newcomer, it has no note that it was ever whole.
+    rig.wipe(2);
+    rig.apart.clear();
+    rig.run(2_000);
+    assert!(!hears_caught_up(&mut rig));
+    assert_eq!(rig.report(0).partitions_blank, 1);
+}
+
+#[test]
 fn one_empty_disk_accepts_beside_an_intact_one_before_it_is_whole() {
     let mut rig = in_use();
     rig.apart = vec![(0, 2), (1, 2)];
