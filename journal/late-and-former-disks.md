@@ -51,8 +51,11 @@ That needs no file, no format and no write, and so works on a full disk. Each se
 So that relay still passes, as one does whose whole folder is rolled back across a reboot. It did before: at once within a minute, and later after the 10 s that the third custodian is given. Now it is always at once.
 No cancellation rests on that ([custody-49](bugs/custody-49-witness-vouched-for-cancellations.md)), and the worst is a bundle marked `late`.
 
+[restore-152](bugs/restore-152-disk-left-behind.md) has that case.
+
 ## Wrong guesses
 
+- "All are blank" first meant every relay that had answered. A newcomer, or a relay with no note, is not blank and has nothing either, so beside two empty mount points it made all three whole. It now counts only if it has been whole.
 - We first let an empty log open only once a relay had shown a checkpoint. `reboot::a_wiped_authority_does_not_go_by_its_own_wall_clocks_alone` has relays that kept everything else, and stayed shut. A placement counts too.
 - A relay's writes seemed to fail by themselves under a new mount, since segments have random names. But it could create one there, and two segments with one number keep a store from opening. Creating a file now checks the folder.
 
