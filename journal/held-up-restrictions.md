@@ -40,9 +40,12 @@ A mark never acts, so every doubt about one can be settled on the side of waitin
 - **`--skip-unknown` on a closed log** skipped names that only an unheard relay might know, and would have lifted the mark. It is now held up, unless the heard relays have every name.
 - **No new format.** A mark has the layout of a kept request, so those of 0.4.0 open as marks. `EndDeferred` still writes its card when an old log replays, since that took a number in the directory.
 
-## A wrong guess
+## Wrong guesses
 
 The lift was first proposed in the turn that sent the answer. A test that changed the leader straight after the answer found the brake still on, with nobody left to repeat. The answer now waits for it.
+
+A repeat was first any request with the same names. So a suspension lifted a revocation's mark, and `--issued-by kim --since 1h` that of all that kim had issued, whose earlier phones then collected. A repeat must now go at least as far.
+Two starts are still not compared, since a length moves with each repeat. `status` shows the first one as a date.
 
 ## What it costs, and what is left
 

@@ -7,49 +7,74 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use postern_admin::{Action, Request, Role, Target};
+use postern_admin::{Action, Request, Restrict, Role, Target};
 use postern_names::name_key;
 use postern_wire::{Hash, PublicKey, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::operators::Operators;
+use super::utc_date;
 
 /// For each operator, so that a stolen key crowds nobody out. All strangers together get as many.
 const MARKS_MAX: usize = 1_024;
 const WORDS_CHARS_MAX: usize = 200;
 
+/// The bits of how far a request goes. It is not a suspension; it has no `--since`; it includes open invites.
+const FOR_GOOD: u8 = 1;
+const ALL_ALONG: u8 = 2;
+const OPEN_INVITES: u8 = 4;
+
 /// What a request cuts off.
 #[derive(Clone)]
 pub(crate) struct Cutoff {
     /// The same for a repeat, though that has another request id, and a later start if `--since` is a length.
+    /// Its first byte says how far it goes, and the rest whom it names.
     pub id: RequestId,
     pub words: String,
 }
 
 impl Cutoff {
+    /// Its `--since` must be in UTC.
     pub(crate) fn of(request: &Request) -> Option<Self> {
-        let (verb, subjects) = match request {
+        let (reach, subjects, since) = match request {
             _ if !request.cuts_off() => return None,
-            Request::Restrict(restrict) => {
-                let targets = restrict.selection.targets.iter().map(|target| match target {
+            Request::Restrict(Restrict { action, selection, .. }) => {
+                let targets = selection.targets.iter().map(|target| match target {
                     Target::Device { name, .. } => format!("device {name}"),
                     Target::Edge { from, to, .. } => format!("edge {from}:{to}"),
                     Target::Mission { name, .. } => format!("mission {name}"),
                 });
-                let issued = restrict.selection.issued_by.iter().map(|name| format!("what {name} issued"));
-                let verb = if restrict.action == Action::Revoke { "revoke" } else { "suspend" };
-                (verb, Vec::from_iter(issued.chain(targets)))
+                let issued = selection.issued_by.iter().map(|name| format!("what {name} issued"));
+                let span = match selection.since {
+                    None => ALL_ALONG | OPEN_INVITES,
+                    Some(_) if selection.open_invites => OPEN_INVITES,
+                    Some(_) => 0,
+                };
+                let reach = if *action == Action::Revoke { span | FOR_GOOD } else { span };
+                (reach, Vec::from_iter(issued.chain(targets)), selection.since)
             }
-            Request::RevokeOperator { name, .. } => ("revoke", vec![format!("operator {name}")]),
+            Request::RevokeOperator { name, .. } => (FOR_GOOD, vec![format!("operator {name}")], None),
             _ => return None,
         };
         let keys = BTreeSet::from_iter(subjects.iter().map(|it| Hash::of(&[name_key(it).as_bytes()]).0));
-        let id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
+        let mut id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
+        id.0[0] = reach;
+        let verb = if reach & FOR_GOOD == 0 { "suspend" } else { "revoke" };
         let mut words = format!("{verb} {}", subjects.join(", "));
         if let Some((end, _)) = words.char_indices().nth(WORDS_CHARS_MAX) {
             words.replace_range(end.., "…");
         }
+        if let Some(since) = since {
+            let invites = if reach & OPEN_INVITES == 0 { "" } else { ", with open invites" };
+            words += &format!(" since {}{invites}", utc_date(since));
+        }
         Some(Self { id, words })
+    }
+
+    /// Whether it names the same, and goes at least as far.
+    pub(crate) fn repeats(&self, earlier: &Self) -> bool {
+        let ([reach, names @ ..], [earlier_reach, earlier_names @ ..]) = (self.id.0, earlier.id.0);
+        names == earlier_names && reach & earlier_reach == earlier_reach
     }
 }
 

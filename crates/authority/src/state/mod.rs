@@ -485,3 +485,9 @@ impl State {
         }
     }
 }
+
+pub(crate) fn utc_date(time: Time) -> String {
+    let timestamp =
+        i64::try_from(time.0).ok().and_then(|millis| jiff::Timestamp::from_millisecond(millis).ok());
+    format!("{:.0}", timestamp.unwrap_or(jiff::Timestamp::MAX))
+}

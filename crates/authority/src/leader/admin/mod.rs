@@ -243,12 +243,12 @@ impl Session {
         request: Request,
         lane: Option<Place>,
     ) {
+        self.cutoff = (!reign.opening().is_open()).then(|| Cutoff::of(&request)).flatten();
         let request = turn.state.steps.in_network_time(request);
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven =
             !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
         self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
-        self.cutoff = (!reign.opening().is_open()).then(|| Cutoff::of(&request)).flatten();
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
@@ -291,7 +291,7 @@ impl Session {
     ) {
         let is_done = matches!(outcome, Ok(Step::Done(_)));
         if let Some(cutoff) = self.cutoff.take_if(|_| is_done || self.so_far.has_logged_all) {
-            reign.lift_brake(turn, |mark| mark.cutoff().id == cutoff.id);
+            reign.lift_brake(turn, |mark| cutoff.repeats(&mark.cutoff()));
             // Nobody repeats a request that is answered, so the answer waits for the log.
             self.so_far.is_proven &= !is_done || reign.is_brake_settled();
         }

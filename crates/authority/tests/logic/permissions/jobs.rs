@@ -211,3 +211,29 @@ fn a_resumption_by_issuer_stops_when_a_suspension_overtakes_it() {
     rig.run(seconds(5));
     assert!(!rig.is_open("d0", "d1") && !rig.is_open("d228", "d229"));
 }
+
+#[test]
+fn the_brake_holds_until_the_last_part_of_a_repeat_also_through_an_election() {
+    for (way, action) in [("rule", Action::Revoke), ("grants", Action::Suspend)] {
+        let mut rig = opened_by_key(way);
+        let request = by_key(&mut rig, action);
+        rig.relays.iter_mut().for_each(|relay| relay.restart());
+        rig.relays[2].silent = true;
+        rig.take_over(Some(&rig.backup()));
+        assert_eq!(rig.ask(request.clone()).unwrap_err().kind, ErrorKind::Unavailable);
+        rig.relays[2].silent = false;
+        rig.run(seconds(5));
+        begin(&mut rig, request.clone());
+        rig.elect();
+        let link = rig.send(rig.operator, request);
+        let deadline = rig.now + seconds(60);
+        while rig.relays[0].leased_at.is_none() {
+            assert!(rig.now < deadline, "{way}");
+            rig.step();
+        }
+        let in_first_lease = rig.relays[0].checkpoint().revocation;
+        finish(&mut rig, link);
+        assert_eq!(in_first_lease, rig.status().revocation, "{way}");
+        assert!(!rig.is_open("d0", "d1") && !rig.is_open("d228", "d229"), "{way}");
+    }
+}

@@ -137,6 +137,61 @@ fn each_request_needs_its_own_repeat_in_any_order_and_spelling() {
 }
 
 #[test]
+fn a_request_that_does_less_is_no_repeat_but_one_that_does_more_is() {
+    let whole = Selection { issued_by: Some("kim".into()), ..Default::default() };
+    let late = Selection { since: Some(postern_wire::Time(1_000)), ..whole.clone() };
+    let late_and_open = Selection { open_invites: true, ..late.clone() };
+    let (revoke, suspend) = (Action::Revoke, Action::Suspend);
+    let pairs = [
+        [(suspend, &whole), (revoke, &whole)],
+        [(revoke, &late), (revoke, &whole)],
+        [(revoke, &late), (revoke, &late_and_open)],
+    ];
+    for [less, more] in pairs {
+        for (held_up, later, is_repeat) in [(less, more, true), (more, less, false)] {
+            let mut rig = network();
+            let kim = add_operator(&mut rig, "kim", Role::Admin, DAY_MS);
+            rig.ask_as(kim, Request::AddDevices(device_rows("m", &["rogue"]))).unwrap();
+            let [first, second] = [held_up, later].map(|(action, selection)| {
+                let selection = selection.clone();
+                Request::Restrict(Restrict { selection, ..rig.restriction(action, Vec::new()) })
+            });
+            let (backup, operator) = (old_backup(&mut rig), rig.operator);
+            restore(&mut rig, &backup, SILENT[0]);
+            assert!(turn_away(&mut rig, operator, first));
+            end_wait(&mut rig);
+            assert_closed(&mut rig);
+            let said = rig.status().problems.remove(0).message;
+            assert_eq!(said.contains("since 1970-01-01T00:00:01Z"), held_up.1.since.is_some(), "{said}");
+            rig.send(operator, second);
+            if is_repeat { _ = revocations_in_first_lease(&mut rig) } else { assert_closed(&mut rig) }
+        }
+    }
+}
+
+#[test]
+fn a_revocation_by_name_that_is_too_early_for_the_brake_is_in_the_first_lease() {
+    for is_restored in [false, true] {
+        let mut rig = network();
+        let log = if is_restored { old_backup(&mut rig) } else { rig.backup() };
+        let request = revocation(&mut rig, &[device("ben")]);
+        rig.relays.iter_mut().for_each(|relay| relay.restart());
+        silence(&mut rig, &[0, 1, 2]);
+        rig.take_over(Some(&log));
+        let mut link = rig.send(rig.operator, request.clone());
+        rig.run(seconds(1));
+        silence(&mut rig, &[]);
+        while rig.relays[0].leased_at.is_none() {
+            // A leader that finds its log old starts afresh, and the client follows it.
+            if let Some(Step::Redirect(_)) = rig.answer(link, std::time::Duration::from_millis(1)) {
+                link = rig.send(rig.operator, request.clone());
+            }
+        }
+        assert_eq!(rig.relays[0].checkpoint().revocation, 1, "{is_restored}");
+    }
+}
+
+#[test]
 fn a_misspelt_name_does_not_let_the_other_phone_collect() {
     for (silent, skips) in SILENT.into_iter().zip([false, true]) {
         let mut rig = network();

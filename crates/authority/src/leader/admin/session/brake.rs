@@ -61,7 +61,7 @@ pub(crate) fn turn_away(
 ) -> Error {
     if error.kind == ErrorKind::Unavailable && turn.state.restore.is_closed && !reign.lacks_only_time(turn) {
         set(turn, reign, key, cutoff, error).1
-    } else if turn.state.brake.marks().any(|mark| mark.cutoff().id == cutoff.id) {
+    } else if turn.state.brake.marks().any(|mark| cutoff.repeats(&mark.cutoff())) {
         adding(error, STILL_ON)
     } else {
         error

@@ -8,7 +8,7 @@ use postern_wire::{RequestId, Time};
 
 pub(crate) use crate::leader::admin::devices::lookup::device;
 pub(crate) use crate::leader::wording::count;
-use crate::state::{MissionIndex, OperatorIndex, State, UNKNOWN_OPERATOR};
+use crate::state::{MissionIndex, OperatorIndex, State, UNKNOWN_OPERATOR, utc_date};
 
 pub(crate) fn bad_input(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::BadInput, message)
@@ -103,10 +103,7 @@ pub(crate) fn validity(millis: u64, max: Duration) -> Result<Duration, Error> {
 
 /// In UTC, for a text.
 pub(crate) fn date(state: &State, time: Time) -> String {
-    let time = state.steps.utc(time);
-    let timestamp =
-        i64::try_from(time.0).ok().and_then(|millis| jiff::Timestamp::from_millisecond(millis).ok());
-    format!("{:.0}", timestamp.unwrap_or(jiff::Timestamp::MAX))
+    utc_date(state.steps.utc(time))
 }
 
 pub(crate) fn push_listed<T>(list: &mut Vec<T>, item: impl FnOnce() -> T) {
