@@ -24,6 +24,20 @@ The wait applies only if most nodes have restarted **and** fewer than half of th
 - restore-57 and restore-58 ask that a relay counts as a witness. After a write-off every relay left has spoken, and it would not matter whether it counts. So their scenes now keep two nodes running and kill the leader, which still needs that witness and no operator.
 - Fourteen logic tests need a leader that goes on from an old log without one relay. Only nodes that are rolled back with their memory still do that, so the tests set that up, with the same checks.
 
+## Two more places that took a restarted machine at its word
+
+**A closed log's order** (found by the simulator). The log closed, and heard three relays of five: two that had missed number 4, and the saver that was rolled back. That half settled the order, and a revocation by name took number 4.
+The true one came back 15 ms later, as number 5. No mail leaked, since a closed log gives no lease, but a report by number was of another phone.
+
+| option | why, or why not |
+| --- | --- |
+| Hold up revocations by name until every relay is heard | Each would need a repeat after any restore that follows a power cut. A list that was never committed could still take the number |
+| Let a later list go first if its checkpoint is later than the log's | A saver's checkpoint on disk may be older than the log's last. The next leader would also rank the new revocation with the log |
+| **Keep the lists, and order them again at each answer, until half of the relays that have kept running, or all, are heard** | Chosen. What the log has got since its last checkpoint goes last, so a pending number gives way |
+
+**Clocks that are behind.** The nodes counted as having kept running if their uptime spanned the time since the log's last checkpoint. After a reboot that time comes from wall clocks.
+With all of them a minute behind, the span was nothing once they reached the checkpoint's time, so the wait ended after a minute, and the revoked phone had a lease. The span now counts only if a node has kept the time in its memory.
+
 ## What is left
 
 Machines that are rolled back with their memory seem to have kept running, and a revocation whose savers are all rolled back is lost. No rule can see either.

@@ -315,10 +315,7 @@ fn nothing_is_never_handed_that_machines_released_before_they_were_rolled_back_w
         rig.run(seconds(2));
         (rig.relays[0], rig.now) = (memory, then);
         rig.relays.iter_mut().for_each(|relay| relay.silent = false);
-        rig.take_over(Some(&log));
-        for node in 0..3 {
-            rig.authority.hear_uptime(postern_wire::PublicKey([node; 32]), seconds(20), rig.now);
-        }
+        rig.roll_back_unawares(&log);
         rig.run(seconds(3));
     });
     (0..3).for_each(|relay| testify(&mut rig, relay, true, 2, ten_bundles()));
@@ -353,7 +350,9 @@ fn an_election_in_which_a_relay_loses_its_disk_leaves_the_report_exact() {
         let mut rig = revoked(|rig| {
             rig.run(seconds(20));
             rig.relays[0].wipe();
+            let kept = rig.authority.kept_time(rig.now).unwrap();
             rig.take_over(Some(&rig.backup()));
+            rig.authority.keep_time(kept, rig.now, rig.now);
             for node in 0..3 {
                 let uptime = seconds(if node < nodes_that_ran_on { 20 } else { 0 });
                 rig.authority.hear_uptime(postern_wire::PublicKey([node; 32]), uptime, rig.now);

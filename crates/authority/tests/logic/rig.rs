@@ -195,17 +195,25 @@ impl Rig {
 
     /// Another node leads, and all have kept running.
     pub(crate) fn elect(&mut self) {
+        let kept = self.authority.kept_time(self.now);
         self.take_over(Some(&self.backup()));
-        for node in &self.genesis.authorities {
-            self.authority.hear_uptime(node.key, self.now.0, self.now);
-        }
+        kept.into_iter().for_each(|kept| self.authority.keep_time(kept, self.now, self.now));
+        self.tell_uptime(self.now.0);
     }
 
     /// The nodes go back to that log with their memory, so they seem to have kept running, and wait for only half of the relays.
     pub(crate) fn roll_back_unawares(&mut self, log: &[u8]) {
         self.take_over(Some(log));
+        let time = self.true_time().0.saturating_add_signed(self.wall_skew_ms);
+        let kept = serde_json::json!({"bounds": {"early": time, "late": time}, "is_leaders": true});
+        self.authority.keep_time(serde_json::from_value(kept).unwrap(), self.now, self.now);
+        self.tell_uptime(Duration::from_hours(7 * 24));
+    }
+
+    /// Of every node's process.
+    pub(crate) fn tell_uptime(&mut self, uptime: Duration) {
         for node in &self.genesis.authorities {
-            self.authority.hear_uptime(node.key, Duration::from_hours(7 * 24), self.now);
+            self.authority.hear_uptime(node.key, uptime, self.now);
         }
     }
 

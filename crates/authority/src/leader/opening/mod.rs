@@ -301,9 +301,10 @@ impl Wait<'_> {
 }
 
 /// Whether most nodes have run since the log's last checkpoint. One of those would have any entry that was committed since.
+/// Only a time that a node has kept can tell how long ago that was: wall clocks that are behind would make it seem recent.
 fn have_run_through(turn: &Turn, time: TimeBounds) -> bool {
     let running = turn.nodes.running_for(time.late - turn.state.lead.time.early, turn.now);
-    running > turn.members.unwrap_or(&turn.state.roster.authorities).len() / 2
+    turn.clocks.kept().is_some() && running > turn.members.unwrap_or(&turn.state.roster.authorities).len() / 2
 }
 
 /// The change that records an outage, if there was one. A closed log records what it has lost when it opens.

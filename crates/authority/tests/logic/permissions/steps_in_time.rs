@@ -6,7 +6,7 @@ use crate::requests::device;
 const HOUR_MS: i64 = 3_600_000;
 
 impl Rig {
-    fn shift_clocks(&mut self, skew_ms: i64) {
+    pub(crate) fn shift_clocks(&mut self, skew_ms: i64) {
         self.wall_skew_ms = skew_ms;
         self.relays.iter_mut().for_each(|relay| relay.wall_skew_ms = skew_ms);
     }

@@ -52,6 +52,19 @@ fn relays_that_have_restarted_do_not_outrun_one_that_is_away() {
 }
 
 #[test]
+fn clocks_that_are_behind_do_not_pass_restarted_nodes_for_running_ones() {
+    let mut rig = rolled_back();
+    let started = rig.now;
+    rig.shift_clocks(-60_000);
+    for _ in 0..90 {
+        rig.tell_uptime(rig.now - started);
+        rig.run(seconds(1));
+    }
+    rig.shift_clocks(0);
+    assert_no_lease_until_the_last_relay_is_heard(rig, 1);
+}
+
+#[test]
 fn a_closed_log_gives_a_committed_number_back_when_its_last_saver_is_heard() {
     for elects in [false, true] {
         let mut rig = rolled_back();
@@ -116,7 +129,9 @@ fn a_power_cut_ends_by_itself_when_the_last_relay_returns() {
 #[test]
 fn no_dead_relay_is_waited_for_if_the_nodes_or_half_of_the_relays_have_kept_running() {
     assert_leased_soon(power_cut(0));
-    let mut rig = power_cut(3);
+    let mut rig = Rig::new(1);
+    silence(&mut rig, &[2]);
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
     rig.elect();
     assert_leased_soon(rig);
 }
