@@ -26,6 +26,12 @@ The timer for writes in the core went.
 **What it costs.** A commit has four syncs in place of one: the log, the log again, the file, and the erased header. A long log takes a fifth. A catch-up of 625 bundles has 9 in place of 2, and the scrub that followed a second later has fewer.
 The second sync finds nothing to write, and could be skipped by tracking writes in the file layer. A frozen reader now keeps writers out, as a frozen writer always did.
 
+| from Python, in turn, dev profile, a busy shared disk | 0.4.0 | now |
+| --- | --- | --- |
+| An offline `send`, median of 200, ms | 0.68, 0.78, 0.83 | 1.69, 4.42, 1.74 |
+| 10,000 bundles queued and accepted, s | 1.28, 1.27, 1.50 | 1.34, 1.54, 1.62 |
+| Collected, s | 0.12, 0.14, 0.15 | 0.18, 0.16, 0.28 |
+
 **What remains.** A kill while the log is being moved into the file, and damage to that log before the next start, can leave part of one commit. The start's survey then mends the pages, but cannot tell which records are of that commit.
 
 **A wrong guess.** The wait for readers first failed as *busy*. The core takes that to mean that no work was done, and would have gone on without the frames that the transaction had consumed. It is a failure of the store instead, after which the link starts over.
