@@ -174,6 +174,9 @@ pub struct DeviceDetail {
     /// The first [`crate::limits::LISTED_MAX`] grants from or to it.
     pub grants: Vec<GrantInfo>,
     pub grant_count: usize,
+    /// The revocations that ended the earlier phones of its name.
+    #[serde(default)]
+    pub earlier_revocations: Vec<u64>,
     /// Only in the preview of a replacement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slow_replacement: Option<SlowReplacement>,

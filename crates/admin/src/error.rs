@@ -39,6 +39,8 @@ pub enum Cause {
     Overtaken,
     /// An end of the row's edge has left its mission, so only a grant that is typed opens it.
     NeedsGrantByHand,
+    /// A discard would take bundles that are released.
+    SomeAreReleased,
     /// Also stands for the causes of later releases.
     #[default]
     #[serde(other)]

@@ -100,6 +100,12 @@ pub struct Restricted {
     /// What a discard deletes, the most that a release frees, or in a preview what a revocation drops.
     #[serde(default)]
     pub waiting: Option<Waiting>,
+    /// The most of them that a release's time frees. It counts those too that were queued before it, and arrived after.
+    #[serde(default)]
+    pub freed: Option<Waiting>,
+    /// When the first of a release's revoked phones was cut off, if its time is after that.
+    #[serde(default)]
+    pub cut_off_at: Option<Time>,
     /// Names that are unknown or, in a release, have nothing to free.
     pub skipped: Vec<crate::RowError>,
     pub skipped_count: usize,
@@ -262,7 +268,7 @@ pub struct DiscardQuarantine {
     /// Only the phones that this revocation hit.
     #[serde(default)]
     pub revocation: Option<u64>,
-    /// Without it, an edge of which some is released stops the request.
+    /// Without it, a bundle that is released and may still wait stops the request.
     pub released_too: bool,
     pub reason: String,
     pub preview: bool,

@@ -19,9 +19,9 @@ async function call(path, body, read = (response) => response.json()) {
     signal: AbortSignal.timeout(PATIENCE_MS),
   }).catch(unanswered);
   if (response.ok) return read(response).catch(unanswered);
-  const { message, kind, rows = [] } = await response.json().catch(() => ({ message: response.statusText }));
+  const { message, kind, cause, rows = [] } = await response.json().catch(() => ({ message: response.statusText }));
   if (response.status === 401) throw new LoggedOut(message);
-  throw Object.assign(new Error(message), { kind, rows });
+  throw Object.assign(new Error(message), { kind, cause, rows });
 }
 
 export async function logIn(token) {

@@ -3,6 +3,7 @@
 import { ask, logIn, logOut } from "./api.js";
 import { auditPage } from "./audit.js";
 import { devicePage, devicesPage } from "./devices.js";
+import { closeDialogs } from "./dialog.js";
 import { el, fill, sentence } from "./dom.js";
 import { missionPage, missionsPage } from "./missions.js";
 import { HEALTH, overviewPage, problemText } from "./overview.js";
@@ -31,21 +32,22 @@ let current;
 function showLoggedOut(why) {
   if (current) current.isOpen = false;
   current = undefined;
+  closeDialogs();
   fill(operator);
   showPulse();
   const advice = ["Press Enter where ", el("code", "postern console"), " runs, and open the new link."];
-  main.replaceChildren(el("div.card.login", el("h1", "Not logged in"), el("p.why", why), el("p", advice)));
+  main.replaceChildren(el("div.card.login", el("h1", "Not logged in"), el("p.why", sentence(why)), el("p", advice)));
 }
 
 async function showOperator() {
   const { name, role } = await ask("who_am_i");
+  if (!current) return;
   const onclick = () => {
     logOut().catch(() => current || showLoggedOut(LOGGED_OUT_UNHEARD));
     showLoggedOut("you have logged out");
   };
   fill(operator, el("bdi", name), el("span.badge", role), el("button", { onclick }, "Log out"));
   document.body.dataset.revokes = ["revoker", "admin"].includes(role);
-  return "done";
 }
 
 // On a timer of its own, since a hung console answers nothing at all.
@@ -84,12 +86,13 @@ async function navigate() {
     tab.ariaCurrent = tab.hash === `#${name}` ? "page" : null;
 
   if (current) current.isOpen = false;
+  closeDialogs();
   const page = (current = new Page(main, (why) => showLoggedOut(refusal ?? why)));
   const [list, item] = PAGES.get(name);
   // The link that had the focus is gone. The next Tab should not start from the top.
   if (document.activeElement === document.body) main.focus({ preventScroll: true });
   page.attempt(() => (argument && item ? item(page, decoded(argument)) : list(page)));
-  if (!operator.firstChild) page.every(2000, showOperator);
+  page.every(5000, showOperator);
   page.every(1000, async () => {
     await takePulse();
     showPulse();

@@ -1,7 +1,7 @@
 // Searching for devices, and the page of each.
 
 import { ask } from "./api.js";
-import { badge, card, count, el, fill, link, route, table, tile, time, words } from "./dom.js";
+import { badge, card, count, el, fill, link, route, sentence, table, tile, time, words } from "./dom.js";
 import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
 
@@ -19,7 +19,8 @@ function memberships({ missions }) {
 
 export function devicesPage(page) {
   const list = deviceList(page, null);
-  page.root.append(el("div.bar", el("h1", "Devices"), list.search, list.state), list.results, list.pager);
+  const enrolling = el("small", sentence("To add a device and get its invite, run `postern device add NAME --mission M`."));
+  page.root.append(el("div.bar", el("h1", "Devices"), list.search, list.state), list.results, list.pager, enrolling);
   list.search.focus();
 }
 
@@ -61,7 +62,7 @@ async function show(name) {
 
 export function devicePage(page, name) {
   page.every(2000, async () => {
-    const { device, custodians, grants, grant_count, asked } = await show(name);
+    const { device, custodians, grants, grant_count, earlier_revocations, asked } = await show(name);
     const actions = { revoked: [], suspended: ["resume", "revoke"] }[device.state] ?? ["suspend", "revoke"];
     const end = (other) => (other === device.name ? other : link("devices", other));
     const rows = grants.map((grant) => [
@@ -90,10 +91,16 @@ export function devicePage(page, name) {
         tile("Joined", time(device.joined_at), ["invited by ", el("bdi", device.issued_by)]),
         tile("Mailbox", `Partition ${device.partition}`, custodians.join(", ")),
         tile(
-          "Revocation",
+          device.state === "suspended" ? "Suspension" : "Revocation",
           device.revocation ? link("revocations", device.revocation) : "None",
           `id ${device.id}`,
         ),
+        earlier_revocations.length > 0 &&
+          tile(
+            "Earlier phones",
+            earlier_revocations.map((number, index) => [index > 0 && ", ", link("revocations", number)]),
+            "the revocations that ended them, with their reports",
+          ),
       ),
       card(
         [count(grant_count, "grant"), grants.length < grant_count && el("small", `the first ${grants.length}`)],

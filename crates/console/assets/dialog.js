@@ -1,7 +1,7 @@
 // The dialog of every change: preview first, then confirm exactly that.
 
 import { ask } from "./api.js";
-import { count, el, fill, number, route, span } from "./dom.js";
+import { count, el, fill, number, route, span, time } from "./dom.js";
 
 const ROWS_SHOWN = 20;
 const UNSURE = "It may or may not have been done. Trying again is safe, and Revocations shows it if it was.";
@@ -14,6 +14,13 @@ const faults = (rows) =>
 const waiting = ({ bundles, uncounted_edges }) =>
   count(bundles, "bundle") + (uncounted_edges ? `, and an unknown number on ${count(uncounted_edges, "edge")}` : "");
 
+// The authority words these for the command line.
+const CAUSES = new Map([
+  ["some_are_released", "Some of it is released, and may not be collected yet. To delete that too, tick “Also what is released and not yet collected”."],
+]);
+
+const afterCutOff = (at) => ["That time is after the phone was cut off, at ", time(at), ". If it was stolen, this delivers all that the thief sent."];
+
 const otherMission = ({ name, devices, leads }) =>
   el("bdi.chip", `${name} (${leads.length ? `led by ${leads.join(", ")}` : count(devices, "member")})`);
 
@@ -21,15 +28,16 @@ function describe(hit, fate) {
   const names = [...hit.device_names, ...hit.edge_names.map((ends) => ends.join(":"))];
   const more = hit.devices + hit.edges - names.length;
   return [
-    el("strong", `Selected ${count(hit.devices, "device")} and ${count(hit.edges, "edge")}.`),
+    el("strong", hit.freed ? `This frees at most ${waiting(hit.freed)}.` : `Selected ${count(hit.devices, "device")} and ${count(hit.edges, "edge")}.`),
     hit.waiting && el("p", fate(waiting(hit.waiting))),
+    hit.cut_off_at && el("p.error", afterCutOff(hit.cut_off_at)),
     hit.other_mission_count > 0 && [
       el("p.error", `This also hits ${count(hit.other_mission_count, "other mission")}:`),
       el("p.missions", hit.other_missions.map(otherMission)),
     ],
     hit.withdrawn > 0 && el("p", `Withdrawn, with their mail kept: ${count(hit.withdrawn, "edge")}.`),
     hit.moved_back_ms > 0 &&
-      el("p.error", `Your time counts as ${span(hit.moved_back_ms)} earlier, since the network's clocks may have been off by that much then. The command's --clocks-were-right takes it as it stands.`),
+      el("p.error", `Your time counts as ${span(hit.moved_back_ms)} earlier, since the network's clocks may have been off by that much then. If you know that they were right, tick that box.`),
     hit.skipped_count > 0 && [el("p.error", `Skipped ${count(hit.skipped_count, "name")}:`), faults(hit.skipped)],
     hit.ended > 0 && el("p.error", `Still closed afterwards, since they have left or nothing permits them: ${number(hit.ended)}.`),
     hit.still_closed > 0 && [
@@ -47,6 +55,9 @@ function describe(hit, fate) {
   ];
 }
 
+/** A dialog belongs to the page and the login under which it was opened. */
+export const closeDialogs = () => document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+
 /** `read` returns the kind of request that the `fields` make, its body, and perhaps notes on what it leaves out.
  * `fate` says what becomes of the bundles that the preview has counted. */
 export function openDialog({ action, title, consequence, fate, fields, read }) {
@@ -54,6 +65,8 @@ export function openDialog({ action, title, consequence, fate, fields, read }) {
   const outcome = el("div.outcome", { role: "status" });
   // What was last previewed. Only that can be confirmed, and trying it again gets the same number.
   let previewed;
+  // The time of the cut-off, while the operator is yet to be asked again about it.
+  let doubt;
   let [isBusy, isSent, edits] = [false, false, 0];
 
   const send = ([kind, body], preview) => ask({ [kind]: { ...body, reason: reason.value, preview } });
@@ -63,8 +76,18 @@ export function openDialog({ action, title, consequence, fate, fields, read }) {
     proceed.className = request ? `proceed ${action}` : "proceed";
     fill(outcome, content);
   };
-  const show = ([kind, body], hit, notes) =>
+  const show = ([kind, body], hit, notes) => {
+    doubt = hit.cut_off_at;
     offer([kind, { ...body, shown: hit.fingerprint }], notes.map((note) => el("p.error", note)), describe(hit, fate));
+  };
+
+  function askAgain() {
+    fill(outcome, el("strong", "Was the phone in its owner's hands until the end?"), el("p.error", afterCutOff(doubt)));
+    proceed.textContent = `Yes, ${action} all of it`;
+    doubt = undefined;
+    // A second press of the same key must not answer.
+    cancel.focus();
+  }
 
   async function preview() {
     const [seen, [kind, body, notes = []]] = [edits, await read()];
@@ -101,11 +124,12 @@ export function openDialog({ action, title, consequence, fate, fields, read }) {
   async function step(submit) {
     submit.preventDefault();
     if (isBusy) return;
+    if (previewed && doubt) return askAgain();
     const isConfirming = Boolean(previewed);
     proceed.ariaDisabled = isBusy = true;
-    await (isConfirming ? confirm() : preview()).catch(({ message, kind, rows = [] }) => {
+    await (isConfirming ? confirm() : preview()).catch(({ message, kind, cause, rows = [] }) => {
       const unsure = isConfirming && kind === "unavailable" && el("strong", UNSURE);
-      fill(outcome, unsure, el("p.error", message), faults(rows.filter((row) => !message.includes(row.message))));
+      fill(outcome, unsure, el("p.error", CAUSES.get(cause) ?? message), faults(rows.filter((row) => !message.includes(row.message))));
     });
     proceed.ariaDisabled = isBusy = false;
   }

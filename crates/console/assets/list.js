@@ -28,7 +28,12 @@ export function pagedList(page, { placeholder, load, headings, cells, empty, pau
     type: "search",
     placeholder,
     ariaLabel: placeholder,
-    oninput: () => go(0),
+    // Back then finds the search as it was left.
+    value: history.state?.search ?? "",
+    oninput() {
+      history.replaceState({ search: search.value }, "");
+      go(0);
+    },
     onkeydown({ key }) {
       if (key === "Enter") go(0).then(() => results.querySelector("a")?.focus());
     },

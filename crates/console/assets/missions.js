@@ -7,8 +7,10 @@ import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
 
 const TALK = { none: "by grants only", leads: "leads and members", all: "everyone" };
+const ENDED = "by grants only, since it has ended";
 const RULE_SUSPENDED = "with the key that set it, so mail waits until `postern resume --issued-by KEY`";
 
+const isPast = (until) => until && until <= Date.now();
 const who = (talk, isSuspended) => (isSuspended ? `${TALK[talk]} (rule suspended)` : TALK[talk]);
 
 export function missionsPage(page) {
@@ -18,7 +20,7 @@ export function missionsPage(page) {
     headings: ["Mission", "Who may talk", "Ends", "Devices", "Leads", "Active", "Not joined", "Suspended", "Revoked"],
     cells: ({ name, talk, rule_suspended, until, devices, leads, active, unjoined, suspended, revoked }) => [
       link("missions", name),
-      who(talk, rule_suspended),
+      isPast(until) ? ENDED : who(talk, rule_suspended),
       time(until),
       ...[devices, leads, active, unjoined, suspended, revoked].map(number),
     ],
@@ -40,14 +42,15 @@ export function missionPage(page, wanted) {
 function describe({ name, talk, rule_suspended, until, term_ms, devices, leads, revoked }) {
   const actions = devices > revoked ? ["resume", "suspend", "revoke"] : [];
   const buttons = restrictButtons(actions, { mission: { line: 0, name } }, `mission ${name}`);
-  const hasEnded = until && until <= Date.now();
+  const hasEnded = isPast(until);
+  const rule = rule_suspended
+    ? [who(talk, true), RULE_SUSPENDED, "warn"]
+    : [TALK[talk], talk !== "none" && `in grants of ${span(term_ms)}, renewed by the rule`];
   return [
     el("div.bar", el("h1", "Mission ", el("bdi", name)), buttons),
     el(
       "section.tiles.plain",
-      rule_suspended
-        ? tile("Who may talk", who(talk, true), RULE_SUSPENDED, "warn")
-        : tile("Who may talk", TALK[talk], talk !== "none" && `in grants of ${span(term_ms)}, renewed by the rule`),
+      tile("Who may talk", ...(hasEnded ? [ENDED] : rule)),
       tile(hasEnded ? "Ended" : "Ends", until ? time(until) : "No end is set", "", hasEnded ? "warn" : ""),
       tile("Members", count(devices, "device"), [count(leads, "lead"), revoked > 0 && `, ${number(revoked)} revoked`]),
     ),

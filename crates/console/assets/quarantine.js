@@ -23,10 +23,10 @@ export function quarantineList(page, of, after) {
     cells: (edge) => [
       [link("quarantine", edge.from), edge.has_left && " (has left)"],
       link("devices", edge.to),
-      edge.bundles === null ? "?" : number(edge.bundles),
+      edge.bundles === null ? "unknown: too few relays answer" : number(edge.bundles),
       link("revocations", edge.revocation),
       time(edge.released_before),
-      buttons(edge),
+      edge.bundles !== null && buttons(edge),
     ],
     empty: "Nothing is waiting.",
   });
@@ -51,14 +51,15 @@ const what = ({ from, to, revocation }) => [
 
 function release(edge) {
   const before = el("input", { name: "before", type: "datetime-local", step: 1, required: true });
+  const vouched = el("input", { name: "vouched", type: "checkbox" });
   const whose = edge.grant ? "" : ", from the phone that had this name then";
   openDialog({
     action: "release",
     title: ["Release", what(edge)],
     consequence: `All that reached a relay before this time is freed${whose}, and is delivered unless the preview says what else holds it. That cannot be taken back.`,
-    fate: (bundles) => `Waiting: ${bundles}. Those from after that time stay in quarantine.`,
-    fields: [el("label", "When it was last surely in its owner's hands, in UTC", before)],
-    read: () => ["release_quarantine", { devices: [edge.from], grant: edge.grant, before: before.valueAsNumber }],
+    fate: (bundles) => `Waiting in all: ${bundles}. Those from after that time stay in quarantine.`,
+    fields: [el("label", "When it was last surely in its owner's hands, in UTC", before), el("label.check", vouched, "The network's clocks were right before every outage since")],
+    read: () => ["release_quarantine", { devices: [edge.from], grant: edge.grant, before: before.valueAsNumber, clocks_were_right: vouched.checked }],
   });
 }
 

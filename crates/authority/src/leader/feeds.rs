@@ -29,7 +29,7 @@ const SPACING_A_RELAY: Duration = Duration::from_micros(100);
 const SILENT: Duration = Duration::from_millis(2_500);
 const INSPECTION_KEPT: Duration = Duration::from_secs(10);
 /// What a relay says of one edge, at most.
-const EDGE_REPORT_BYTES: usize = 100;
+const EDGE_REPORT_BYTES: usize = 112;
 
 pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: ReplyKind) {
     net.send(link, &pb::FeedReply { kind: Some(kind) }.encode_to_vec());
@@ -228,7 +228,7 @@ impl Feeds {
         turn: &mut Turn,
         relay: RelayId,
         grants: &[GrantId],
-        counts_untagged: bool,
+        counts: &pb::Inspect,
     ) -> Option<u64> {
         let now = turn.now;
         self.inspections.retain(|_, asked| now - asked.asked_at < INSPECTION_KEPT);
@@ -241,7 +241,7 @@ impl Feeds {
             .insert(request, Inspection { link, asked_at: now, unanswered: parts.len(), edges: Vec::new() });
         for part in parts {
             let grants = part.iter().map(|grant| grant.to_bytes()).collect();
-            send(turn.net, link, ReplyKind::Inspect(pb::Inspect { request, grants, counts_untagged }));
+            send(turn.net, link, ReplyKind::Inspect(pb::Inspect { request, grants, ..counts.clone() }));
         }
         Some(request)
     }

@@ -133,9 +133,9 @@ impl Reign {
         turn: &mut Turn,
         relay: RelayId,
         grants: &[GrantId],
-        counts_untagged: bool,
+        counts: &pb::Inspect,
     ) -> Option<u64> {
-        self.relays.feeds.inspect(turn, relay, grants, counts_untagged)
+        self.relays.feeds.inspect(turn, relay, grants, counts)
     }
 
     pub(super) fn take_inspection(&mut self, request: u64) -> Option<Vec<pb::EdgeReport>> {

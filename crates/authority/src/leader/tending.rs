@@ -14,6 +14,9 @@ use crate::state::{
     Change, DeviceIndex, GrantIndex, Issue, Order, Rearrangement, State, UNKNOWN_OPERATOR, subjects,
 };
 
+/// The author and the reason of the revocations that no operator has asked for, as at a mission's end.
+pub(super) const REVIEWER: &str = "authority";
+pub(super) const REVIEW_REASON: &str = "what permits these edges has changed";
 /// Edges to look at in one poll, which is a few milliseconds.
 const COST_A_POLL: usize = 8_192;
 /// Grants that one entry makes, holds or reopens, unless one device has more.
@@ -245,8 +248,8 @@ impl Tending {
         if !change.reviewed.is_empty() || !change.moves.is_empty() {
             let (request, issue) =
                 (RequestId(turn.entropy.bytes()), Issue { by: UNKNOWN_OPERATOR, at: time.late });
-            let reason = "what permits these edges has changed".to_owned();
-            let audit = audit(turn, "authority", "review edges", reason.clone(), Some(request));
+            let reason = REVIEW_REASON.to_owned();
+            let audit = audit(turn, REVIEWER, "review edges", reason.clone(), Some(request));
             let order = Order { request, issue, reason, measures: Vec::new() };
             changes.extend([Change::Rearrange { change, order, now }, audit]);
         }

@@ -208,13 +208,20 @@ fn describe(hit: &Restricted) -> String {
         let names = human::some_of(&missions, hit.other_mission_count);
         text += &format!("\nThis also hits {}:\n  {names}", count(hit.other_mission_count, "other mission"));
     }
-    if let Some(Waiting { bundles, uncounted_edges }) = hit.waiting {
-        let place = if hit.devices > 0 { "for them" } else { "on them" };
-        text += &format!("\nWaiting {place}: {}", count(bundles, "bundle"));
+    let place = if hit.devices > 0 { "Waiting for them" } else { "Waiting on them" };
+    for (label, counted) in [(place, hit.waiting), ("That time frees at most", hit.freed)] {
+        let Some(Waiting { bundles, uncounted_edges }) = counted else { continue };
+        text += &format!("\n{label}: {}", count(bundles, "bundle"));
         text += &match uncounted_edges {
             0 => ".".to_owned(),
             edges => format!(", and an unknown number on {}.", count(edges, "edge")),
         };
+    }
+    if let Some(at) = hit.cut_off_at {
+        text += &format!(
+            "\nThat time is after the phone was cut off, at {}. If it was stolen, this frees all that the thief sent.",
+            human::time(at)
+        );
     }
     if hit.ended > 0 {
         let ended = human::number(hit.ended as u64);

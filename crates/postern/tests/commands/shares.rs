@@ -82,7 +82,10 @@ fn a_discard_spares_what_was_released_unless_told_not_to() {
     let desk = Desk::with_devices(&["a", "b"]);
     desk.send("a", "b", "owner");
     desk.json("revoke --device a --yes");
-    desk.json("quarantine release --device a --before 1s --yes");
+    desk.json("quarantine release --device a --before 1h --yes");
+    desk.run("quarantine discard --device a --dry-run").exits(0).says("1 bundle");
+    desk.await_relay_dates();
+    desk.json("quarantine release --device a --before now --yes");
     desk.run("quarantine discard --device a --yes").exits(1).says("--released-too");
     assert_eq!(desk.json("quarantine list")["bundles"], 1);
     desk.json("quarantine discard --device a --released-too --yes");

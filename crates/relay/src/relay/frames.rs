@@ -246,11 +246,10 @@ impl Relay {
             FeedReply::Cleared(clear) => self.record().take_cleared(None, &clear)?,
             FeedReply::Testified(number) => self.evidence.testifier().take_logged(&mut self.custody, number),
             FeedReply::Clearances(logged) => self.record().take_logged_clearances(&logged),
-            FeedReply::Inspect(pb::Inspect { request, grants, counts_untagged }) => {
-                let edges = grants
-                    .iter()
-                    .filter_map(|grant| self.edge_report(GrantId::parse(grant).ok()?, counts_untagged))
-                    .collect();
+            FeedReply::Inspect(question) => {
+                let grants = question.grants.iter().filter_map(|grant| GrantId::parse(grant).ok());
+                let (request, edges) =
+                    (question.request, grants.filter_map(|it| self.edge_report(it, &question)).collect());
                 self.uplink.tell_feed(net, FeedRequest::Inspection(pb::Inspection { request, edges }));
             }
             FeedReply::Elsewhere(_) => {

@@ -102,7 +102,7 @@ impl Relay {
         report
     }
 
-    pub(super) fn edge_report(&self, grant: GrantId, counts_untagged: bool) -> Option<pb::EdgeReport> {
+    pub(super) fn edge_report(&self, grant: GrantId, question: &pb::Inspect) -> Option<pb::EdgeReport> {
         let view = self.view();
         let edge = self.custody.directory().edge(grant)?;
         let queue = edge.queue.as_ref()?;
@@ -122,8 +122,12 @@ impl Relay {
         };
         let time = view.gate.time(self.now).unwrap_or_default().early;
         let counts = crate::evidence::count(queue, time);
-        let untagged = || queue.untagged_at(time).take(if counts_untagged { usize::MAX } else { 0 });
+        let untagged = || queue.untagged_at(time).take(if question.counts_untagged { usize::MAX } else { 0 });
+        let before = Time(question.received_before);
+        let entries = queue.iter().take(if before == Time(0) { 0 } else { usize::MAX });
+        let earlier = entries.filter(|(_, entry)| entry.is_valid_at(time) && entry.sent_at() < before);
         Some(pb::EdgeReport {
+            earlier: earlier.count() as u64,
             grant: grant.to_bytes(),
             bundles: counts.waiting,
             untagged: untagged().count() as u64,

@@ -200,6 +200,8 @@ fn the_report_pages_and_exports_and_the_quarantine_is_released_or_discarded() {
     browser.run("document.querySelector('[name=before]').valueAsNumber = +arguments[0]", &before.to_string());
     browser.click("button.proceed");
     browser.click("button.proceed.release");
+    browser.shows(".outcome", "in its owner's hands until the end?");
+    browser.click("button.proceed.release");
     browser.shows("h1", "release 1 quarantined edgecommitted");
     assert_eq!(desk.collect("hq"), ["genuine"]);
 }

@@ -38,7 +38,8 @@ fn a_row_of_the_quarantine_is_discarded_or_released_alone() {
     press(".release", "5");
     browser.run("document.querySelector('[name=before]').valueAsNumber = +arguments[0]", &before.to_string());
     browser.click("button.proceed");
-    browser.shows(".outcome", "5 bundles");
+    browser.shows(".outcome", "frees at most 5 bundles");
+    browser.click("button.proceed.release");
     browser.click("button.proceed.release");
     browser.shows("h1", "release 1 quarantined edgecommitted");
     assert_eq!((desk.collect("hq"), desk.collect("base").len()), (vec!["first".to_owned(); 5], 0));
@@ -128,4 +129,71 @@ fn what_is_suspended_with_a_key_is_shown_so_and_a_resumption_does_not_promise_it
     browser.click("button.resume");
     browser.click("button.proceed");
     browser.shows(".outcome", "hq (the rule in red is suspended");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_release_counts_what_its_time_frees_and_asks_again_if_that_is_after_the_revocation() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    (0..3).for_each(|_| desk.send("ana", "hq", "genuine"));
+    let next_second = || {
+        let time = desk.await_relay_dates().0.next_multiple_of(1_000);
+        desk.await_time(postern_wire::Time(time));
+        time
+    };
+    let lost = next_second();
+    (0..2).for_each(|_| desk.send("ana", "hq", "forged"));
+    desk.json("revoke --device ana --yes");
+    let too_late = next_second();
+
+    let (browser, _console) = Browser::at(&desk);
+    let preview = |before: u64, words: &str| {
+        browser.go("overview");
+        browser.sees("dialog", &[]);
+        browser.go("quarantine");
+        browser.click("tbody button.release");
+        browser.run(
+            "document.querySelector('[name=before]').valueAsNumber = +arguments[0]",
+            &before.to_string(),
+        );
+        browser.click("button.proceed");
+        browser.shows(".outcome", words);
+    };
+    preview(too_late, "frees at most 5 bundles");
+    browser.click("button.proceed.release");
+    browser.shows(".outcome", "all that the thief sent");
+    assert_eq!(desk.list("revocation list").len(), 1);
+
+    preview(1_577_836_800_000, "frees at most 0 bundles");
+    browser.click("button.proceed.release");
+    browser.shows("h1", "release 1 quarantined edgecommitted");
+    desk.run("quarantine discard --device ana --dry-run").exits(0).says("5 bundles");
+
+    preview(lost, "frees at most 3 bundles");
+    browser.click("button.proceed.release");
+    browser.shows("h1", "Number 3: release 1 quarantined edgecommitted");
+    browser.go("quarantine");
+    browser.click("button[name=discard]");
+    browser.click("button.proceed");
+    browser.shows(".outcome", "tick “Also what is released");
+    assert_eq!(desk.collect("hq"), ["genuine"; 3]);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_page_keeps_its_search_leads_to_earlier_phones_and_leaves_no_dialog_behind() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.json("device replace ana --yes");
+    desk.json("suspend --device ana --yes");
+    let (browser, _console) = Browser::at(&desk);
+    browser.go("devices");
+    browser.type_in("[type=search]", "ana");
+    browser.sees("tbody td:first-child", &["ana"]);
+    browser.click("tbody a");
+    browser.shows(".tiles", "Suspension2");
+    browser.shows(".tiles", "Earlier phones1");
+    browser.click("button.revoke");
+    browser.post("/back", json!({}));
+    browser.sees("dialog", &[]);
+    browser.sees("tbody td:first-child", &["ana"]);
 }

@@ -122,6 +122,10 @@ pub(crate) fn detail(call: &Call, index: DeviceIndex) -> DeviceDetail {
             .collect(),
         grants: grants().take(LISTED_MAX).map(|grant| grant_info(state, grant, now)).collect(),
         grant_count: grants().count(),
+        earlier_revocations: (directory.devices().phones_of_name(index).filter(|phone| *phone != index))
+            .map(|phone| directory.devices()[phone].restriction)
+            .filter_map(|restriction| restriction.is_revoked().then_some(restriction.revoked))
+            .collect(),
         slow_replacement: None,
     }
 }

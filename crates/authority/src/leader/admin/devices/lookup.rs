@@ -13,13 +13,18 @@ use crate::state::{DeviceIndex, State};
 pub(crate) fn device(state: &State, name: &str) -> Result<DeviceIndex, Error> {
     let devices = state.directory.devices();
     // The id reaches a twin from release 0.1.0 whose spelling no command line keeps.
-    let by_id = || devices.by_id(name.parse().ok()?).filter(|device| devices[*device].holds_name);
-    by_name(state, name)?.or_else(by_id).ok_or_else(|| match devices.name_like(name) {
-        Some(other) => Error::new(
+    let by_id = name.parse().ok().and_then(|id| devices.by_id(id));
+    let holder = by_name(state, name)?.or(by_id.filter(|device| devices[*device].holds_name));
+    holder.ok_or_else(|| match (by_id, devices.name_like(name)) {
+        (Some(replaced), _) => Error::new(
+            ErrorKind::NotFound,
+            format!("that phone of {:?} has been replaced", devices[replaced].name),
+        ),
+        (None, Some(other)) => Error::new(
             ErrorKind::NotFound,
             format!("{}; {other:?} looks like it", check::not_found("device", name)),
         ),
-        None => check::not_found("device", name),
+        (None, None) => check::not_found("device", name),
     })
 }
 

@@ -6,7 +6,9 @@ use postern_admin::{DiscardQuarantine, Error, Response, Restricted};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Hash, RequestId};
 
-use crate::leader::admin::quarantine::{QuarantineOrder, is_quarantined, stopped_by_number};
+use crate::leader::admin::quarantine::{
+    Earlier, QuarantineOrder, is_quarantined, released_before, stopped_by_number,
+};
 use crate::leader::admin::restrict::answer;
 use crate::leader::admin::restrict::selection::{Selected, check_subject_count};
 use crate::leader::admin::session::call::{Call, Outcome, done};
@@ -31,8 +33,6 @@ pub(crate) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
         let edges: Vec<_> = sent.filter(is_meant).filter(|grant| is_quarantined(state, *grant)).collect();
         if edges.is_empty() {
             idle.add(0, check::refused(format!("device {name:?} has no quarantined edge")));
-        } else if !released_too {
-            check_unreleased(state, name, &edges)?;
         }
         grants.extend(edges);
     }
@@ -60,7 +60,9 @@ pub(crate) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
         preview,
         shown,
     };
-    order.count_and_log(call, grants, summary)
+    let released =
+        grants.iter().filter_map(|grant| released_before(state, *grant)).max().filter(|_| !released_too);
+    order.count_and_log(call, grants, summary, released.map_or(Earlier::DoNotMatter, Earlier::AreReleased))
 }
 
 /// The request by which an earlier attempt has discarded mail of these devices, if that is not committed yet.
@@ -78,15 +80,4 @@ fn pending_discard(
     let pending = revocations.last_pending(&[MeasureKind::DiscardQuarantine]);
     let pending = pending.filter(|_| sent.any(|it| revocations.is_discarded(directory.grants()[it].id)));
     Ok(pending.and_then(|it| revocations.get(it)).map(|it| it.request))
-}
-
-/// Relays free whole edges, so a discard would take what a release has freed and nobody has collected yet.
-fn check_unreleased(state: &State, name: &str, edges: &[GrantIndex]) -> Result<(), Error> {
-    let directory = &state.directory;
-    if edges.iter().any(|grant| directory.grants().released_before(directory.grants()[*grant].id).is_some()) {
-        return Err(check::refused(format!(
-            "some of what {name:?} sent is released, and may not be collected yet; --released-too discards that as well"
-        )));
-    }
-    Ok(())
 }

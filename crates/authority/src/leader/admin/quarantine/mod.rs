@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use postern_admin::limits::LISTED_MAX;
-use postern_admin::{Error, ReleaseQuarantine, Response, Restricted};
+use postern_admin::{Cause, Error, ReleaseQuarantine, Response, Restricted};
 use postern_wire::limits::RECEIPT_VALIDITY_MAX;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, Hash, RequestId, Time, pb};
@@ -18,7 +18,7 @@ use super::restrict::selection::{Selected, check_as_shown, check_subject_count};
 use super::restrict::{answer, subject};
 use super::session::call::{Call, Outcome, done};
 use super::session::check::{self, Faults};
-use super::session::custodians::{count_waiting, partition_of};
+use super::session::custodians::{Question, await_answers, most_on, partition_of, total, waiting_on};
 use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, subjects};
 
 /// A grant that lasts longer gets its renewal in good time.
@@ -138,6 +138,12 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
         still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
         already: grants.iter().filter(|grant| released_before(state, **grant) >= Some(before)).count(),
         moved_back_ms: state.steps.doubt_ms(lost, clocks_were_right),
+        cut_off_at: grants
+            .iter()
+            .filter(|grant| is_quarantined(state, **grant))
+            .filter_map(|grant| cut_off_at(state, state.directory.grants()[*grant].sender))
+            .min()
+            .filter(|at| *at < before),
         skipped: idle.listed.clone(),
         skipped_count: idle.count,
         fingerprint: Hash::of(&[&Hash::of(&[&releases[0].subjects]).0, &releases[1].subjects]),
@@ -151,7 +157,7 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     }
     let order =
         QuarantineOrder { request, measures: releases, action: "quarantine release", reason, preview, shown };
-    order.count_and_log(call, grants, summary)
+    order.count_and_log(call, grants, summary, Earlier::AreFreed(before))
 }
 
 pub(super) struct QuarantineOrder {
@@ -163,16 +169,46 @@ pub(super) struct QuarantineOrder {
     pub shown: Option<Hash>,
 }
 
+/// What an order means for the bundles that reached a relay before some time.
+#[derive(Clone, Copy)]
+pub(super) enum Earlier {
+    AreFreed(Time),
+    /// Relays free whole edges, so a discard would take what a release has freed and nobody has collected yet.
+    AreReleased(Time),
+    DoNotMatter,
+}
+
 impl QuarantineOrder {
     pub(super) fn count_and_log(
         self,
         call: &mut Call,
         grants: BTreeSet<GrantIndex>,
         summary: Restricted,
+        earlier: Earlier,
     ) -> Outcome {
         let Self { request, measures, action, reason, preview, shown } = self;
-        count_waiting(call, grants.iter().copied().collect(), move |call, waiting| {
-            let summary = Restricted { waiting: Some(waiting), ..summary };
+        let grants = Vec::from_iter(grants);
+        let received_before = match earlier {
+            Earlier::AreFreed(time) | Earlier::AreReleased(time) => time.0,
+            Earlier::DoNotMatter => 0,
+        };
+        let question =
+            Question::put_for(call, &grants, &pb::Inspect { received_before, ..Default::default() });
+        await_answers(question, move |call, answers| {
+            let state = call.state();
+            let counts = most_on(state, &grants, answers, |edge| edge.earlier);
+            let may_be_uncollected = |(grant, count): (&GrantIndex, &Option<u64>)| {
+                *count != Some(0) && released_before(state, *grant).is_some()
+            };
+            if matches!(earlier, Earlier::AreReleased(_))
+                && grants.iter().zip(&counts).any(may_be_uncollected)
+            {
+                let why = "some of it is released, and may not be collected yet; --released-too discards that as well";
+                return Err(check::refused(why).because(Cause::SomeAreReleased));
+            }
+            let freed = matches!(earlier, Earlier::AreFreed(_)).then(|| total(&counts));
+            let summary =
+                Restricted { waiting: Some(total(&waiting_on(state, &grants, answers))), freed, ..summary };
             if preview {
                 return done(Response::Restricted(summary));
             }

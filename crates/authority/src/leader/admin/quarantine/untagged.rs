@@ -10,7 +10,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, Time, pb};
 
 use crate::leader::admin::devices::lookup;
-use crate::leader::admin::quarantine::QuarantineOrder;
+use crate::leader::admin::quarantine::{Earlier, QuarantineOrder};
 use crate::leader::admin::restrict::answer;
 use crate::leader::admin::restrict::selection::{Selected, check_subject_count};
 use crate::leader::admin::session::call::{Call, Outcome};
@@ -63,8 +63,12 @@ pub(crate) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
             pb::Measure { before: before.0, has_heard, ..measure(MeasureKind::ReleaseUntagged, ids) }
         };
         let (measures, action) = (vec![release(false), release(true)], "quarantine release");
-        QuarantineOrder { request, measures, action, reason, preview, shown }
-            .count_and_log(call, grants, summary)
+        QuarantineOrder { request, measures, action, reason, preview, shown }.count_and_log(
+            call,
+            grants,
+            summary,
+            Earlier::DoNotMatter,
+        )
     })
 }
 

@@ -14,7 +14,8 @@ use crate::leader::admin::audit::finder::{self, Finder};
 use crate::leader::admin::audit::search::Search;
 use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check;
-use crate::state::{ROSTER, RULE, Revocation, State, subjects};
+use crate::leader::tending::{REVIEW_REASON, REVIEWER};
+use crate::state::{ROSTER, RULE, Revocation, State, UNKNOWN_OPERATOR, subjects};
 
 const NAMES_OF_ONE: usize = 100;
 /// A longer measure is counted as it is, since a status is asked for again and again while it commits.
@@ -123,6 +124,8 @@ fn describe_found(
     let (state, holders, now) = (call.state(), &call.reign.relays().holders, call.turn.now);
     let revocation = find(state, number)?;
     let measures = revocation.measures();
+    let is_review = revocation.issue.by == UNKNOWN_OPERATOR && revocation.reason == REVIEW_REASON;
+    let author = if is_review { REVIEWER } else { state.operators.name(revocation.issue.by) };
     let mut status = RevocationStatus {
         number,
         request: revocation.request,
@@ -130,7 +133,7 @@ fn describe_found(
         summary: summary(state, &measures),
         has_report: measures.iter().any(is_reported),
         names: names(state, &measures, finder, names_max),
-        issued_by: state.operators.name(revocation.issue.by).to_owned(),
+        issued_by: author.to_owned(),
         issued_at: revocation.issue.at,
         reason: revocation.reason.clone(),
         committed_at: revocation.committed_at,

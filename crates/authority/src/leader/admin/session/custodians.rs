@@ -47,6 +47,11 @@ pub(crate) struct Question {
 
 impl Question {
     pub(crate) fn put(call: &mut Call, grants: &[GrantIndex], counts_untagged: bool) -> Self {
+        Self::put_for(call, grants, &pb::Inspect { counts_untagged, ..Default::default() })
+    }
+
+    /// Asks for the `counts` that take a look at each bundle.
+    pub(crate) fn put_for(call: &mut Call, grants: &[GrantIndex], counts: &pb::Inspect) -> Self {
         let (state, mut questions) = (call.state(), BTreeMap::<_, Vec<_>>::new());
         let mut shelves = vec![Vec::new(); state.directory.partitions() as usize];
         for &grant in grants {
@@ -57,9 +62,9 @@ impl Question {
                 questions.entry(relay_id(relay)).or_default().extend_from_slice(ids);
             }
         }
-        let asked = questions.iter().filter_map(|(relay, ids)| {
-            Some((*relay, call.reign.inspect(call.turn, *relay, ids, counts_untagged)?))
-        });
+        let asked = questions
+            .iter()
+            .filter_map(|(relay, ids)| Some((*relay, call.reign.inspect(call.turn, *relay, ids, counts)?)));
         let open = asked.collect();
         let deadline = call.turn.now + ANSWER_WAIT + ANSWER_WAIT_AN_EDGE * grants.len() as u32;
         Self { open, deadline, answers: Answers::new() }
@@ -110,8 +115,11 @@ pub(crate) fn count_waiting(
     then: impl FnOnce(&mut Call, Waiting) -> Outcome + Send + 'static,
 ) -> Outcome {
     ask_custodians(call, &grants.clone(), move |call, answers| {
-        let counts = waiting_on(call.state(), &grants, answers);
-        let bundles = counts.iter().flatten().copied().fold(0, u64::saturating_add);
-        then(call, Waiting { bundles, uncounted_edges: counts.iter().filter(|it| it.is_none()).count() })
+        then(call, total(&waiting_on(call.state(), &grants, answers)))
     })
+}
+
+pub(crate) fn total(counts: &[Option<u64>]) -> Waiting {
+    let bundles = counts.iter().flatten().copied().fold(0, u64::saturating_add);
+    Waiting { bundles, uncounted_edges: counts.iter().filter(|it| it.is_none()).count() }
 }
