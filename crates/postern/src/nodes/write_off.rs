@@ -39,7 +39,8 @@ pub(super) fn run(Options { relays, root_key, caution }: Options, context: &Cont
     let stakes = if preview.lacks_reports {
         format!(
             "This gives up copies of {partitions}, of which the authority has no reports yet.\n\
-             Where fewer than two whole copies are left, accepted bundles MAY BE LOST."
+             Where fewer than two whole copies are left, accepted bundles MAY BE LOST.\n\
+             If any other machine is on an old disk, so may a committed revocation: repeat any that is in doubt first."
         )
     } else {
         format!("This gives up one copy of {partitions}, with {bundles} at the last report.\n{risk}")

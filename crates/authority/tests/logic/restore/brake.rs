@@ -271,7 +271,9 @@ fn strangers_and_viewers_stop_nothing_and_crowd_no_known_key_out() {
         turn_away(&mut rig, stranger, request)
     });
     assert_eq!(braked.count(), 1_024);
-    hold_up(&mut rig, viewer, &[device("ana")]);
+    let request = revocation(&mut rig, &[device("ana")]);
+    let refusal = rig.ask_as(viewer, request).unwrap_err().message;
+    assert!(refusal.ends_with("or the relays do not know the key as a revoker's"), "{refusal}");
     assert!(!rig.has_problem("restriction_held_up"));
     hold_up(&mut rig, operator, &[device("ben")]);
     end_wait(&mut rig);

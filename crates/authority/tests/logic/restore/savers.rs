@@ -112,7 +112,7 @@ fn a_power_cut_from_which_one_relay_does_not_return_ends_with_its_write_off() {
 
     let write_off = WriteOff { relays: vec!["r2".into()], preview: true, ..Default::default() };
     let preview = ask!(rig, Request::WriteOff(write_off.clone()) => WrittenOff);
-    assert!(preview.needs_root);
+    assert!(preview.needs_root && preview.lacks_reports);
     let root_order = Some(Attested::by_root(&preview.order, &rig.root));
     ask!(rig, Request::WriteOff(WriteOff { root_order, preview: false, ..write_off }) => WrittenOff);
     assert_leased_soon(rig);

@@ -16,6 +16,7 @@ const DOUBTED_BYTES_MAX: usize = 64 << 10;
 
 pub(crate) const SET: &str = "NOTHING of this is done, so repeat it until it is committed; deliveries stay closed \
     until you do, unless the nodes are wiped or restored again";
+pub(crate) const UNLESS_NO_REVOKER: &str = "or the relays do not know the key as a revoker's";
 const NOT_SET: &str =
     "NOTHING of this is done, and too many requests are held up for it to keep deliveries closed";
 const STILL_ON: &str = "deliveries stay closed for this request, so cut off what must not collect, and then run \
@@ -69,8 +70,13 @@ pub(crate) fn turn_away(
 }
 
 fn set(turn: &Turn, reign: &mut Reign, key: PublicKey, cutoff: Cutoff, error: Error) -> (Ticket, Error) {
-    let ticket = reign.set_brake(turn, Mark::new(cutoff, key, &turn.state.operators));
-    (ticket.unwrap_or_default(), adding(error, if ticket.is_some() { SET } else { NOT_SET }))
+    let mark = Mark::new(cutoff, key, &turn.state.operators);
+    let is_revokers = mark.is_revokers(&turn.state.operators);
+    match reign.set_brake(turn, mark) {
+        Some(ticket) if is_revokers => (ticket, adding(error, SET)),
+        Some(ticket) => (ticket, adding(error, &format!("{SET}, {UNLESS_NO_REVOKER}"))),
+        None => (Ticket::default(), adding(error, NOT_SET)),
+    }
 }
 
 fn adding(error: Error, fate: &str) -> Error {

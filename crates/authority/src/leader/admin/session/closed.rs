@@ -179,7 +179,7 @@ pub(crate) fn may_have_forgotten(state: &State, reign: &Reign, caller: Option<Op
 /// For such a caller.
 pub(crate) fn qualify_refusal(error: &Error, is_braked: bool) -> Error {
     let fate = if is_braked {
-        format!("{}, or the relays do not know the key as a revoker's", brake::SET)
+        format!("{}, {}", brake::SET, brake::UNLESS_NO_REVOKER)
     } else {
         format!("{NOT_BRAKED}, so cut a phone off with `revoke --yes`, or else with an older key")
     };
