@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import IO, Any
 
-from .command import CURRENT, Answer, Record, need, released, wait_for
+from .command import CURRENT, Answer, Record, need, wait_for
 from .nodes import Node, Nodes
 
 ZONES = ("north", "south", "west")
@@ -162,8 +162,6 @@ class Deployment:
 
     def is_well(self) -> bool:
         status = self.status()
-        if self.nodes.program == released("0.1.0"):
-            return bool(status.get("relays")) and not status.get("problems")
         return (
             bool(status.get("ready"))
             and not status["problems"]

@@ -17,7 +17,7 @@ from pathlib import Path
 import postern
 import pytest
 
-from harness.command import CURRENT, MIB, Answer, need, released, wait_for
+from harness.command import CURRENT, MIB, Answer, need, wait_for
 from harness.deployment import ZONES
 from harness.library import HOUR, accepted, bundles, load, seconds
 from harness.links import Paths, Proxy, route_to_authority, wake_calls
@@ -140,23 +140,6 @@ def test_also_when_the_recipient_is_short_of_disk(net, control):
     first = net.recv("hq", "8s").texts
     subprocess.run(["mount", "-o", "remount,size=100m", net.home("hq")], check=True)
     assert [it for it in first + net.recv("hq").texts if len(it) < 99] == ["1: advance", "2: do not advance"]
-
-
-@bug("custody-25")
-def test_also_when_the_phone_was_replaced_before_the_upgrade(deploy, control):
-    net = deploy(released("0.3.0"), partitions=16)
-    net.team("hq", "ana")
-    for text in "01234":
-        net.send("ana", "hq", text)
-    time.sleep(2)
-    if not control:
-        net.replace_phone("ana", "ana2", "--broken")
-    net.upgrade(RELAYS)
-    net.settle()
-    if control:
-        net.replace_phone("ana", "ana2", "--broken")
-    net.send("ana2", "hq", "5")
-    assert net.recv("hq").texts == list("012345")
 
 
 @bug("custody-7")
@@ -768,19 +751,6 @@ def test_a_relay_opens_its_shutter_before_any_socket_that_callers_reach(net):
         return min(numbers[name] for name in sockets if name in numbers)
 
     assert lowest("netlink") < lowest("tcp")
-
-
-@bug("custody-30")
-def test_status_knows_that_a_newer_revocation_stops_relays_of_0_3_0(deploy, control):
-    net = deploy(released("0.3.0"), partitions=16)
-    net.pair("hq", "ana")
-    net.upgrade([])
-    if not control:
-        net.op("grant", "sync", net.sheet("edges.csv", "from,to,valid_for", "hq,ana,1h", "ana,hq,1h"), "--yes")
-    time.sleep(5)
-    net.send("hq", "ana", "order")
-    need(net.recv("ana", "5s").texts == ["order"] * control, "the relays did not do as 0.3.0 does")
-    assert net.status()["diagnosis"]["delivering"] == ("yes" if control else "no")
 
 
 @bug("custody-31")

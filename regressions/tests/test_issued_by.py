@@ -5,32 +5,12 @@ import time
 
 import pytest
 
-from harness.command import need, released, utc
+from harness.command import need, utc
 from harness.machines import Machines
 
 bug, heavy = pytest.mark.bug, pytest.mark.heavy
 
 RELAYS = ["north-0", "south-0", "west-0"]
-
-
-@bug("permit-48")
-def test_issued_by_after_an_old_restore_lost_the_releaser(deploy, control):
-    net = deploy(program=released("0.1.0"), partitions=8)
-    net.pair("ana", "hq")
-    net.add("rogue", key=net.add_operator("kim", "issuer"))
-    net.send("ana", "hq", "report")
-    early = net.backup("early")
-    lee = net.add_operator("lee", "admin")
-    late = net.backup("late")
-    net.op("revoke", "--device", "ana", "--yes")
-    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", key=lee)
-    net.restore(late if control else early)
-    net.settle()
-    net.upgrade(RELAYS)
-    net.becomes_well(30)
-    net.op("operator", "revoke", "kim", "--yes")
-    answer = net.op("revoke", "--issued-by", "kim", "--yes", "--timeout", "20s", must=False)
-    assert answer.code == 0
 
 
 @bug("permit-49")
@@ -133,21 +113,6 @@ def test_issued_by_does_not_wait_for_the_rules_renewals(net, control):
     assert answer.code == 0
 
 
-@bug("permit-71")
-def test_a_relay_on_0_3_0_stops_at_a_release_that_is_taken_back(deploy, control):
-    net = deploy(released("0.3.0"), partitions=8)
-    net.pair("ana", "ben", zone="west")
-    net.send("ana", "ben", "forged")
-    net.upgrade(RELAYS if control else RELAYS[:2])
-    time.sleep(14)
-    kim = net.add_operator("kim", "admin")
-    net.op("revoke", "--device", "ana", "--yes")
-    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", key=kim)
-    net.op("operator", "revoke", "kim", "--yes")
-    assert net.op("revoke", "--issued-by", "kim", "--yes").last["state"] == "committed"
-    assert net.recv("ben", "8s").texts == []
-
-
 def moment_of_loss():
     time.sleep(2)
     lost = time.time()
@@ -203,32 +168,6 @@ def test_a_long_renewal_does_not_undo_a_revocation_by_issuer(deploy, control):
     need(job.wait() == 0, "the renewal has stopped")
     select_kim(net, "resume", lost)
     assert not ana_gets_new_mail(net)
-
-
-@pytest.mark.parametrize(
-    "extension",
-    [
-        pytest.param(("renew", "--expiring"), marks=bug("permit-66"), id="renew"),
-        pytest.param(("add", "hq", "ana", "--for", "90d"), marks=bug("permit-72"), id="add"),
-    ],
-)
-def test_an_edge_that_the_key_extended_before_the_upgrade_keeps_its_mail(deploy, control, extension):
-    net = deploy(released("0.3.0"), partitions=8)
-    net.pair("hq", "ana")
-    kim = net.add_operator("kim", "issuer")
-    net.send("hq", "ana", "order")
-    if control:
-        net.upgrade(RELAYS)
-        net.settle()
-    lost = moment_of_loss()
-    net.op("grant", *extension, key=kim)
-    if not control:
-        net.upgrade(RELAYS)
-        net.settle()
-    undo_kim(net, lost)
-    assert not net.recv("ana").texts
-    net.op("grant", "add", "hq", "ana", "--for", "30d", "--regrant")
-    assert net.recv("ana").texts == ["order"]
 
 
 @bug("permit-100")

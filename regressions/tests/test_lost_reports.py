@@ -6,7 +6,7 @@ import time
 import pytest
 from postern import Outgoing
 
-from harness.command import MIB, need, released, wait_for
+from harness.command import MIB, need
 from harness.library import HOUR, accepted, bundles, load, seconds
 
 bug = pytest.mark.bug
@@ -57,40 +57,6 @@ def test_a_lost_report_outlasts_its_senders_suspension(net, control, collector):
     time.sleep(2)
     assert ids(net.recv(collector), net.recv(collector)) == (sent if collector == "hq" else [*sent, after])
     assert net.outcomes("ana", sent[0], 20, ["delivered"])[-1:] == ["delivered"]
-
-
-def old_store_loses_a_report(net, control):
-    old = released("0.3.0")
-    net.add("ana")
-    net.dev("hq", "join", net.invite("hq"), program=old)
-    net.grant("ana", "hq")
-    net.dev("hq", "settings", "--failover", "on", program=old)
-    net.copy("hq", "standby")
-    sent = net.send_bytes("ana", "hq", 2 * MIB).last["id"]
-    # Nobody reads the pipe, so the report is stored and never confirmed.
-    unread, out = os.pipe()
-    process = net.spawn("hq", old, "--home", net.home("hq"), "--json", "recv", "--follow", out=out)
-    need(os.read(unread, 1) and wait_for(lambda: side_files(net), 30), "not collected")
-    time.sleep(2)
-    process.kill()
-    process.wait()
-    os.close(unread)
-    os.close(out)
-    if not control:
-        lose_side_files(net)
-    return sent
-
-
-@bug("phone-49")
-def test_a_lost_report_that_an_earlier_release_stored_is_not_signed_for(net, control):
-    sent = old_store_loses_a_report(net, control)
-    assert sent in ids(net.recv("hq"), net.recv("hq"), net.recv("standby"))
-
-
-@bug("phone-51")
-def test_a_lost_report_that_an_earlier_release_stored_is_fetched_again(net, control):
-    sent = old_store_loses_a_report(net, control)
-    assert sent in ids(net.recv("hq"), net.recv("hq"))
 
 
 @bug("phone-50")

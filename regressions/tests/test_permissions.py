@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.command import CURRENT, Answer, need, released, sleep_until, utc, wait_for
+from harness.command import CURRENT, Answer, need, sleep_until, utc, wait_for
 from harness.links import route_to_authority
 from harness.machines import Machines
 from harness.network import side_by_side
@@ -481,25 +481,6 @@ def test_resuming_a_mission_resumes_one_who_has_moved_since(net, control):
     assert net.recv("ana").texts == ["resumed"]
 
 
-@bug("permit-69")
-def test_a_phone_that_0_3_0_replaced_on_a_suspended_edge_misses_no_order(deploy, control):
-    net = deploy(released("0.3.0"), partitions=8)
-    net.team("hq", "ana", "ben")
-    net.op("suspend", "--edge", "hq:ana", "--yes")
-    if not control:
-        net.replace_phone("ana", "ana2")
-    net.upgrade(net.nodes.relays)
-    net.settle()
-    time.sleep(12)
-    if control:
-        net.replace_phone("ana", "ana2")
-    net.recv("hq")
-    sent = net.order("hq", "ridge", "order", "--timeout", "3", must=False)
-    net.op("resume", "--edge", "hq:ana", "--yes")
-    net.recv("hq")
-    assert net.recv("ana2").texts == ["order"], sent
-
-
 @bug("permit-15")
 def test_a_new_phone_on_a_suspended_edge_misses_no_mail(net, control):
     net.team("hq", "ana", "ben")
@@ -518,19 +499,6 @@ def test_a_new_phone_on_a_suspended_edge_misses_no_mail(net, control):
         net.recv("hq")
         time.sleep(1)
     assert net.recv("ana2").texts == ["by name", "an order"]
-
-
-@bug("permit-16")
-def test_an_order_from_0_2_0_does_not_reach_a_leaver(net, control):
-    program = CURRENT if control else released("0.2.0")
-    net.dev("hq", "join", net.invite("hq"), program=program)
-    net.add("ana")
-    net.op("mission", "join", "canteen", "hq", "ana")
-    net.op("mission", "set", "ridge", "canteen", "--talk", "all")
-    net.dev("hq", "recv", program=program)
-    net.dev("hq", "send", "--mission", "ridge", "ridge's orders", program=program)
-    net.op("mission", "leave", "ridge", "ana", "--yes")
-    assert not net.recv("ana").texts
 
 
 @bug("permit-17")
@@ -616,17 +584,6 @@ def test_the_operators_clock_does_not_decide_what_is_released(net, control):
     assert not net.recv("hq").texts
 
 
-@bug("permit-24")
-def test_the_command_promises_nothing_that_an_older_authority_will_not_do(deploy, control):
-    net = deploy(CURRENT if control else released("0.2.0"))
-    net.team("hq", "ana")
-    net.send("hq", "ana", "orders")
-    for change in ("leave", "join"):
-        words = ["--admin", net.admin, "--json", "mission", change, "ridge", "ana", "--yes"]
-        net.call("operator", words, control, CURRENT)
-    assert net.recv("ana").texts == ["orders"]
-
-
 @bug("permit-12")
 def test_a_replacement_that_revokes_nothing_does_not_pass_for_done(net, control):
     net.team("hq", "ana")
@@ -640,22 +597,6 @@ def test_a_replacement_that_revokes_nothing_does_not_pass_for_done(net, control)
     if second.code:
         net.op("device", "replace", "ana", "--yes", "--again")
     assert not net.recv("thief").texts
-
-
-@bug("permit-7")
-def test_a_lead_who_left_under_0_3_0_has_her_last_reports_released(deploy, control):
-    net = deploy(CURRENT if control else released("0.3.0"))
-    net.enrol("device,mission,lead", "hq,ridge,no", "ana,ridge,yes")
-    net.op("mission", "set", "ridge", "--talk", "leads")
-    net.send("ana", "hq", "last report")
-    time.sleep(1)
-    net.op("mission", "leave", "ridge", "ana", "--yes")
-    if not control:
-        net.upgrade(net.nodes.relays)
-        net.settle()
-    time.sleep(2)
-    net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", must=False)
-    assert net.recv("hq").texts == ["last report"]
 
 
 @bug("permit-26")
@@ -673,34 +614,6 @@ def test_an_order_waits_for_the_new_phone_of_a_suspended_member(net, control):
         net.op("resume", "--issued-by", "kim", "--yes")
     net.recv("hq")
     assert net.recv("ana2").texts == ["orders"]
-
-
-@bug("permit-16")
-def test_an_order_that_0_2_0_queues_after_a_leaving_does_not_reach_the_leaver(net, control):
-    program = CURRENT if control else released("0.2.0")
-    net.dev("hq", "join", net.invite("hq"), program=program)
-    net.add("ana")
-    net.op("mission", "join", "canteen", "hq", "ana")
-    net.op("mission", "set", "ridge", "canteen", "--talk", "all")
-    net.dev("hq", "recv", program=program)
-    net.op("mission", "leave", "ridge", "ana", "--yes")
-    time.sleep(25)
-    net.nodes.freeze(*net.nodes.relays)
-    net.dev("hq", "send", "--mission", "ridge", "--timeout", "1s", "ridge's orders", program=program, must=False)
-    net.nodes.thaw(*net.nodes.relays)
-    net.dev("hq", "outbox", "--sync", program=program, must=False)
-    assert not net.recv("ana").texts
-
-
-@bug("permit-24")
-def test_grant_sync_says_no_done_that_an_authority_on_0_3_0_would_not_keep(deploy, control):
-    net = deploy(CURRENT if control else released("0.3.0"))
-    net.pair("hq", "ana")
-    net.send("hq", "ana", "orders")
-    file = net.sheet("grants.csv", GRANTS, "hq,ana,5s")
-    done = net.call("operator", ["--admin", net.admin, "grant", "sync", file, "--yes"], control, CURRENT)
-    time.sleep(12)
-    assert done.code or not net.recv("ana").texts
 
 
 @bug("permit-28")
@@ -806,16 +719,6 @@ def test_a_release_by_the_true_time_frees_nothing_that_came_later_while_clocks_w
     assert net.recv("hq").texts == ["forged"]
 
 
-@bug("permit-43")
-def test_the_command_lets_0_3_0_resume_no_missing_phone_with_its_mission(deploy, control):
-    net = deploy(CURRENT if control else released("0.3.0"))
-    net.team("hq", "ben")
-    net.send("hq", "ben", "orders")
-    for words in (("suspend", "--device", "ben"), ("suspend", "--mission", "ridge"), ("resume", "--mission", "ridge")):
-        net.call("operator", ["--admin", net.admin, *words, "--yes"], control, CURRENT)
-    assert not net.recv("ben", "5s").texts
-
-
 @bug("permit-50")
 @pytest.mark.parametrize("then", ["nothing", "renewal", "new_phone", "leaving"])
 def test_a_stolen_keys_grant_on_a_rules_edge_keeps_no_leaver_in(net, control, then):
@@ -837,29 +740,3 @@ def test_a_stolen_keys_grant_on_a_rules_edge_keeps_no_leaver_in(net, control, th
         net.op("mission", "leave", "ridge", "ana", "--yes")
     net.send("hq", "ana", "secret", "--timeout", "3s", must=False)
     assert not net.recv(phone).texts
-
-
-@bug("permit-51")
-@pytest.mark.parametrize("how", ["new_phone", "regrant"])
-def test_an_order_from_0_2_0_does_not_reach_a_leaver_on_a_newer_grant(net, control, how):
-    program, phone = released("0.2.0"), "ana"
-    net.dev("hq", "join", net.invite("hq"), program=program)
-    net.add("ana")
-    net.op("mission", "join", "canteen", "hq", "ana")
-    net.op("mission", "set", "ridge", "canteen", "--talk", "all")
-    net.dev("hq", "recv", program=program)
-    net.op("mission", "leave", "ridge", "ana", "--yes")
-    if not control and how == "new_phone":
-        net.replace_phone("ana", phone := "ana2")
-    elif not control:
-        net.op("revoke", "--edge", "hq:ana", "--yes")
-        net.op("grant", "add", "hq", "ana", "--regrant")
-    time.sleep(20)
-    net.nodes.freeze(*net.nodes.relays)
-    net.dev("hq", "send", "--mission", "ridge", "--timeout", "1s", "ridge's orders", program=program, must=False)
-    net.nodes.thaw(*net.nodes.relays)
-    net.settle()
-    net.dev("hq", "outbox", "--sync", program=program, must=False)
-    assert not net.recv(phone).texts
-    net.op("quarantine", "release", "--device", "hq", "--untagged-to", "ana", "--before", "now", "--yes")
-    assert net.recv(phone).texts == ["ridge's orders"]

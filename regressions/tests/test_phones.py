@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from postern import Device, Options, Outgoing, PosternError, State
 
-from harness.command import CURRENT, MIB, Answer, need, released, wait_for
+from harness.command import MIB, Answer, need, wait_for
 from harness.deployment import ZONES
 from harness.library import HOUR, accepted, bundles, events, load, seconds
 from harness.links import Paths
@@ -522,15 +522,6 @@ def test_recv_does_not_cut_off_a_backlog_for_a_slow_reader(deploy, control):
     for _ in recv.stdout:
         time.sleep(0 if control else 0.001)
     assert recv.wait() == 0
-
-
-@bug("phone-17")
-def test_a_phone_that_is_newer_than_its_relays_is_not_told_malformed(deploy, control):
-    net = deploy(CURRENT if control else released("0.2.0"))
-    net.pair("hq", "ana")
-    net.recv("hq")
-    sent = net.dev("hq", "send", "--to", "ana", "--timeout", "6s", "--", "hello", must=False, program=CURRENT)
-    assert "malformed" not in sent.text + sent.errors
 
 
 @bug("phone-18")

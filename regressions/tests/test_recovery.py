@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from harness.command import CURRENT, need, released, utc, wait_for
+from harness.command import need, wait_for
 from harness.deployment import ZONES
 from harness.links import route_to_authority
 from harness.machines import Machines
@@ -308,40 +308,6 @@ def test_the_root_key_can_end_a_restore_whose_backup_lacks_the_operator(small, c
     assert any(net.op(*way, "--root-key", net.root_key, "--timeout", "15", must=False).code == 0 for way in ways)
 
 
-@bug("restore-8")
-def test_a_backup_of_0_1_0_revives_no_invite_and_no_role(deploy, control):
-    net = deploy(released("0.1.0"), partitions=16)
-    leaked, kim, backup = net.invite("ana"), net.add_operator("kim", "admin"), net.backup()
-    time.sleep(1)
-    net.op("device", "invite", "ana")
-    net.op("operator", "renew", "kim", "--role", "viewer")
-    net.nodes.stop(*net.nodes)
-    net.nodes.program = CURRENT
-    net.nodes.start(*net.nodes)
-    net.settle()
-    time.sleep(3)
-    net.restore(net.backup("new") if control else backup)
-    net.settle()
-    time.sleep(3)
-    assert net.dev("thief", "join", leaked, must=False).code
-    assert net.op("authority", "backup", net.root / "kims", key=kim, must=False).code
-
-
-@bug("restore-8")
-def test_a_restore_does_not_move_the_time_of_a_commit_by_0_2_0(deploy, control):
-    net = deploy(CURRENT if control else released("0.2.0"))
-    net.add("ana")
-    backup, number = net.backup(), net.op("revoke", "--device", "ana", "--yes").last["number"]
-    before = net.op("revocation", "status", number).last["committed_at"]
-    time.sleep(6)
-    net.upgrade(net.nodes.relays)
-    net.settle()
-    net.restore(backup)
-    net.settle()
-    after = net.op("revocation", "status", number, "--wait").last["committed_at"]
-    assert after is None or abs(after - before) <= 2000
-
-
 ROSTER = ["device,zone,mission", "hq,north,ridge", "cho,north,ridge", "ben,north,harbour"]
 
 
@@ -599,29 +565,6 @@ def test_every_restriction_is_taken_while_the_time_is_unknown(net, control, rest
     net.op("authority", "confirm-time")
     net.settle()
     assert not net.recv("ben").texts
-
-
-@bug("restore-14")
-def test_since_finds_a_grant_of_0_1_0_that_relays_gave_back(deploy, control):
-    net = deploy(released("0.1.0"), partitions=16)
-    net.add("ana", "thief")
-    kim, backup = net.add_operator("kim", "issuer"), net.backup()
-    time.sleep(4)
-    since = utc(time.time())
-    time.sleep(2)
-    net.op("grant", "add", "ana", "thief", key=kim)
-    net.recv("ana")
-    net.send("ana", "thief", "orders")
-    time.sleep(1)
-    net.nodes.stop(*net.nodes)
-    net.nodes.program = CURRENT
-    if not control:
-        net.load_backup(backup)
-    net.nodes.start(*net.nodes)
-    net.settle()
-    net.op("grant", "add", "thief", "ana", key=kim)
-    net.op("revoke", "--issued-by", "kim", "--since", since, "--yes", must=False)
-    assert not net.recv("thief").texts
 
 
 @bug("restore-15")

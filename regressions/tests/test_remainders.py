@@ -1,10 +1,7 @@
 """What earlier fixes have left open: steps in time, a dead custodian, budgets, and senders that go back."""
 
 import os
-import subprocess
-import sys
 import time
-from pathlib import Path
 
 import pytest
 from postern import Outgoing
@@ -428,44 +425,6 @@ def test_a_question_about_a_bundle_that_may_have_two_numbers_keeps_to_a_budget(n
     costs += costs_until_done(backup, 2_000)
     need(backup.deliveries(first.id)[0].state.name in ("EXPIRED", "UNKNOWN"), "it has no outcome")
     assert max(costs) < 2_000 + 3_000
-
-
-# The child is what happened after the snapshot. The parent goes on from the snapshot.
-SENDER_OF_0_2_0 = """
-import os, sys
-sys.path.insert(0, sys.argv[1])
-from client.device import Device
-from client.recorder import Recorder
-hq = Device(sys.argv[2], recorder := Recorder({}))
-hq.join()
-hq.send(["ana"], b"before")
-if sys.argv[3] == "True":
-    hq.send(["ana"], b"attack")
-elif os.fork() == 0:
-    hq.send(["ana"], b"attack")
-    os._exit(0)
-else:
-    os.wait()
-bundle = hq.send(["ana"], b"retreat")
-print("accepted", flush=True)
-hq.run_until(lambda: recorder.find("told", id=bundle), 30)
-print(recorder.find("told", id=bundle)[0]["state"])
-"""
-
-
-@open_bug("truth-80")
-def test_a_sender_on_0_2_0_that_is_rolled_back_with_its_memory_loses_nothing(net, control):
-    """The sender is that release's conformance client, since the Rust client's thread does not survive a fork."""
-    repository = Path(__file__).parents[2]
-    client = subprocess.check_output(["git", "-C", repository, "archive", "57b9190", "conformance/client"])
-    subprocess.run(["tar", "-x", "-C", net.root], input=client, check=True)
-    net.add("ana")
-    invite = net.invite("hq")
-    net.grant("hq", "ana")
-    hq = net.spawn("hq", sys.executable, "-c", SENDER_OF_0_2_0, net.root / "conformance", invite, control)
-    need(hq.stdout.readline(), "not accepted")
-    got = net.recv("ana").texts
-    assert (got, hq.communicate(timeout=60)[0]) == (["before", "attack", "retreat"], b"delivered\n")
 
 
 @bug("truth-81")

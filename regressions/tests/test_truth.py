@@ -12,7 +12,7 @@ from contextlib import nullcontext
 import pytest
 from postern import Outgoing, PosternError, State
 
-from harness.command import need, released, sleep_until, utc, wait_for
+from harness.command import need, sleep_until, utc, wait_for
 from harness.library import HOUR, accepted, bundles, load, read_without_signing, seconds, send_recorded
 from harness.links import Paths, route_to_authority
 from harness.machines import Machines, let_hours_pass
@@ -404,22 +404,6 @@ def test_caught_up_does_not_come_without_a_renewed_edges_bundle(net, control):
     assert got.code or got.texts
 
 
-@bug("truth-11")
-def test_status_does_not_count_a_relay_on_0_2_0_as_one_that_accepts(deploy, control):
-    net = deploy(released("0.2.0"), partitions=16)
-    net.pair("ana", "ben", zone="north")
-    net.upgrade(net.nodes.relays[: 3 if control else 2])
-    time.sleep(14)
-    net.recv("ana")
-    net.send("ana", "ben", "before")
-    before = net.advice()
-    net.nodes.kill("south-0")
-    time.sleep(15)
-    if net.send("ana", "ben", "after", "--timeout", "15s", must=control).code:
-        assert "It can take 1 more failure, of any node." not in before
-        assert "Messages are accepted." not in net.advice()
-
-
 @bug("truth-12")
 def test_the_preview_of_a_release_names_an_edge_that_stays_closed(net, control):
     net.pair("ana", "hq")
@@ -662,23 +646,6 @@ def test_a_report_counts_a_branch_whose_receipts_had_gone_before_the_restore(net
         net.send("hq", "ana", f"later {n}")
     need(len(net.recv("ana").texts) == 5, "the later bundles did not come")
     assert may_have_been_read(net.revoke_and_report("ana")) >= 17
-
-
-@bug("truth-7")
-def test_a_late_order_is_marked_though_the_later_one_was_read_before_the_update(net, control):
-    old = None if control else released("0.3.0")
-    net.team("hq", "ana")
-    net.dev("cy", "join", net.invite("cy", "harbour"), program=old)
-    first = queue_offline(net, mission="ridge")
-    net.outcomes("hq", first, wait=1)
-    net.op("mission", "join", "ridge", "cy")
-    net.recv("hq")
-    net.order("hq", "ridge", "2 retreat")
-    need(net.dev("cy", "recv", program=old).texts == ["2 retreat"], "the later order did not come")
-    time.sleep(3)
-    net.copy("backup", "hq")
-    net.outcomes("hq", first, wait=3, until=())
-    assert not in_order(net.recv("cy"))
 
 
 @bug("truth-40")

@@ -19,6 +19,7 @@ mod processes;
 mod startup;
 mod tree;
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -47,11 +48,19 @@ pub struct Plan {
     pub relays_per_zone: usize,
     /// The authority's default if absent.
     pub partitions: Option<u32>,
+    /// The loopback address of new nodes.
+    pub host: Ipv4Addr,
 }
 
 impl Plan {
     pub fn new(program: impl Into<PathBuf>) -> Self {
-        Self { program: program.into(), zones: ZONES.map(String::from), relays_per_zone: 1, partitions: None }
+        Self {
+            program: program.into(),
+            zones: ZONES.map(String::from),
+            relays_per_zone: 1,
+            partitions: None,
+            host: Ipv4Addr::LOCALHOST,
+        }
     }
 
     pub fn with_relays_per_zone(self, relays_per_zone: usize) -> Self {

@@ -14,7 +14,7 @@ const BLOCK: u16 = 32;
 /// A loopback address for a server outside any cluster, which stays reserved until this process ends.
 /// A port that is found by binding port 0 does not: any outgoing connection may take it.
 pub fn reserve_address() -> Result<SocketAddr> {
-    static PORTS: LazyLock<Mutex<Ports>> = LazyLock::new(Mutex::default);
+    static PORTS: LazyLock<Mutex<Ports>> = LazyLock::new(|| Ports::new(Ipv4Addr::LOCALHOST).into());
     PORTS.lock().unwrap_or_else(PoisonError::into_inner).take()
 }
 
@@ -22,17 +22,21 @@ pub fn reserve_address() -> Result<SocketAddr> {
 ///
 /// A block of ports is claimed by binding an abstract socket named after it. So two clusters never
 /// share one, whichever processes they are in, and a claim ends with its process.
-#[derive(Default)]
 pub(crate) struct Ports {
+    host: Ipv4Addr,
     claims: Vec<UnixDatagram>,
     unused: Vec<u16>,
 }
 
 impl Ports {
+    pub(crate) fn new(host: Ipv4Addr) -> Self {
+        Self { host, claims: Vec::new(), unused: Vec::new() }
+    }
+
     pub(crate) fn take(&mut self) -> Result<SocketAddr> {
         loop {
             while let Some(port) = self.unused.pop() {
-                let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+                let address = SocketAddr::from((self.host, port));
                 if TcpListener::bind(address).is_ok() {
                     return Ok(address);
                 }
@@ -78,7 +82,7 @@ mod tests {
 
     #[test]
     fn clusters_never_get_the_same_port() {
-        let mut clusters: Vec<Ports> = (0..20).map(|_| Ports::default()).collect();
+        let mut clusters: Vec<Ports> = (0..20).map(|_| Ports::new(Ipv4Addr::LOCALHOST)).collect();
         let taken: HashSet<_> = (0..1000).map(|turn| clusters[turn % 20].take().unwrap()).collect();
         assert_eq!(taken.len(), 1000);
     }

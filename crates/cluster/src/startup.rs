@@ -33,7 +33,7 @@ impl Cluster {
         ensure!((1..=most).contains(&plan.relays_per_zone), "a zone here has between 1 and {most} relays");
         let program =
             plan.program.canonicalize().with_context(|| format!("finding {}", plan.program.display()))?;
-        let (folder, mut ports) = (Folder::lock(dir)?, Ports::default());
+        let (folder, mut ports) = (Folder::lock(dir)?, Ports::new(plan.host));
 
         let mut nodes = folder.load()?;
         for node in &mut nodes {

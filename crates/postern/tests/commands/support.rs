@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use postern_cluster::{Cluster, Plan};
+use postern_skew::WallClock;
 use postern_wire::Time;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -16,6 +17,7 @@ pub(crate) struct Desk {
     cluster: Option<Cluster>,
     dir: TempDir,
     program: PathBuf,
+    clock: Option<WallClock>,
 }
 
 #[derive(Debug)]
@@ -33,23 +35,30 @@ pub(crate) struct Running {
 
 impl Desk {
     pub(crate) fn bare() -> Self {
-        Self { cluster: None, dir: tempfile::tempdir().unwrap(), program: POSTERN.into() }
+        Self { cluster: None, dir: tempfile::tempdir().unwrap(), program: POSTERN.into(), clock: None }
     }
 
     /// Three relays, and these devices of the mission `red`, joined and allowed to send to each other.
     pub(crate) fn with_devices(names: &[&str]) -> Self {
-        Self::with_program(POSTERN.as_ref(), names)
+        let desk = Self::bare().with_cluster(&Plan::new(POSTERN));
+        desk.cluster().start_all().unwrap();
+        desk.enrol_together(names);
+        desk
     }
 
-    /// The nodes and the commands are that `program`.
-    pub(crate) fn with_program(program: &Path, names: &[&str]) -> Self {
-        let mut desk = Self { program: program.into(), ..Self::bare() };
-        desk.cluster = Some(Cluster::launch(&desk.path("net"), &Plan::new(program)).unwrap());
-        names.iter().for_each(|name| desk.enrol(name));
-        if names.len() > 1 {
-            desk.run("grant add --mission red --for 1d").exits(0);
+    /// Makes the cluster or opens it, and starts nothing. The commands are the plan's program too.
+    pub(crate) fn with_cluster(self, plan: &Plan) -> Self {
+        let cluster = Cluster::create(&self.path("net"), plan).unwrap();
+        for (variable, value) in self.clock.iter().flat_map(WallClock::environment) {
+            let value = value.to_str().unwrap();
+            cluster.nodes().iter().for_each(|node| cluster.set_env(&node.name, variable, value).unwrap());
         }
-        desk
+        Self { cluster: Some(cluster), program: plan.program.clone(), ..self }
+    }
+
+    /// For the commands, and for a cluster that is yet to come.
+    pub(crate) fn set_clock(&mut self, clock: WallClock) {
+        self.clock = Some(clock);
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
@@ -80,6 +89,7 @@ impl Desk {
     pub(crate) fn command_of(&self, program: &Path, line: &str) -> Command {
         let mut command = Command::new(program);
         command.args(line.split(' ')).current_dir(self.dir.path());
+        command.envs(self.clock.iter().flat_map(WallClock::environment));
         command
             .env("POSTERN_ADMIN", "net/admin.toml")
             .env_remove("POSTERN_HOME")
@@ -103,6 +113,14 @@ impl Desk {
     /// The device's folder has its name.
     pub(crate) fn enrol(&self, name: &str) {
         self.join(name, &self.json(&format!("device add {name} --mission red")));
+    }
+
+    /// They may all send to each other.
+    pub(crate) fn enrol_together(&self, names: &[&str]) {
+        names.iter().for_each(|name| self.enrol(name));
+        if names.len() > 1 {
+            self.run("grant add --mission red --for 1d").exits(0);
+        }
     }
 
     pub(crate) fn join(&self, home: &str, invite: &Value) {

@@ -1,4 +1,5 @@
-//! Networks of the earlier releases are upgraded. `tools/build-releases` builds those releases.
+//! Networks of the earlier releases are upgraded: the last one's live, which `tools/build-releases` builds, and those of
+//! older ones from [`samples`].
 
 mod load;
 mod mail;
@@ -6,6 +7,8 @@ mod missions;
 mod operators;
 mod phones;
 mod restores;
+mod restrictions;
+mod samples;
 mod site;
 
 use serde_json::Value;

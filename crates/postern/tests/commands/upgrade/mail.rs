@@ -22,11 +22,26 @@ const PHONES: [&str; 12] = [
     "stolen",
 ];
 
+/// With files that fit into a sample.
+pub(super) fn leave_some_of_each(site: &Site) {
+    leave_some_of_each_with(site, 20_000, 40_000);
+}
+
+pub(super) fn leave_some_of_each_and_go_on_to_0_2_0(site: &Site) {
+    leave_some_of_each(site);
+    site.install_live(Release::Second);
+    // So these phones take both steps, and the others one.
+    for home in ["hq", "queued", "offline"] {
+        site.desk.list(&format!("--home {home} outbox"));
+    }
+}
+
 /// Leaves something of each kind on the relays, the authority and the phones.
-fn live_with_the_release(site: &Site) {
+fn leave_some_of_each_with(site: &Site, photo_bytes: usize, video_bytes: usize) {
     let desk = &site.desk;
-    desk.write("photo", pattern(300_000));
-    desk.write("video", pattern(15 << 20));
+    desk.enrol_together(&PHONES);
+    desk.write("photo", pattern(photo_bytes));
+    desk.write("video", pattern(video_bytes));
     desk.send("hq", "queued", "first");
     desk.json("--home hq send --to queued expired stolen outdated -- everyone");
     desk.json("--home hq send --to queued --file photo");
@@ -55,7 +70,7 @@ fn live_with_the_release(site: &Site) {
     desk.json("suspend --edge hq:paused --yes");
     desk.json("revoke --edge hq:cut --yes");
 
-    // One relay alone takes part of an upload, and none takes the other bundle.
+    // One relay alone takes an upload, or part of a long one, and none takes the other bundle.
     let (cluster, relays) = (desk.cluster(), site.nodes(Role::Relay));
     relays[1..].iter().for_each(|relay| cluster.pause(&relay.name).unwrap());
     desk.run("--home uploader send --to hq --file video --timeout 3s").exits(3);
@@ -64,6 +79,7 @@ fn live_with_the_release(site: &Site) {
     desk.run("--home outdated send --to hq --timeout 1s unsent").exits(3);
     cluster.start_all().unwrap();
     site.await_health();
+    site.note_records();
 }
 
 fn assert_restrictions_hold(desk: &Desk) {
@@ -75,22 +91,18 @@ fn assert_restrictions_hold(desk: &Desk) {
     assert_eq!(column(&desk.list("quarantine list"), "from"), ["thief"]);
 }
 
-fn nothing_is_lost_and_nothing_reopens(release: Release, upgrade: fn(&Site)) {
-    let site = Site::found(release, &PHONES);
+fn nothing_is_lost_and_nothing_reopens(site: &Site) {
     let desk = &site.desk;
-    live_with_the_release(&site);
-    let records = site.records();
-    upgrade(&site);
-
+    let length_of = |file| format!("{} B", desk.path(file).metadata().unwrap().len());
     assert_restrictions_hold(desk);
-    site.assert_keeps(&records);
+    site.assert_keeps(&site.noted("records"));
     desk.run("--admin watcher.toml status").exits(0);
     desk.run(&format!("--home latecomer join {}", desk.read("invite"))).exits(0);
     desk.json("revoke --device stolen --yes");
     assert!(!desk.run("--json --home stolen recv").exits(1).stdout.contains("payload"));
 
     desk.send("hq", "queued", "new");
-    assert_eq!(mail(desk, "queued", "hq"), ["first", "everyone", "300000 B", "new"]);
+    assert_eq!(mail(desk, "queued", "hq"), ["first", "everyone", &length_of("photo"), "new"]);
     assert_eq!(mail(desk, "expired", "hq"), ["everyone", "1 expired", "fresh"]);
     assert_eq!(desk.collect("restored-copy"), ["waiting"]);
     for home in ["offline", "uploader"] {
@@ -98,7 +110,7 @@ fn nothing_is_lost_and_nothing_reopens(release: Release, upgrade: fn(&Site)) {
     }
     let events = desk.list("--home hq recv");
     assert_eq!(told(&events, "offline"), ["unsent"]);
-    assert_eq!(told(&events, "uploader"), [format!("{} B", 15 << 20)]);
+    assert_eq!(told(&events, "uploader"), [length_of("video")]);
     assert_eq!(told(&events, "thief").iter().filter(|line| *line == "doubtful").count(), 0);
     let branches: Vec<_> = told(&events, "restored").into_iter().filter(|line| line.len() == 1).collect();
     assert_eq!(branches, ["1", "2", "3"]);
@@ -117,45 +129,41 @@ fn nothing_is_lost_and_nothing_reopens(release: Release, upgrade: fn(&Site)) {
     eventually("the quarantine is released", || desk.collect("hq") == ["doubtful"]);
 }
 
-#[test]
-#[ignore = "needs the releases"]
-fn a_live_network_of_0_2_0_keeps_everything() {
-    nothing_is_lost_and_nothing_reopens(Release::Second, Site::upgrade_live);
+fn the_last_release_leaves_everything(upgrade: fn(&Site)) {
+    let site = Site::found(&[]);
+    leave_some_of_each_with(&site, 300_000, 15 << 20);
+    upgrade(&site);
+    nothing_is_lost_and_nothing_reopens(&site);
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn a_live_network_of_0_1_0_keeps_everything_by_way_of_0_2_0() {
-    nothing_is_lost_and_nothing_reopens(Release::First, |site| {
-        site.install_live(Release::Second);
-        // So these phones take both steps, and the others one.
-        for home in ["hq", "queued", "offline"] {
-            site.desk.list(&format!("--home {home} outbox"));
-        }
-        site.install_live(Release::Present);
-    });
+#[ignore = "needs the last release"]
+fn a_live_network_keeps_everything() {
+    the_last_release_leaves_everything(Site::upgrade_live);
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn stopped_folders_of_0_2_0_open_whole() {
-    nothing_is_lost_and_nothing_reopens(Release::Second, Site::upgrade_stopped);
+#[ignore = "needs the last release"]
+fn stopped_folders_of_the_last_release_open_whole() {
+    the_last_release_leaves_everything(Site::upgrade_stopped);
 }
 
 #[test]
-#[ignore = "needs the releases"]
 fn stopped_folders_of_0_1_0_open_whole() {
-    nothing_is_lost_and_nothing_reopens(Release::First, Site::upgrade_stopped);
+    nothing_is_lost_and_nothing_reopens(&Site::upgraded("mail-0.1.0"));
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn a_live_network_of_0_3_0_keeps_everything() {
-    nothing_is_lost_and_nothing_reopens(Release::Third, Site::upgrade_live);
+fn stopped_folders_of_0_1_0_that_0_2_0_took_over_open_whole() {
+    nothing_is_lost_and_nothing_reopens(&Site::upgraded("mail-0.1.0-then-0.2.0"));
 }
 
 #[test]
-#[ignore = "needs the releases"]
+fn stopped_folders_of_0_2_0_open_whole() {
+    nothing_is_lost_and_nothing_reopens(&Site::upgraded("mail-0.2.0"));
+}
+
+#[test]
 fn stopped_folders_of_0_3_0_open_whole() {
-    nothing_is_lost_and_nothing_reopens(Release::Third, Site::upgrade_stopped);
+    nothing_is_lost_and_nothing_reopens(&Site::upgraded("mail-0.3.0"));
 }

@@ -1,14 +1,14 @@
 //! Missions, rules and leavings from before the upgrade.
 
+use postern_cluster::Role;
 use serde_json::Value;
 
 use super::mail;
 use super::site::{Release, Site};
-use crate::support::{Desk, column, eventually, payload};
+use crate::support::{Desk, column, eventually, payload, text};
 
 /// hq leads `ridge` and `harbour`. All of `camp` talk to each other.
-fn missions_of_0_2_0() -> Site {
-    let site = Site::found(Release::Second, &[]);
+pub(super) fn run_missions(site: &Site) {
     let desk = &site.desk;
     let members = [
         ("ridge", &["hq", "ana", "cy", "moved", "left", "paused", "parted", "cut", "broken"][..]),
@@ -39,7 +39,14 @@ fn missions_of_0_2_0() -> Site {
     desk.json("authority rotate-key --root-key net/root.key --retire-older");
     desk.json("authority backup late");
     desk.json("revocation report 2 --out report.json");
-    site
+    site.note_records();
+}
+
+pub(super) fn run_missions_and_restore(site: &Site) {
+    run_missions(site);
+    site.restore("late");
+    site.await_health();
+    site.note_records();
 }
 
 /// Returns those to whom it goes.
@@ -60,11 +67,9 @@ fn assert_key_is_limited(desk: &Desk) {
     desk.run("--admin rita.toml mission set camp --term 20d").exits(0);
 }
 
-fn missions_go_on(site: &Site, upgrade: fn(&Site)) {
+fn missions_go_on(site: &Site) {
     let desk = &site.desk;
-    let records = site.records();
-    upgrade(site);
-    site.assert_keeps(&records);
+    site.assert_keeps(&site.noted("records"));
     desk.run("revocation verify report.json").exits(0);
     assert_key_is_limited(desk);
 
@@ -100,18 +105,23 @@ fn missions_go_on(site: &Site, upgrade: fn(&Site)) {
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn the_missions_of_a_live_network_go_on() {
-    missions_go_on(&missions_of_0_2_0(), Site::upgrade_live);
+fn the_missions_of_0_2_0_go_on() {
+    missions_go_on(&Site::upgraded("missions-0.2.0"));
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn missions_go_on_from_a_snapshot_that_0_2_0_restored() {
-    let site = missions_of_0_2_0();
-    site.restore("late");
+#[ignore = "needs the last release"]
+fn the_missions_of_0_2_0_go_on_by_way_of_the_last_release() {
+    let site = Site::unpack("missions-0.2.0", Release::Last);
+    site.restart_roughly(&site.desk.cluster().nodes());
     site.await_health();
-    missions_go_on(&site, Site::upgrade_stopped);
+    site.upgrade_live();
+    missions_go_on(&site);
+}
+
+#[test]
+fn missions_go_on_from_a_snapshot_that_0_2_0_restored() {
+    missions_go_on(&Site::upgraded("missions-restored-0.2.0"));
 }
 
 /// What hq's phone of 0.2.0 sent to cy, who has left a mission, waits until an operator releases it.
@@ -123,9 +133,8 @@ fn release_untagged_to_cy(desk: &Desk) {
 }
 
 fn a_backup_of_0_2_0_undoes_no_leaving(restore: fn(&Site)) {
-    let site = missions_of_0_2_0();
+    let site = Site::upgraded("missions-0.2.0");
     let desk = &site.desk;
-    site.upgrade_stopped();
     order(desk, "ridge", "new");
     let first_new = desk.json("mission move ridge harbour cy --yes")["number"].as_u64().unwrap();
     desk.json("mission leave camp fay --yes");
@@ -149,13 +158,11 @@ fn a_backup_of_0_2_0_undoes_no_leaving(restore: fn(&Site)) {
 }
 
 #[test]
-#[ignore = "needs the releases"]
 fn the_last_backup_of_0_2_0_undoes_no_leaving() {
     a_backup_of_0_2_0_undoes_no_leaving(|site| site.restore("late"));
 }
 
 #[test]
-#[ignore = "needs the releases"]
 fn a_backup_of_0_2_0_with_a_retired_key_undoes_no_leaving() {
     a_backup_of_0_2_0_undoes_no_leaving(|site| {
         site.restore("early");
@@ -164,17 +171,19 @@ fn a_backup_of_0_2_0_with_a_retired_key_undoes_no_leaving() {
     });
 }
 
-#[test]
-#[ignore = "needs the releases"]
-fn names_that_now_collide_stay_apart_and_no_mission_gets_a_rule() {
-    let site = Site::found(Release::First, &["hq", "Weiß", "Weiss"]);
+pub(super) fn name_twins(site: &Site) {
     let desk = &site.desk;
+    desk.enrol_together(&["hq", "Weiß", "Weiss"]);
     for (name, mission) in [("x", "Straße"), ("y", "STRASSE"), ("z", "STRASSE")] {
         desk.json(&format!("device add {name} --mission {mission}"));
     }
     desk.send("hq", "Weiß", "old");
-    site.upgrade_live();
+}
 
+#[test]
+fn names_that_now_collide_stay_apart_and_no_mission_gets_a_rule() {
+    let site = Site::upgraded("twins-0.1.0");
+    let desk = &site.desk;
     assert_eq!(desk.json("status")["grants"], 6);
     assert_eq!(column(&desk.list("device list --mission straße"), "name"), ["x"]);
     let is_in_red = |contact: &Value| contact["missions"][0] == "red";
@@ -188,4 +197,48 @@ fn names_that_now_collide_stay_apart_and_no_mission_gets_a_rule() {
     desk.json("revoke --device weiß --yes");
     desk.run("--home Weiß recv").exits(1);
     desk.run("--home Weiss recv").exits(0);
+}
+
+/// Two phones on 0.2.0 give an order before they hear that three have left. Ana has a new phone by then, and Ben new
+/// grants. Only hq's order has reached the relays.
+pub(super) fn give_untagged_orders_to_leavers(site: &Site) {
+    let desk = &site.desk;
+    let old = |line: &str| site.run(Release::Second, &format!("--home {line}"));
+    ["ana", "ben", "cy"].iter().for_each(|name| desk.enrol(name));
+    for name in ["hq", "base"] {
+        let invite = desk.json(&format!("device add {name} --mission red"));
+        old(&format!("{name} join {}", text(&invite["invite"]))).exits(0);
+    }
+    desk.json("mission join canteen hq base ana ben cy");
+    desk.json("mission set red canteen --talk all");
+    ["hq", "base"].iter().for_each(|name| _ = old(&format!("{name} recv")).exits(0));
+    desk.json("mission leave red ana ben cy --yes");
+    desk.join("ana2", &desk.json("device replace ana --yes"));
+    for name in ["hq", "base"] {
+        desk.json(&format!("revoke --edge {name}:ben --yes"));
+        desk.json(&format!("grant add {name} ben --regrant"));
+    }
+    site.kill(Role::Relay);
+    for name in ["hq", "base"] {
+        old(&format!("{name} send --mission red --timeout 1s {name}")).exits(3);
+    }
+    site.start_relays();
+    old("hq outbox --sync").exits(0);
+}
+
+#[test]
+fn an_order_of_0_2_0_reaches_no_leaver_on_any_grant_until_it_is_released() {
+    let site = Site::upgraded("untagged-0.2.0");
+    let desk = &site.desk;
+    desk.run("--home base outbox --sync").exits(0);
+    assert_cut_off(desk, &["ana2", "ben", "cy"]);
+    desk.await_relay_dates();
+    for sender in ["hq", "base"] {
+        desk.json(&format!(
+            "quarantine release --device {sender} --untagged-to ana ben cy --before now --yes"
+        ));
+        for home in ["ana2", "ben", "cy"] {
+            assert_eq!(desk.collect(home), [sender], "{home}");
+        }
+    }
 }

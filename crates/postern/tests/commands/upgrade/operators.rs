@@ -32,6 +32,10 @@ fn work_a_day(site: &Site, release: Release, misread: &[&str]) {
         "device show hq",
         "why hq ana",
         "operator add watcher --role viewer --out watcher.toml",
+        "operator add kim --role issuer --out kim.toml",
+        "--admin kim.toml grant add ana dee",
+        "operator revoke kim --yes",
+        "revoke --issued-by kim --yes",
         "authority backup backup",
         "authority rotate-key --root-key net/root.key",
         "device list",
@@ -56,58 +60,43 @@ fn work_a_day(site: &Site, release: Release, misread: &[&str]) {
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn the_command_of_0_2_0_works_after_the_upgrade() {
-    let site = Site::found(Release::Second, &["hq", "ana", "cy"]);
+#[ignore = "needs the last release"]
+fn the_last_releases_command_works_after_the_upgrade() {
+    let site = Site::found(&["hq", "ana", "cy"]);
     site.upgrade_stopped();
-    work_a_day(&site, Release::Second, &[]);
-    let retire = "authority rotate-key --root-key net/root.key --retire-older";
-    site.run(Release::Second, retire).exits(2).says("needs this release");
+    work_a_day(&site, Release::Last, &[]);
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn the_present_command_works_before_the_upgrade_but_for_what_0_2_0_would_misread() {
-    let misread =
-        ["device sync", "mission set", "mission join", "mission move", "mission leave", "resume --mission"];
-    work_a_day(&Site::found(Release::Second, &["hq", "ana", "cy"]), Release::Present, &misread);
+#[ignore = "needs the last release"]
+fn the_present_command_works_before_the_upgrade_but_for_what_would_be_misread() {
+    let site = Site::found(&["hq", "ana", "cy"]);
+    work_a_day(&site, Release::Present, &["revoke --issued-by"]);
+    for line in [
+        "authority resume-deliveries --yes",
+        "suspend --issued-by kim --since 1m --clocks-were-right --yes",
+        "quarantine release --device cy --before now --clocks-were-right --yes",
+    ] {
+        site.run(Release::Present, line).exits(1).says("a release before 0.5.0");
+    }
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn the_present_command_works_before_the_upgrade_but_for_what_0_3_0_would_misread() {
-    work_a_day(
-        &Site::found(Release::Third, &["hq", "ana", "cy"]),
-        Release::Present,
-        &["device sync", "mission set blue --term", "resume --mission"],
-    );
-}
-
-#[test]
-#[ignore = "needs the releases"]
-fn the_command_of_0_3_0_works_after_the_upgrade() {
-    let site = Site::found(Release::Third, &["hq", "ana", "cy"]);
-    site.upgrade_stopped();
-    work_a_day(&site, Release::Third, &[]);
-}
-
-#[test]
-#[ignore = "needs the releases"]
+#[ignore = "needs the last release"]
 fn an_authority_that_goes_before_its_relays_costs_only_time() {
-    let site = Site::found(Release::Second, &[]);
+    let site = Site::found(&[]);
     let desk = &site.desk;
     ["hq", "ana", "cy"].iter().for_each(|name| desk.enrol(name));
     desk.json("mission set red --talk all");
     desk.json("--home hq send --mission red climb");
     site.install(Release::Present);
     site.restart_roughly(&site.nodes(Role::Authority));
-    let advice = "upgrade relays relay-west-0, relay-north-0, relay-south-0";
-    eventually("the operator is told", || desk.run("status").stdout.contains(advice));
-    desk.run("mission leave red cy --yes --timeout 5s").exits(3);
+    eventually("the operator is told", || desk.run("status").stdout.contains("finish the upgrade"));
+    desk.json("mission leave red cy --yes");
+    assert_eq!(desk.collect("cy"), [""; 0]);
 
     site.restart_roughly(&site.nodes(Role::Relay));
     site.await_health();
-    desk.json("mission leave red cy --yes");
     assert_eq!(desk.collect("cy"), [""; 0]);
     assert_eq!(desk.collect("ana"), ["climb"]);
     desk.json("mission join red cy");
@@ -115,32 +104,31 @@ fn an_authority_that_goes_before_its_relays_costs_only_time() {
 }
 
 #[test]
-#[ignore = "needs the releases"]
-fn nodes_that_are_put_back_on_0_2_0_refuse_their_folders_and_harm_nothing() {
-    let site = Site::found(Release::Second, &["hq", "ana"]);
+#[ignore = "needs the last release"]
+fn nodes_that_are_put_back_on_the_last_release_harm_nothing() {
+    let site = Site::found(&["hq", "ana", "cy"]);
     let desk = &site.desk;
     desk.send("hq", "ana", "old");
+    desk.send("hq", "cy", "secret");
     site.upgrade_stopped();
     desk.send("hq", "ana", "new");
     desk.json("--home hq send --mission red order");
-    let nodes = desk.cluster().nodes();
+    desk.json("revoke --device cy --yes");
     let is_everywhere = |it: &Value| it["bundles"] == 3;
     eventually("each relay has the mail", || {
         desk.json("why hq ana")["custodians"].as_array().unwrap().iter().all(is_everywhere)
     });
 
-    site.install(Release::Second);
-    site.restart_roughly(&nodes);
-    let refuses = |node: &Node| {
-        let log = std::fs::read_to_string(&node.log).unwrap();
-        // Whichever it reads first. 17 is the kind of a relay's note that it was whole.
-        [3, 4, 17].iter().any(|version| log.contains(&format!("version {version}, which this release")))
-    };
-    eventually("each relay refuses", || site.nodes(Role::Relay).iter().all(refuses));
+    site.install(Release::Last);
+    site.restart_roughly(&desk.cluster().nodes());
+    let refuses = |node: &Node| std::fs::read_to_string(&node.log).unwrap().contains(", which this release");
     // The last authority node has nobody to elect a leader with, so it may never apply its log.
-    eventually("the authority refuses", || {
+    eventually("the authority refuses its folders, or serves", || {
         site.nodes(Role::Authority).iter().filter(|it| refuses(it)).count() >= 2
+            || desk.run("status --timeout 3s").stdout.contains("All is well")
     });
+    assert!(!desk.run("--json --home cy recv --timeout 3s").stdout.contains("payload"));
     site.upgrade_stopped();
     assert_eq!(desk.collect("ana"), ["old", "new", "order"]);
+    desk.run("--home cy recv").exits(1).says("revoked");
 }

@@ -1,13 +1,17 @@
 //! A network that an earlier release made, and the changelog's steps to bring it up to date.
 
 use std::cell::{Cell, RefCell};
+use std::fs::File;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
-use postern_cluster::{Node, Role, ZONES};
+use postern_cluster::{Node, Plan, Role, ZONES};
 use postern_faults::Faults;
 use postern_history::{Event, Micros, Writer};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -21,6 +25,8 @@ pub(super) enum Release {
     First,
     Second,
     Third,
+    /// The oldest whose programs talk to the present ones.
+    Last,
     Present,
 }
 
@@ -29,7 +35,9 @@ pub(super) struct Site {
     /// Holds the installed program.
     bin: TempDir,
     installed: Cell<Release>,
-    faults: RefCell<Vec<Event>>,
+    history: RefCell<Option<Writer>>,
+    /// A lock on a sample's addresses, which outlasts the nodes.
+    _turn: Option<File>,
 }
 
 /// Commands that list something, each with what it printed.
@@ -41,6 +49,7 @@ impl Release {
             Self::First => "../releases/0.1.0",
             Self::Second => "../releases/0.2.0",
             Self::Third => "../releases/0.3.0",
+            Self::Last => "../releases/0.4.0",
             Self::Present => ".",
         };
         let program = Path::new(POSTERN).with_file_name(folder).join(name);
@@ -50,11 +59,24 @@ impl Release {
 }
 
 impl Site {
-    pub(super) fn found(release: Release, devices: &[&str]) -> Self {
+    /// A network of the last release, as [`Desk::with_devices`] makes it.
+    pub(super) fn found(devices: &[&str]) -> Self {
+        let site = Self::new(Desk::bare(), Release::Last, Ipv4Addr::LOCALHOST, None);
+        site.desk.cluster().start_all().unwrap();
+        site.desk.enrol_together(devices);
+        site
+    }
+
+    /// Makes a network at `host`, or opens the one that the desk has. Nothing runs yet.
+    pub(super) fn new(desk: Desk, release: Release, host: Ipv4Addr, turn: Option<File>) -> Self {
         let bin = tempfile::tempdir().unwrap();
         std::fs::copy(release.program("postern"), bin.path().join("postern")).unwrap();
-        let desk = Desk::with_program(&bin.path().join("postern"), devices);
-        Self { desk, bin, installed: release.into(), faults: RefCell::default() }
+        let desk = desk.with_cluster(&Plan { host, ..Plan::new(bin.path().join("postern")) });
+        Self { desk, bin, installed: release.into(), history: RefCell::default(), _turn: turn }
+    }
+
+    pub(super) fn installed(&self) -> Release {
+        self.installed.get()
     }
 
     /// That release's program, whichever is installed.
@@ -66,11 +88,7 @@ impl Site {
         Ran::of(&mut self.command(release, line))
     }
 
-    /// From 0.1.0 by way of 0.2.0.
     pub(super) fn upgrade_live(&self) {
-        if self.installed.get() < Release::Second {
-            self.install_live(Release::Second);
-        }
         self.install_live(Release::Present);
     }
 
@@ -86,14 +104,14 @@ impl Site {
     }
 
     /// As a package does it where a relay and an authority node share each machine. The first zone's node takes
-    /// the lead while the others are still old, and logs what they cannot read.
+    /// the lead while the others are still old.
     pub(super) fn upgrade_by_zone(&self) {
         let cluster = self.desk.cluster();
         let in_zone = |zone| Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.zone == zone));
         self.install(Release::Present);
         self.restart_roughly(&in_zone(ZONES[0]));
         // A restarted node is on the present release, so the old leader only stands still for a while.
-        eventually("an old node has met an entry that it cannot read", || {
+        eventually("the new node leads, or an old one has met an entry that it cannot read", || {
             let status = self.desk.run("--json status --timeout 3s").objects().pop().unwrap_or_default();
             if let Some(zone) = status["leader_zone"].as_str().filter(|zone| *zone != ZONES[0]) {
                 let leader = cluster.authority(zone).unwrap().name;
@@ -101,18 +119,24 @@ impl Site {
                 self.desk.run("status --timeout 3s");
                 cluster.resume(&leader).unwrap();
             }
-            !cluster.ended().unwrap().is_empty()
+            status["leader_zone"] == ZONES[0] || !cluster.ended().unwrap().is_empty()
         });
         ZONES[1..].iter().for_each(|zone| self.restart_roughly(&in_zone(zone)));
         self.await_health();
     }
 
-    /// The present program finds every folder as the installed release left it.
+    /// The present program finds every folder as the last program that ran left it.
     pub(super) fn upgrade_stopped(&self) {
         self.kill(Role::Relay);
         self.kill(Role::Authority);
         self.install(Release::Present);
         self.restart_roughly(&self.desk.cluster().nodes());
+        self.await_health();
+    }
+
+    /// After [`Self::kill`] of the relays.
+    pub(super) fn start_relays(&self) {
+        self.nodes(Role::Relay).iter().for_each(|node| self.desk.cluster().start(&node.name).unwrap());
         self.await_health();
     }
 
@@ -125,12 +149,21 @@ impl Site {
         self.nodes(Role::Authority).iter().for_each(|node| self.desk.cluster().start(&node.name).unwrap());
     }
 
-    /// All that the installed release lists for operators.
-    pub(super) fn records(&self) -> Records {
+    /// Notes all that the installed release lists for operators.
+    pub(super) fn note_records(&self) {
         let mut lines =
             vec!["device list", "grant list", "operator list", "revocation list", "quarantine list", "audit"];
         lines.extend((self.installed.get() > Release::First).then_some("mission list"));
-        self.records_of(&lines)
+        self.note("records", &self.records_of(&lines));
+    }
+
+    /// For a check after the upgrade. It is part of a sample.
+    pub(super) fn note(&self, name: &str, fact: &impl Serialize) {
+        self.desk.write(&format!("{name}.json"), serde_json::to_vec(fact).unwrap());
+    }
+
+    pub(super) fn noted<T: DeserializeOwned>(&self, name: &str) -> T {
+        serde_json::from_str(&self.desk.read(&format!("{name}.json"))).unwrap()
     }
 
     pub(super) fn records_of(&self, lines: &[&str]) -> Records {
@@ -218,22 +251,16 @@ impl Site {
     }
 
     fn record_fault(&self, action: &str, node: &Node) {
+        let Some(history) = &mut *self.history.borrow_mut() else { return };
         let (at, target) = (UNIX_EPOCH.elapsed().unwrap().as_micros() as Micros, node.name.replace('-', ":"));
-        self.faults.borrow_mut().push(Event::Fault {
-            at,
-            t: 0.0,
-            action: action.into(),
-            target,
-            ms: None,
-            to: None,
-        });
+        let fault: Event = Event::Fault { at, t: 0.0, action: action.into(), target, ms: None, to: None };
+        history.write(&fault).unwrap();
+        history.flush().unwrap();
     }
 
-    /// Adds the restarts to a history.
-    pub(super) fn save_faults(&self, path: &Path) {
-        let mut writer = Writer::create(path).unwrap();
-        self.faults.borrow().iter().for_each(|fault| writer.write(fault).unwrap());
-        writer.flush().unwrap();
+    /// Adds each restart from now on to a history.
+    pub(super) fn record_faults_in(&self, path: &Path) {
+        self.history.replace(Some(Writer::create(path).unwrap()));
     }
 }
 
