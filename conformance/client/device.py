@@ -122,16 +122,8 @@ class Device:
 
     def _ask(self, link: Link) -> None:
         self._request, self._asked_at = self._request + 1, now()
-        link.send(
-            pb.FromDevice(
-                collect=pb.Collect(
-                    request=self._request,
-                    envelope_version=self.reads_version,
-                    abridge=self.reads_version < 3,
-                    pack=self.reads_version >= 3,
-                )
-            )
-        )
+        collect = pb.Collect(request=self._request, envelope_version=self.reads_version, pack=True)
+        link.send(pb.FromDevice(collect=collect))
 
     def _take(self, link: Link, frame: pb.ToDevice) -> None:
         self.recorder.note_handed(self.identity, link, frame)

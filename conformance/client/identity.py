@@ -87,6 +87,7 @@ class Identity:
         while signer + 1 in self.signers:
             signer += 1
         hello = pb.Hello(
+            version=5,
             card=self.card if with_card else None,
             directory=self.through,
             signer=signer,

@@ -12,7 +12,7 @@ import device_pb2 as pb
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .calls import Call, NoiseSession
-from .packing import Restorer, Unpacker
+from .packing import Unpacker
 from .tls import Session
 
 FRAME_BYTES_MAX = 1024 * 1024
@@ -48,7 +48,7 @@ class Link:
         self._taken = 0
         self._plaintext = bytearray()
         self.short_parcels = 0
-        self._restorer, self._unpacker = Restorer(), Unpacker()
+        self._unpacker = Unpacker()
         self._unpacked: deque[pb.Parcel] = deque()
         self._socket = socket.socket()
         try:
@@ -126,9 +126,6 @@ class Link:
         if frame.HasField("packed"):
             self._unpacked.extend(self._unpacker.unpack(frame.packed))
             return self._take_frame()
-        if frame.HasField("parcel"):
-            self.short_parcels += frame.parcel.envelope[:1] >= b"\x80"
-            frame.parcel.envelope = self._restorer.restore(frame.parcel.envelope)
         return frame
 
     def _pull(self, size: int) -> bytes | None:

@@ -127,19 +127,3 @@ def values(envelope: Envelope) -> Values:
     parts |= {"flags": encoded[110:111], "opening": envelope.opening[:96], "key_id": envelope.opening[96:]}
     numbers |= {name: int.from_bytes(part) for name, part in parts.items()}
     return Values(int, numbers | header.position._asdict(), length=header.body_length)
-
-
-@dataclass
-class Restorer:
-    """Undoes abridging, as a client of release 0.2.0 does."""
-
-    _last: dict[bytes, bytes] = field(default_factory=dict)
-
-    def restore(self, data: bytes) -> bytes:
-        if data[:1] == b"\x82":
-            if not (last := self._last.get(data[1:17])):
-                raise Invalid("an abridged envelope that follows none")
-            return last[:28] + data[17:23] + last[34:48] + data[23:77] + last[102:198] + data[77:]
-        if data[:1] == b"\2":
-            self._last[data[4:20]] = data
-        return data

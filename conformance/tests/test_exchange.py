@@ -79,11 +79,11 @@ def test_an_invite_takes_no_second_key(cluster):
         Device(invite, cluster.recorder).join()
 
 
-@pytest.mark.parametrize(("writes", "reads"), [(3, 3), (2, 3), (2, 2)], ids=["packed", "packed_2", "abridged"])
-def test_a_long_run_crosses_a_stretch_and_comes_short(add, writes, reads):
+@pytest.mark.parametrize("writes", [3, 2])
+def test_a_long_run_crosses_a_stretch_and_comes_short(add, writes):
     python, rust = add("python"), add("rust")
     sender = add("python", sends_to=[python, rust])
-    sender.outbox.version, python.reads_version = writes, reads
+    sender.outbox.version = writes
     sender.run_until(lambda: sender.identity.grant_to(rust.name) and sender.identity.grant_to(python.name))
     payloads = [b"%d" % number for number in range(300)]
     for payload in payloads:

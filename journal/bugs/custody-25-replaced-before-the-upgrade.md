@@ -1,5 +1,7 @@
 # A phone that was replaced before the upgrade was passed by its successor
 
+The scene with an earlier release is now `upgrade::restrictions::a_broken_phones_mail_comes_before_its_successors`, on [a sample](../floor.md).
+
 **Found by** a reviewer of the fix for a broken phone's order.
 
 **How it shows.** Under 0.3.0, Ana sends 0 to 4 and her phone is replaced with `--broken`. The network is upgraded, the new phone sends 5, and the recipient then gets 0, 5, 1, 2, 3, 4.

@@ -1,5 +1,7 @@
 # custody-30: `status` counted a stopped relay of 0.3.0 as delivering
 
+Since [the floor](../floor.md) such a program is refused, and the scene is gone.
+
 **Found by** a reviewer, by reading.
 
 **How it showed.** The authority was upgraded before the relays, and a grant was shortened. Relays of 0.3.0 do not know that kind of revocation, so they released nothing. `status` named them as outdated, but said "Messages are delivered."

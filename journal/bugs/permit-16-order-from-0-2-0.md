@@ -1,5 +1,7 @@
 # An order from a phone on 0.2.0 reached a leaver
 
+The scene with an earlier release is now `upgrade::missions::an_order_of_0_2_0_reaches_no_leaver_on_any_grant_until_it_is_released`, on [a sample](../floor.md).
+
 **Found by** a review of upgrades.
 
 **How it showed.** `hq`, on 0.2.0, sent an order to `ridge`. `ana` left it, a second mission kept their edge open, and she collected the order after the commit.

@@ -1,5 +1,7 @@
 # A newer command misreported what an older authority did
 
+Since [the floor](../floor.md) such a program is refused, and the scene is gone.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** During an upgrade from 0.2.0, the new `mission leave` said that mail was held, and the authority destroyed it. `quarantine discard --revocation` deleted other phones' mail too.

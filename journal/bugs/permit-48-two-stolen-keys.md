@@ -1,5 +1,7 @@
 # Two stolen keys kept each other's release in force
 
+The scene with an earlier release is now `upgrade::restores::a_key_is_undone_though_a_restore_by_0_1_0_has_lost_a_releaser`, on [a sample](../floor.md).
+
 **Found by** an independent tester of the fix for permit-46.
 
 **Cause.** `--issued-by` took a release back only as far as no other key had made it too, and trusted every other key. A stolen admin key can make a second one.

@@ -1,5 +1,7 @@
 # An order from 0.2.0 reached a leaver's new phone, or passed on a regranted edge
 
+The scene with an earlier release is now `upgrade::missions::an_order_of_0_2_0_reaches_no_leaver_on_any_grant_until_it_is_released`, on [a sample](../floor.md).
+
 **Found by** a reviewer of [the fix for permit-16](permit-16-order-from-0-2-0.md).
 
 **How it showed.** `hq`, on 0.2.0, was offline. `ana` left `ridge`, and then had a new phone, or their edge was revoked and granted again. `hq` queued an order to `ridge` and connected, and `ana` collected it.

@@ -1,5 +1,7 @@
 # permit-66: an edge that the key had only renewed on 0.3.0 was revoked, with its mail
 
+The scene with an earlier release is now `upgrade::restrictions::an_edge_that_a_lost_key_has_extended_keeps_its_mail`, on [a sample](../floor.md).
+
 **Found by** an independent tester of the fixes to `--issued-by`.
 
 **Cause.** Release 0.3.0 kept only a grant's last issuer, so the renewer seemed to be its only one.

@@ -1,5 +1,7 @@
 # permit-69: an order left out a phone that 0.3.0 had replaced on a suspended edge
 
+The scene with an earlier release is now `upgrade::restrictions::a_phone_that_was_replaced_on_a_suspended_edge_misses_no_order`, on [a sample](../floor.md).
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** On 0.3.0, `hq:ana` was suspended and `ana` got a new phone. After the upgrade an order was accepted for the others alone, and she never got it.

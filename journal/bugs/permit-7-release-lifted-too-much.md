@@ -1,5 +1,7 @@
 # A release lifted more than it was about
 
+The scene with an earlier release is now `upgrade::restrictions::a_lead_who_has_left_has_her_last_reports_released`, on [a sample](../floor.md).
+
 **Found by** an independent tester of permissions.
 
 **How it showed.** A leaver's last reports reached a lead who had stepped down. And the runbook's release for a lost laptop freed the forgeries of an earlier thief, whose phone had not been replaced.

@@ -1,5 +1,7 @@
 # permit-71: a relay on 0.3.0 delivered a release that had been taken back
 
+Since [the floor](../floor.md) such a program is refused, and the scene is gone.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** One relay was left on 0.3.0. `revoke --issued-by` took a thief's release back and committed, and that relay still handed the forged bundle over.

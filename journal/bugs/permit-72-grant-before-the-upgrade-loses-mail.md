@@ -1,5 +1,7 @@
 # permit-72: an edge that the key had extended by `grant add` on 0.3.0 was revoked, with its mail
 
+The scene with an earlier release is now `upgrade::restrictions::an_edge_that_a_lost_key_has_extended_keeps_its_mail`, on [a sample](../floor.md).
+
 **Found by** trying the relatives of permit-66 on the real programs. By reading, `grant sync` and a rule did the same.
 
 **Cause.** Release 0.3.0 kept only a grant's last issuer, and the audit does not say which rows of a command were new.

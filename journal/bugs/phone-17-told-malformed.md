@@ -1,5 +1,7 @@
 # A phone that was updated before its relays was told "malformed"
 
+Since [the floor](../floor.md) such a program is refused, and the scene is gone.
+
 **Found by** a reading of the code, and shown by an independent tester.
 
 **How it showed.** On relays of 0.2.0, `send` said "the request is malformed" of a bundle that only waited for their upgrade.

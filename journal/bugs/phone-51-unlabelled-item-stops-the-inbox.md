@@ -1,5 +1,7 @@
 # phone-51: with failover on, a damaged item without a label stops the inbox
 
+The scene with an earlier release is now `upgrade::phones::a_report_that_0_3_0_stored_is_fetched_again_if_its_side_file_is_lost`, on [a sample](../floor.md).
+
 **Found** while fixing [phone-49](phone-49-old-store-signs-for-a-lost-report.md), of which it is the rest.
 
 **How it shows.** The disk loses an unconfirmed bundle that 0.3.0 stored, or an item together with its label. Reading fails with `damaged`. Relays keep the bundle, and the standby gets it.

@@ -1,5 +1,7 @@
 # `status` was content while mail was stuck
 
+Since [the floor](../floor.md) such a program is refused, and the scene is gone.
+
 **Found by** independent testers of upgrades, of custody and of the authority's recovery.
 
 **How it showed.** With one relay left on 0.2.0, `status` said that one more node could fail, and after that failure that messages were accepted. None from an updated phone was, and no revocation committed.

@@ -1,5 +1,7 @@
 # A restored sender's old order passed for its newest
 
+The scene with an earlier release is now `upgrade::phones::a_late_order_is_marked_though_the_later_one_was_read_before_the_update`, on [a sample](../floor.md).
+
 **Found by** independent readers of the promises, where it stood as a limit, who then showed it on the real programs. The simulator had met one case, and its checker excused it.
 
 **How it showed.** *Retreat* came, and then the older *advance* from a backup of the sender, with nothing to tell which was the last word.

@@ -1,5 +1,7 @@
 # truth-80: a sender on 0.2.0 that is rolled back with its memory loses a bundle, and hears *delivered*
 
+Ended by [the floor](../floor.md). Its scene is now `floor::an_old_library_is_told_only_to_update_and_its_mail_waits`.
+
 **Found by** an earlier review ([G2](../faults.md)), and now shown against today's relays and recipient.
 
 **How it shows.** A sender sends "attack", goes back to a snapshot of its memory, and sends "retreat". That is accepted and called *delivered*, but only "attack" comes.

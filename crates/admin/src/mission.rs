@@ -116,7 +116,7 @@ pub struct EdgesChanged {
     /// The first [`crate::limits::LISTED_MAX`] edges that have those, as `FROM:TO`.
     #[serde(default)]
     pub untagged_edges: Vec<String>,
-    /// Whether those are held. An authority on release 0.3.0 lets them pass.
+    /// Whether such bundles are held.
     #[serde(default)]
     pub holds_untagged: bool,
     /// Those that will end before their grants run out, as at a mission's end.

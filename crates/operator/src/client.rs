@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use postern_admin::{
     Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step,
 };
-use postern_wire::{PublicKey, Service, SigningKey};
+use postern_wire::{PublicKey, Release, Service, SigningKey};
 
 use crate::{Answer, Budget, Contact, Profile, release};
 
@@ -39,7 +39,7 @@ pub struct Client {
     /// Without one, each request has the whole timeout.
     pub(crate) budget: Option<Budget>,
     /// The latest that a leader was seen to run.
-    release: [u32; 3],
+    release: Release,
     leader: Option<Link>,
 }
 
@@ -111,7 +111,7 @@ impl Client {
             profile,
             timeout: TIMEOUT_DEFAULT,
             budget: None,
-            release: [0; 3],
+            release: Release::default(),
             leader: None,
         }
     }

@@ -19,5 +19,5 @@ pub use lists::Settled;
 pub use name::normal_name;
 pub use postern_admin::Answer;
 pub use profile::{Contact, Profile};
-pub use release::takes_skipped_signers;
+pub use release::check_floor;
 pub use tasks::{NO_LEADER, new_request_id};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use postern_admin::{
-    Action, AuthorityNode, Error, ErrorKind, Leader, NodeRequest, NodeState, Reply, Request, Response,
-    Restrict, Selection, SetMissions, Status, Talk,
+    Action, AuthorityNode, Error, ErrorKind, Leader, NodeRequest, NodeState, ReleaseQuarantine, Reply,
+    Request, Response, Restrict, Selection, SetMissions, Status, Talk,
 };
 use postern_net::{Event, Reactor, Routes};
 use postern_operator::{Budget, Client, Contact, Profile};
@@ -130,19 +130,31 @@ fn an_earlier_release_is_not_asked_what_it_would_misunderstand() {
         let reply = Reply::Done(Response::Status(Status { authority, ..Default::default() }));
         client_of(reply).ask::<Response>(request).is_ok()
     };
-    assert!(!ask("0.1.0", Request::ChangeMembers(Default::default())));
-    assert!(ask("0.3.0", Request::ChangeMembers(Default::default())));
-    let rule = |talk, until| Request::SetMissions(SetMissions { talk, until, ..Default::default() });
-    let rules = [rule(Some(Talk::None), None), rule(None, None), rule(Some(Talk::All), Some(Time(1)))];
-    assert_eq!(rules.map(|it| ask("0.3.0", it)), [true, false, false]);
-    let of_key = |action| {
-        let selection = Selection { issued_by: Some("kim".into()), ..Default::default() };
-        Request::Restrict(Restrict { action, selection, ..Default::default() })
-    };
-    assert_eq!([Action::Suspend, Action::Resume].map(|it| ask("0.3.0", of_key(it))), [true, false]);
-    assert!(!ask("0.3.0", Request::SyncRoster(Default::default())));
-    assert!(ask(env!("CARGO_PKG_VERSION"), Request::SyncRoster(Default::default())));
-    assert!(ask("0.1.0", Request::Restrict(Default::default())));
+    let takers = |request: Request| ["0.1.0", "0.3.0", "0.4.0", "0.5.0"].map(|it| ask(it, request.clone()));
+    let restrict =
+        |action, selection| Request::Restrict(Restrict { action, selection, ..Default::default() });
+    let of_key = || Selection { issued_by: Some("kim".into()), ..Default::default() };
+    for request in [Action::Revoke, Action::Suspend].map(|it| restrict(it, Selection::default())) {
+        assert_eq!(takers(request), [true; 4]);
+    }
+    for request in [
+        Request::ChangeMembers(Default::default()),
+        Request::SetMissions(SetMissions { talk: Some(Talk::None), ..Default::default() }),
+        Request::SyncRoster(Default::default()),
+        Request::ReleaseQuarantine(Default::default()),
+        restrict(Action::Resume, Selection::default()),
+        restrict(Action::Suspend, of_key()),
+    ] {
+        assert_eq!(takers(request), [false, false, true, true]);
+    }
+    for request in [
+        restrict(Action::Revoke, of_key()),
+        restrict(Action::Suspend, Selection { clocks_were_right: true, ..of_key() }),
+        Request::ReleaseQuarantine(ReleaseQuarantine { clocks_were_right: true, ..Default::default() }),
+        Request::ResumeDeliveries { agreed: Vec::new() },
+    ] {
+        assert_eq!(takers(request), [false, false, false, true]);
+    }
 }
 
 /// The operator would otherwise send it the next signing key.

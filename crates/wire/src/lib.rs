@@ -3,12 +3,12 @@
 // The rules are in `clippy.toml`.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod abridge;
 mod budget;
 mod call;
 mod entropy;
 mod envelope;
 mod error;
+mod floor;
 mod header;
 mod ids;
 mod invite;
@@ -35,12 +35,12 @@ pub mod pb {
     include!(concat!(env!("OUT_DIR"), "/postern.rs"));
 }
 
-pub use abridge::Abridger;
 pub use budget::FrameBudget;
 pub use call::{Admission, Approach, CALL_PAYLOAD_BYTES, Call, CallTime, EARLY_BYTES_MAX, Precedence};
 pub use entropy::Entropy;
 pub use envelope::{Envelope, OPENING_BYTES, Proof, TAG_BYTES, WRAPPED_KEY_BYTES};
 pub use error::WireError;
+pub use floor::{DEVICE_VERSION, Release};
 pub use header::{
     CLOSE_SPAN, ENVELOPE_VERSION, Header, Lane, STRETCH_BUNDLES, SUITE, chunk_count, is_unsure_time,
     unsure_time,

@@ -70,8 +70,7 @@ impl Pass {
         (pass.mark() == *mark).then_some(pass)
     }
 
-    /// A phone of release 0.2.0 encrypts its id under the first half, and shows that when it dials. So the first
-    /// half must be known to no other phone.
+    /// The first half tells a pass from what relays of release 0.2.0 gave, which a phone may still have stored.
     pub fn to_bytes(self) -> Bytes {
         [self.mark(), self.0].concat().into()
     }

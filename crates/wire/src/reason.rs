@@ -70,7 +70,7 @@ impl fmt::Display for Reason {
             Self::AuthorityUnreachable => "the relay cannot reach the authority",
             Self::Superseded => "another connection of this device is collecting",
             Self::RelaysOutdated => "the relays must be upgraded before they can take it",
-            Self::UpdateNeeded => "the recipient's application must be updated to read what waits for it",
+            Self::UpdateNeeded => "the device's application must be updated, and its mail waits until then",
         })
     }
 }

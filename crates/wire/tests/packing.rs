@@ -4,8 +4,8 @@ use bytes::Bytes;
 use postern_wire::limits::LINK_SLOTS_MAX;
 use postern_wire::pb::to_device::Kind;
 use postern_wire::{
-    Abridger, Entropy, Envelope, GrantId, Hash, Header, Lineage, MissionTag, NetworkId, Packer, Place,
-    SigningKey, Time, Unpacker, pb,
+    Entropy, Envelope, GrantId, Hash, Header, Lineage, MissionTag, NetworkId, Packer, Place, SigningKey,
+    Time, Unpacker, pb,
 };
 
 const PAYLOAD_BYTES: usize = 200;
@@ -161,27 +161,5 @@ fn any_parcels_come_through_unchanged() {
             }));
             link.carry(&frame);
         }
-    }
-}
-
-#[test]
-fn an_earlier_phone_gets_version_2_abridged_as_its_page_says() {
-    let mut relay = Abridger::default();
-    let mut is_abridged = |edge, version, run, opening| {
-        let header = Header { version, place: Place { run, ..first(edge).place }, ..first(edge) };
-        let whole = parcel(header, opening).envelope;
-        let sent = relay.abridge(whole.clone());
-        let short = [&[0x82], &whole[4..20], &whole[28..34], &whole[48..102], &whole[198..]].concat();
-        assert!(sent == whole || sent == short);
-        sent == short
-    };
-    let mixed = [(0, 1, 1), (1, 1, 1), (0, 1, 1), (0, 2, 1), (0, 2, 2), (1, 1, 1)];
-    assert_eq!(
-        mixed.map(|(edge, run, opening)| is_abridged(edge, 2, run, opening)),
-        [false, false, true, false, false, true]
-    );
-    assert_eq!([3, 3, 2].map(|version| is_abridged(1, version, 1, 1)), [false, false, true]);
-    for edge in 2..LINK_SLOTS_MAX + 2 {
-        assert_eq!([(); 2].map(|()| is_abridged(edge, 2, 1, 1)), [false, edge < LINK_SLOTS_MAX]);
     }
 }

@@ -22,7 +22,6 @@ pub(crate) struct Context {
     pub(crate) transit: Micros,
     pub(crate) expiry_margin: Micros,
     pub(crate) latest_expiries: HashMap<Id, Micros>,
-    pub(crate) has_released_senders: bool,
     /// For each relay, when it could get no checkpoint.
     pub(crate) isolated: HashMap<Name, Vec<Range<Micros>>>,
     /// Whether the recorder kept what senders heard of their bundles' ends.
@@ -52,7 +51,6 @@ impl Context {
             transit: micros(options.transit),
             expiry_margin: micros(options.expiry_margin),
             latest_expiries: options.latest_expiries.iter().map(|(id, at)| (Id::of(id), *at)).collect(),
-            has_released_senders: options.has_released_senders,
             isolated: relays
                 .map(|(name, text)| (name, isolation::isolated(text, &timeline.faults)))
                 .collect(),

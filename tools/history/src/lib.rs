@@ -41,9 +41,6 @@ pub struct Options {
     /// Bundles that a backup held undated, and that were dated more than once. The history has the earliest
     /// expiry of each. This is the latest, by id, until which it may be handed over.
     pub latest_expiries: Vec<(String, Micros)>,
-    /// Whether the senders run the library of 0.1.0 or 0.2.0. Its *withheld* says only that the edge ended before a
-    /// receipt came back.
-    pub has_released_senders: bool,
 }
 
 impl Default for Options {
@@ -53,7 +50,6 @@ impl Default for Options {
             transit: Duration::ZERO,
             expiry_margin: Duration::from_secs(4),
             latest_expiries: Vec::new(),
-            has_released_senders: false,
         }
     }
 }

@@ -441,18 +441,6 @@ fn no_restore_lets_what_was_given_up_in_the_outbox_come() {
 }
 
 #[test]
-fn a_released_sender_may_say_withheld_of_what_came_but_only_after_a_revocation() {
-    let options = Options { has_released_senders: true, ..Options::default() };
-    let judged = |at, state| {
-        let story = Story::new().revoke(50.0, json!({"devices": ["b"]})).told(at, "first", state);
-        check_events(&story.settled().0, &options)
-    };
-    expect(&judged(60.0, "withheld"), &[]);
-    expect(&judged(40.0, "withheld"), &["senders"]);
-    expect(&judged(60.0, "expired"), &["senders"]);
-}
-
-#[test]
 fn a_forgotten_bundle_comes_behind_later_ones_only_if_a_backup_of_its_sender_brought_it_back() {
     let story = |snapshot, rollback| {
         let story = Story::new().sent(5.0, "x", FAR).sent(5.5, "y", FAR).fault(6.0, "snapshot", "device:b");

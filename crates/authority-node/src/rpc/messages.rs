@@ -64,24 +64,18 @@ pub(crate) struct ProbeAnswer {
     /// How many relays have reached it lately.
     pub audience: usize,
     pub version: String,
-    /// For how long its process has been running. Release 0.2.0 ends its answer before this.
-    #[serde(deserialize_with = "or_default")]
+    /// For how long its process has been running.
     pub uptime: Duration,
-    /// The root key has said that the network is new. Release 0.3.0 ends its answer before this.
-    #[serde(deserialize_with = "or_default")]
+    /// The root key has said that the network is new.
     pub is_new: bool,
     /// The roster's.
-    #[serde(deserialize_with = "or_default")]
     pub list_number: ListNumber,
-    #[serde(deserialize_with = "or_default")]
     pub holding: Holding,
     /// The last in what it holds.
-    #[serde(deserialize_with = "or_default")]
     pub checkpoint: u64,
     /// The voters that did not answer its last probes.
-    #[serde(deserialize_with = "or_default")]
     pub misses: Vec<PublicKey>,
-    /// It has caught up, and follows a leader that has heard the relays.
+    /// It has caught up, and follows a leader that has heard the relays. Release 0.4.0 ends its answer before this.
     #[serde(deserialize_with = "or_default")]
     pub is_sure: bool,
 }

@@ -81,6 +81,11 @@ impl RelayTracker {
         self.reports.insert(relay, (report, now));
     }
 
+    /// A Hello names no release, so this is known from a boot's first report on.
+    pub(super) fn is_below_floor(&self, relay: RelayId) -> bool {
+        self.reports.get(&relay).is_some_and(|(report, _)| report.is_below_floor())
+    }
+
     pub(super) fn had_lease(&self, relay: RelayId) -> Option<bool> {
         self.had_lease.get(&relay).copied()
     }

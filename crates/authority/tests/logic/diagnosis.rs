@@ -34,6 +34,7 @@ fn live_on_with(rig: &mut Rig, span: u64, of_first: &pb::RelayReport) {
             relay.withholds_reports = true;
             relay.ask_feed(pb::feed_request::Kind::Report(pb::RelayReport {
                 boot: relay.boot.to_bytes(),
+                version: relay.version.into(),
                 placement_epoch: relay.epoch(),
                 checkpoint_age_ms: Some(0),
                 partitions: relay.partitions().into_iter().map(copy).collect(),
@@ -103,9 +104,10 @@ fn no_takeover_is_promised_while_most_relays_are_silent() {
 #[test]
 fn a_relay_that_runs_but_saves_nothing_counts_as_failed() {
     let stuck = pb::RelayReport { sync_wait_ms: 6_000, ..Default::default() };
-    let outdated = pb::RelayReport { version: "0.1.0".into(), ..Default::default() };
-    for (report, code) in [(stuck, "disk_stuck"), (outdated, "relay_outdated")] {
+    let sound = pb::RelayReport::default();
+    for (report, version, code) in [(stuck, "0.4.0", "disk_stuck"), (sound, "0.3.0", "relay_outdated")] {
         let mut rig = Rig::new(1);
+        rig.relays[0].version = version;
         live_on_with(&mut rig, 5, &report);
         let status = rig.status();
         assert_eq!((&status.problems[0].code[..], status.diagnosis.spare_failures), (code, Some(0)));
@@ -113,6 +115,26 @@ fn a_relay_that_runs_but_saves_nothing_counts_as_failed() {
         live_on_with(&mut rig, 15, &report);
         assert_eq!(rig.status().diagnosis.accepting, postern_admin::Extent::No);
         assert!(advice(&mut rig).contains("no revocation commits"));
+    }
+}
+
+#[test]
+fn a_relay_below_the_floor_is_told_why_it_gets_no_lease_until_it_is_upgraded() {
+    for version in ["", "0.1.0", "0.3.0"] {
+        let mut rig = Rig::new(1);
+        rig.relays[0].version = version;
+        rig.run(seconds(3));
+        let leased_at = rig.relays[0].leased_at;
+        rig.run(seconds(10));
+        assert_eq!(rig.relays[0].leased_at, leased_at);
+        assert!(rig.relays[0].refusal.starts_with("upgrade this relay"));
+        assert!(advice(&mut rig).contains("upgrade relay r0: "));
+
+        rig.relays[0].version = "0.4.0";
+        rig.relays[0].restart();
+        rig.run(seconds(15));
+        assert!(rig.relays[0].leased_at > leased_at);
+        assert_eq!(advice(&mut rig), "");
     }
 }
 
@@ -161,7 +183,12 @@ fn a_leaving_is_answered_by_its_commit_while_disks_are_full() {
     rig.add_devices("ridge", &["ben"]);
     for relay in &mut rig.relays {
         (relay.withholds_reports, relay.lacks_room_for_papers) = (true, true);
-        let report = pb::RelayReport { boot: relay.boot.to_bytes(), disk_full: true, ..Default::default() };
+        let report = pb::RelayReport {
+            boot: relay.boot.to_bytes(),
+            version: relay.version.into(),
+            disk_full: true,
+            ..Default::default()
+        };
         relay.ask_feed(pb::feed_request::Kind::Report(report));
     }
     rig.run(seconds(1));

@@ -337,9 +337,7 @@ fn any_node_shows_a_device_the_way() {
     let card = rig.relays.iter().find_map(|relay| relay.cards.get(&invite.id)).unwrap().0.clone();
     let custodians: Vec<_> = rig.show("a").custodians.iter().map(|name| format!("{name}:1")).collect();
     rig.authority.following(None);
-    let hello = pb::FromDevice {
-        kind: Some(pb::from_device::Kind::Hello(pb::Hello { card: Some(card), ..Default::default() })),
-    };
+    let hello = pb::FromDevice { kind: Some(pb::from_device::Kind::Hello(pb::Hello::new(Some(card)))) };
     let links = [key, rig.new_key()].map(|peer| rig.open(Service::Device, peer));
     links.iter().for_each(|link| rig.deliver(*link, hello.encode_to_vec()));
     let answer = pb::ToDevice::decode(&rig.wires.frames[&links[0]][0][..]).unwrap();

@@ -31,6 +31,7 @@ pub(crate) struct Relay {
     /// Added to its wall clock.
     pub wall_skew_ms: i64,
     pub refusal: String,
+    pub version: &'static str,
     pub checkpoint: Option<(pb::Signed, pb::Checkpoint)>,
     pub leased_at: Option<BootTime>,
     pub revocations: Vec<pb::Signed>,
@@ -98,6 +99,7 @@ impl Relay {
             lacks_room_for_papers: false,
             wall_skew_ms: 0,
             refusal: String::new(),
+            version: env!("CARGO_PKG_VERSION"),
             checkpoint: None,
             leased_at: None,
             revocations: Vec::new(),
@@ -283,6 +285,7 @@ impl Relay {
             };
             self.ask_feed(feed_request::Kind::Report(pb::RelayReport {
                 boot: self.boot.to_bytes(),
+                version: self.version.into(),
                 placement_epoch,
                 signer_saved: self.directory_signer,
                 oldest_signer_saved: self.ring.oldest_signer(),

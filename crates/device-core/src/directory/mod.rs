@@ -231,6 +231,7 @@ impl Directory {
             custodians: self.custodians_digest(),
             retirement: self.retirement.clone(),
             wants_ends: true,
+            version: postern_wire::DEVICE_VERSION,
             ..Default::default()
         }
     }

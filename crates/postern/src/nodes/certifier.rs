@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use anyhow::Result;
 use postern_admin::{ErrorKind, OperatorInfo, Request, SkippedSigner};
-use postern_operator::{Client, takes_skipped_signers};
+use postern_operator::{Client, check_floor};
 use postern_wire::{Entropy, SigningKey};
 
 use crate::exit::bad_input;
@@ -71,6 +71,7 @@ impl<'a> Certifier<'a> {
         // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
         admin.ask::<OperatorInfo>(Request::WhoAmI)?;
         let status = admin.status()?;
+        check_floor(&status)?;
         let nodes = status.nodes_digest;
         let plain = |root: &SigningKey, epoch, key: &SigningKey| {
             Request::rotate_signer(root, epoch, key, false, nodes)
@@ -82,9 +83,6 @@ impl<'a> Certifier<'a> {
         }
         if !retire_older {
             return self.add_key(admin, epoch, plain);
-        }
-        while epoch < certified && !takes_skipped_signers(&status) {
-            epoch = self.add_key(admin, epoch, plain)?;
         }
         // The first key retires all that the authority or the note knows of, so the command may be cut short after it.
         let (mut entropy, lost) = (Entropy::from_os(), epoch + 1..=certified);

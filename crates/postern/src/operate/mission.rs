@@ -256,7 +256,7 @@ fn endings(edges: &EdgesChanged) -> String {
 }
 
 /// A relay cannot tell those orders from mail that is sent by name, so only the operator can choose to free both.
-fn held_untagged(EdgesChanged { untagged, untagged_edges, holds_untagged, .. }: &EdgesChanged) -> String {
+fn held_untagged(EdgesChanged { untagged, untagged_edges, .. }: &EdgesChanged) -> String {
     let waiting = match untagged {
         Some(0) => return String::new(),
         Some(bundles) => {
@@ -265,12 +265,6 @@ fn held_untagged(EdgesChanged { untagged, untagged_edges, holds_untagged, .. }: 
         }
         None => "Relays have not said what waits from such phones.".into(),
     };
-    if !holds_untagged {
-        return format!(
-            "\nA sender on release 0.2.0 names no mission, so this authority lets its orders pass on edges that stay open. \
-             {waiting} `postern suspend --edge FROM:TO` holds that."
-        );
-    }
     format!(
         "\nA sender on release 0.2.0 names no mission, so all that it has sent is held, even on edges that stay open. \
          {waiting} `postern quarantine release --device FROM --untagged-to TO --before now` frees that, orders included."

@@ -34,7 +34,7 @@ impl Caller {
     fn greet(&self, relay: &Node, pass: Option<Pass>) -> Client {
         let address = relay.address.to_string();
         let mut link = Client::connect_as(self.dial(relay, &address, pass), PATIENCE).unwrap();
-        let hello = pb::Hello { card: Some(self.card.clone()), ..Default::default() };
+        let hello = pb::Hello::new(Some(self.card.clone()));
         let _ =
             link.send(&pb::FromDevice { kind: Some(pb::from_device::Kind::Hello(hello)) }.encode_to_vec());
         link

@@ -91,8 +91,7 @@ impl Thief {
         let approach = if way == Way::Noise { device.call().unwrap() } else { Approach::Plain };
         let dial = Dial::new(&identity, Service::Device, "", Some(key.unwrap().public()));
         let (mut transport, mut plain) = (Dial { approach, ..dial }.transport().unwrap(), BytesMut::new());
-        let hello =
-            pb::Hello { card: device.card().cloned().filter(|_| way == Way::Tls), ..Default::default() };
+        let hello = pb::Hello::new(device.card().cloned().filter(|_| way == Way::Tls));
         let collect = pb::Collect { pack: way == Way::Noise, ..pb::Collect::new(1) };
         let request = [Kind::Hello(hello), Kind::Collect(collect)].map(frame).concat();
         // A thief who calls does not confirm, so all that it gets is in answer to its first message.

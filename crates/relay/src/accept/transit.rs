@@ -12,7 +12,7 @@ use crate::route::Route;
 
 /// Well within a sender's patience.
 const NEWS_INTERVAL: Duration = Duration::from_millis(250);
-/// A peer of an earlier release answers no chunk.
+/// A peer that has stalled answers no chunk.
 const UPLOADS_MAX: usize = 1_024;
 
 /// Of the present link to one peer.

@@ -79,6 +79,12 @@ impl Delivering<'_> {
             self.excuse(net, link, device, 1);
         }
         let is_custodian = self.replicas.get(partition).is_some();
+        let is_revoked = self.view.gate.revocations.is_device_revoked(device);
+        // An old library takes a serving Welcome for success, and would dial again at once. But it needs one to check
+        // that it is revoked, and a pointer to the custodians, which have the card that says so.
+        if served.is_none() && hello.is_below_floor() && is_custodian && !is_revoked {
+            return self.dismiss_for(net, link, Reason::UpdateNeeded);
+        }
         self.welcome(net, link, Some((device, partition)), Occasion::Asked);
         if !is_custodian {
             return self.set_stage(link, Stage::Redirected);
@@ -92,7 +98,7 @@ impl Delivering<'_> {
             self.set_stage(link, Stage::Served { device, partition });
             self.sessions.by_device.entry(device).or_default().push(link);
         }
-        if self.view.gate.revocations.is_device_revoked(device) {
+        if is_revoked {
             return self.dismiss_revoked(net, device);
         }
         net.trust(link);

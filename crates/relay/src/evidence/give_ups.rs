@@ -38,7 +38,6 @@ struct Poll {
     epoch: u64,
     began: BootTime,
     asked: Vec<pb::GiveUp>,
-    votes_needed: usize,
     votes: BTreeMap<RelayId, Vec<pb::GiveUp>>,
 }
 
@@ -69,23 +68,11 @@ impl Recording<'_> {
         {
             return None;
         }
-        // During an upgrade, the first zone cannot wait for the second.
-        let has_new_peer = view.co_custodians(partition).filter_map(|it| self.peers.keeps_give_ups(it)).max();
-        let votes_needed = if has_new_peer == Some(false) { 1 } else { ZONES_NEEDED };
         let (epoch, votes) = (view.layout.version(partition), BTreeMap::new());
         polls.count += 1;
         polls.open.insert(
             polls.count,
-            Poll {
-                session,
-                device,
-                partition,
-                epoch,
-                began: view.now,
-                asked: give_ups.clone(),
-                votes_needed,
-                votes,
-            },
+            Poll { session, device, partition, epoch, began: view.now, asked: give_ups.clone(), votes },
         );
         let asked = pb::PeerGiveUps { request: polls.count, device: device.to_bytes(), epoch, give_ups };
         // Its own first: a peer that answers and then loses its disk gets the marks back from here.
@@ -142,7 +129,7 @@ impl Recording<'_> {
         let open = &mut self.evidence.polls.open;
         let poll = open.get_mut(&vote.request)?;
         poll.votes.insert(custodian, vote.give_ups);
-        if poll.votes.len() < poll.votes_needed || poll.epoch != self.view.layout.version(poll.partition) {
+        if poll.votes.len() < ZONES_NEEDED || poll.epoch != self.view.layout.version(poll.partition) {
             return None;
         }
         let Poll { session, device, asked, votes, .. } = open.remove(&vote.request)?;

@@ -52,7 +52,6 @@ impl Giving {
             self.sent.extend(self.unsent.pop_front());
             self.next = Position::default();
         }
-        // An authority of release 0.3.0 passes over parts, and would have taken the first for the whole.
         Some(match (index, more) {
             (0, false) => Request::Testimony(testimony),
             _ => Request::TestimonyPart(pb::TestimonyPart { testimony: Some(testimony), index, more }),

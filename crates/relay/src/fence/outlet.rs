@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_gate::{Gate, Permitted, Stamp, Verdict};
 use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{Abridger, BootTime, BundleId, GrantId, LinkId, Packer, Time, pb};
+use postern_wire::{BootTime, BundleId, GrantId, LinkId, Packer, Time, pb};
 
 use super::sockets::Sockets;
 use crate::custody::Directory;
@@ -35,9 +35,8 @@ pub(super) struct Outlet {
     written: u64,
     /// The device's own limit on `written`, which keeps the buffers of a slow link short.
     pub(super) credit: u64,
-    /// Each is set once the device has asked for it.
+    /// Set once the device has asked for it.
     packer: Option<Packer>,
-    abridger: Option<Abridger>,
     exposures: VecDeque<Exposure>,
     /// The earliest `until` among them.
     deadline: Option<Time>,
@@ -51,7 +50,6 @@ impl Outlet {
             written: 0,
             credit: u64::MAX,
             packer: None,
-            abridger: None,
             exposures: VecDeque::new(),
             deadline: None,
             forget_at: BootTime::default(),
@@ -61,8 +59,6 @@ impl Outlet {
     pub(super) fn shorten(&mut self, collect: &pb::Collect) {
         if collect.pack {
             self.packer.get_or_insert_default();
-        } else if collect.abridge {
-            self.abridger.get_or_insert_default();
         }
     }
 
@@ -152,12 +148,8 @@ impl Outlet {
         } else if self.exposures.len().is_multiple_of(REMEMBERED_WRITES_MAX) {
             self.forget_what_has_left(net);
         }
-        let is_packed = match (&mut frame, &mut self.packer, &mut self.abridger) {
-            (ToDevice::Parcel(parcel), Some(packer), _) => packer.pack(parcel),
-            (ToDevice::Parcel(parcel), None, Some(abridger)) => {
-                parcel.envelope = abridger.abridge(std::mem::take(&mut parcel.envelope));
-                false
-            }
+        let is_packed = match (&mut frame, &mut self.packer) {
+            (ToDevice::Parcel(parcel), Some(packer)) => packer.pack(parcel),
             _ => false,
         };
         if !is_packed {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_wire::pb::feed_request::Kind as Request;
-use postern_wire::{BootTime, LinkId, Message, PublicKey, Service, WireError, pb};
+use postern_wire::{BootTime, LinkId, Message, PublicKey, Release, Service, WireError, pb};
 
 use super::followed::Followed;
 use super::lease::{Following, Uplink};
@@ -142,8 +142,8 @@ impl Following<'_> {
 
     pub(crate) fn take_directory(&mut self, news: pb::Feed) -> Result<(), WireError> {
         // An empty feed only shows that the link is alive, and says nothing of the authority's release.
-        if news.directory.is_some() && self.uplink.trust.note_feed(news.names_earlier_phones) {
-            self.effects.push_back(Effect::DirectoryInDoubt);
+        if news.directory.is_some() && !news.names_earlier_phones {
+            tracing::error!("upgrade the authority: it runs a release before {}", Release::FLOOR);
             return Ok(());
         }
         let directory = news.directory.unwrap_or_default();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId};
+use postern_wire::{BootTime, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Release};
 
 use crate::custody::{Custody, SignedKind};
 use crate::effect::{Effect, Effects};
@@ -65,7 +65,6 @@ pub(crate) struct Outbound {
     placement_epoch: u64,
     is_refusing: bool,
     is_full: bool,
-    keeps_give_ups: bool,
     is_blank: bool,
     usage: Option<pb::Usage>,
     has_skipped: bool,
@@ -212,11 +211,6 @@ impl Peers {
         self.outbound(relay)?.usage.as_ref()
     }
 
-    /// `None` until the peer has answered.
-    pub(crate) fn keeps_give_ups(&self, relay: RelayId) -> Option<bool> {
-        self.outbound(relay).filter(|link| link.is_ready).map(|link| link.keeps_give_ups)
-    }
-
     pub(crate) fn is_full(&self, relay: RelayId) -> bool {
         self.outbound(relay).is_some_and(|link| link.is_full)
     }
@@ -301,7 +295,6 @@ impl Peers {
                 placement_epoch: 0,
                 is_refusing: false,
                 is_full: false,
-                keeps_give_ups: false,
                 is_blank: false,
                 usage: None,
                 has_skipped: true,
@@ -464,13 +457,15 @@ impl Peers {
     }
 
     pub(crate) fn take_pong(&mut self, now: BootTime, relay: RelayId, pong: pb::Pong, effects: &mut Effects) {
+        if !pong.keeps_give_ups {
+            return tracing::error!(?relay, "upgrade this peer: it runs a release before {}", Release::FLOOR);
+        }
         let Some(link) = self.link(relay) else { return };
         link.pings = [now - link.pinged_at, link.pings[0]];
         // Queueing and freezes only ever add, so a long sample says little about the distance.
         let known = if link.is_ready { link.round_trip } else { ROUND_TRIP_GUESS };
         link.round_trip = (now - link.pinged_at).min(known + known / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
-        link.keeps_give_ups = pong.keeps_give_ups;
         link.is_blank = pong.is_blank;
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);

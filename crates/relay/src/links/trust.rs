@@ -12,8 +12,6 @@ pub(super) struct Trust {
     replaced: Vec<Bytes>,
     /// The signing key under which the whole directory has come, and when that is on the disk.
     signer: Option<(u32, SyncPoint)>,
-    /// The last feed came from an authority whose grants name no earlier phones.
-    has_old_grants: bool,
 }
 
 impl Trust {
@@ -34,11 +32,6 @@ impl Trust {
         if !self.has_directory_under(signer) {
             self.signer = Some((signer, custody.sync_point()));
         }
-    }
-
-    /// Returns whether the authority has been upgraded since the last feed, and now says more under the same numbers.
-    pub(super) fn note_feed(&mut self, names_earlier_phones: bool) -> bool {
-        std::mem::replace(&mut self.has_old_grants, !names_earlier_phones) && names_earlier_phones
     }
 
     pub(super) fn doubt_directory(&mut self) {

@@ -178,25 +178,14 @@ impl Repairing<'_> {
             Purpose::Partition { .. } | Purpose::Receipts => Default::default(),
         };
         let more = unsent.grants.len() > 0;
-        let wants_logbooks = !more && mailbox.is_empty();
-        let logbooks = if wants_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
+        let has_logbooks = !more && mailbox.is_empty();
+        let logbooks = if has_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
         // The peer sends all pages of a logbook that is left out, which does no harm.
         let logbooks = FrameBudget::split(NODE_FRAME_BYTES_MAX / 4, logbooks).next().unwrap_or_default();
         let is_filling = !more && !is_whole && matches!(purpose, Purpose::Partition { .. });
         let held_bodies = if is_filling { self.merges.bodies.names(self.custody) } else { Vec::new() };
         let Unsent { merge, epoch, .. } = unsent;
-        let summary = pb::Summary {
-            merge,
-            partition,
-            mailbox,
-            edges,
-            more,
-            epoch,
-            logbooks,
-            wants_logbooks,
-            wants_notes: true,
-            held_bodies,
-        };
+        let summary = pb::Summary { merge, partition, mailbox, edges, more, epoch, logbooks, held_bodies };
         link.ask(net, Request::Summary(summary));
         self.merges.unsent.extend(more.then_some(unsent));
         Some(())

@@ -33,7 +33,14 @@ fn a_new_placement_takes_no_card_from_a_feed_that_is_half_way_through() {
 fn a_relay_that_has_forgotten_a_card_asks_on_a_new_link() {
     let mut rig = Rig::new();
     let news = pb::Directory { cards: vec![card_elsewhere(30)], ..Default::default() };
-    rig.tell_feed(0, pb::feed_reply::Kind::Feed(pb::Feed { directory: Some(news), ..Default::default() }));
+    rig.tell_feed(
+        0,
+        pb::feed_reply::Kind::Feed(pb::Feed {
+            directory: Some(news),
+            names_earlier_phones: true,
+            ..Default::default()
+        }),
+    );
     rig.authority.elsewhere = Some(1);
     rig.run(100);
     assert_eq!([0, 1].map(|relay| rig.members[relay].feeds), [2, 1]);

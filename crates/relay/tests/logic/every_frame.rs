@@ -71,9 +71,8 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
     let mut any = |below| entropy.below(below);
     match kind {
         FromDevice::Hello(_) => FromDevice::Hello(pb::Hello {
-            card: Some(card(device)),
             retirement: (any(50) == 0).then(|| pb::Retirement { bulletin: None, ..retirement() }),
-            ..Default::default()
+            ..pb::Hello::new(Some(card(device)))
         }),
         FromDevice::Join(_) => FromDevice::Join(pb::Join { enrolment: Some(card(device)) }),
         FromDevice::Submit(_) => submit(std::iter::once(match any(3) {

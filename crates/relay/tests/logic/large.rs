@@ -306,7 +306,7 @@ fn nor_a_dispatch_server_that_collects_on_every_edge_and_then_syncs_each_second(
     assert_eq!(drain(&mut rig, server, sign).len() as u64, HUB_EDGES);
     rig.hang_up(server);
     for _ in 0..8 {
-        let hello = pb::Hello { directory: 14, receipt_serial: 1, ..Default::default() };
+        let hello = pb::Hello { directory: 14, receipt_serial: 1, ..pb::Hello::new(None) };
         let server = rig.open(0, EDGE);
         rig.send(server, FromDevice::Hello(pb::Hello { card: Some(crate::authority::card(EDGE)), ..hello }));
         rig.send(server, collect(1));

@@ -11,6 +11,7 @@ mod erasure;
 mod every_frame;
 mod expiry;
 mod floods;
+mod floor;
 mod forgeries;
 mod frame_sizes;
 mod full_disks;

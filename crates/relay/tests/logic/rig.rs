@@ -327,8 +327,12 @@ impl Rig {
 
     /// Brings one relay the present directory unasked.
     pub(crate) fn feed(&mut self, relay: usize) {
-        let feed =
-            pb::Feed { directory: Some(self.directory.clone()), partitions: vec![0], ..Default::default() };
+        let feed = pb::Feed {
+            directory: Some(self.directory.clone()),
+            partitions: vec![0],
+            names_earlier_phones: true,
+            ..Default::default()
+        };
         self.tell_feed(relay, pb::feed_reply::Kind::Feed(feed));
     }
 
@@ -365,10 +369,7 @@ impl Rig {
 
     pub(crate) fn connect_with_directory(&mut self, relay: usize, device: u8, directory: u64) -> Device {
         let link = self.open(relay, device);
-        self.send(
-            link,
-            FromDevice::Hello(pb::Hello { card: Some(card(device)), directory, ..Default::default() }),
-        );
+        self.send(link, FromDevice::Hello(pb::Hello { directory, ..pb::Hello::new(Some(card(device))) }));
         link
     }
 
@@ -611,6 +612,7 @@ impl Rig {
                 }
                 let feed = pb::Feed {
                     directory: is_follow.then(|| self.directory.clone()),
+                    names_earlier_phones: true,
                     partitions: (0..=self.authority.further_partitions as u32 * u32::from(is_follow))
                         .collect(),
                     ..Default::default()

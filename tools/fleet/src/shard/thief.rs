@@ -180,7 +180,7 @@ impl Thief {
                 if !self.refusals.remove(&address) {
                     self.refusals.insert(address.clone());
                 }
-                let hello = pb::Hello { card: Some(self.card.clone()), ..pb::Hello::default() };
+                let hello = pb::Hello::new(Some(self.card.clone()));
                 say(air, link, from_device::Kind::Hello(hello));
                 say(air, link, collect());
                 self.visits.insert(link, Visit { address, spent: false, unread: None });

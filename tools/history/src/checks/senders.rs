@@ -53,19 +53,16 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
     // *In doubt* is about when the bundle was queued, which a backup's original may have known better.
     let was_in_backup = edge.was_brought_back(parcel, by);
     let has_come = parcel.delivered_at.min(parcel.handed_at) != NEVER;
-    // A released library goes by the recipient's receipt, which knows nothing of a download that broke off.
-    let was_had = if edge.context.has_released_senders { parcel.is_delivered() } else { has_come };
     let orders = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders];
     let is_revoked = || orders.iter().flat_map(|orders| &orders.revocations).any(|it| it.asked <= by);
     match answer.word {
         Word::Delivered if !parcel.is_delivered() => Some("was not delivered, but its sender was told so"),
-        Word::Expired if was_had => Some("was handed over, but its sender was told that it expired"),
-        Word::Barred if edge.context.has_released_senders && is_revoked() => None,
+        Word::Expired if has_come => Some("was handed over, but its sender was told that it expired"),
         Word::Barred if has_come => Some("was handed over, but its sender was told that it was withheld"),
         Word::Doubted if has_come && !was_in_backup => {
             Some("was handed over, but its sender gave it up as in doubt")
         }
-        Word::NotMember if was_had => Some("was handed over, but its sender was told that one end had left"),
+        Word::NotMember if has_come => Some("was handed over, but its sender was told that one end had left"),
         Word::Barred | Word::Doubted if parcel.accepted_at < answer.at && !is_revoked() => {
             Some("was accepted and nothing was revoked, but its sender was told that it was withheld")
         }

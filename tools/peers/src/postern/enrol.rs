@@ -142,6 +142,7 @@ impl Member {
         let card = Some(self.card.clone());
         frame(FromDevice::Hello(pb::Hello {
             wants_ends: true,
+            version: postern_wire::DEVICE_VERSION,
             card,
             directory: self.directory_through,
             signer: 1,

@@ -40,8 +40,7 @@ impl Node for Thief {
         for (address, link) in &mut self.relays {
             // A new connection gets everything from the start.
             link.take_if(|_| self.rounds.is_multiple_of(3)).into_iter().for_each(|old| net.reset(old));
-            let hello =
-                link.is_none().then(|| pb::Hello { card: Some(self.card.clone()), ..Default::default() });
+            let hello = link.is_none().then(|| pb::Hello::new(Some(self.card.clone())));
             let link = *link.get_or_insert_with(|| net.dial(Service::Device, address, None));
             let collect = pb::Collect::new(self.rounds);
             for kind in hello.map(Kind::Hello).into_iter().chain([Kind::Collect(collect)]) {

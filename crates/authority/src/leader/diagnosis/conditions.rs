@@ -1,12 +1,10 @@
 //! What ails each relay, by its own reports and by those of its peers.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_admin::Condition;
 use postern_placement::STUCK_AFTER;
-use postern_wire::pb::MeasureKind;
 use postern_wire::{RelayId, pb};
 
 use super::View;
@@ -23,9 +21,6 @@ pub(super) struct Conditions {
     conditions: BTreeMap<RelayId, Condition>,
     /// Who cannot reach whom, among relays that report.
     cuts: BTreeSet<(RelayId, RelayId)>,
-    outdated: BTreeSet<RelayId>,
-    /// Those of an earlier release that a newer kind of revocation has stopped.
-    stopped: BTreeSet<RelayId>,
     are_known: bool,
 }
 
@@ -76,19 +71,7 @@ impl Conditions {
         let are_known = conditions
             .iter()
             .all(|(id, condition)| *condition != Condition::Unheard || survey.share(*id).partitions == 0);
-        // Release 0.2.0 calls itself 0.1.0.
-        let outdated =
-            reports.iter().filter(|(_, report)| report.version == "0.1.0").map(|(id, _)| *id).collect();
-        let newest_kind = LazyCell::new(|| newest_kind_logged(view));
-        let is_stopped =
-            |report: &pb::RelayReport| newest_kind_known(report).is_some_and(|known| known < *newest_kind);
-        let stopped = reports.iter().filter(|(_, report)| is_stopped(report)).map(|(id, _)| *id).collect();
-        Self { conditions, cuts, outdated, stopped, are_known }
-    }
-
-    /// Whether it releases nothing until it is upgraded.
-    pub(super) fn is_stopped(&self, relay: RelayId) -> bool {
-        self.stopped.contains(&relay)
+        Self { conditions, cuts, are_known }
     }
 
     pub(super) fn of(&self, relay: RelayId) -> Condition {
@@ -104,10 +87,9 @@ impl Conditions {
         self.are_known
     }
 
-    /// Whether it runs, but counts towards no bundle and no commit. A relay before release 0.3.0 refuses the envelopes of
-    /// updated phones, and does not say which checkpoint it has saved.
+    /// Whether it runs, but counts towards no bundle and no commit.
     pub(super) fn saves_nothing(&self, relay: RelayId) -> bool {
-        self.of(relay) == Condition::DiskStuck || self.outdated.contains(&relay)
+        self.of(relay) == Condition::DiskStuck
     }
 
     pub(super) fn is_cut(&self, from: RelayId, to: RelayId) -> bool {
@@ -119,22 +101,6 @@ impl Conditions {
         let is_blamed = |id| self.of(id) <= Condition::DiskStuck;
         self.cuts.iter().copied().filter(move |(from, to)| !is_blamed(*from) && !is_blamed(*to))
     }
-}
-
-/// `None` for this release and later ones.
-pub(super) fn newest_kind_known(report: &pb::RelayReport) -> Option<MeasureKind> {
-    match &*report.version {
-        "0.1.0" => Some(MeasureKind::DiscardQuarantine),
-        "0.3.0" => Some(MeasureKind::ReleaseHeld),
-        _ => None,
-    }
-}
-
-fn newest_kind_logged(view: View) -> MeasureKind {
-    let revocations = &view.state.revocations;
-    let measures =
-        (1..=revocations.latest()).filter_map(|number| revocations.get(number)).flat_map(|it| it.measures());
-    measures.map(|measure| measure.kind()).max().unwrap_or_default()
 }
 
 /// `is_missed` is absent if no peer can say.

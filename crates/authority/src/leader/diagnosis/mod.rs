@@ -18,7 +18,7 @@ mod verdict;
 use std::collections::BTreeSet;
 
 use postern_admin::{AuthorityNode, Condition, Diagnosis, NodeState, Problem};
-use postern_wire::{BootTime, PublicKey, RelayId};
+use postern_wire::{BootTime, PublicKey, RelayId, Release};
 
 use super::lanes::Standing;
 use super::reign::Reign;
@@ -82,11 +82,11 @@ pub(super) fn diagnose(view: View) -> Findings {
     survey.copies.known =
         conditions.are_known() && view.state.roster.placed.is_some() && !view.state.restore.is_closed;
     let (mut problems, mut notes) = (leading_problems(view), Vec::new());
+    problems.extend(outdated_relays(view));
     // Relays send a closed log no reports, and its own problem names those that it misses.
     if !view.state.restore.is_closed {
         problems.extend(relays::problems(view, &survey, &conditions));
     }
-    problems.extend(outdated_relays(view));
     problems.extend(authority.iter().filter_map(node_problem));
     let unseen = unseen_node_problems(view);
     let are_nodes_sound = unseen.is_empty();
@@ -167,20 +167,13 @@ fn node_problem(AuthorityNode { zone, address, state, .. }: &AuthorityNode) -> O
     Some(problem(code, format!("the authority node in {} ({address}) {what}", argument(zone)), None))
 }
 
-/// Release 0.2.0 calls itself 0.1.0. Its relays do not say which checkpoint they have saved, and know no leavings.
-/// Those of 0.3.0 know no limits on grants.
 fn outdated_relays(view: View) -> Option<Problem> {
-    let is_outdated = |id: &RelayId| {
-        view.reign
-            .relays()
-            .tracker
-            .recent_report(*id, view.now)
-            .is_some_and(|it| conditions::newest_kind_known(it).is_some())
-    };
-    let outdated = Vec::from_iter(view.state.roster.relays.keys().copied().filter(is_outdated));
+    let in_service = view.state.roster.relays.iter().filter(|(_, relay)| !relay.is_gone()).map(|(id, _)| *id);
+    let outdated = Vec::from_iter(in_service.filter(|id| view.reign.relays().tracker.is_below_floor(*id)));
     let message = format!(
-        "upgrade {}: a relay of an earlier release stops delivering at the first kind of revocation that it does not know",
-        naming::subject(view, &outdated)
+        "upgrade {}: a relay of a release before {} gets no lease",
+        naming::subject(view, &outdated),
+        Release::FLOOR
     );
     (!outdated.is_empty()).then(|| problem("relay_outdated", message, None))
 }

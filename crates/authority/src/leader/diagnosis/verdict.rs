@@ -186,7 +186,7 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
             Custodian {
                 relay,
                 stores: stores && is_counted && !conditions.saves_nothing(relay),
-                releases: releases && !conditions.is_stopped(relay),
+                releases,
                 is_whole,
             }
         };

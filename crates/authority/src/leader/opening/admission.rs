@@ -19,8 +19,8 @@ use crate::state::Change;
 
 /// An answer that pauses for longer is on a dead link.
 const ANSWER_PAUSE_MAX: Duration = Duration::from_secs(3);
-/// A relay cannot see how much of its answer is still on the way, so it is told that the leader listens. Release 0.3.0
-/// expects more frames soon once it has had one, so a quick answer gets none.
+/// A relay cannot see how much of its answer is still on the way, so it is told that the leader listens. A quick
+/// answer needs none.
 const FIRST_NOD_AFTER: Duration = Duration::from_secs(10);
 const NOD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -188,6 +188,9 @@ impl Admitting<'_> {
         if is_known {
             turn.net.trust(link);
             self.relays.tracker.hear_hello(relay, &applicant.hello, turn.now);
+            if self.relays.tracker.is_below_floor(relay) {
+                return Err("upgrade this relay: its release is too old for the authority");
+            }
         } else if matches!(applicant.stage, Stage::Greeted) && self.has_valid_invite(turn, applicant) {
             let audit = audit(turn, "invite", "relay join", state.roster.name(relay), None);
             let ticket = self.log.propose(turn.now, vec![Change::EnrolRelay(relay, applicant.key), audit]);
@@ -388,7 +391,8 @@ impl Admitting<'_> {
             Kind::Hello(_) | Kind::Recalled(_) | Kind::TimeTold(_) => return None,
         };
         self.relays.tracker.hear(relay, turn.now);
-        Some(())
+        // It is told why when it comes again.
+        (!self.relays.tracker.is_below_floor(relay)).then_some(())
     }
 }
 

@@ -51,7 +51,7 @@ impl Raw {
         let link =
             Client::connect(Service::Device, &relay.address.to_string(), &key, None, PATIENCE).unwrap();
         let mut raw = Self { link, key, directory: Default::default() };
-        raw.send(Request::Hello(pb::Hello { card: core.card().cloned(), ..Default::default() }));
+        raw.send(Request::Hello(pb::Hello::new(core.card().cloned())));
         raw
     }
 

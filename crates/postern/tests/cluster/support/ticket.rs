@@ -35,7 +35,7 @@ impl TicketHolder {
         let mut config = Identity::new(core.signing_key()).client_config();
         config.resumption = Resumption::default();
         config.alpn_protocols = vec![Service::Device.alpn().into()];
-        Self { config: config.into(), hello: pb::Hello { card: core.card().cloned(), ..Default::default() } }
+        Self { config: config.into(), hello: pb::Hello::new(core.card().cloned()) }
     }
 
     /// Relays issue none, so it comes from a stand-in with the relay's own key and settings.
