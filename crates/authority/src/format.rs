@@ -11,7 +11,7 @@ use crate::{FormatError, ListNumber, Reach};
 
 /// Postcard has no field names. So log entries only ever gain variants, at the ends of enums, and [`released`]
 /// keeps the layouts of earlier snapshots.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// One entry of the replicated log.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +49,8 @@ impl Snapshot {
     pub fn write(&self, to: impl Write) -> io::Result<()> {
         let mut to = BufWriter::with_capacity(1 << 20, to);
         to.write_all(&[VERSION])?;
-        postcard::to_io(&(&self.0, &self.0.version_4), &mut to).map_err(io::Error::other)?;
+        postcard::to_io(&(&self.0, &self.0.version_4, &self.0.version_5), &mut to)
+            .map_err(io::Error::other)?;
         to.flush()
     }
 
@@ -60,7 +61,10 @@ impl Snapshot {
             Some(1) => released::image(decode(&bytes)?, released::Version2::default()),
             Some(2) => decode(&bytes).map(|(first, second)| released::image(first, second))?,
             Some(3) => decode(&bytes)?,
-            _ => decode(&bytes).map(|(image, version_4): (Image, _)| image.with(version_4))?,
+            Some(4) => {
+                decode(&bytes).map(|(image, fourth): (Image, _)| image.with(fourth, Default::default()))?
+            }
+            _ => decode(&bytes).map(|(image, fourth, fifth): (Image, _, _)| image.with(fourth, fifth))?,
         };
         drop(bytes);
         Ok(Restored(Box::new(State::from_image(image)?)))

@@ -308,6 +308,15 @@ impl Device {
         self.parts.transact(self.parts.tx.now, contacts).map(|all| self.in_utc(all))
     }
 
+    /// The newest version of the formats that a contact's card says it reads, as of the last connection.
+    #[doc(hidden)]
+    pub fn version_read_by(&mut self, name: &str) -> Result<Option<u32>> {
+        self.parts.transact(self.parts.tx.now, |Parts { directory, .. }| {
+            let live = directory.grants_to(name).iter().find(|grant| !directory.has_ended(**grant));
+            Ok(live.map(|grant| directory.version_read_on(*grant)))
+        })
+    }
+
     /// All or none, in one transaction.
     pub fn send_all(&mut self, now: BootTime, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
         let queue = |s: &mut Sender, it: &Outgoing| {

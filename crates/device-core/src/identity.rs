@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use postern_seal::{NamesKey, Opener, Sealer, SealingKey};
-use postern_wire::{DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, pb};
+use postern_wire::{
+    DEVICE_VERSION, DeviceId, Entropy, Hash, Message, NetworkId, PublicKey, SUITE, Signable, SigningKey, pb,
+};
 
 use crate::records::{self, Identity, Records};
 use crate::{Error, Result};
@@ -80,6 +82,7 @@ pub(crate) fn enrol(records: &mut Records, invite: &pb::Invite, entropy: &mut En
         signing_key: SigningKey::from_seed(signing_seed).public().to_bytes(),
         sealing_key: SealingKey::from_bytes(sealing_key).public().0.to_vec().into(),
         suite: SUITE.into(),
+        reads: DEVICE_VERSION,
     };
     let identity = Identity {
         root,

@@ -40,11 +40,12 @@ impl Parts {
     ) -> Result<Self> {
         let identity = records.find(&records::identity())?.ok_or(Error::NotJoined)?;
         let anchor = records.find(&records::known())?.and_then(|known| known.anchor);
+        let (root, me) = (identity.root, Me::new(identity));
         let mut parts = Self {
-            directory: Directory::new(identity.root, identity.id),
+            directory: Directory::new(root, &me),
             tx: Transaction {
                 records,
-                me: Me::new(identity),
+                me,
                 config,
                 settings: Settings::default(),
                 clock: Clock::new(clocks, anchor, &mut entropy),

@@ -7,7 +7,7 @@ use crate::pb;
 /// Of the device protocol and its formats. It is raised with a release that sends or reads something new.
 pub const DEVICE_VERSION: u32 = 5;
 /// That of release 0.4.0, which states none.
-const UNSTATED_DEVICE_VERSION: u32 = 4;
+pub const UNSTATED_DEVICE_VERSION: u32 = 4;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Release(pub [u32; 3]);

@@ -59,6 +59,7 @@ signable!(
     Bulletin = "bulletin",
     Directions = "directions",
     Mark = "mark",
+    Formats = "formats",
     Enrolment = "enrolment"
 );
 

@@ -260,6 +260,6 @@ pub(crate) mod frame {
             LeaseReply,
             FeedRequest,
             FeedReply
-        ) | any_of!(DeviceCard, Grant, Revocation, Checkpoint, Placement, Bulletin, Enrolment, Lease)
+        ) | any_of!(DeviceCard, Grant, Revocation, Checkpoint, Placement, Bulletin, Enrolment, Formats, Lease)
     }
 }

@@ -11,6 +11,7 @@ use super::enrolments::Enrolments;
 use super::feeds::Feeds;
 use super::holders::{Holders, Versions};
 use super::proposer::{BULK_IN_FLIGHT_MAX, Proposer, Ticket};
+use super::raises::Raises;
 use super::testimonies::Testimonies;
 use super::turn::{Turn, audit};
 use crate::state::Change;
@@ -21,6 +22,7 @@ const COMMIT_PRIORITY: Duration = Duration::from_millis(750);
 #[derive(Default)]
 pub(super) struct Chores {
     enrolments: Enrolments,
+    raises: Raises,
     clearances: ClearanceRequests,
     testimonies: Testimonies,
     /// This and the next: the last proposal of its kind, which the next one waits for.
@@ -37,6 +39,7 @@ impl Chores {
     pub(super) fn queue(&mut self, turn: &mut Turn, link: LinkId, relay: RelayId, request: Kind) {
         match request {
             Kind::Enrol(enrol) => self.enrolments.queue(turn, link, enrol),
+            Kind::Raise(raise) => self.raises.queue(turn.state, raise),
             Kind::Clear(clear) => self.clearances.queue(link, clear),
             Kind::ListClearances(asked) => self.clearances.queue_listing(link, asked),
             Kind::Testimony(testimony) => self.testimonies.take_whole(turn, link, relay, &testimony),
@@ -60,6 +63,7 @@ impl Chores {
 
     pub(super) fn enrol(&mut self, turn: &mut Turn, log: &mut Proposer, feeds: &mut Feeds, time: Time) {
         self.enrolments.poll(turn, log, feeds, time);
+        self.raises.poll(turn, log);
     }
 
     pub(super) fn commit(

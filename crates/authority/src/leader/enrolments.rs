@@ -10,6 +10,7 @@ use postern_wire::{BootTime, DeviceId, LinkId, SUITE, Signable, Time, pb};
 
 use super::feeds::{FOLLOW_WAIT, Feeds, send};
 use super::proposer::{Proposer, Ticket};
+use super::raises::known_part;
 use super::turn::{Turn, audit};
 use crate::state::{Change, Device, DeviceIndex, DeviceKeys, State};
 
@@ -88,14 +89,13 @@ impl Enrolments {
         let (mut changes, mut batch) = (Vec::new(), Vec::new());
         for (link, enrol) in self.unchecked.drain(..self.unchecked.len().min(CHECKS_A_POLL)) {
             match check(turn.state, &enrol.enrolment.unwrap_or_default(), time) {
-                Ok((device, keys)) => {
+                Ok((device, keys, reads)) => {
                     let Device { invite_expiry, keys: known, .. } = turn.state.directory.devices()[device];
-                    changes.extend(known.is_none().then_some(Change::Enrol {
-                        device,
-                        keys,
-                        invite_expiry,
-                        at: time,
-                    }));
+                    // Nobody has checked who signed a repeat.
+                    if known.is_none() {
+                        changes.push(Change::Enrol { device, keys, invite_expiry, at: time });
+                        changes.push(Change::RaiseVersion { device, key: keys.signing, reads });
+                    }
                     batch.push(Joining { link, request: enrol.request, device, keys });
                 }
                 Err(reason) => self.refusals.push_back((log.next_ticket(), link, enrol.request, reason)),
@@ -118,7 +118,8 @@ impl Enrolments {
     }
 }
 
-fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex, DeviceKeys), Reason> {
+/// Also returns the version of the formats that it reads.
+fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex, DeviceKeys, u32), Reason> {
     let claim = pb::Enrolment::unverified(signed).map_err(|_| Reason::Malformed)?;
     let keys = DeviceKeys::parse(&claim.signing_key, &claim.sealing_key, claim.suite, 1);
     let keys = keys.filter(|keys| keys.suite == u32::from(SUITE)).ok_or(Reason::Malformed)?;
@@ -135,7 +136,7 @@ fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex,
                 && SealingPublicKey(keys.sealing).is_strong()
         }
     };
-    if is_allowed { Ok((index, keys)) } else { Err(Reason::InviteRefused) }
+    if is_allowed { Ok((index, keys, known_part(claim.reads))) } else { Err(Reason::InviteRefused) }
 }
 
 fn answer(turn: &mut Turn, link: LinkId, request: u64, outcome: Result<pb::Signed, Reason>) {

@@ -17,6 +17,7 @@ mod leases;
 mod opening;
 mod placements;
 mod proposer;
+mod raises;
 mod rank;
 mod reign;
 mod relays;

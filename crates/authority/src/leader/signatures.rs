@@ -99,6 +99,7 @@ impl Signatures {
                 .dossiers
                 .seal_dossier(device.id, &state.directory.dossier(index, &state.operators)),
             revision: state.directory.revision(index),
+            reads: state.directory.stated_version(index),
             ..Default::default()
         };
         if let Some(keys) = device.keys {

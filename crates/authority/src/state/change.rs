@@ -275,4 +275,10 @@ pub(crate) enum Change {
     },
     /// Removes marks, by their ids and keys.
     LiftBrake(Vec<(RequestId, PublicKey)>),
+    /// The phone with that key reads this version of the formats.
+    RaiseVersion {
+        device: DeviceIndex,
+        key: PublicKey,
+        reads: u32,
+    },
 }

@@ -93,7 +93,7 @@ pub(crate) struct State {
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
 ///
-/// Its stored fields, and the types in them, are the layout of release 0.3.0. New state goes into [`Version4`].
+/// Its stored fields, and the types in them, are the layout of release 0.3.0. New state goes into [`Version5`].
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Image {
     lead: Lead,
@@ -115,9 +115,11 @@ pub(crate) struct Image {
     touched: Option<Touched>,
     clearances: Clearances,
     restore: Restore,
-    /// Stored after the rest.
+    /// These are stored after the rest.
     #[serde(skip)]
     pub version_4: Version4,
+    #[serde(skip)]
+    pub version_5: Version5,
 }
 
 /// What a snapshot of version 4 stores beyond one of version 3. An earlier snapshot opens with the default.
@@ -135,9 +137,15 @@ pub(crate) struct Version4 {
     newly_dropped_witnesses: usize,
 }
 
+/// The same for version 5.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Version5 {
+    versions_read: directory::VersionsRead,
+}
+
 impl Image {
-    pub(crate) fn with(self, version_4: Version4) -> Self {
-        Self { version_4, ..self }
+    pub(crate) fn with(self, version_4: Version4, version_5: Version5) -> Self {
+        Self { version_4, version_5, ..self }
     }
 }
 
@@ -173,6 +181,7 @@ impl State {
         revocations.testimony_parts = image.version_4.testimony_parts;
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
         directory.dates = image.version_4.dates;
+        directory.versions_read = image.version_5.versions_read;
         directory.joinings = image.version_4.joinings;
         directory.earlier_issues = image.version_4.earlier_issues;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
@@ -234,6 +243,7 @@ impl State {
             }),
             clearances: self.clearances.clone(),
             restore: self.restore.clone(),
+            version_5: Version5 { versions_read: self.directory.versions_read.clone() },
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,
@@ -350,6 +360,7 @@ impl State {
             Change::Enrol { device, keys, invite_expiry, at } => {
                 directory.enrol(*device, *keys, *invite_expiry, *at)
             }
+            Change::RaiseVersion { device, key, reads } => directory.raise_version(*device, *key, *reads),
             Change::Replace { old, new, issue, invite_expiry } => {
                 directory.replace(*old, *new, *issue, *invite_expiry, lead.time.early);
                 self.pass_on_suspended_memberships(*new, issue.at);

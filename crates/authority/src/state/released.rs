@@ -77,6 +77,7 @@ pub(crate) fn image(first: Version1, second: Version2) -> Image {
         clearances: Clearances { logged: second.clearances, lapses, outages: Vec::new() },
         restore,
         version_4: Default::default(),
+        version_5: Default::default(),
     }
 }
 

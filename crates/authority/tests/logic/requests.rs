@@ -50,8 +50,13 @@ pub(crate) fn edge(from: &str, to: &str) -> Target {
 pub(crate) fn enrolment(invite: &str, key: PublicKey) -> pb::Signed {
     let invite = pb::Invite::from_text(invite).unwrap();
     let (signing_key, sealing_key) = (key.to_bytes(), key.to_bytes());
-    let claim =
-        pb::Enrolment { subject: invite.subject.clone(), signing_key, sealing_key, suite: SUITE.into() };
+    let claim = pb::Enrolment {
+        subject: invite.subject.clone(),
+        signing_key,
+        sealing_key,
+        suite: SUITE.into(),
+        reads: 0,
+    };
     claim.sign(PublicKey::parse(&invite.root_key).unwrap().network(), 0, &invite.key().unwrap())
 }
 

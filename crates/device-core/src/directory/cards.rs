@@ -41,8 +41,9 @@ impl Directory {
         let (id, is_revoked) =
             (DeviceId::parse(&card.device).ok()?, card.standing != pb::Standing::Good as i32);
         // A relay sends the card again with each grant, and a signature costs a hundred times as much as this look.
-        if self.find_peer(id).is_none_or(|known| known.number < card.number || (is_revoked && !known.revoked))
-        {
+        // An earlier release took it without `reads`.
+        let is_later = |known: &Peer| (known.number, known.reads) < (card.number, card.reads);
+        if self.find_peer(id).is_none_or(|known| is_later(known) || (is_revoked && !known.revoked)) {
             let peer = self.keys.open(signed).and_then(|card| read_card(me, &card)).ok()?;
             let concerned = self.set_peer(peer);
             self.news.extend(concerned);
@@ -144,5 +145,6 @@ fn read_card(me: &Me, card: &pb::DeviceCard) -> std::result::Result<Peer, WireEr
         key_epoch: card.key_epoch as u8,
         revoked: card.standing != pb::Standing::Good as i32,
         replaced: card.standing == pb::Standing::Replaced as i32,
+        reads: card.reads,
     })
 }

@@ -10,18 +10,24 @@ mod welcome;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use postern_wire::{DeviceId, GrantId, KeyRing, Message, PublicKey, Signable, Time, pb};
+use postern_wire::{
+    DEVICE_VERSION, DeviceId, GrantId, KeyRing, Message, PublicKey, Signable, Time, UNSTATED_DEVICE_VERSION,
+    pb,
+};
 
 use index::EdgeIndex;
 pub(crate) use missions::{audience, find_mission, index_named_missions, mission_of_order, takes_orders};
 pub(crate) use welcome::ShownLease;
 
+use crate::identity::Me;
 use crate::per_edge::PerEdge;
 use crate::records::{self, Anchor, Changes, Edge, KnownNetwork, Peer, Records};
 use crate::{Error, Result};
 
 pub(crate) struct Directory {
     own_id: DeviceId,
+    /// Its own word on what it reads.
+    formats: pb::Signed,
     keys: KeyRing,
     known: KnownNetwork,
     known_changed: bool,
@@ -48,9 +54,10 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub(crate) fn new(root: PublicKey, own_id: DeviceId) -> Self {
+    pub(crate) fn new(root: PublicKey, me: &Me) -> Self {
         Self {
-            own_id,
+            own_id: me.id,
+            formats: pb::Formats { reads: DEVICE_VERSION }.sign(me.network, 0, &me.signing),
             keys: KeyRing::new(root),
             known: KnownNetwork::default(),
             known_changed: false,
@@ -170,6 +177,11 @@ impl Directory {
         &self.peers[&id]
     }
 
+    /// The newest version of the formats that an outgoing edge's recipient reads.
+    pub(crate) fn version_read_on(&self, grant: GrantId) -> u32 {
+        self.find_peer(self.edge(grant).recipient).map_or(0, |peer| peer.reads).max(UNSTATED_DEVICE_VERSION)
+    }
+
     pub(crate) fn sender_of(&self, grant: GrantId) -> Option<&str> {
         Some(&self.peers.get(&self.find_edge(grant)?.sender)?.name)
     }
@@ -231,7 +243,8 @@ impl Directory {
             custodians: self.custodians_digest(),
             retirement: self.retirement.clone(),
             wants_ends: true,
-            version: postern_wire::DEVICE_VERSION,
+            version: DEVICE_VERSION,
+            formats: self.card().filter(|card| card.reads < DEVICE_VERSION).map(|_| self.formats.clone()),
             ..Default::default()
         }
     }

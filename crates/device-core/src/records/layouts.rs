@@ -94,6 +94,9 @@ pub(crate) struct Peer {
     pub key_epoch: u8,
     pub revoked: bool,
     pub replaced: bool,
+    /// As on its card.
+    #[serde(deserialize_with = "added_later")]
+    pub reads: u32,
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]

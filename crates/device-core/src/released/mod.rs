@@ -21,9 +21,9 @@ pub(crate) fn migrate(parts: &mut Parts) -> Result<()> {
         leave_format_1(parts, bundles)?;
     }
     let Parts { tx, directory, inbox, .. } = parts;
+    // Earlier formats kept less of each card and grant. What later ones add to a record reads as absent in theirs.
+    directory.start_over();
     if format < 3 {
-        // Earlier formats kept less of each grant. What format 3 adds to other records reads as absent in theirs.
-        directory.start_over();
         crate::directory::index_named_missions(tx)?;
     }
     if format < 4 {

@@ -13,6 +13,7 @@ mod custodians_word;
 mod damage;
 mod doubts;
 mod failover;
+mod formats;
 mod held_receipts;
 mod histories;
 mod hubs;

@@ -72,6 +72,7 @@ impl Authority {
         let enrolment = pb::Enrolment::unverified(join.enrolment.as_ref().unwrap()).unwrap();
         self.change_card(DeviceId::parse(&enrolment.subject).unwrap(), |card| {
             (card.signing_key, card.sealing_key) = (enrolment.signing_key, enrolment.sealing_key);
+            card.reads = enrolment.reads;
         })
     }
 

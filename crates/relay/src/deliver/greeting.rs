@@ -1,15 +1,28 @@
 //! The start and the end of a session: who the device is, where it belongs, and enrolment.
 
+use std::time::Duration;
+
 use postern_wire::limits::{DEVICE_LINKS_MAX, ENROLMENT_BYTES_MAX, KNOCKS};
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{DeviceId, GrantId, LinkId, Nonce, Partition, PublicKey, Signable, WireError};
+use postern_wire::{DeviceId, GrantId, LinkId, Nonce, Pace, Partition, PublicKey, Signable, WireError};
 
 use super::session::Stage;
 use super::{Delivering, Sessions};
 use crate::custody::SignedKind;
 use crate::effect::Effect;
 use crate::fence::Sockets;
+use crate::pacing::Paces;
+
+/// Each can cost the authority a check of a signature, and then as much as a joining.
+const RAISES: Paces = Paces {
+    each: Pace { interval: Duration::from_secs(10), burst: 1 },
+    all: Pace { interval: Duration::from_millis(10), burst: 100 },
+};
+
+fn is_short(signed: &&pb::Signed) -> bool {
+    signed.payload.len() + signed.signature.len() <= ENROLMENT_BYTES_MAX
+}
 
 /// Why a Welcome is sent.
 enum Occasion {
@@ -102,6 +115,7 @@ impl Delivering<'_> {
             return self.dismiss_revoked(net, device);
         }
         net.trust(link);
+        self.pass_on_formats(device, hello);
         self.effects.extend(Nonce::parse(&hello.challenge).ok().map(|nonce| Effect::Challenged(link, nonce)));
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         if self.sessions.debts.is_resting(device) {
@@ -112,6 +126,16 @@ impl Delivering<'_> {
             && let Some(session) = self.sessions.all.get_mut(&link)
         {
             session.send_reminders(net, link, self.fence, self.custody);
+        }
+    }
+
+    /// The device says it in each Hello until its card does, so this may be lost or left out.
+    fn pass_on_formats(&mut self, device: DeviceId, hello: &pb::Hello) {
+        if let Some(formats) = hello.formats.as_ref().filter(is_short)
+            && self.sessions.raises.spend(device, RAISES, self.view.now)
+        {
+            let raise = pb::Raise { device: device.to_bytes(), formats: Some(formats.clone()) };
+            self.effects.push_back(Effect::tell_authority(pb::feed_request::Kind::Raise(raise)));
         }
     }
 
@@ -278,8 +302,6 @@ impl Delivering<'_> {
         join: pb::Join,
         has_feed: bool,
     ) -> Result<(), WireError> {
-        let is_short =
-            |signed: &&pb::Signed| signed.payload.len() + signed.signature.len() <= ENROLMENT_BYTES_MAX;
         let signed = join.enrolment.as_ref().filter(is_short).ok_or(WireError::Malformed("join"))?;
         let enrolment = pb::Enrolment::unverified(signed)?;
         if self.sessions.all.get(&link).is_none_or(|session| enrolment.signing_key != session.key.0[..]) {

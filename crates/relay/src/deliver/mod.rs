@@ -68,6 +68,7 @@ pub(crate) struct Sessions {
     stranded: Stranded,
     /// Handshakes that are not counted against strangers.
     excuses: Allowances,
+    raises: Ration,
     /// Bundles, since the boot.
     handed: u64,
     /// At the last tick, with its offset to UTC.

@@ -1,4 +1,4 @@
-//! Programs from before release 0.4.0 are refused.
+//! Programs from before release 0.4.0 are refused, and updated phones say what they read.
 
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
@@ -66,4 +66,13 @@ fn an_old_authoritys_directory_is_not_taken() {
             told.iter().any(|frame| matches!(frame, ToDevice::Directory(it) if it.grants.contains(&newer)));
         assert_eq!(has_it, is_current);
     }
+}
+
+#[test]
+fn a_phones_word_on_formats_goes_to_the_authority_under_its_own_id_and_seldom() {
+    let (mut rig, formats) = (Rig::new(), Some(crate::authority::sign(pb::Formats { reads: 5 })));
+    for _ in 0..3 {
+        told_after(&mut rig, pb::Hello { formats: formats.clone(), ..pb::Hello::new(None) });
+    }
+    assert_eq!(rig.members[0].raises, [pb::Raise { device: vec![PHONE; 16].into(), formats }]);
 }

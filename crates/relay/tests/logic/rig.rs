@@ -109,6 +109,7 @@ pub(crate) struct Member {
     /// The directory number that it has last called saved.
     pub followed: u64,
     pub testimony_parts: Vec<pb::TestimonyPart>,
+    pub raises: Vec<pb::Raise>,
     ends: BTreeMap<LinkId, End>,
     links: Links,
     waiting: Option<(LinkId, Nonce)>,
@@ -146,6 +147,7 @@ impl Member {
             first_feed_frames: BTreeMap::new(),
             followed: 0,
             testimony_parts: Vec::new(),
+            raises: Vec::new(),
             ends: BTreeMap::new(),
             links,
             waiting: None,
@@ -593,6 +595,7 @@ impl Rig {
                     member.deliver(now, link, &pb::FeedReply { kind: Some(logged) });
                 }
                 match request {
+                    Some(pb::feed_request::Kind::Raise(raise)) => member.raises.push(raise),
                     Some(pb::feed_request::Kind::Followed(number)) => member.followed = number,
                     Some(pb::feed_request::Kind::Inspection(answer)) => member.inspection = Some(answer),
                     Some(pb::feed_request::Kind::Testimony(testimony)) => member.testimony = Some(testimony),

@@ -184,6 +184,7 @@ impl Mailbox {
         let mut entropy = Entropy::from_os();
         let (key, sealing_key) = (SigningKey::generate(&mut entropy), SealingKey::generate(&mut entropy));
         let enrolment = pb::Enrolment {
+            reads: postern_wire::DEVICE_VERSION,
             subject: invite.subject.clone(),
             signing_key: key.public().to_bytes(),
             sealing_key: sealing_key.public().0.to_vec().into(),

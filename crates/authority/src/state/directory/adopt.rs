@@ -49,7 +49,9 @@ impl Directory {
         match self.devices().by_id(id) {
             Some(known) => {
                 let has_lost_keys = self.devices()[known].keys.is_none() && keys_in(card).is_some();
-                has_lost_keys || self.revision(known) < card.revision
+                let has_lost_version =
+                    keys_in(card).is_some_and(|keys| self.is_raised_by(known, keys.signing, card.reads));
+                has_lost_keys || has_lost_version || self.revision(known) < card.revision
             }
             None => self.keyless_card(id.0).is_none_or(|known| known.revision < card.revision),
         }
@@ -92,6 +94,7 @@ impl Directory {
                     self.set_memberships(known, memberships);
                 }
                 self.publish_card(known);
+                self.adopt_version(known, card);
                 if !is_later {
                     return;
                 }
@@ -114,6 +117,7 @@ impl Directory {
                 let (namesake, index) = (self.devices.by_spelling(&device.name), device.line);
                 namesake.into_iter().for_each(|namesake| self.settle_name(&mut device, namesake));
                 self.add_device(device, memberships);
+                self.adopt_version(index, card);
                 if let Some(namesake) = namesake.filter(|namesake| self.devices().holder(*namesake) == index)
                 {
                     self.lend_memberships(namesake, index);
@@ -123,6 +127,12 @@ impl Directory {
         };
         self.set_revision(index, card.revision);
         self.lend_memberships(index, self.devices().holder(index));
+    }
+
+    fn adopt_version(&mut self, device: DeviceIndex, card: &pb::DeviceCard) {
+        if let Some(keys) = keys_in(card) {
+            self.raise_version(device, keys.signing, card.reads);
+        }
     }
 
     fn recovered_device(&mut self, id: DeviceId, name: String, card: &pb::DeviceCard) -> Device {

@@ -13,6 +13,7 @@ mod dossier;
 mod edges;
 mod extensions;
 mod first_release;
+mod formats;
 mod grants;
 mod history;
 mod holds;
@@ -44,6 +45,7 @@ pub(crate) use difference::{Difference, Rearrangement, RearrangementPart, RulePa
 pub(crate) use dossier::LOST_MISSION;
 pub(crate) use edges::{Edge, Edges};
 pub(super) use first_release::FirstRelease;
+pub(super) use formats::VersionsRead;
 use grants::Grants;
 use history::History;
 use holds::Holds;
@@ -68,6 +70,7 @@ pub(crate) struct Directory {
     pub imports: Imports,
     pub(super) joinings: Joinings,
     pub(super) dates: Dates,
+    pub(super) versions_read: VersionsRead,
     pub(super) earlier_issues: EarlierIssues,
     numbers: Numbers,
     history: History,
@@ -94,6 +97,7 @@ impl Directory {
             holds: Holds::default(),
             joinings: Joinings::default(),
             dates: Dates::default(),
+            versions_read: VersionsRead::default(),
             earlier_issues: EarlierIssues::default(),
             unwritten_lists: BTreeSet::new(),
             is_replaying_release: false,

@@ -5,6 +5,8 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use postern_cluster::{Role, files_under};
+use postern_device::{Config, Device, SqliteStore, machine_clocks};
+use postern_wire::Entropy;
 use serde_json::{Value, json};
 
 use super::site::{Release, Site};
@@ -34,6 +36,29 @@ fn a_phone_on_the_last_release_talks_to_updated_ones_and_loses_nothing_by_its_up
 
     old("recv").exits(1);
     desk.send("phone", "hq", "unharmed");
+}
+
+#[test]
+#[ignore = "needs the last release"]
+fn a_sender_learns_which_recipients_have_been_updated_even_those_before_itself() {
+    let site = Site::found(&["hq", "early", "late"]);
+    let desk = &site.desk;
+    let reads = |name| {
+        desk.collect("hq");
+        let store = Box::new(SqliteStore::open(&desk.path("hq/device.db"), None).unwrap());
+        let mut hq = Device::open(store, Config::default(), Entropy::from_os(), machine_clocks()).unwrap();
+        hq.version_read_by(name).unwrap()
+    };
+    site.upgrade_stopped();
+    desk.copy("hq", "hq-of-the-last-release");
+    desk.collect("early");
+    eventually("its card says so", || reads("early") == Some(5));
+
+    // The last release takes that card, and keeps only what it knows of.
+    std::fs::remove_dir_all(desk.path("hq")).unwrap();
+    desk.copy("hq-of-the-last-release", "hq");
+    site.run(Release::Last, "--home hq recv").exits(0);
+    assert_eq!([reads("early"), reads("late")], [Some(5), Some(4)]);
 }
 
 #[test]
@@ -269,7 +294,7 @@ fn with_a_large_outbox(sample: &str) -> Site {
     let site = Site::unpack(sample, Release::Present);
     let store = rusqlite::Connection::open(site.desk.path("phone/device.db")).unwrap();
     for row in 0..384_u16 {
-        let key = [&b"~"[..], &row.to_be_bytes()].concat();
+        let key = [&b"\x7f"[..], &row.to_be_bytes()].concat();
         store.execute("INSERT INTO records (key, value) VALUES (?, randomblob(16384))", [key]).unwrap();
     }
     site
