@@ -164,6 +164,7 @@ PLANTED = {
     "branches swapped": ("P5", branched(5, 4)),
     "two notices": ("P5", {"more": [event("skipped", 20.6, count=1, reason="expired")]}),
     "no notice": ("P5", {"notice": []}),
+    "skipped as lost": ("P5", {"notice": [event("skipped", 20.5, count=1, reason="lost")]}),
     "called expired early": ("P5", {"more": [event("skipped", 4.5, count=1, reason="expired", ids=["2"])]}),
     "plaintext": ("P6", {"more": [event("searched", 50, bytes=9, found=["log"])]}),
     "early verdict": ("P7", {"more": [event("caught_up", 20.7)]}),

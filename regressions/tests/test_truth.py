@@ -940,3 +940,20 @@ def test_a_lost_bundle_does_not_block_its_edge_in_silence(net, control, how):
     assert (got.texts, [it["reason"] for it in got.of("skipped")]) == (["leave now"], [] if control else ["lost"])
     assert got.code == 0 and not net.op("why", "hq", "ana").last["obstacles"]
     assert control or (obstacles, net.outcomes("hq", lost)[-1]) == (["bundle_missing"], "unknown")
+
+
+@bug("truth-17")
+def test_a_recipient_on_the_last_release_counts_what_expired_before_it_joined(net, control):
+    """Its headers have marks, and the first stands for numbers that no envelope has had."""
+    program = None if control else released("0.4.0")
+    net.add("hq")
+    invite = net.invite("ana")
+    net.grant("hq", "ana")
+    for _ in range(3):
+        last = net.send("hq", "ana", "brief", "--valid-for", "5s", "--timeout", "1s", must=False).last["id"]
+    need(net.outcomes("hq", last, wait=30) == ["expired"], "it has not expired")
+    net.dev("ana", "join", invite, program=program)
+    for text in ("first", "second"):
+        net.send("hq", "ana", text)
+    got = net.dev("ana", "recv", program=program)
+    assert (got.texts, sum(notice["count"] for notice in got.of("skipped"))) == (["first", "second"], 3)

@@ -1,0 +1,67 @@
+# Doubt is part of each answer
+
+## The problem
+
+In several places the system dropped evidence, and then answered as if it had it all. Each was shown by a scene or found by reading.
+
+| evidence that was gone | what was said |
+| --- | --- |
+| An accepted bundle, after all three relays were rolled back ([truth-140](bugs/truth-140-lost-bundle-blocks-its-edge.md)) | *Accepted* and *caught up*, while the edge stood still until every earlier bundle had expired |
+| A lone relay's handover (truth-27), and the receipts of over 2,048 branches | An exact count |
+| The time between two reboots (truth-9) | *Expired* |
+| Bundles that expired before their recipient joined (truth-17) | Nothing |
+| A revoked sender's earlier request (truth-38) | `barred` |
+| A sender's edges beyond the 20,000th (phone-80) | Done |
+
+The rule: whoever drops evidence leaves a trace of that, and the answer carries it. None of the options below was timed. Those that were not chosen were argued, and not built.
+
+## A lost bundle
+
+A recipient that lacks position 2 and has 3 cannot tell a loss from a bundle that is still in the outbox. Only the sender knows.
+
+| option | verdict |
+| --- | --- |
+| Skip after a time | Destroys a long upload on a slow link |
+| Keep each body until its receipt, and send it again | Mends the loss, but a phone then keeps up to 30 days of mail that it could erase |
+| The relay tells the sender, who fills the position with a header | Works for recipients on 0.4.0. But the sender must be online, and a header at one custodian destroys a bundle that the other two still have |
+| A signed word of its own, kept by relays | Covers every case, and needs a new record, merge and frame |
+| A new flag in the header | Relays and phones on 0.4.0 refuse it |
+| **Flag 8** | Chosen. It already meant "leaves only once its predecessor is accepted", for edges of 0.1.0. The tag covers it, and 0.4.0 reads it |
+
+The sender sets it whenever the predecessor is accepted. A position that goes on a later link than it was sealed on is sealed again with it, since a rollback of all relays breaks every link.
+Sealing every bundle of a stream again would cost an opening each. The recipient needs the word first, and then a caught-up verdict for a later request.
+
+I first meant to demand an answer from all three custodians, for fear of an old disk that nobody notices. But a relay says *delayed* in that case, so a caught-up verdict is proof enough.
+
+The sender hears *unknown*, and no *lost*: a relay may have handed the bundle to another copy of the recipient before it lost both bundle and receipt.
+
+A loss behind an earlier gap that has no word waits, and the device is *delayed*. To pass the later one could put the bundles between them out of order, and to pass both would skip without a word.
+
+**What is left.** Bundles that reached a relay before the lost one was accepted have no mark. They wait for the sender's next bundle, and only `why` tells. So it is with either end on 0.4.0.
+
+## An unsure date
+
+*Not closely timed* would not do as the sign: every phone that has been offline for two minutes says that, and its expiries are sure. A `queued_after` of 0 would make an order pass for an outsider's.
+So the sender rounds both times down to a fixed number of milliseconds, as version 2 used an odd time for a flag. That costs up to a second of a validity that is already a guess.
+
+I first took whole seconds. The tests' clocks and users' deadlines are whole seconds, so the number is now 613. A sure date that has it twice by chance gets the weaker word.
+
+## Branches beyond the limit
+
+Relays kept no receipt of an edge with over 2,048 overlapping runs, which left no trace. They now keep the first 2,048, within the same bound, and so many are the trace.
+A stored mark would have needed a record, a merge and a purge of its own. The price is that counts say *at least* from about 1,000 shared runs, when nothing is gone yet.
+
+## Before a recipient joins
+
+An expired copy keeps its header in line, as on a held edge. To keep one header in all would put the notice ahead of valid bundles that were sent before it.
+So only an expired prefix folds, as at a relay: each folded copy uses up a number, and the next header counts it. Someone who never joins costs the sender one header.
+
+## A cut survey
+
+The relay mixes a number that never repeats into the digest. That needs no new field, and mends phones on 0.4.0 too. Such a sender is done only in a call that looks at all its open edges itself.
+
+## What failed
+
+- The simulator looked for a stored header's exact bytes, and failed 34 of 2,000 seeds once a resubmission could differ by its mark. It now takes either. After that, 5,000 seeds passed.
+- No simulated run goes past P1's limit, so none passes a lost bundle. Both checkers call that notice a violation, which tests that it is never given falsely. Scenes and the device's rules test that it is given.
+- [truth-126](bugs/truth-126-least-counts-fall-short.md) was not traced. It did not show in those seeds.
