@@ -74,6 +74,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The device's shape: three parts over one transaction](device-shape.md)
 - [The device's store: an ordered map that is the only truth](device-store.md)
 - [A phone's write leaves SQLite's log before its call returns](writes-leave-the-log.md)
+- [Converting a phone's store: alone, and in steps](converting-a-phones-store.md)
 - [One set of timers for loopback and for 64 kbit/s](device-links.md)
 - [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)
 - [A phone's bad days: clocks, disks, readers, and hearing the end](a-phones-bad-days.md)

@@ -16,7 +16,7 @@ phone-120 had the log emptied by a timer, within a second. So a killed applicati
 **The design** is `device-store/src/log.rs`. The log holds one transaction at most, and nobody has been told of it.
 
 - A commit that has written first waits until no other connection reads. If one stays, it fails with nothing changed. Asking after the commit would be too late for that answer. SQLite has no such question, so our file layer answers a pragma of its own from the read locks.
-- It then commits, moves the log into the file and erases it. If that fails, the call says that the write may or may not last.
+- It then commits, moves the log into the file and erases it. Once the file has it, the call succeeds: damage can only drop a log of one transaction whole. If the file cannot get it, the call says that the write may or may not last.
 - No transaction begins behind another's frames, so no receipt is signed on a write that is only in the log.
 - An unreadable log is therefore dropped, unless the store is of a format before 5, whose log may hold confirmed writes.
 - A wipe first makes `device.db.wiping`. A commit's checkpoint could overwrite the mark in the first page, and now comes with every write.
@@ -33,5 +33,17 @@ The second sync finds nothing to write, and could be skipped by tracking writes 
 | Collected, s | 0.12, 0.14, 0.15 | 0.18, 0.16, 0.28 |
 
 **What remains.** A kill while the log is being moved into the file, and damage to that log before the next start, can leave part of one commit. The start's survey then mends the pages, but cannot tell which records are of that commit.
+
+A reader that begins between the wait and the commit, and stays for 10 s, keeps the write out of the file. The call then says that it may or may not last, and it does last. Holding the read locks through the commit would end that, but a frozen writer would then block readers.
+
+**What a review found.** Three calls failed needlessly, the first two with their bundle queued.
+
+| id | when | cause |
+| --- | --- | --- |
+| phone-152 | Another program filled the disk during the commit | The reserve was given up only after the log had been moved, which needed it. By reading, later writes failed too |
+| phone-153 | A reader began just behind the commit, and stayed | The call waited for the log to be erased, though the file had it all |
+| | A reader stayed for over 3 s | The client did not try again, so its patience of 10 s did not count |
+
+240 `send` commands, 12 at once beside a follower and a third of them killed at random, lost and doubled nothing, and none that was left alone failed.
 
 **A wrong guess.** The wait for readers first failed as *busy*. The core takes that to mean that no work was done, and would have gone on without the frames that the transaction had consumed. It is a failure of the store instead, after which the link starts over.

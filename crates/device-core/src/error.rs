@@ -55,6 +55,11 @@ impl Error {
         Self::Io("the device's store had a damaged page; try again".into())
     }
 
+    /// The transaction's work is undone, since its commit would have stayed in the store's log.
+    pub fn being_read() -> Self {
+        Self::Io("another process keeps reading the device's store".into())
+    }
+
     /// Whether the same call can succeed later.
     pub fn is_retryable(&self) -> bool {
         matches!(

@@ -1,7 +1,7 @@
 //! SQLite's log, which holds a write only while that is being committed.
 //!
 //! SQLite takes a damaged frame for the log's end, and drops all later commits with their spares. So a commit
-//! returns once it is in the store's file and the log is erased, and none begins behind another's frames.
+//! returns once it is in the store's file, and none begins before the log is erased.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -23,6 +23,13 @@ const FIRST_VERSION_TO_EMPTY: u32 = 5;
 const VERSION_OFFSET: u64 = 60;
 
 pub(super) struct Log(PathBuf);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Moved {
+    /// The store's file has all its frames.
+    Copied,
+    Erased,
+}
 
 impl Log {
     pub(super) fn beside(store: &Path) -> io::Result<Self> {
@@ -47,18 +54,26 @@ impl Log {
                     return Ok(());
                 }
                 run("ROLLBACK").map_err(failure)?;
-                move_into_file(connection)?;
+                move_into_file(connection, Moved::Erased)?;
             }
         })
     }
 
-    /// Whoever begins to write next does the same, so a busy log may be empty already.
+    /// For after a commit. A log that others keep from being erased has that one transaction alone, which damage can
+    /// only drop whole, and the file has it too.
+    pub(super) fn end(&self, connection: &mut Connection) -> Result<()> {
+        self.move_until(Moved::Copied, connection, BUSY_TIME_MAX)
+    }
+
     pub(super) fn empty(&self, connection: &mut Connection, patience: Duration) -> Result<()> {
-        while_busy(
-            connection,
-            patience,
-            |connection| if self.has_frames() { move_into_file(connection) } else { Ok(()) },
-        )
+        self.move_until(Moved::Erased, connection, patience)
+    }
+
+    /// Whoever begins to write next does the same, so a busy log may be empty already.
+    fn move_until(&self, goal: Moved, connection: &mut Connection, patience: Duration) -> Result<()> {
+        while_busy(connection, patience, |connection| {
+            if self.has_frames() { move_into_file(connection, goal) } else { Ok(()) }
+        })
     }
 
     /// Erases a log that the disk cannot read, unless an earlier release has left it. Returns whether it did.
@@ -84,9 +99,17 @@ pub(super) fn await_readers(connection: &mut Connection, patience: Duration) -> 
     })
 }
 
-fn move_into_file(connection: &Connection) -> Result<()> {
+/// Goes as far as it can, and is busy if that is short of the goal.
+fn move_into_file(connection: &Connection, goal: Moved) -> Result<()> {
     let mut checkpoint = connection.prepare_cached("PRAGMA wal_checkpoint(TRUNCATE)").map_err(failure)?;
-    if checkpoint.query_row([], |row| row.get(0)).map_err(failure)? { Err(Error::Busy) } else { Ok(()) }
+    // Both counts are -1 while another connection is at the same work.
+    let (is_busy, frames, copied): (bool, i64, i64) =
+        checkpoint.query_row([], |row| row.try_into()).map_err(failure)?;
+    if !is_busy || goal == Moved::Copied && frames >= 0 && copied == frames {
+        Ok(())
+    } else {
+        Err(Error::Busy)
+    }
 }
 
 /// SQLite's own handler sleeps for up to 100 ms, and so starves behind a process that writes often.

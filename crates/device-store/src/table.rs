@@ -6,7 +6,7 @@ use std::fs::{File, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, Nonce, RandomizedNonceKey};
 use bytes::Bytes;
@@ -55,6 +55,7 @@ const SIDE_FILES_INDEXED: &str = "SELECT 1 FROM sqlite_schema WHERE name = 'by_s
 const ADD_SIDE_FILES: &str = "ALTER TABLE records ADD COLUMN side_file INTEGER";
 const ADD_GUARDS: &str = "ALTER TABLE records ADD COLUMN guard BLOB";
 pub(super) const MARK: &str = "application_id";
+const IN_USE: &str = "a process of an earlier release has the device's folder open; end that one first";
 const MALFORMED: &str = "a page of it is malformed";
 /// How much of an earlier release's rows one transaction gives their guards.
 const GUARDING_BYTES: u64 = 4 << 20;
@@ -85,8 +86,23 @@ pub(super) struct Table {
 }
 
 impl Table {
-    /// Nothing is written to a store before it has proved to be of a known format, and the key to be its own.
     pub(super) fn open(path: &Path, key: Option<&[u8; 32]>) -> Result<Self> {
+        let start = Instant::now();
+        loop {
+            match Self::try_open(path, key) {
+                // The other may be of this release too, and wait for this one to close.
+                Err(Error::Io(cause)) if cause == IN_USE && start.elapsed() < BUSY_TIME_MAX => {
+                    let mut millis = [0];
+                    aws_lc_rs::rand::fill(&mut millis).map_err(|_| Error::Io(cause))?;
+                    std::thread::sleep(Duration::from_millis(millis[0].into()));
+                }
+                opened => return opened,
+            }
+        }
+    }
+
+    /// Nothing is written to a store before it has proved to be of a known format, and the key to be its own.
+    fn try_open(path: &Path, key: Option<&[u8; 32]>) -> Result<Self> {
         create_owner_only(path)?;
         let mut disk = Disk::under(path)?;
         // Even opening writes, so a full disk needs the reserve now.
@@ -141,8 +157,10 @@ impl Table {
             may_mend: false,
             has_met_bad_page: Cell::new(false),
         };
-        if !store.is_prepared {
-            store.prepare()?;
+        match version {
+            0 => store.prepare()?,
+            VERSION => {}
+            _ => store.prepare_alone()?,
         }
         store.look_over()?;
         Ok(store)
@@ -239,6 +257,17 @@ impl Table {
         }
     }
 
+    /// An earlier release reads the format only as it opens. It would misread the new records, and add old ones.
+    fn prepare_alone(&mut self) -> Result<()> {
+        self.connection.pragma_update(None, "locking_mode", "EXCLUSIVE").map_err(failure)?;
+        self.patience = Duration::ZERO;
+        self.prepare()
+            .map_err(|error| if error == Error::Busy { Error::Io(IN_USE.into()) } else { error })?;
+        self.patience = BUSY_TIME_MAX;
+        // The lock goes with the next read.
+        self.connection.pragma_update(None, "locking_mode", "NORMAL").map_err(failure)
+    }
+
     fn prepare(&mut self) -> Result<()> {
         self.begin()?;
         self.changes_at_begin = None;
@@ -306,6 +335,14 @@ impl Table {
 
     fn unused_bytes(&self) -> Result<u64> {
         Ok(self.number("PRAGMA freelist_count")? * PAGE_BYTES)
+    }
+
+    /// For work that moves the log into the file. Other programs may have taken the room for that.
+    fn with_reserve(&mut self, work: impl Fn(&Log, &mut Connection) -> Result<()>) -> Result<()> {
+        match work(&self.log, &mut self.connection) {
+            Err(Error::DiskFull) if self.disk.free_bytes().is_ok() => work(&self.log, &mut self.connection),
+            result => result,
+        }
     }
 
     fn empty_log(&mut self) -> Result<()> {
@@ -497,7 +534,8 @@ fn decrypt(cipher: Option<&RandomizedNonceKey>, key: &[u8], mut value: Vec<u8>) 
 /// Where a name is that of a [`Store`](super::Store)'s method, so is the meaning.
 impl Table {
     pub(super) fn begin(&mut self) -> Result<()> {
-        let begun = self.log.begin(&mut self.connection, self.patience);
+        let patience = self.patience;
+        let begun = self.with_reserve(|log, connection| log.begin(connection, patience));
         // A wipe holds the same lock, so none can come between this look and the commit.
         self.disk.check_files()?;
         begun?;
@@ -571,13 +609,13 @@ impl Table {
             self.disk.check_files()?;
             self.hold_room_to_grow()?;
             log::await_readers(&mut self.connection, self.patience.max(READER_WAIT_MIN))
-                .map_err(|_| Error::Io("another process keeps reading the device's store".into()))?;
+                .map_err(|_| Error::being_read())?;
         }
         self.run("COMMIT", [])?;
         // Nothing but a wipe takes the lock before it removes files.
         self.disk.check_files()?;
         if has_written {
-            self.log.empty(&mut self.connection, BUSY_TIME_MAX).map_err(|cause| {
+            self.with_reserve(Log::end).map_err(|cause| {
                 Error::Io(format!(
                     "the write may or may not last, as it has not reached the store's file: {cause}"
                 ))

@@ -534,7 +534,9 @@ impl Client {
         let start = BootTime::now();
         loop {
             let result = write(&mut self.lock()?.device);
-            let may_pass = result.as_ref().is_err_and(|it| [Error::Busy, Error::mending()].contains(it));
+            let may_pass = result
+                .as_ref()
+                .is_err_and(|it| [Error::Busy, Error::mending(), Error::being_read()].contains(it));
             if !may_pass || BootTime::now() - start >= patience {
                 return result;
             }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use postern_device::{
     Client, Delay, Error, Event, Options, Outgoing, SqliteStore, Store, SyncLimits, Synced,
@@ -116,6 +116,19 @@ fn a_frozen_writer_is_waited_for_only_as_long_as_was_asked() {
     assert_eq!((a.sync(limits), send(&a, "b", b"")), (Ok(Synced::OutOfTime(Delay::Store)), Err(Error::Busy)));
     frozen.roll_back();
     assert_eq!(sync(&a, true), Ok(Synced::Done));
+}
+
+#[test]
+fn a_long_reader_is_waited_for_as_long_as_was_asked_and_the_failure_queues_nothing() {
+    let (site, patience) = (Site::launch(), Duration::from_secs(5));
+    let a = Client::open_with_patience(&site.a.home, &Options::default(), patience).unwrap();
+    let reader = rusqlite::Connection::open(site.a.home.join("device.db")).unwrap();
+    reader.execute_batch("BEGIN; SELECT count(*) FROM records").unwrap();
+    let start = Instant::now();
+    assert_eq!(send(&a, "b", b""), Err(Error::being_read()));
+    assert!(start.elapsed() >= patience);
+    drop(reader);
+    assert_eq!(a.outbox(), Ok(Vec::new()));
 }
 
 #[test]

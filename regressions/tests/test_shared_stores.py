@@ -1,0 +1,92 @@
+"""A folder that several processes use, that an earlier release has left, or whose disk fills during a write."""
+
+import contextlib
+import os
+import sqlite3
+import time
+
+import pytest
+
+from harness.command import need, released, wait_for
+from harness.machines import Machines
+from harness.network import side_by_side
+
+bug = pytest.mark.bug
+SEND = """
+d = postern.Device.load(sys.argv[1])
+print("open"); input()
+try:
+    d.send(["hq"], os.urandom(30_000), timedelta(hours=9))
+    print("queued")
+except postern.PosternError as error:
+    print(error)
+input()
+"""
+
+
+def fill(folder):
+    with (folder / "other").open("ab", buffering=0) as file, contextlib.suppress(OSError):
+        while True:
+            file.write(bytes(4096))
+
+
+def join_on_the_last_release(net, name):
+    net.dev(name, "join", net.invite(name), program=released("0.4.0"))
+
+
+@bug("phone-150")
+def test_a_folder_is_not_converted_under_a_process_of_the_last_release(net, control):
+    """Control: this release does not open it."""
+    old, log = released("0.4.0"), net.root / "log"
+    net.add("ana")
+    join_on_the_last_release(net, "hq")
+    net.grant_all([("hq", "ana"), ("ana", "hq")])
+    net.dev("hq", "send", "--to", "ana", "--", "order", program=old)
+    with log.open("w") as out:
+        follower = net.spawn("hq", old, "--home", net.home("hq"), "--json", "recv", "--follow", out=out)
+    need(wait_for(lambda: "caught_up" in log.read_text(), 30), "it does not follow")
+    answer = None if control else net.dev("hq", "outbox", must=False)
+    net.recv("ana")
+    assert wait_for(lambda: "delivered" in log.read_text(), 20), log.read_text()
+    assert control or "earlier release" in answer.errors
+    follower.kill()
+    side_by_side(lambda n: net.send("hq", "ana", str(n)), range(12), 12)
+    assert len(net.recv("ana").texts) == 12
+
+
+def send_until_its_commit_hangs(net):
+    machine, log = Machines(net, "ana"), net.home("ana") / "device.db-wal"
+    app = net.spawn_app("ana", SEND)
+    app.stdout.readline()
+    machine.delay_syncs(3)
+    os.write(app.stdin.fileno(), b"\n")
+    need(wait_for(lambda: log.stat().st_size > 30_000, 30, 0.01), "there is no log")
+    time.sleep(0.2)
+    return app, machine
+
+
+@bug("phone-152")
+def test_a_disk_that_fills_during_a_commit_does_not_fail_it(net, control):
+    net.mount(net.home("ana"), 16)
+    net.pair("ana", "hq")
+    app, machine = send_until_its_commit_hangs(net)
+    if not control:
+        fill(net.home("ana"))
+    machine.delay_syncs(0)
+    assert app.stdout.readline() == b"queued\n"
+
+
+@bug("phone-153")
+def test_a_reader_that_comes_behind_a_commit_does_not_fail_it(net, control):
+    net.pair("ana", "hq")
+    store = net.home("ana") / "device.db"
+    with contextlib.closing(sqlite3.connect(store, isolation_level=None)) as reader:
+        count = lambda: reader.execute("SELECT count(*) FROM records").fetchone()  # noqa: E731
+        app, machine = send_until_its_commit_hangs(net)
+        before = count()
+        need(wait_for(lambda: count() != before, 30, 0.01), "it does not commit")
+        if not control:
+            reader.execute("BEGIN")
+            count()
+        machine.delay_syncs(0)
+        assert app.stdout.readline() == b"queued\n"
