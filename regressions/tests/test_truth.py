@@ -12,7 +12,7 @@ from contextlib import nullcontext
 import pytest
 from postern import Outgoing, PosternError, State
 
-from harness.command import need, sleep_until, utc, wait_for
+from harness.command import need, released, sleep_until, utc, wait_for
 from harness.library import HOUR, accepted, bundles, load, read_without_signing, seconds, send_recorded
 from harness.links import Paths, route_to_authority
 from harness.machines import Machines, let_hours_pass
