@@ -46,6 +46,13 @@ What is left: a network that is founded ahead and then set back too far takes a 
 A gap is an outage nearly always, so holding good mail after each is the cost of permit-47's fix. `--clocks-were-right` waives gaps, and never a step that a running clock has measured.
 Which phone of a name is meant still goes by the time as given. By the earliest one, a night's outage could pick a phone that was stolen before.
 
+A second reader found two leaks here, each with a test in `permissions::steps_in_time`:
+
+- Corrections were undone one by one, each only if the time had been shown just before it. A time from before two of them was then late by the second. Now each earlier offset gives a reading, and the earliest counts.
+- `--clocks-were-right` also waived a gap that a correction had since shown to be wrong, so a true time from before it was late by the whole offset. It now waives only the rest of the gap. Devices from that span are still only suspended.
+
+A wrong step of ten years ends every key and grant, and undoing it revives none. The root key has no end, so it confirms the right time and adds an operator, and `grant renew` does the rest.
+
 ### Phones
 
 **Wrong guess: a phone can add the signed sum.** The sum has outages in it, through which the phone has counted, so an hour's power cut would lengthen validities by an hour.

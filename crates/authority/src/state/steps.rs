@@ -120,21 +120,38 @@ impl Steps {
     /// The earliest stamp that the moment which an operator names may bear. `time` has today's offset in it.
     ///
     /// Nobody knows when a lag began, nor whether a gap was one. And a date that the network had shown before it was
-    /// corrected may have been read off it then. `clocks_were_right` is the operator's word against the last two.
+    /// corrected may have been read off it then. `clocks_were_right` is the operator's word against the last two, but
+    /// for as much of a gap as a later correction has shown to be wrong.
     pub(crate) fn earliest_stamp(&self, time: Time, clocks_were_right: bool) -> Time {
-        let undo = |time: Time, (index, step): (usize, &Step)| match step.cause {
-            Cause::Gap | Cause::Ahead { .. } if clocks_were_right => time,
-            Cause::Lag | Cause::Gap if time < step.at => time.before(step.length),
-            Cause::Ahead { founded_at } if (founded_at..step.at).contains(&time.before(step.length)) => {
-                let shown = time.before(step.length);
-                shown + self.skipped(index, shown).min(step.length)
-            }
-            _ => time,
+        let as_shown_before = |(index, step): (usize, &Step)| {
+            let Cause::Ahead { founded_at } = step.cause else { return None };
+            let grown: Duration =
+                self.0[index..].iter().filter(|it| !it.is_forward()).map(|it| it.length).sum();
+            let shown = time.before(grown);
+            (founded_at..step.at).contains(&shown).then(|| shown + self.skipped(index, shown).min(grown))
         };
-        self.0.iter().enumerate().rev().fold(time, undo)
+        let first_shown = self.0.iter().enumerate().filter_map(as_shown_before).min();
+        let mut stamp = first_shown.filter(|_| !clocks_were_right).unwrap_or(time);
+        let mut corrected = Duration::ZERO;
+        for step in self.0.iter().rev() {
+            if !step.is_forward() {
+                corrected += step.length;
+            } else if stamp < step.at {
+                let is_waived = clocks_were_right && step.cause == Cause::Gap;
+                let length = if is_waived { step.length.min(corrected) } else { step.length };
+                (stamp, corrected) = (stamp.before(length), corrected.saturating_sub(length));
+            }
+        }
+        stamp
     }
 
-    /// How much earlier that is for want of the operator's word.
+    /// The same, without anything that is in doubt.
+    pub(crate) fn undoubted_stamp(&self, time: Time) -> Time {
+        let lags = self.0.iter().rev().filter(|step| step.cause == Cause::Lag);
+        lags.fold(time, |time, lag| if time < lag.at { time.before(lag.length) } else { time })
+    }
+
+    /// How much earlier the earliest is for want of the operator's word.
     pub(crate) fn doubt_ms(&self, time: Time, clocks_were_right: bool) -> u64 {
         self.earliest_stamp(time, true).0.saturating_sub(self.earliest_stamp(time, clocks_were_right).0)
     }

@@ -365,3 +365,84 @@ fn since_destroys_nothing_good_and_leaves_nothing_open_if_its_time_may_be_either
         assert_eq!(mail.map(|it| rig.hands_over(it)), [true; 2]);
     }
 }
+
+#[test]
+fn a_time_that_the_network_showed_before_two_corrections_frees_nothing_later() {
+    let mut rig = ridge();
+    rig.step_time(5 * HOUR_MS);
+    rig.grant(&[("ana", "hq")]);
+    let report = rig.mail_by_network_time("ana", "hq");
+    rig.run(seconds(3));
+    let lost = rig.true_time() + seconds(5 * 3_600);
+    rig.run(seconds(3));
+    let forgery = rig.mail_by_network_time("ana", "hq");
+    rig.revoke(device("ana"));
+    rig.step_time(10_000);
+    rig.step_time(0);
+    rig.now = rig.now + seconds(5 * 3_600);
+    rig.run(seconds(30));
+    rig.release_before("ana", lost, false);
+    assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false]);
+}
+
+#[test]
+fn an_operators_word_does_not_waive_a_gap_that_was_corrected_since() {
+    let mut rig = ridge();
+    rig.grant(&[("ana", "hq")]);
+    rig.run(seconds(3));
+    let lost = rig.true_time();
+    rig.run(seconds(3));
+    let forgery = rig.mail("ana", "hq");
+    rig.revoke(device("ana"));
+    let log = rig.backup();
+    rig.shift_clocks(HOUR_MS / 2);
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    rig.take_over(Some(&log));
+    rig.run(seconds(12));
+    rig.step_time(0);
+    rig.release_before("ana", lost, true);
+    assert!(!rig.hands_over(forgery));
+}
+
+#[test]
+fn there_is_a_way_back_from_a_wrong_step_that_has_ended_every_key_and_grant() {
+    let mut rig = ridge();
+    let add = |key, days| {
+        let (name, valid_ms) = (format!("for {days} days"), days * DAY_MS);
+        Request::AddOperator(AddOperator { name, key, role: Role::Admin, valid_ms, missions: Vec::new() })
+    };
+    let (old, new, root) = (rig.new_key(), rig.new_key(), rig.root.public());
+    rig.obey(add(old, 30));
+    let end = rig.grant_a_day("ana");
+    rig.step_time(HOUR_MS);
+    rig.step_time(0);
+    rig.assert_ends_at("ana", end.before(seconds(3_600)));
+
+    rig.step_time(3_650 * 24 * HOUR_MS);
+    rig.operator = root;
+    rig.step_time(0);
+    assert_eq!(rig.ask_as(old, Request::WhoAmI).unwrap_err().kind, ErrorKind::Forbidden);
+    let lapsed = rig.mail_by_network_time("hq", "ana");
+    assert!(!rig.hands_over(lapsed));
+    rig.obey(add(new, 1));
+    rig.operator = new;
+    rig.obey(renewal());
+    let mail = rig.mail_by_network_time("hq", "ana");
+    assert!(rig.hands_over(mail));
+}
+
+#[test]
+fn a_device_that_only_a_corrected_gap_puts_after_the_loss_is_not_revoked() {
+    let mut rig = Rig::new(1);
+    let key = rig.lose_key();
+    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["cy"])));
+    rig.run(seconds(5));
+    let since = Some(rig.true_time());
+    rig.power_cut(600);
+    rig.step_time(-300_000);
+    let mut restrict = rig.restriction(Action::Revoke, Vec::new());
+    let since = since.map(|it| it.before(seconds(300)));
+    restrict.selection = Selection { issued_by: Some("kim".into()), since, ..restrict.selection };
+    rig.obey(Request::Restrict(restrict));
+    assert_eq!(rig.show("cy").device.state, DeviceState::Suspended);
+}

@@ -282,9 +282,8 @@ impl Selected {
             .devices()
             .indexed()
             .filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
-        let surely_since = selection
-            .since
-            .map(|since| state.audit.earliest_date_since(state.steps.earliest_stamp(since, true)));
+        let surely_since =
+            selection.since.map(|since| state.audit.earliest_date_since(state.steps.undoubted_stamp(since)));
         let is_misdated =
             |issue: Issue| is_hit(&issue) && Some(directory.dates().moment(issue.at).at) < surely_since;
         let (misdated, devices): (Vec<_>, Vec<_>) = devices
