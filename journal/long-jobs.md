@@ -38,7 +38,25 @@ We take the slow two to have waited for the entry with the lead's 80,000 edges, 
 - `mission set` first planned with no lane at all. The model's overlaps found a refusal that neither order of the two commands gives. It now leaves the lane only if its forecast takes more than one step, and plans again.
 - An import's first part took four batches, so an import of 14,000 rows told of no progress while the log was stuck.
 
+## What a second reader found
+
+Each has a test in `permissions::overtaken`, which failed before its fix.
+
+| what overtook a job | what went wrong | now |
+| --- | --- | --- |
+| A leaving of someone who had left before | It logs nothing, so the job saw no leaving and put her back | The lanes note whom each leaving names. Logging it anew would have moved the date of the first, which releases go by |
+| `mission set --talk all` | The rule and the job's joiners each kept to the limit of edges, and passed it together | Each part checks the limit. Making wider rules wait would hold up `--talk leads`, which may narrow one mission and widen the next |
+| `suspend --issued-by`, past a demotion | The job dropped the demotion like a joining, so a resumption brought back a lead | Only what gives is dropped |
+| The same, past a resumption that was still searching | The resumption counted suspensions only from its first part, and lifted that one | It counts from when it took its lane |
+| `device replace`, past a suspension | The later part named the old phone, and tending closed the edges only after the commit | A part looks the phone up anew |
+| The job's own repeat, on a new link | It left the first attempt's members to that attempt, and answered with a number that left edges open | Requests that cut off one key take turns. Other keys' still overtake |
+| A lost leader | The repeat of a previewed `--issued-by` was refused, since its own first part had changed the selection. A new command then named no earlier part | A request that has begun is not compared with its preview again, unless it resumes |
+
+A move now overtakes a change of members too, unless that changes the same device: the two then commute.
+
 ## What is left
 
-- `mission move`, a roster and a sync of grants can take away too, but wait for a whole job that changes members. Their plans cannot be mended part by part.
+- A roster and a sync of grants can take away too, but wait for a whole job that changes members (permit-140). We worked both out on paper.
+  A roster speaks of every device, so it could only end the job, and would have to do so before it knows whether it is refused itself.
+  A sync would judge edges of which one end has moved: it would skip rows that either order grants, and withdraw edges that both missions permit.
 - After a restore, a later `--until` for a huge mission that had ended reopens held edges because the mission *was* over. If the job dies half way, its repeat cannot see that, and needs `--talk` too. The one mechanism does not end this.

@@ -10,4 +10,4 @@ The fix below has given way to [closing all that the key touched](../issued-by.m
 
 **Fix and cost.** As for [permit-63](permit-63-renewals-hide-a-revived-edge.md).
 
-**Tests.** `test_a_good_edge_is_not_cut_back_to_its_first_end`, `permissions::lost_key`, and the model's check `cut_too_far`.
+**Tests.** Its own went with the cutting back. `permissions::lost_key` checks that such an edge keeps its mail for the next grant.

@@ -4,9 +4,11 @@
 //! suspending by name take none, and other restrictions wait for no more than one part of a job. What crosses lanes is
 //! judged when it is applied: a file's row against leavings, and a sync of grants against rules and replacements.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use postern_admin::{Action, Request};
+use postern_wire::MissionTag;
 
 use super::proposer::{Proposer, Ticket};
 use crate::state::{DeviceIndex, OperatorIndex, State};
@@ -22,21 +24,27 @@ pub(super) enum Lane {
     Roster,
     /// Stands in for [`Self::Missions`] while a long request gives way.
     Paused,
+    /// The same, once a change of members has logged a part. Tending then knows which devices it is yet to change.
+    Regrouping,
     /// [`Self::Missions`] and [`Self::Grants`] at once, for grants between a mission's members.
     MissionGrants,
     /// [`Self::Missions`], ahead of the requests that give way.
     Overtaking,
+    /// [`Self::Missions`], ahead of [`Self::Regrouping`]: for what gives as well as takes.
+    Moving,
 }
 
 /// The rest are only ways into these.
-const KEPT: usize = Lane::Paused as usize + 1;
+const KEPT: usize = Lane::Regrouping as usize + 1;
 
 /// Holds lanes until it is dropped.
 #[derive(Default)]
 pub(super) struct Place {
     tokens: [Option<Arc<()>>; KEPT],
-    /// The last revocation when it was taken.
-    pub after_revocation: u64,
+    /// Whatever overtakes it has a higher one.
+    pub serial: u64,
+    pub is_regrouping: bool,
+    key: Option<Arc<()>>,
 }
 
 /// How far a job has come.
@@ -55,8 +63,14 @@ pub(super) struct Lanes {
     /// The first index of the devices that the last request in [`Lane::Roster`] may have added.
     first_joiner: DeviceIndex,
     jobs: Vec<(Weak<()>, Standing)>,
-    /// How many revocations and suspensions by `--issued-by` have begun.
-    pub keys_cut_off: u64,
+    /// Who is cutting off what each operator's key has touched.
+    keys: BTreeMap<OperatorIndex, Weak<()>>,
+    last_serial: u64,
+    /// The serial of the last revocation or suspension by `--issued-by`.
+    pub last_key_cut_off: u64,
+    /// By a name's line and a mission, the serial of the last request that took it out or found it out. Only for as
+    /// long as a request that is older may go on.
+    pub leavings: BTreeMap<(DeviceIndex, MissionTag), u64>,
 }
 
 impl Lane {
@@ -64,6 +78,9 @@ impl Lane {
         let (lane, only_looks) = match request {
             Request::SetMissions(it) => (Self::Overtaking, it.dry_run),
             Request::ChangeMembers(it) if it.join.is_none() => (Self::Overtaking, it.dry_run),
+            Request::ChangeMembers(it) if it.leave.is_some() || it.leads == Some(false) => {
+                (Self::Moving, it.dry_run)
+            }
             Request::ChangeMembers(it) => (Self::Missions, it.dry_run),
             Request::SyncRoster(it) => (Self::Roster, it.dry_run),
             Request::ReleaseQuarantine(it) => (Self::Missions, it.preview),
@@ -95,36 +112,54 @@ impl Lanes {
         // that are ahead of them, though later ones do not wait for grants.
         let (awaited, taken): (&[_], &[_]) = match lane {
             Overtaking => (&[Missions], &[Missions]),
-            Missions | Paused => (&[Missions, Paused], &[Missions]),
-            Roster => (&[Missions, Paused, Roster], &[Missions, Roster]),
-            Grants => (&[Missions, Paused, Roster, GrantSync], &[Grants]),
-            MissionGrants => (&[Missions, Paused, Roster, GrantSync], &[Missions, Grants]),
+            Moving => (&[Missions, Paused], &[Missions]),
+            Missions | Paused | Regrouping => (&[Missions, Paused, Regrouping], &[Missions]),
+            Roster => (&[Missions, Paused, Regrouping, Roster], &[Missions, Roster]),
+            Grants => (&[Missions, Paused, Regrouping, Roster, GrantSync], &[Grants]),
+            MissionGrants => (&[Missions, Paused, Regrouping, Roster, GrantSync], &[Missions, Grants]),
             GrantSync if issued < activated => return None,
-            GrantSync => (&[Missions, Paused, Roster, GrantSync, Grants], &[GrantSync]),
+            GrantSync => (&[Missions, Paused, Regrouping, Roster, GrantSync, Grants], &[GrantSync]),
         };
         if !awaited.iter().all(|it| self.is_clear(*it, log)) {
             return None;
         } else if let Roster = lane {
             self.first_joiner = state.directory.devices().len() as DeviceIndex;
         }
-        let mut place = Place { after_revocation: state.revocations.latest(), ..Default::default() };
+        if [Missions, Paused, Regrouping].iter().all(|it| self.is_clear(*it, log)) {
+            self.leavings.clear();
+        }
+        self.last_serial += 1;
+        let mut place = Place { serial: self.last_serial, ..Default::default() };
         taken.iter().for_each(|it| self.take(*it, &mut place));
         Some(place)
     }
 
+    /// Returns whether the place has the key to itself. A second request would not see what the first has yet to close.
+    pub(super) fn take_key(&mut self, place: &mut Place, key: OperatorIndex) -> bool {
+        let holder = self.keys.entry(key).or_default();
+        if holder.strong_count() == 0 {
+            *holder = Arc::downgrade(place.key.insert(Arc::default()));
+        }
+        place.key.is_some()
+    }
+
     pub(super) fn give_way(&mut self, place: &mut Place) {
         if place.tokens[Lane::Missions as usize].take().is_some() {
-            self.take(Lane::Paused, place);
+            self.take(if place.is_regrouping { Lane::Regrouping } else { Lane::Paused }, place);
         }
     }
 
     /// Returns whether the place has all that it had before it gave way.
     pub(super) fn go_on(&mut self, place: &mut Place, log: &Proposer) -> bool {
-        let paused = &mut place.tokens[Lane::Paused as usize];
-        if paused.take_if(|_| self.is_clear(Lane::Missions, log)).is_some() {
+        let paused = &mut place.tokens[Lane::Paused as usize..];
+        if paused.iter().any(Option::is_some) {
+            if !self.is_clear(Lane::Missions, log) {
+                return false;
+            }
+            paused.fill(None);
             self.take(Lane::Missions, place);
         }
-        place.tokens[Lane::Paused as usize].is_none()
+        true
     }
 
     /// Once that is so, it stays so for as long as [`Lane::Missions`] or [`Lane::Paused`] is held.
@@ -142,7 +177,7 @@ impl Lanes {
         line >= self.first_joiner && !self.is_clear(Lane::Roster, log)
     }
 
-    fn is_clear(&self, lane: Lane, log: &Proposer) -> bool {
+    pub(super) fn is_clear(&self, lane: Lane, log: &Proposer) -> bool {
         let (token, proposal) = &self.all[lane as usize];
         token.strong_count() == 0 && log.is_applied(*proposal)
     }

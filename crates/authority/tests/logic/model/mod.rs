@@ -207,7 +207,7 @@ fn the_model_agrees_on_an_edge_that_is_renewed_to_the_end_of_an_earlier_phones_r
     play(Dice::eventful(503_315), 503_315, &mut String::new());
 }
 
-/// Random commands seldom extend one edge so often. See the journal's files on permit-63 and permit-65.
+/// Random commands seldom extend one edge so often. See the journal's file on permit-63.
 #[test]
 fn the_models_checks_hold_for_a_term_that_is_extended_again_and_again() {
     let sync =

@@ -3,6 +3,7 @@
 use postern_wire::LinkId;
 use postern_wire::pb::MeasureKind;
 
+use super::jobs::begin;
 use super::*;
 use crate::requests::device;
 
@@ -16,14 +17,8 @@ pub(super) fn huge_mission() -> Rig {
     rig
 }
 
-/// Returns once the first part is applied.
 fn begin_ending(rig: &mut Rig) -> LinkId {
-    let before = rig.authority.metrics(rig.now).revocation;
-    let link = rig.send(rig.operator, Request::SetMissions(rule("huge", Talk::None)));
-    while rig.authority.metrics(rig.now).revocation == before {
-        rig.step();
-    }
-    link
+    begin(rig, Request::SetMissions(rule("huge", Talk::None)))
 }
 
 pub(super) fn count(rig: &Rig, kind: MeasureKind) -> usize {

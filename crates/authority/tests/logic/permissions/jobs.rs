@@ -7,7 +7,7 @@ use super::huge_rule::{MEMBERS, count, huge_mission};
 use super::*;
 
 /// Returns once the first part is applied.
-fn begin(rig: &mut Rig, request: Request) -> LinkId {
+pub(super) fn begin(rig: &mut Rig, request: Request) -> LinkId {
     let before = rig.authority.metrics(rig.now).revocation;
     let link = rig.send(rig.operator, request);
     while rig.authority.metrics(rig.now).revocation == before {
@@ -18,7 +18,7 @@ fn begin(rig: &mut Rig, request: Request) -> LinkId {
 
 /// Its last revocation, once that is committed.
 #[track_caller]
-fn finish(rig: &mut Rig, link: LinkId) -> u64 {
+pub(super) fn finish(rig: &mut Rig, link: LinkId) -> u64 {
     let number = match rig.answer(link, seconds(120)) {
         Some(Step::Finished(Ok(Response::MissionsSet(it)))) => it.revocation,
         Some(Step::Finished(Ok(Response::MembersChanged(it)))) => it.revocation,
@@ -30,7 +30,7 @@ fn finish(rig: &mut Rig, link: LinkId) -> u64 {
     number.unwrap()
 }
 
-fn everyone(leave: Option<&str>, join: Option<(&str, bool)>) -> Request {
+pub(super) fn everyone(leave: Option<&str>, join: Option<(&str, bool)>) -> Request {
     let Request::ChangeMembers(one) = regroup("", leave, join) else { unreachable!() };
     Request::ChangeMembers(ChangeMembers { names: (0..MEMBERS).map(|at| format!("d{at}")).collect(), ..one })
 }
@@ -110,7 +110,7 @@ fn a_lead_of_many_missions_has_its_edges_looked_at_once() {
 }
 
 /// The lost key has added `eve`, and opened all edges of a huge mission: by its rule, by memberships, or explicitly.
-fn opened_by_key(way: &str) -> Rig {
+pub(super) fn opened_by_key(way: &str) -> Rig {
     let mut rig = ridge();
     let key = rig.lose_key();
     rig.add_devices(
@@ -131,13 +131,13 @@ fn opened_by_key(way: &str) -> Rig {
     rig
 }
 
-fn by_key(rig: &mut Rig, action: Action) -> Request {
+pub(super) fn by_key(rig: &mut Rig, action: Action) -> Request {
     let mut restrict = rig.restriction(action, Vec::new());
     restrict.selection.issued_by = Some("kim".into());
     Request::Restrict(restrict)
 }
 
-fn count_closed(rig: &Rig) -> usize {
+pub(super) fn count_closed(rig: &Rig) -> usize {
     count(rig, MeasureKind::HoldGrant) + count(rig, MeasureKind::SuspendGrant)
 }
 

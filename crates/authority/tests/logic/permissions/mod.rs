@@ -8,6 +8,7 @@ mod jobs;
 mod keys;
 mod lost_key;
 mod overlaps;
+mod overtaken;
 mod repeats;
 mod resumptions;
 mod steps_in_time;

@@ -85,7 +85,6 @@ pub(super) struct Restricting {
     ids: Vec<String>,
     edges: Vec<GrantIndex>,
     missions: RuleParts,
-    keys_cut_off: u64,
     /// Those that a resumption gives grants to.
     pub regranted: Vec<DeviceIndex>,
 }
@@ -104,8 +103,11 @@ impl Restricting {
             Rearrangement { reviewed: edges.unfinished.into_iter().collect(), ..undoing.rearrangement(call) };
         let regranted =
             change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume).collect();
-        call.reign.lanes.keys_cut_off += u64::from(action != Action::Resume && selection.issued_by.is_some());
-        let (missions, keys_cut_off) = (RuleParts::new(call, change), call.reign.lanes.keys_cut_off);
+        if action != Action::Resume && selection.issued_by.is_some() {
+            call.reign.lanes.last_key_cut_off = call.serial();
+            call.keep_out(undoing.memberships(state));
+        }
+        let missions = RuleParts::new(call, change);
         Self {
             request,
             action,
@@ -116,7 +118,6 @@ impl Restricting {
             ids,
             edges: edges.all,
             missions,
-            keys_cut_off,
             regranted,
         }
     }
@@ -152,9 +153,9 @@ impl Job for Restricting {
 
     fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {
         let (state, now, mut changes) = (call.state(), call.time().early, Vec::new());
-        if self.action == Action::Resume && self.keys_cut_off != call.reign.lanes.keys_cut_off {
+        if self.action == Action::Resume && call.reign.lanes.last_key_cut_off > call.serial() {
             return Err(check::refused(
-                "another `--issued-by` has overtaken this, so only a part is resumed",
+                "another `--issued-by` has overtaken this, so at most a part is resumed",
             ));
         }
         let (edges, missions) = (

@@ -11,7 +11,9 @@ use postern_wire::{DeviceId, MissionTag};
 
 use crate::leader::admin::restrict::selection::was_issued;
 use crate::leader::admin::session::call::Call;
-use crate::state::{Footing, Issue, MissionIndex, Move, Part, RULE, Rearrangement, Rule, State, subjects};
+use crate::state::{
+    DeviceIndex, Footing, Issue, MissionIndex, Move, Part, RULE, Rearrangement, Rule, State, subjects,
+};
 
 pub(crate) struct Undoing {
     action: Action,
@@ -61,6 +63,13 @@ impl Undoing {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.footings.is_empty() && self.resumed.is_empty()
+    }
+
+    pub(crate) fn memberships(&self, state: &State) -> impl Iterator<Item = (DeviceIndex, MissionTag)> {
+        self.footings.iter().chain(&self.resumed).filter_map(|footing| match *footing {
+            Footing::Membership(device, mission) => Some((device, state.directory.missions().tag(mission))),
+            Footing::Rule(_) => None,
+        })
     }
 
     /// One line for each rule and each membership.

@@ -19,6 +19,7 @@ use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
+use crate::leader::reign::Reign;
 use crate::state::{DeviceIndex, GrantIndex, Move, Part, Rearrangement, State};
 
 /// A few milliseconds of work.
@@ -139,9 +140,13 @@ pub(crate) fn check_memberships(name: &str, missions: usize) -> Result<(), Error
 pub(crate) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
     let devices = call.state().directory.devices();
     let mut named = change.names.iter().filter_map(|name| check::device(call.state(), name).ok());
-    let is_being_added = |device| call.reign.lanes.is_being_added(devices[device].line, &call.reign.log);
-    // A leaving waits for no roster: that passes over the missions which its joiners have left meanwhile.
-    if change.dry_run || change.join.is_none() || !named.any(is_being_added) {
+    let Reign { lanes, log, tending, .. } = &*call.reign;
+    let is_in_other_hands = |device| {
+        lanes.is_being_added(devices[device].line, log)
+            || (!lanes.is_clear(Lane::Regrouping, log) && tending.is_changing(call.state(), device))
+    };
+    // A leaving waits for neither: they pass over the missions which their devices have left meanwhile.
+    if change.dry_run || change.join.is_none() || !named.any(is_in_other_hands) {
         return change_members(call, change);
     }
     call.leave_lane();
@@ -208,6 +213,8 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
             return done(Response::MembersChanged(summary));
         }
         check_as_shown(shown, summary.fingerprint)?;
+        let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
+        call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));
         log(call, regroupings, (action, &reason), move |call, revocation| {
             call.give_way();
             let foreseen = std::mem::take(&mut summary.edges);

@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use postern_admin::Error;
 
-use super::members::{REGROUPINGS_A_STEP, Regrouping, rearrangement};
-use super::rearrange;
+use super::members::{REGROUPINGS_A_STEP, Regrouping, rearrangement, sizes};
+use super::{rearrange, rules};
 use crate::leader::admin::roster::newcomers::claim_missions;
 use crate::leader::admin::session::call::{Call, Outcome, in_steps};
+use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::{Job, Logged};
 use crate::state::{Change, DeviceIndex, Outlook, Part, Rearrangement, State};
 
@@ -113,15 +114,24 @@ impl Job for Parts {
         let length = if self.whole.is_some() { self.next_length(state) } else { self.left.len() };
         let mut part = Vec::from_iter(self.left.drain(..length));
         // A leaving that has overtaken the request counts as coming after it.
-        let planned_after = call.so_far.lane.as_ref().map_or(u64::MAX, |it| it.after_revocation);
+        let (missions, mut reviewed) = (directory.missions(), Vec::new());
         for Regrouping { device, parts, .. } in &mut part {
-            parts.retain(|(mission, _, after)| {
-                let leaving =
-                    directory.leavings().number_of(*device, directory.missions().tag_of_name(mission));
-                *after == Part::Outsider || leaving <= Some(planned_after)
-            });
+            let is_undone = |(mission, _, after): &mut (Arc<str>, Part, Part)| {
+                let key = (directory.devices()[*device].line, missions.tag_of_name(mission));
+                let leads =
+                    missions.by_name(mission).is_some_and(|it| directory.part(*device, it) == Part::Lead);
+                let takes_away = *after == Part::Outsider || (*after == Part::Member && leads);
+                !takes_away && call.reign.lanes.leavings.get(&key).is_some_and(|it| *it > call.serial())
+            };
+            // Earlier parts have left its edges open for the sake of those.
+            reviewed.extend(parts.extract_if(.., is_undone).map(|_| *device));
         }
-        let mut change = rearrangement(&part);
+        // A wider rule may have overtaken it too.
+        rules::check_sizes(state, sizes(&part)).map_err(|error| {
+            check::refused(format!("{}; that rule has overtaken this, which may be half done", error.message))
+        })?;
+        call.so_far.lane.iter_mut().for_each(|place| place.is_regrouping = true);
+        let mut change = Rearrangement { reviewed, ..rearrangement(&part) };
         let measures = Vec::from_iter(directory.explicit_endings(&change.closing));
         if let Some(whole) = &mut self.whole {
             whole.foresee(call, &part, &mut change);

@@ -66,17 +66,18 @@ impl RuleParts {
             Footing::Rule(_) => true,
             Footing::Membership(device, _) => is_due(device),
         });
-        // To suspend a membership that has ended meanwhile would let a resumption undo that leaving.
-        let is_left = |footing: &Footing| match *footing {
-            Footing::Membership(device, mission) => directory.part(device, mission) == Part::Outsider,
-            Footing::Rule(_) => false,
+        let as_it_is_now = |(footing, suspends)| match footing {
+            // To suspend a membership that has ended meanwhile would let a resumption undo that leaving.
+            Footing::Membership(device, mission) => (directory.part(device, mission) != Part::Outsider)
+                .then(|| (Footing::Membership(directory.devices().holder(device), mission), suspends)),
+            Footing::Rule(_) => Some((footing, suspends)),
         };
         if next.is_some() && self.lines.is_none() {
             let lines = Arc::new(self.members.iter().map(|it| directory.devices()[*it].line).collect());
             call.reign.tending.pass_over(self.lines.insert(lines));
         }
         Rearrangement {
-            suspensions: suspensions.filter(|(footing, _)| !is_left(footing)).collect(),
+            suspensions: suspensions.filter_map(as_it_is_now).collect(),
             moves: rest.moves.extract_if(.., |it| is_due(&it.device)).collect(),
             rules: std::mem::take(&mut rest.rules),
             keeps_talk: rest.keeps_talk,

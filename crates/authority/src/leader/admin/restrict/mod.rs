@@ -57,11 +57,15 @@ pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
             |it: &Batch| is_hit(&it.issue) || (by_mission && matches!(it.rows, Rows::Devices { .. }));
         let last = state.directory.imports.through_last(matters);
         // So may grants that are under way, unless the key is revoked. This holds a lane, so no later ones keep it waiting.
-        let keys = selection.issued_by.iter().flat_map(|name| state.operators.named(name));
-        let awaits_grants = !restrict.preview && { keys }.any(|it| state.operators.all[it].revoked.is_none());
+        let keys = Vec::from_iter(selection.issued_by.iter().flat_map(|name| state.operators.named(name)));
+        let awaits_grants =
+            !restrict.preview && keys.iter().any(|it| state.operators.all[*it].revoked.is_none());
+        let cut_off = keys.first().copied().filter(|_| restrict.action != Action::Resume);
         drop(is_hit);
         let is_settled = move |call: &mut Call| {
-            let is_settled = call.state().directory.imports.progress().0 >= last
+            let own = call.so_far.lane.as_mut().zip(cut_off);
+            let is_settled = own.is_none_or(|(place, key)| call.reign.lanes.take_key(place, key))
+                && call.state().directory.imports.progress().0 >= last
                 && (!awaits_grants || call.reign.lanes.are_grants_settled(&call.reign.log));
             if !is_settled {
                 call.wait_aside();
@@ -180,10 +184,13 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
             done(Response::Restricted(summary))
         };
     }
-    check_as_shown(shown, summary.fingerprint)?;
+    // Its own first parts have changed what is left to hit. A resumption's could hide a later suspension.
+    let is_begun = !earlier_parts(state, request).is_empty();
+    check_as_shown(shown.filter(|_| !is_begun || action == Action::Resume), summary.fingerprint)?;
     let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
     let has_edges = if action == Action::Revoke { of_key.withdrawn } else { of_key.edges } > 0;
-    if undone.is_empty()
+    if !is_begun
+        && undone.is_empty()
         && !has_edges
         && touched.edges.unfinished.is_empty()
         && restrictions().all(|restriction| restriction.is_revoked())

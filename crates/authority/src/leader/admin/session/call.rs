@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use postern_admin::{AuditEntry, Error, ErrorKind, NodeRequest, Reply, Response, Role};
-use postern_wire::{BootTime, COMMON, LinkId, Partition, RequestId, Time, TimeBounds, pb};
+use postern_wire::{BootTime, COMMON, LinkId, MissionTag, Partition, RequestId, Time, TimeBounds, pb};
 
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
@@ -13,7 +13,7 @@ use crate::leader::lanes::{Lane, Place};
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::proto::Proto;
-use crate::state::{Change, Issue, OperatorIndex, Order, State};
+use crate::state::{Change, DeviceIndex, Issue, OperatorIndex, Order, State};
 
 /// Tells the operator that the wait goes on.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -298,6 +298,19 @@ impl<'t> Call<'_, 't> {
     pub(crate) fn wait_aside(&mut self) {
         self.so_far.lane.iter_mut().for_each(|place| self.reign.lanes.give_way(place));
         self.so_far.reassurance.give(self.turn, self.link);
+    }
+
+    /// Of its place in the lanes. Nothing overtakes a request that has none.
+    pub(crate) fn serial(&self) -> u64 {
+        self.so_far.lane.as_ref().map_or(u64::MAX, |place| place.serial)
+    }
+
+    /// Keeps the requests that this one has overtaken from putting these devices into these missions.
+    pub(crate) fn keep_out(&mut self, memberships: impl IntoIterator<Item = (DeviceIndex, MissionTag)>) {
+        let (devices, serial) = (self.state().directory.devices(), self.serial());
+        let lines =
+            memberships.into_iter().map(|(device, mission)| ((devices[device].line, mission), serial));
+        self.reign.lanes.leavings.extend(lines);
     }
 
     pub(crate) fn try_to_go_on(&mut self) -> bool {

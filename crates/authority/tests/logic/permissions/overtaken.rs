@@ -1,0 +1,155 @@
+//! What a job does once something has overtaken it, or its leader is lost.
+
+use postern_wire::LinkId;
+
+use super::huge_rule::{MEMBERS, huge_mission};
+use super::jobs::{begin, by_key, count_closed, everyone, finish, opened_by_key};
+use super::*;
+
+fn mission(rig: &mut Rig, name: &str) -> MissionInfo {
+    ask!(rig, Request::ShowMission { name: name.into() } => Mission)
+}
+
+/// Returns once its first part is proposed, for a job whose parts make no revocation.
+fn begin_quiet(rig: &mut Rig, request: Request) -> LinkId {
+    let link = rig.send(rig.operator, request);
+    while rig.wires.frames.get(&link).is_none_or(|it| it.is_empty()) {
+        rig.step();
+    }
+    link
+}
+
+/// So that a search by `--issued-by` ends before a job does.
+fn slow_the_log(rig: &mut Rig) {
+    for step in 0..100 {
+        rig.stuck = step % 10 != 9;
+        rig.step();
+    }
+}
+
+#[test]
+fn one_who_had_left_before_stays_out_if_a_leaving_names_her_again() {
+    let mut rig = huge_mission();
+    rig.obey(regroup("d229", Some("huge"), None));
+    let long = begin_quiet(&mut rig, everyone(None, Some(("huge", true))));
+    rig.ask(regroup("d229", Some("huge"), None)).unwrap();
+    rig.answer(long, seconds(120)).unwrap();
+    assert_eq!(mission(&mut rig, "huge").devices, MEMBERS - 1);
+}
+
+#[test]
+fn a_rule_and_the_joiners_that_it_overtakes_do_not_pass_the_limit_together() {
+    let mut rig = huge_mission();
+    let more = Vec::from_iter((0..1_000).map(|at| format!("e{at}")));
+    rig.add_devices("cave", &more);
+    let Request::ChangeMembers(mut join) = everyone(None, Some(("ridge", false))) else { unreachable!() };
+    join.names.extend(more);
+    let long = begin_quiet(&mut rig, Request::ChangeMembers(join));
+    let short = rig.send(rig.operator, Request::SetMissions(rule("ridge", Talk::All)));
+    (0..20).for_each(|_| assert!(mission(&mut rig, "ridge").devices <= 1_000));
+    assert!(matches!(rig.answer(long, seconds(60)), Some(Step::Finished(Err(_)))));
+    assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Ok(_)))));
+}
+
+#[test]
+fn the_repeat_of_a_previewed_revocation_goes_on_and_names_the_first_part() {
+    // In the longer pause, tending does all that is left.
+    for (way, pause) in [("members", 0), ("rule", 30)] {
+        let mut rig = opened_by_key(way);
+        let Request::Restrict(restrict) = by_key(&mut rig, Action::Revoke) else { unreachable!() };
+        let preview = Request::Restrict(Restrict { preview: true, ..restrict.clone() });
+        let shown = Some(ask!(rig, preview => Restricted).fingerprint).filter(|_| pause == 0);
+        let request = Request::Restrict(Restrict { shown, ..restrict });
+        begin(&mut rig, request.clone());
+        let first = rig.authority.metrics(rig.now).revocation;
+        rig.elect();
+        rig.run(seconds(pause));
+        let done = ask!(rig, request => Restricted);
+        assert!(done.earlier_parts.contains(&first), "{way}");
+        rig.await_commit(done.revocation.unwrap().number);
+        assert!(!rig.is_open("d228", "d229"), "{way}");
+    }
+}
+
+#[test]
+fn a_repeat_beside_its_first_attempt_names_no_revocation_that_leaves_edges_open() {
+    let mut rig = opened_by_key("rule");
+    let request = by_key(&mut rig, Action::Revoke);
+    begin(&mut rig, request.clone());
+    let repeat = rig.send(rig.operator, request);
+    slow_the_log(&mut rig);
+    let last = finish(&mut rig, repeat);
+    assert_eq!((last, count_closed(&rig)), (rig.status().revocation, MEMBERS * (MEMBERS - 1)));
+}
+
+#[test]
+fn a_resumption_lifts_no_suspension_that_overtook_it_before_its_first_part() {
+    let mut rig = opened_by_key("members");
+    let [first, resumption, Request::Restrict(mut second)] =
+        [Action::Suspend, Action::Resume, Action::Suspend].map(|it| by_key(&mut rig, it))
+    else {
+        unreachable!()
+    };
+    let key =
+        ask!(rig, Request::ListOperators => Operators).into_iter().find(|it| it.name == "kim").unwrap().key;
+    rig.obey(first);
+    second.selection.since = Some(rig.true_time());
+    rig.obey_thief(key, Request::AddDevices(device_rows("cave", &["zed"])));
+    let [long, short] = [resumption, Request::Restrict(second)].map(|it| rig.send(rig.operator, it));
+    finish(&mut rig, short);
+    rig.answer(long, seconds(60)).unwrap();
+    assert_eq!(rig.show("zed").device.state, DeviceState::Suspended);
+}
+
+#[test]
+fn a_suspension_that_overtakes_a_demotion_does_not_save_the_lead() {
+    let mut rig = huge_mission();
+    let key = rig.lose_key();
+    rig.set(rule("huge", Talk::Leads));
+    rig.obey(everyone(None, Some(("huge", true))));
+    rig.obey(regroup("d229", None, Some(("huge", false))));
+    rig.obey_thief(key, regroup("d229", None, Some(("huge", true))));
+    let long = begin_quiet(&mut rig, everyone(None, Some(("huge", false))));
+    let request = by_key(&mut rig, Action::Suspend);
+    let short = rig.send(rig.operator, request);
+    slow_the_log(&mut rig);
+    assert!(finish(&mut rig, short) < finish(&mut rig, long));
+    assert_eq!(mission(&mut rig, "huge").leads, 0);
+}
+
+#[test]
+fn a_suspension_closes_the_edges_of_a_phone_that_is_replaced_between_its_parts() {
+    let mut rig = opened_by_key("members");
+    rig.obey(regroup("hq", None, Some(("huge", false))));
+    let request = by_key(&mut rig, Action::Suspend);
+    let long = begin(&mut rig, request);
+    let replacement = rig.replacement("d229", false);
+    rig.send(rig.operator, replacement);
+    let last = finish(&mut rig, long);
+    assert_eq!(rig.status().revocation, last, "an edge was closed only after the commit");
+    assert!(!rig.is_open("hq", "d229"));
+}
+
+#[test]
+fn a_move_waits_for_a_change_of_members_only_if_that_changes_its_device() {
+    for (name, from, overtakes) in [("ana", "ridge", true), ("d229", "dam", false)] {
+        let mut rig = huge_mission();
+        rig.set(rule("ridge", Talk::All));
+        let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+        let short = rig.send(rig.operator, regroup(name, Some(from), Some(("cave", false))));
+        assert_eq!(finish(&mut rig, short) < finish(&mut rig, long), overtakes, "{name}");
+        assert_eq!(mission(&mut rig, "dam").devices, MEMBERS - usize::from(!overtakes), "{name}");
+        assert_eq!(rig.is_open("hq", "ana"), !overtakes);
+    }
+}
+
+#[test]
+#[should_panic(expected = "permit-140")]
+fn a_sync_of_grants_overtakes_a_change_of_members() {
+    let mut rig = huge_mission();
+    rig.grant(&[("hq", "ana"), ("hq", "ben")]);
+    let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+    let sync = rig.sync_of(grant_rows(&[("hq", "ben")]));
+    let withdrawal = ask!(rig, sync => GrantsAdded).revocation.unwrap();
+    assert!(withdrawal < finish(&mut rig, long), "permit-140");
+}
