@@ -35,6 +35,9 @@ A relay notes its list outside `data`, or an old disk would undo that. The leade
 It has no Raft, no forked histories and no twin cards. Two faults of the first draft were found by thinking through what it should cover. The leader checked its chain only from the root key's card, so a return to an earlier list
 looked proven though no relay could follow. And steps were taken in their order, which fails after such a return.
 
+**What it missed.** A relay without a placement checks no lease, and knew that state by epoch 0. But a key's placement replaces that of a key which it retires, whatever the epoch. So a relay that had missed a retirement took a forged placement
+of epoch 0 under the *new* key, and then leases that no node had signed, and served the phones that were connected. The model has no epochs. Such a placement is now refused (`a_placement_of_epoch_zero_does_not_pass_for_none`).
+
 ## What it costs
 
 The median of 40 `revoke` commands, in ms, from the start of the process to the commit. Three runs each, alternately, in the dev profile on a machine with a load of 60 to 110 on 32 cores:
@@ -50,9 +53,9 @@ No code went, as [was foreseen](closed-restore.md#not-built-checkpoints-that-nee
 
 ## What it does not do
 
-- Raft trusts its members. A seized node that is still one can lead, and the others then sign for it. A node in doubt also takes a list from any peer in its own.
-- Only the nonces and the list are countersigned. A key in force still forges grants, revocations and placements. Signing each placement would stop a forged custodian, but relays take placements from peers and from restored logs too.
-- A forged placement with a true but old list and a huge epoch still outbids a later one, for nodes that start from old folders. Ordering lists by the chain would end that, but a chain may have cycles, and the nodes compare numbers everywhere.
+- Raft trusts its members. A seized node that is still one can lead, and the others then sign for it ([restore-161](bugs/restore-161-seized-member-leads.md)). A node in doubt also takes a list from any peer in its own.
+- Only the nonces and the list are countersigned. A key in force still forges grants, revocations and placements ([restore-162](bugs/restore-162-key-in-force-forges-papers.md)). Signing each placement would stop a forged custodian, but relays take placements from peers and from restored logs too.
+- A forged placement with a true but old list and a huge epoch still outbids a later one, for nodes that start from old folders ([restore-163](bugs/restore-163-replacement-hidden.md)). Ordering lists by the chain would end that, but a chain may have cycles, and the nodes compare numbers everywhere.
 
 ## A folder from a lost history
 

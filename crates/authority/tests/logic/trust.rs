@@ -561,6 +561,28 @@ fn a_seized_relay_and_a_key_in_force_cannot_name_the_nodes() {
     assert!(list(&leak, &placement).is_none(), "the forged list is believed");
 }
 
+/// Expected to fail: see `journal/bugs/restore-163-replacement-hidden.md`.
+#[test]
+#[should_panic(expected = "the replacement is hidden")]
+fn a_seized_relay_and_a_key_in_force_cannot_hide_a_replacement_from_an_old_folder() {
+    let mut leak = Leak::new();
+    let mut earlier = leak.rig.relays[0].placement.clone().unwrap().1;
+    earlier.epoch += 1 << 40;
+    leak.rig.new_node(0);
+    leak.rig.authority.set_members(leak.rig.nodes.clone());
+    leak.rig.run(seconds(2));
+    let (old_node, honest) = (leak.rig.blank_node(), leak.rig.relays[1].placement.clone().unwrap().0);
+    let list = |relay: &Relay, placement| {
+        let (signers, placement) = (relay.ring().signers_after(0), Some(placement));
+        let shown = pb::Recalled { signers, placement, ..Default::default() };
+        old_node.node_list_in(relay.key.public(), &shown, Default::default())
+    };
+    let honest = list(&leak.rig.relays[1], honest).unwrap();
+    assert!(honest.nodes.contains(&leak.rig.nodes[0]));
+    let forged = list(&leak.rig.relays[0], leak.forge(&earlier));
+    assert!(forged.is_none_or(|it| it.number < honest.number), "the replacement is hidden");
+}
+
 #[test]
 fn one_request_retires_the_key_of_a_lost_rotation_too() {
     let mut rig = lose_a_rotation();

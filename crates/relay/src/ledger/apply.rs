@@ -228,6 +228,10 @@ impl Applying<'_> {
             return Ok(());
         }
         let placement: pb::Placement = self.ledger.keys.open(signed)?;
+        // That stands for no placement, under which nobody's signature on a lease is checked.
+        if placement.epoch == 0 {
+            return Err(WireError::Malformed("placement"));
+        }
         // An outgoing key's epoch may be forged or lost. Whichever comes first, its successor's placement wins.
         let voids = |one: &pb::Signed, other: &pb::Signed| {
             other.signer < self.ledger.keys.outgoing_before(one.signer)

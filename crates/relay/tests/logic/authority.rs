@@ -107,6 +107,10 @@ pub(crate) struct Authority {
     pub is_of_0_4_0: bool,
     /// It sends no placement, and its checkpoints name none.
     pub hides_placement: bool,
+    /// Its placement has the epoch that a relay without one is at.
+    pub has_epoch_zero: bool,
+    /// The leader tells relays of no revocation, though the nodes that sign for it have logged some.
+    pub hides_revocations: bool,
 }
 
 /// The same paper under the second key.
@@ -203,7 +207,7 @@ impl Authority {
         let mut placement = pb::Placement {
             authorities,
             is_countersigned: !self.is_of_0_4_0,
-            epoch: epoch + self.outbids_by,
+            epoch: if self.has_epoch_zero { 0 } else { epoch + self.outbids_by },
             relays: (0..RELAYS).map(member).collect(),
             written_off: self.written_off.clone(),
             partitions: vec![pb::Custody {
@@ -224,11 +228,17 @@ impl Authority {
             time_late: time + self.doubt,
             revocation: self.revocations.len() as u64,
             revocation_hash: self.revocation_hash().to_bytes(),
-            placement_epoch: if self.hides_placement { 0 } else { epoch },
+            placement_epoch: if self.hides_placement || self.has_epoch_zero { 0 } else { epoch },
             effective_epoch: epoch,
             directory: 14,
             nonce_root: nonce_root.to_bytes(),
             ..Default::default()
+        };
+        let checkpoint = match self.hides_revocations {
+            true => {
+                pb::Checkpoint { revocation: 0, revocation_hash: Hash::default().to_bytes(), ..checkpoint }
+            }
+            false => checkpoint,
         };
         let lease = pb::Lease {
             checkpoint: Some(sign(checkpoint)),
@@ -246,6 +256,7 @@ impl Authority {
         let replies = papers.into_iter().chain(revocations).chain([Reply::Lease(lease)]);
         let under_its_key = |reply| match reply {
             Reply::Placement(_) if self.hides_placement => Vec::new(),
+            Reply::Revocation(_) if self.hides_revocations => Vec::new(),
             Reply::Bulletin(_) if !self.has_retired => vec![reply],
             _ if self.has_retired || self.has_rotated => under_the_second_key(reply, self.retires_before),
             _ => vec![reply],

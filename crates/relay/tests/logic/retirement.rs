@@ -128,6 +128,26 @@ fn a_lease_from_before_the_first_placement_does_not_outlast_it() {
     assert!(!has_parcel(&collected(&mut rig, 0)), "released under a lease that no node has signed");
 }
 
+/// A key's placement replaces that of a key which it retires, whatever its epoch.
+#[test]
+fn a_placement_of_epoch_zero_does_not_pass_for_none() {
+    let mut rig = with_a_bundle();
+    let recipient = rig.connect(0, EDGE);
+    rig.run(50);
+    let thief = || Authority {
+        has_rotated: true,
+        retires_before: 2,
+        has_epoch_zero: true,
+        missing_nodes: 3,
+        ..Default::default()
+    };
+    rig.members.iter_mut().for_each(|member| member.impostor = Some(thief()));
+    rig.run(STALE_STEPS);
+    rig.send(recipient, collect(1));
+    rig.run(50);
+    assert!(!has_parcel(&rig.told(recipient)), "released under a lease that no node has signed");
+}
+
 #[test]
 fn a_relay_follows_an_authority_of_0_4_0_only_until_that_is_upgraded() {
     let earlier = || Authority { is_of_0_4_0: true, ..Default::default() };
@@ -141,6 +161,28 @@ fn a_relay_follows_an_authority_of_0_4_0_only_until_that_is_upgraded() {
         rig.run(100);
         assert_eq!(releases_under(&mut rig, earlier), !is_upgraded);
     }
+}
+
+/// Expected to fail: see `journal/bugs/restore-161-seized-member-leads.md`.
+#[test]
+#[should_panic(expected = "released on a revoked edge")]
+fn a_seized_node_that_leads_cannot_hide_a_revocation_that_the_others_have() {
+    let leader = || {
+        let mut leader = Authority { hides_revocations: true, ..Default::default() };
+        leader.revoke_edge(EDGE);
+        leader
+    };
+    assert!(!releases_under(&mut with_a_bundle(), leader), "released on a revoked edge");
+}
+
+/// Expected to fail: see `journal/bugs/restore-162-key-in-force-forges-papers.md`.
+#[test]
+#[should_panic(expected = "the forged placement is believed")]
+fn a_placement_that_only_a_stolen_key_in_force_has_signed_is_refused() {
+    let mut rig = with_a_bundle();
+    rig.members[0].impostor = Some(Authority { missing_nodes: 3, ..outbidding() });
+    rig.run(100);
+    assert_eq!(rig.report(0).placement_epoch, 1, "the forged placement is believed");
 }
 
 /// Whether a relay that has followed `lost` releases again, under a log that signs with the second key and has retired nothing yet.
