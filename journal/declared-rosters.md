@@ -70,6 +70,18 @@ One ordinary form is refused, on purpose: a further column.
 - That a choice in a mapping could set the other headings of that field aside, as `--column mission=` does. A new
   `Org Unit Path` with `/Disabled users` would then pass unread. Only the flag does that.
 
+A review found five more, each taken without a word:
+
+| the guess | the file | now |
+| --- | --- | --- |
+| A count beyond the calendar means never | Milliseconds under `unix`, which the error message had suggested. Every leaver stayed | Only the year 9999 and the largest number do. Any other after 2999 stops the run |
+| `9999` anywhere in a date means never | `2026-12-31 23:59:59.9999` | The time of day is not looked at |
+| One later hire date vouches for all of a person's rows | A history with her old team, her leaving, and her new team. She was in both | Each mission needs such a row. Demanding it of each *row* would stop a history with one team |
+| A grant's start matters only if it lies ahead | `start date` a year ago, and `days` 30. It was granted, and renewed each night | The length counts from the start. Stopping once it is over would still have granted too long before that |
+| `displayName` and `office` say nothing of leaving | `Ana (Terminated)`, under a draft that nobody read | The draft leaves such a column open. It sees only that day's cells |
+
+The scenes' controls also passed if the file was refused, so they would have passed a reader that refuses everything. They now must be taken, and keep her in while she stays.
+
 ## Costs and limits
 
 - A wide export needs a mapping once. A new column or status stops that night's run, and that day's leavers stay in until someone looks.

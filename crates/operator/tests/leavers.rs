@@ -161,6 +161,38 @@ fn a_directorys_numbers_codes_and_paths_say_who_has_left() {
 }
 
 #[test]
+fn a_count_in_another_unit_than_declared_does_not_pass_for_never() {
+    let read =
+        |form: &str, b| staying(&file("End date", "", b), &mapped(&format!("date.'End date' = '{form}'")));
+    assert_eq!(read("unix", "1798761600").unwrap(), ["a"]);
+    for never in ["253402300799", "9223372036854775807"] {
+        assert_eq!(read("unix", never).unwrap(), ["a", "b"]);
+    }
+    for never in ["2650467743999999999", "9223372036854770000"] {
+        assert_eq!(read("filetime", never).unwrap(), ["a", "b"]);
+    }
+    // That same day in milliseconds, as a file time, in digits, and in nanoseconds.
+    for (form, b) in [
+        ("unix", "1798761600000"),
+        ("unix", "134432352000000000"),
+        ("unix", "20270101000000"),
+        ("filetime", "1798761600000000000"),
+    ] {
+        stops(read(form, b), 3, "too large");
+    }
+}
+
+#[test]
+fn only_the_year_9999_stands_for_never() {
+    for never in
+        ["9999-12-31 23:59:59.9999", "12/31/9999", "31-OCT-9999", "31.12.9999 00:00", "9999-12-31T00:00:00Z"]
+    {
+        assert_eq!(staying(&file("End date", "", never), &today()).unwrap(), ["a", "b"]);
+    }
+    assert_eq!(staying(&file("End date", "", "2026-12-31 23:59:59.9999"), &today()).unwrap(), ["a"]);
+}
+
+#[test]
 fn a_day_that_may_stand_for_never_makes_no_leaver() {
     for day in ["1601-01-01", "1/1/1900", "1899-12-30", "1970-01-01T00:00:00Z", "0001-01-01", "01/01/00"] {
         let (file, line) = (file("End date", "", day), format!("word.\"End date\".\"{day}\" = \"neutral\""));
@@ -281,6 +313,21 @@ fn a_row_that_stays_outweighs_one_that_has_left_only_if_it_began_later() {
 }
 
 #[test]
+fn a_rehire_does_not_bring_back_the_team_from_before_her_leaving() {
+    let history = |first_team: &str| {
+        let rows = ["Active,2018-01-31,", "Terminated,2018-01-31,2020-01-31"]
+            .map(|it| format!("a,E1,{first_team},{it}\n"));
+        format!(
+            "name,staff id,team,status,hire date,last day\n{}a,E1,blue,Active,2024-01-31,\n",
+            rows.concat()
+        )
+    };
+    stops(staying(&history("red"), &today()), 3, "line 2, in which she stays");
+    assert_eq!(staying(&history("red"), &mapped("row-per-post = true")).unwrap(), ["a", "a"]);
+    assert_eq!(staying(&history("Blue"), &today()).unwrap(), ["a"]);
+}
+
+#[test]
 fn a_last_day_before_the_first_may_be_a_withdrawn_hires() {
     for last in ["2027-02-15", "2026-06-15"] {
         let days =
@@ -359,7 +406,7 @@ fn a_grant_counts_only_if_all_of_its_row_is_explained() {
         ("Approved", "yes", "TBD"),
         ("Approved", "yes", ""),
         ("Valid from", "2027-03-10", "2036-06-01"),
-        ("Start date", "01/12/2026", "TBD"),
+        ("Start date", "1 March 2027", "TBD"),
     ] {
         assert_eq!(read(heading, in_force, other, "").unwrap_err().0[0].line, 3, "{heading}");
         assert_eq!(read(heading, in_force, in_force, ""), Ok((2, 0)), "{heading}");
@@ -371,4 +418,17 @@ fn a_grant_counts_only_if_all_of_its_row_is_explained() {
     assert_eq!(read("GENEHMIGT", "Ja", "NEIN", mapping), Ok((1, 1)));
     stops(read("Genehmigt", "ja", "", mapping), 3, r#"word."Genehmigt"."" = "ended""#);
     stops(read("Genehmigt", "ja", "ja\nhq,a,30d,nein", mapping), 4, "line 2 has the same edge");
+}
+
+#[test]
+fn a_grants_length_counts_from_its_start() {
+    let read = |row: &str| {
+        let file = format!("from,to,start date,days,end date\nhq,a,{row}\n");
+        read_grants(file.as_bytes(), &Mapping::default(), today().now).map(|it| it.rows[0].validity)
+    };
+    assert_eq!(read("2026-01-01,30,"), read(",,2026-01-31"));
+    assert_eq!(read("2027-03-01,30,"), read(",,2027-03-31"));
+    assert_eq!(read("01/12/2026,,2027-03-31"), read(",,2027-03-31"));
+    assert_eq!(read(",30,"), Ok(postern_admin::Validity::ForMs(30 * 86_400_000)));
+    stops(read("01/12/2026,300,"), 2, "could be");
 }

@@ -42,6 +42,19 @@ fn a_draft_leaves_open_what_it_does_not_know_and_runs_only_once_that_is_settled(
 }
 
 #[test]
+fn a_draft_sets_no_column_aside_that_speaks_of_leaving() {
+    let stayers = String::from_iter((0..100).map(|it| format!("u{it},User {it},red,Medic,Room {it}\n")));
+    for leaver in ["Ana (Terminated),red,Medic,", "Ana,red,Medic - RESIGNED,", "Ana,red,Medic,Disabled Users"]
+    {
+        let file =
+            format!("userPrincipalName,displayName,department,jobTitle,office\n{stayers}ana,{leaver}\n");
+        let draft = draft(&file);
+        assert_eq!(draft.matches("= \"unread\"").count(), 2, "{draft}");
+        assert!(staying(&file, &draft).is_err());
+    }
+}
+
+#[test]
 fn a_draft_finds_a_header_that_it_does_not_understand() {
     let draft = draft("Personal, Stand März\nMitarbeiter;Abteilung;Austritt\nAna;Grat;\n");
     assert_eq!(draft.matches("= \"?\"").count(), 3);

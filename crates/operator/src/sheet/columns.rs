@@ -1,6 +1,7 @@
 //! A file under its mapping. Whatever neither that nor the manual explains stops the run, with the line to add.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 
 use jiff::Timestamp;
 use postern_names::name_key;
@@ -14,6 +15,11 @@ use crate::date::{self, DateOrders};
 /// A layout has a place for each field that is read: that of its first column.
 pub(super) const PLACES: usize = Field::Unread as usize;
 const SECONDS_FROM_1601_TO_1970: i64 = 11_644_473_600;
+/// In seconds since 1970.
+const YEAR_3000: i64 = 32_503_680_000;
+const YEAR_9999: Range<i64> = 253_370_764_800..253_402_387_200;
+/// The largest number stands for never, also once a spreadsheet has rounded it.
+const NEARLY_LARGEST: i64 = 9_223_372_000_000_000_000;
 
 pub(super) struct Column<'a> {
     pub place: usize,
@@ -203,8 +209,15 @@ impl<'a> Sheet<'a> {
             let count = cell.parse::<i64>().ok().filter(|it| *it > 0);
             let count =
                 count.ok_or_else(|| format!("{cell:?} is not a whole number, as the mapping says it is"))?;
-            // The largest number stands for never.
-            Ok(vec![Timestamp::from_second(count / per_second - zero).unwrap_or(Timestamp::MAX)])
+            match count / per_second - zero {
+                second if YEAR_9999.contains(&second) || count >= NEARLY_LARGEST => Ok(vec![Timestamp::MAX]),
+                // A count in a smaller unit would put every last day far ahead.
+                YEAR_3000.. => Err(format!(
+                    "{cell:?} is too large for the form that the mapping gives it: if it counts in a smaller unit, \
+                     such as milliseconds, export dates instead"
+                )),
+                second => Ok(vec![Timestamp::from_second(second).unwrap_or(Timestamp::MIN)]),
+            }
         };
         match column.form {
             Some(DateForm::FileTime) => count(10_000_000, SECONDS_FROM_1601_TO_1970),
@@ -212,7 +225,7 @@ impl<'a> Sheet<'a> {
             Some(DateForm::Written(order)) => self.orders.readings(cell, Some(order)),
             None => self.orders.readings(cell, None),
         }
-        .map_err(|fault| match cell.len() > 8 && cell.parse::<u64>().is_ok() {
+        .map_err(|fault| match !column.is_count() && cell.len() > 8 && cell.parse::<u64>().is_ok() {
             true => {
                 let line = line("date", &[&column.heading], "filetime");
                 format!(
@@ -243,6 +256,10 @@ impl<'a> Sheet<'a> {
 }
 
 impl Column<'_> {
+    pub(super) fn is_count(&self) -> bool {
+        matches!(self.form, Some(DateForm::FileTime | DateForm::Unix))
+    }
+
     /// What the mapping says of this very cell.
     pub(super) fn declared(&self, cell: &str) -> Option<Verdict> {
         self.words?.verdict(&name_key(cell))
@@ -250,7 +267,9 @@ impl Column<'_> {
 
     /// BambooHR writes 0000-00-00 for no date, and others the last day of the year 9999.
     pub(super) fn has_no_date(&self, cell: &str) -> bool {
-        let is_never = cell.split(['-', '/', '.', ' ']).any(|part| part == "9999");
+        // A time of day may have those digits too, as a fraction of a second.
+        let mut day = cell.split([' ', 'T']).map(|part| part.split(':').next().unwrap_or_default());
+        let is_never = day.any(|part| part.split(['-', '/', '.']).any(|part| part == "9999"));
         is_never
             || has_no_value(cell)
             || cell.chars().all(|it| "0-/.".contains(it))

@@ -10,10 +10,10 @@ use super::documented::Kind;
 use super::mapping::{
     DATE_FORMS, DateForm, Field, Mapping, UNDECIDED, VERDICTS, Verdict, heading_key, line, word_for,
 };
-use super::roster::may_count_rows;
+use super::roster::{may_count_rows, may_hold_leavers};
 use super::table::{Text, letters};
 
-/// A heading that is made of these words alone is about something else than who has left.
+/// A heading that is made of these words alone is about something else than who has left, unless a cell says so.
 const OF_OTHER_THINGS: &str = "\
     address birthday building business center centre city company cost country county display email family fax \
     first floor full gender given home job language legal location mail manager middle mobile name nationality \
@@ -30,9 +30,11 @@ pub fn draft_mapping(bytes: &[u8], kind: Kind, given: &Mapping) -> Result<String
     let mut values = vec![BTreeMap::new(); sheet.columns.len()];
     let mut highest_id = None;
     let lines = sheet.text.read_rows(&sheet.layout, |line, cells, row| {
-        for (place, own) in values.iter_mut().enumerate().filter(|(_, own)| own.len() < WORDS_MAX) {
+        for (place, own) in values.iter_mut().enumerate() {
             let cell = row.cell(place);
-            own.entry(name_key(cell).into_owned()).or_insert_with(|| cell.to_owned());
+            if own.len() < WORDS_MAX || (own.len() < 2 * WORDS_MAX && may_hold_leavers(cell)) {
+                own.entry(name_key(cell).into_owned()).or_insert_with(|| cell.to_owned());
+            }
         }
         highest_id = highest_id.max(id_key(cells[Field::Id as usize]).parse().ok());
         Ok(line)
@@ -61,8 +63,10 @@ pub fn draft_mapping(bytes: &[u8], kind: Kind, given: &Mapping) -> Result<String
 
 fn lines_for(sheet: &Sheet, column: &Column, values: &[&str]) -> Vec<String> {
     let heading = &*column.heading;
-    let Some(field) = column.field.or(is_of_other_things(heading).then_some(Field::Unread)) else {
-        let examples = values.iter().take(EXAMPLES_MAX);
+    let (telling, plain): (Vec<&str>, Vec<_>) = values.iter().partition(|it| may_hold_leavers(it));
+    let is_unread = is_of_other_things(heading) && telling.is_empty();
+    let Some(field) = column.field.or(is_unread.then_some(Field::Unread)) else {
+        let examples = telling.iter().chain(&plain).take(EXAMPLES_MAX);
         let examples =
             Vec::from_iter(examples.map(|it| String::from_iter(it.chars().take(EXAMPLE_LETTERS_MAX))));
         return vec![format!("{}  # holds {examples:?}", line("column", &[heading], UNDECIDED))];

@@ -5,8 +5,9 @@ use std::collections::HashMap;
 use jiff::{SignedDuration, Timestamp};
 use postern_admin::{GrantRow, Validity};
 use postern_names::lowercase;
+use postern_wire::Time;
 
-use super::columns::Sheet;
+use super::columns::{Column, Sheet};
 use super::documented::{FROM, Kind, TO};
 use super::mapping::{Field, Mapping, Verdict};
 use super::table::Row;
@@ -49,13 +50,16 @@ pub fn read_grants(bytes: &[u8], mapping: &Mapping, now: Timestamp) -> Result<Gr
         if sheet.standing(row) == Verdict::Left {
             return Ok((line, from, to, None));
         }
-        check_start(&sheet, row, now)?;
+        let start = start(&sheet, row, now)?;
         let validity = match (span, sheet.first(Field::ValidUntil).filter(|_| !end.is_empty())) {
             ("", None) => return Err("neither valid_for nor valid_until is filled in".into()),
             ("", Some(column)) => Validity::Until(sheet.judge(column, end, authority_time)?),
-            (span, None) => Validity::ForMs(
-                spans.entry(span.to_owned()).or_insert_with(|| read_span(span).map(millis)).clone()?,
-            ),
+            (span, None) => {
+                let ms =
+                    spans.entry(span.to_owned()).or_insert_with(|| read_span(span).map(millis)).clone()?;
+                let end = |start| Validity::Until(Time(authority_time(start).0.saturating_add(ms)));
+                start.map_or(Ok(Validity::ForMs(ms)), |(column, cell)| sheet.judge(column, cell, end))?
+            }
             _ => return Err("both valid_for and valid_until are filled in: keep one".into()),
         };
         Ok((line, from, to, Some(validity)))
@@ -77,12 +81,20 @@ pub fn read_grants(bytes: &[u8], mapping: &Mapping, now: Timestamp) -> Result<Gr
     Ok(Grants { ended: count - rows.len(), rows, open_end })
 }
 
-fn check_start(sheet: &Sheet, row: &Row, now: Timestamp) -> Result<(), String> {
-    let Some(column) = sheet.first(Field::ValidFrom) else { return Ok(()) };
+/// The row's start, if it has one. That must have come.
+fn start<'a>(
+    sheet: &'a Sheet,
+    row: &'a Row,
+    now: Timestamp,
+) -> Result<Option<(&'a Column<'a>, &'a str)>, String> {
+    let Some(column) = sheet.first(Field::ValidFrom) else { return Ok(None) };
     let (heading, cell) = (&column.heading, row.cell(column.place));
     let has_begun = |start: Timestamp| start.duration_since(now) <= ZONES_AHEAD;
-    if cell.is_empty() || column.declared(cell).is_some() || sheet.judge(column, cell, has_begun)? {
-        return Ok(());
+    if cell.is_empty() || column.declared(cell).is_some() {
+        Ok(None)
+    } else if sheet.judge(column, cell, has_begun)? {
+        Ok(Some((column, cell)))
+    } else {
+        Err(format!("{heading:?} holds {cell:?}, but a row grants at once: delete the row until then"))
     }
-    Err(format!("{heading:?} holds {cell:?}, but a row grants at once: delete the row until then"))
 }

@@ -8,7 +8,7 @@ use postern_names::name_key;
 use super::{Listed, Reader};
 use crate::sheet::columns::Column;
 use crate::sheet::documented::SURELY_GONE;
-use crate::sheet::mapping::{DateForm, Field, Verdict, line};
+use crate::sheet::mapping::{Field, Verdict, line};
 use crate::sheet::table::Row;
 
 const DAY: SignedDuration = SignedDuration::from_hours(24);
@@ -55,8 +55,7 @@ impl Reader<'_> {
             return Ok(false);
         }
         // A count is the moment of the end, and a date the start of the last day.
-        let is_count = matches!(column.form, Some(DateForm::FileTime | DateForm::Unix));
-        let rest = if is_count { SignedDuration::ZERO } else { DAY };
+        let rest = if column.is_count() { SignedDuration::ZERO } else { DAY };
         let is_over = |end| {
             let date = Offset::UTC.to_datetime(end).date();
             let may_be_never = date < FIRST_TRUE_DAY || DAYS_FOR_NEVER.contains(&date);
@@ -125,7 +124,7 @@ impl Reader<'_> {
         let Some(column) = self.sheet.first(Field::Mission) else { return Ok(false) };
         match column.declared(written) {
             Some(verdict) => Ok(verdict == Verdict::Left),
-            None if !speaks_of_leaving(missions, &["disabled", "suspended", "leavers"]) => Ok(false),
+            None if !may_hold_leavers(missions) => Ok(false),
             None => (self.said_of(missions).map(|it| it == Verdict::Left))
                 .or_else(|| (self.reading.is_mission)(missions).then_some(false))
                 .ok_or_else(|| self.sheet.unknown_word(column, written)),
@@ -149,6 +148,11 @@ impl Reader<'_> {
     pub(super) fn said_of(&self, name: &str) -> Option<Verdict> {
         self.sheet.mapping.loose_words.verdict(&name_key(name))
     }
+}
+
+/// Of a unit, a place or the like.
+pub(in crate::sheet) fn may_hold_leavers(name: &str) -> bool {
+    speaks_of_leaving(name, &["disabled", "suspended", "leavers"])
 }
 
 fn speaks_of_leaving(text: &str, more: &[&str]) -> bool {

@@ -11,6 +11,7 @@ use postern_admin::{DeviceRow, LastCell, RosterRow};
 use postern_names::{id_key, is_same_name, lowercase, name_key};
 use postern_wire::Hash;
 
+pub(super) use self::leaving::may_hold_leavers;
 use super::columns::{PLACES, Sheet};
 use super::documented::{GOOGLE_UNIT, Kind, MISSION, has_no_value, is_among, yes_or_no};
 use super::mapping::{Field, Mapping};

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
-use postern_names::{id_key, name_key};
+use postern_names::{id_key, is_same_name, name_key};
 
 use super::{Listed, Reader};
 use crate::sheet::Problems;
@@ -46,9 +46,13 @@ impl Reader<'_> {
         for left in rows.iter().filter(|row| row.says_left) {
             let Some(own) = staying.get(&id_key(&left.id)) else { continue };
             let is_later = |row: &&Listed| row.begun.zip(left.latest_day).is_some_and(|(it, end)| it > end);
-            let Listed { name, line, .. } = own[0];
+            // A return does not bring back the posts from before the leaving.
+            let is_renewed = |row: &&&Listed| {
+                own.iter().any(|it| is_later(it) && is_same_name(&it.missions, &row.missions))
+            };
+            let Some(Listed { name, line, .. }) = own.iter().find(|row| !is_renewed(row)) else { continue };
             match self.said_of(name) {
-                _ if self.sheet.mapping.has_row_per_post || own.iter().any(is_later) => {}
+                _ if self.sheet.mapping.has_row_per_post => {}
                 Some(verdict) => leavers.extend((verdict == Verdict::Left).then(|| id_key(&left.id))),
                 None => problems.push(
                     left.line,
