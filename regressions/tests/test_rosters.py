@@ -13,8 +13,11 @@ STAYERS = ["E100,Base,ridge", "E101,Ben Okoro,ridge", "E102,Cy Tran,ridge"]
 LENA = "Lena Berg,finance,9001"
 
 
-def cells_that_keep_a_leaver(net, columns, staying, leaving):
-    """Of the cells in `leaving`, those with which a sync exits 0 and Ana goes on collecting."""
+def cells_that_keep_a_leaver(net, control, columns, staying, leaving, options=()):
+    """Of the cells in `leaving`, those with which a sync exits 0 and Ana goes on collecting.
+
+    A control's files must be taken, with those options, and keep her in while she stays.
+    """
 
     def roster(cells):
         rows = (f"{row},{staying}" for row in STAYERS)
@@ -26,7 +29,11 @@ def cells_that_keep_a_leaver(net, columns, staying, leaving):
     kept = []
     for cells in leaving:
         net.sync(*plain, options=["--same-people"])
-        synced = net.sync(*roster(cells), must=False)
+        if control:
+            net.sync(*roster(staying), options=options)
+            net.order("Base", "ridge", "while she stays")
+            assert net.recv("Ana Silva").texts == ["while she stays"]
+        synced = net.sync(*roster(cells), options=options if control else (), must=control)
         net.order("Base", "ridge", cells)
         if cells in net.recv("Ana Silva").texts and synced.code == 0:
             kept.append(cells)
@@ -36,27 +43,28 @@ def cells_that_keep_a_leaver(net, columns, staying, leaving):
 @bug("roster-1")
 def test_a_two_digit_hire_year_is_no_rehire(net, control):
     hired, gone = "15-Mar-1998" if control else "15-Mar-98", utc(time.time() - 5 * 86400, "%d-%b-%y")
-    assert not cells_that_keep_a_leaver(net, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
+    assert not cells_that_keep_a_leaver(net, control, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
 
 
 @bug("roster-2")
 def test_a_word_for_leaving_counts_beside_an_enabled_account(net, control):
     words = ["Terminated - Full Time", "Terminated with notice", "No longer employed", "Ex-Employee", "Fired", "T"]
     leaving = [f"{word},True" for word in (["Terminated"] if control else words)]
-    assert not cells_that_keep_a_leaver(net, "Employment Status,accountEnabled", "Active,True", leaving)
+    assert not cells_that_keep_a_leaver(net, control, "Employment Status,accountEnabled", "Active,True", leaving)
 
 
 @bug("roster-2")
 def test_a_phrase_for_leaving_is_not_read_as_active(net, control):
     phrases = ["Formerly employed", "Previously employed", "Contractor - Termed", "Probation failed"]
-    assert not cells_that_keep_a_leaver(net, "Status", "Active", ["Terminated"] if control else phrases)
+    assert not cells_that_keep_a_leaver(net, control, "Status", "Active", ["Terminated"] if control else phrases)
 
 
 @bug("roster-3")
 def test_every_column_of_last_days_counts(net, control):
     gone = utc(time.time() - 40 * 86400, "%Y-%m-%d")
     columns = "Termination Date,Last Day of Work,Contract End Date"
-    assert not cells_that_keep_a_leaver(net, columns, ",,", [f"{gone},,"] if control else [f",{gone},", f",,{gone}"])
+    declared = [f"--column=last-day={heading}" for heading in columns.split(",")]
+    assert not cells_that_keep_a_leaver(net, control, columns, ",,", [f",{gone},", f",,{gone}"], declared)
 
 
 @bug("roster-3")
@@ -322,7 +330,8 @@ def test_a_list_cut_in_its_last_name_revokes_no_other_phone(net, control):
 
 @bug("roster-3")
 def test_unknown_codes_under_an_unknown_heading_keep_no_leaver(net, control):
-    assert not cells_that_keep_a_leaver(net, "Status" if control else "Lage", "Active" if control else "A", ["T"])
+    declared = ["--column=status=Lage", "--active=A", "--left=T"]
+    assert not cells_that_keep_a_leaver(net, control, "Lage", "A", ["T"], declared)
 
 
 @bug("roster-3")
@@ -370,8 +379,8 @@ def test_grants_that_are_cut_in_their_last_name_open_no_other_edge(net, control)
 
 @bug("roster-18")
 def test_a_hire_who_withdrew_long_before_her_first_day_is_kept_out(net, control):
-    hired, gone = (utc(time.time() - days * 86400, "%Y-%m-%d") for days in (5, 30 if control else 200))
-    assert not cells_that_keep_a_leaver(net, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
+    hired, gone = (utc(time.time() - days * 86400, "%Y-%m-%d") for days in (5, 3 if control else 200))
+    assert not cells_that_keep_a_leaver(net, control, "Hire Date,Termination Date", f"{hired},", [f"{hired},{gone}"])
 
 
 @bug("roster-9")
@@ -388,7 +397,9 @@ def test_a_last_day_with_a_short_year_in_front_keeps_no_leaver(net, control):
     # The last 31st, which passes for a year to come.
     days = (time.time() - ago * 86400 for ago in range(3, 70))
     day = next(it for it in days if time.gmtime(it).tm_mday == 31)
-    assert not cells_that_keep_a_leaver(net, "Termination Date", "", [utc(day, "%F" if control else "%y-%m-%d")])
+    assert not cells_that_keep_a_leaver(
+        net, control, "Termination Date", "", [utc(day, "%F" if control else "%y-%m-%d")]
+    )
 
 
 @bug("roster-20")
@@ -403,7 +414,7 @@ def test_a_name_behind_a_code_fence_is_revoked_or_stops_the_command(net, control
 
 @bug("roster-21")
 def test_an_everyday_word_in_a_heading_keeps_no_leaver(net, control):
-    assert not cells_that_keep_a_leaver(net, "Enabled" if control else "Login Enabled", "TRUE", ["FALSE"])
+    assert not cells_that_keep_a_leaver(net, control, "Enabled" if control else "Login Enabled", "TRUE", ["FALSE"])
 
 
 @bug("roster-22")
@@ -443,17 +454,18 @@ def test_a_lone_old_date_with_a_short_year_in_front_keeps_no_leaver(net, control
     # With the year last, it lies ahead.
     year = time.gmtime().tm_year
     day = f"{year - 3 if control else (year - 3) % 100}-03-{(year + 1) % 100}"
-    assert not cells_that_keep_a_leaver(net, "Termination Date", "", [day])
+    assert not cells_that_keep_a_leaver(net, control, "Termination Date", "", [day])
 
 
 @bug("roster-3")
 def test_a_past_last_day_under_a_german_heading_beside_a_stale_active(net, control):
-    heading, gone = "Termination Date" if control else "Austritt", utc(time.time() - 40 * 86400, "%F")
-    assert not cells_that_keep_a_leaver(net, f"Status,{heading}", "Active,", [f"Active,{gone}"])
+    gone, declared = utc(time.time() - 40 * 86400, "%F"), ["--column=last-day=Austritt", "--left=Ana Silva"]
+    assert not cells_that_keep_a_leaver(net, control, "Status,Austritt", "Active,", [f"Active,{gone}"], declared)
 
 
 @bug("roster-3")
 def test_a_directory_account_that_has_run_out_keeps_no_leaver(net, control):
-    ended = time.time() - 40 * 86400
-    never, gone = ("", utc(ended)) if control else (2**63 - 1, int(ended + 11644473600) * 10**7)
-    assert not cells_that_keep_a_leaver(net, "Enabled,accountExpires", f"True,{never}", [f"True,{gone}"])
+    never, gone = 2**63 - 1, int(time.time() - 40 * 86400 + 11644473600) * 10**7
+    mapping = net.sheet("mapping.toml", 'column.accountExpires = "last-day"', 'date.accountExpires = "filetime"')
+    columns, options = "Enabled,accountExpires", ["--mapping", str(mapping)]
+    assert not cells_that_keep_a_leaver(net, control, columns, f"True,{never}", [f"True,{gone}"], options)
