@@ -194,7 +194,7 @@ class Deployment:
         self.load_backup(backup)
         self.nodes.start(*self.nodes.authorities)
 
-    def replace_node(self, zone: str) -> Node:
+    def replace_node(self, zone: str, settles: bool = True) -> Node:
         """Kills the zone's first authority node, and gives it. Its successor is `new-ZONE`."""
         self.nodes.kill(f"authority-{zone}")
         old, address, folder = self.nodes.pop(f"authority-{zone}"), self.address(), self.root / f"new-{zone}"
@@ -204,7 +204,8 @@ class Deployment:
         self._keep_authority(folder.name, folder, address)
         self.nodes.start(folder.name)
         self.op("authority", "replace", zone, "--address", address, "--key", key, "--timeout", "60s")
-        self.settle()
+        if settles:
+            self.settle()
         return old
 
     def use_stored_copy(self, name: str) -> None:

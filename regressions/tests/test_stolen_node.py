@@ -146,3 +146,38 @@ def test_the_root_key_vouches_for_nodes_whose_chain_is_lost(deploy):
     net.op("authority", "rotate-key", "--root-key", net.root_key, "--timeout", "60s")
     net.settle()
     assert delivers(net)
+
+
+def test_the_root_key_brings_back_relays_that_know_nodes_which_the_authority_has_forgotten(deploy):
+    net = deploy(partitions=16)
+    net.pair("ana", "ben")
+    backup = net.backup()
+    old = net.replace_node("north")
+    net.nodes.kill(*net.nodes.authorities)
+    net.nodes.pop("new-north")
+    net.nodes["authority-north"] = old
+    net.nodes.wipe(*net.nodes.relays)
+    net.nodes.give_up_data(*net.nodes.relays)
+    for name in net.nodes.authorities:
+        net.use_stored_copy(name)
+    net.load_backup(backup)
+    net.nodes.start(*net.nodes)
+    logs = [net.nodes.log(relay) for relay in net.nodes.relays]
+    need(wait_for(lambda: any("refusing a placement" in log.read_text() for log in logs), 60), net.advice())
+    net.op("authority", "rotate-key", "--root-key", net.root_key, "--timeout", "60s")
+    net.settle()
+    assert delivers(net)
+
+
+def test_a_relay_follows_after_every_node_was_replaced_while_it_was_away_and_with_one_node_down(deploy):
+    net = deploy(partitions=16)
+    net.pair("ana", "ben")
+    away = net.nodes.relays[0]
+    net.nodes.stop(away)
+    for zone in ZONES:
+        net.replace_node(zone, settles=False)
+        if zone == "north":
+            net.op("authority", "rotate-key", "--root-key", net.root_key, "--timeout", "60s")
+    net.nodes.kill("new-south")
+    net.nodes.start(away)
+    assert wait_for(lambda: net.nodes[away].probe("/readyz") == 200, 90)
