@@ -24,9 +24,22 @@ The wait applies only if most nodes have restarted **and** fewer than half of th
 - restore-57 and restore-58 ask that a relay counts as a witness. After a write-off every relay left has spoken, and it would not matter whether it counts. So their scenes now keep two nodes running and kill the leader, which still needs that witness and no operator.
 - Fourteen logic tests need a leader that goes on from an old log without one relay. Only nodes that are rolled back with their memory still do that, so the tests set that up, with the same checks.
 
+## The simulator
+
+It had never rolled back a relay that could not notice it along with the authority, and had kept such a relay's witness through power cuts. Both exceptions are gone. Its operator writes off a destroyed relay when `status` says `blackout`.
+
+| seeds | failed |
+| --- | --- |
+| 1,500 of all kinds. A blackout waited 92 times, and the brake was on 218 times, as seen every 5 s | 0 |
+| 3,168 with an old disk and a restore behind a revocation | 0 |
+| 2,201 with a destroyed relay and a reboot of every machine | 0 |
+
+Chance never reached the bug, though: with the wait taken out, those 3,168 seeds broke no revocation either. So "restored behind a revocation" now also rolls one saver back with its host, while the others are down.
+Without the wait, 5 of 757 such seeds break P2. With it, 1 of 2,093 did (seed 6747): two revocations were committed as number 4, over four restores and two such rollbacks. The guess that ranks had misled was wrong.
+
 ## Two more places that took a restarted machine at its word
 
-**A closed log's order** (found by the simulator). The log closed, and heard three relays of five: two that had missed number 4, and the saver that was rolled back. That half settled the order, and a revocation by name took number 4.
+**A closed log's order** (seed 6747). The log closed, and heard three relays of five: two that had missed number 4, and the saver that was rolled back. That half settled the order, and a revocation by name took number 4.
 The true one came back 15 ms later, as number 5. No mail leaked, since a closed log gives no lease, but a report by number was of another phone.
 
 | option | why, or why not |

@@ -31,6 +31,7 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
     world.phones().into_iter().for_each(|host| world.come_and_go(host));
     world.record_trouble("cut");
     world.keep_sending();
+    faults::watch_openings(world);
     faults::keep_striking(world);
     world.run_for(world.mix.length).then_some(())?;
 

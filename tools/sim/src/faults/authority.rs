@@ -1,13 +1,13 @@
 mod aftermath;
 
+pub(crate) use aftermath::watch_openings;
 use postern_admin::{Action, Request, Response};
 use postern_device::Mode;
 use postern_history::Event;
 use postern_wire::SigningKey;
 
 use super::{
-    Rollback, any_relay, disks, fault_span, links, may_roll_back, permissions, processes, strike_after,
-    undo_after, undo_later,
+    any_relay, disks, fault_span, links, permissions, processes, strike_after, undo_after, undo_later,
 };
 use crate::clock::{MS, SECOND, unix};
 use crate::trace;
@@ -43,25 +43,19 @@ pub(super) fn restore(world: &mut World) -> bool {
     if world.dice.percent(30) && restore_behind_grant(world) {
         return true;
     }
-    try_restoring(world, 20);
-    true
-}
-
-fn try_restoring(world: &mut World, tries: u32) {
     let length = world.consensus.len() as u64;
     let entries = match world.dice.within(0..10) {
         0 => 0,
         1..4 => length.saturating_sub(world.dice.spread(1..40)),
         _ => world.dice.within(0..length + 1),
     };
-    if !restore_to(world, entries as usize) && tries > 0 {
-        strike_after(world, 700 * MS, move |world| try_restoring(world, tries - 1));
-    }
+    restore_to(world, entries as usize);
+    true
 }
 
 /// The witnesses' worst case. An edge with bundles waiting is revoked while a zone does not hear of it,
 /// or while disks cannot save it. Straight after the commit the authority forgets it, and the relays
-/// that know either lose power or cannot say so.
+/// that know lose power, or cannot say so, or are down but for one that is rolled back too.
 pub(super) fn restore_behind_revocation(world: &mut World) -> bool {
     let Some(index) = world.dice.pick(&world.roster.free_edges()) else { return false };
     let (edge, subject) = (world.roster.edges[index], Subject::Edge(index));
@@ -78,18 +72,29 @@ pub(super) fn restore_behind_revocation(world: &mut World) -> bool {
         let (entries, near) = (world.consensus.len(), permissions::near_relays(world, edge.to));
         let far: Vec<_> = world.relays().into_iter().filter(|relay| !near.contains(relay)).collect();
         let disks_stick = world.dice.percent(40);
+        let rolled_back = world.dice.pick(&far).filter(|_| !disks_stick && world.dice.percent(40));
+        let old_disk = rolled_back.map(|relay| (relay, world.relay(relay).disk.snapshot()));
         if disks_stick {
             world.relays().into_iter().for_each(|relay| disks::stick_for(world, relay, 3 * SECOND));
+        } else if old_disk.is_some() {
+            links::isolate(world, &near, 12 * SECOND);
         } else {
             links::cut(world, links::both_ways(&near, &AUTHORITIES), 12 * SECOND);
         }
         world.restrict(Action::Revoke, subject, move |world| {
-            if world.trouble.is_over() || !restore_to(world, entries.min(world.consensus.len())) {
+            if world.trouble.is_over() {
                 return;
             }
+            restore_to(world, entries.min(world.consensus.len()));
             trace::count("authority restored to just before a committed revocation");
             if disks_stick {
                 world.relays().into_iter().for_each(|relay| processes::cut_power(world, relay));
+            } else if let Some((saver, old)) = old_disk {
+                for relay in far.into_iter().filter(|relay| *relay != saver) {
+                    world.kill(relay);
+                    undo_after(world, 35 * SECOND, move |world| world.start(relay));
+                }
+                disks::roll_back_with_host(world, saver, &old);
             } else {
                 links::cut(world, links::both_ways(&far, &AUTHORITIES), 20 * SECOND);
             }
@@ -116,9 +121,7 @@ fn restore_behind_grant(world: &mut World) -> bool {
     let delay = world.dice.within(0..3 * SECOND);
     strike_after(world, delay, move |world| {
         world.send(edge.from, &[edge.to], LONG);
-        if !restore_to(world, entries.min(world.consensus.len())) {
-            return;
-        }
+        restore_to(world, entries.min(world.consensus.len()));
         trace::count("authority restored to just before a grant");
         if disks_stick {
             world.relays().into_iter().for_each(|relay| processes::cut_power(world, relay));
@@ -131,13 +134,9 @@ fn restore_behind_grant(world: &mut World) -> bool {
 }
 
 /// Any order may be at any stage.
-fn restore_to(world: &mut World, entries: usize) -> bool {
-    if !may_roll_back(world, Rollback::Authority) {
-        return false;
-    }
+fn restore_to(world: &mut World, entries: usize) {
     world.consensus.noted_retirement = 0;
     roll_back(world, entries);
-    true
 }
 
 /// As an operator does it: with an empty log, and into folders that keep their note of the retirement.
@@ -212,7 +211,8 @@ pub(super) fn restore_around_retirement(world: &mut World) -> bool {
                     let length = world.consensus.len();
                     let entries = world.dice.within(before.min(length) as u64..length as u64 + 1) as usize;
                     let entries = if world.dice.percent(40) { before.min(length) } else { entries };
-                    if restore_to(world, entries) && delay == span {
+                    restore_to(world, entries);
+                    if delay == span {
                         let away = fault_span(world);
                         links::cut(world, links::both_ways(&[told], &AUTHORITIES), away);
                     }

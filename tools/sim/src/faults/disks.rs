@@ -1,8 +1,7 @@
 use postern_store::MemoryDisk;
 
 use super::{
-    Rollback, any_nodes, any_relay, fault_span, links, may_lose, may_roll_back, processes, strike_after,
-    undo_after, undo_later,
+    any_nodes, any_relay, fault_span, links, may_lose, processes, strike_after, undo_after, undo_later,
 };
 use crate::clock::{MS, Micros, SECOND};
 use crate::world::World;
@@ -57,14 +56,21 @@ pub(super) fn roll_back(world: &mut World) -> bool {
     let copy = world.dice.index(copies);
     strike_after(world, delay, move |world| {
         let old = world.relay(host).old_disks[copy].clone();
-        let finds_out = world.relay(host).would_find_behind(&old);
-        if (finds_out || may_roll_back(world, Rollback::Relay))
-            && lose(world, host, "ROLL BACK", |disk| disk.roll_back(&old))
-        {
-            world.relay(host).needs_witness = finds_out;
-        }
+        lose(world, host, "ROLL BACK", |disk| disk.roll_back(&old));
     });
     true
+}
+
+/// As a snapshot of its machine does it, which leaves the relay no way to find out.
+pub(super) fn roll_back_with_host(world: &mut World, relay: HostId, old: &MemoryDisk) {
+    let harm = |disk: &MemoryDisk| {
+        disk.roll_back(old);
+        disk.forget_mark();
+    };
+    if lose(world, relay, "ROLL BACK", harm) {
+        crate::trace::count("relay rolled back along with the authority");
+        world.start(relay);
+    }
 }
 
 pub(super) fn damage(world: &mut World) -> bool {

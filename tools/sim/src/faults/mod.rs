@@ -14,6 +14,7 @@ mod placement;
 mod processes;
 mod standby;
 
+pub(crate) use authority::watch_openings;
 pub(crate) use disks::lose_anyway;
 pub(crate) use drills::{drill, restart_in_turn};
 pub(crate) use links::{both_ways, cut};
@@ -24,7 +25,7 @@ use crate::clock::{MS, Micros, NEVER, SECOND};
 use crate::trace;
 use crate::world::World;
 use crate::world::hosts::{HostId, ZONES};
-use crate::world::trouble::{Fault, Rollback};
+use crate::world::trouble::Fault;
 
 pub(crate) const ALL: &[Fault] = &[
     Fault("kill", processes::kill),
@@ -195,17 +196,6 @@ fn may_lose(world: &mut World, zone: usize) -> bool {
     world.trouble.loss = Some((zone, now));
     world.trouble.lost_at[zone] = Some(now);
     true
-}
-
-/// P2 ends where a relay that saved a revocation is rolled back along with the authority, and cannot find out: see
-/// `journal/bugs/restore-45-rollback-like-a-power-cut.md`. If it may be done now, counts it as done.
-fn may_roll_back(world: &mut World, what: Rollback) -> bool {
-    let other = world.trouble.rollback.filter(|(earlier, _)| *earlier != what);
-    let is_allowed = other.is_none_or(|(_, at)| is_repaired_since(world, at));
-    if is_allowed {
-        world.trouble.rollback = Some((what, world.now()));
-    }
-    is_allowed
 }
 
 /// Every relay has a checkpoint from after that time, and every partition three whole custodians.

@@ -108,7 +108,7 @@ impl World {
         self.net.power_off(host);
         self.drop_logic(host);
         if let Role::Relay(relay) = &mut self.hosts[host].role {
-            relay.lose_power();
+            relay.disk.lose_power();
         }
     }
 

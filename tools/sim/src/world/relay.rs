@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use postern_relay::{DeadMan, Identity, Relay};
-use postern_store::{Config, Disk, MemoryDisk, Store};
+use postern_store::{Config, MemoryDisk};
 use postern_wire::{BootTime, SigningKey, pb};
 
 use super::hosts::{HostId, Role};
@@ -19,8 +19,6 @@ pub(crate) struct RelayHost {
     pub(crate) logic: Option<Relay>,
     pub(crate) disk: MemoryDisk,
     pub(crate) old_disks: Vec<MemoryDisk>,
-    /// It was rolled back on the strength of its witness, which no reboot may then take before it has told of that.
-    pub(crate) needs_witness: bool,
     pub(crate) disk_stuck: bool,
     /// In place of the mix's.
     pub(crate) disk_delay: Option<Micros>,
@@ -33,22 +31,6 @@ pub(crate) struct RelayHost {
     /// The timer has fired, and the process is on its way out.
     dying: bool,
     disk_turning: bool,
-}
-
-impl RelayHost {
-    /// Whether the witness in the host's memory shows that those files have lost something.
-    pub(crate) fn would_find_behind(&self, files: &MemoryDisk) -> bool {
-        let mut copy = files.snapshot();
-        copy.leave_mark(self.disk.clone().recall_mark());
-        Store::open(Box::new(copy), Config::tiny(), |_, _| {}).is_ok_and(|(_, found)| found.is_old)
-    }
-
-    pub(super) fn lose_power(&mut self) {
-        self.needs_witness = self.needs_witness && self.would_find_behind(&self.disk);
-        let kept = self.disk.recall_mark().filter(|_| self.needs_witness);
-        self.disk.lose_power();
-        self.disk.leave_mark(kept);
-    }
 }
 
 #[derive(Clone, Default)]
@@ -85,7 +67,6 @@ impl World {
             logic: None,
             disk,
             old_disks: Vec::new(),
-            needs_witness: false,
             disk_stuck: false,
             disk_delay: None,
             leaving: false,

@@ -31,20 +31,12 @@ pub(crate) struct Trouble {
     pub(crate) loss: Option<(usize, Micros)>,
     /// Nothing outside a relay shows when all damage has been found.
     pub(crate) loss_is_lasting: bool,
-    /// The latest, and its time.
-    pub(crate) rollback: Option<(Rollback, Micros)>,
     /// When each zone last lost a copy.
     pub(crate) lost_at: [Option<Micros>; ZONES.len()],
     /// The one authority node whose wall clock may be behind, or only a little ahead.
     pub(crate) skewed_authority: Option<HostId>,
     pub(crate) relays_named: usize,
     pub(crate) grows_branches: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Rollback {
-    Relay,
-    Authority,
 }
 
 impl Trouble {

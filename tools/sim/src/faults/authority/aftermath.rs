@@ -1,4 +1,4 @@
-//! What an operator does after a restore: what `status` asks for, and again what was never confirmed.
+//! What an operator does after a restore or a blackout: what `status` asks for, and again what was never confirmed.
 
 use postern_admin::{AddRelay, Attested, RelayInfo, RelayState, Request, Response, WriteOff};
 
@@ -25,9 +25,6 @@ pub(super) fn keep_watch(world: &mut World) {
             } else if is_advised("resume") && !world.trouble.is_resuming {
                 resume(world, status.signer);
             }
-            if status.problems.iter().any(|problem| problem.code == "restriction_held_up") {
-                give_up_what_is_done(world);
-            }
             for host in 0..world.hosts.len() {
                 let Role::Relay(relay) = &world.hosts[host].role else { continue };
                 let listed = status.relays.iter().find(|it| it.id.0[..] == relay.invite.subject);
@@ -50,15 +47,37 @@ pub(super) fn keep_watch(world: &mut World) {
     });
 }
 
-/// A backup can hold deliveries up for a restriction that has been committed since. The relays bring that one back.
-fn give_up_what_is_done(world: &mut World) {
+/// Writes off the relays that a blackout waits for in vain, and gives up what was held up and is no longer repeated.
+pub(crate) fn watch_openings(world: &mut World) {
+    world.after(5 * SECOND, |world| {
+        world.ask_as_root(Request::Status, |world, answer| {
+            let Ok(Response::Status(status)) = answer else { unreachable!("{answer:?} answered a status") };
+            let has = |code| status.problems.iter().any(|problem| problem.code == code);
+            if has("blackout") {
+                trace::count("a blackout waits for a relay");
+                for host in 0..world.hosts.len() {
+                    let Role::Relay(relay) = &world.hosts[host].role else { continue };
+                    let listed = status.relays.iter().find(|it| it.id.0[..] == relay.invite.subject);
+                    listed.filter(|_| relay.retired).into_iter().for_each(|it| write_off(world, it));
+                }
+            }
+            if has("restriction_held_up") {
+                trace::count("deliveries closed for a restriction that was held up");
+                resume_deliveries(world);
+            }
+            watch_openings(world);
+        });
+    });
+}
+
+/// Only a request that was given up or refused leaves that to do.
+fn resume_deliveries(world: &mut World) {
+    if world.open_requests().any(|it| it.cuts_off() || matches!(it, Request::ResumeDeliveries { .. })) {
+        return;
+    }
     world.ask(Request::ResumeDeliveries { agreed: Vec::new() }, |world, answer| {
-        let Ok(Response::HeldUp(held_up)) = answer else { return };
-        let mut agreed = Vec::from_iter(held_up.iter().map(|it| it.id));
-        agreed.retain(|id| world.open_requests().all(|it| it.id() != Some(*id)));
-        if !agreed.is_empty() {
-            trace::count("restore brought back a held-up restriction that was done");
-            world.ask(Request::ResumeDeliveries { agreed }, |_, _| {});
+        if let Ok(Response::HeldUp(all)) = answer {
+            world.ask(Request::ResumeDeliveries { agreed: all.iter().map(|it| it.id).collect() }, |_, _| {});
         }
     });
 }
